@@ -52,8 +52,9 @@ def test_absent_fields_differ_from_missing_cells():
         (variable("130", model="ifs", activity="b", levelist="1000"), days(1), [[8, 8]]),
     ]
     dataset = result_of(held).to_xarray()
-    assert dataset["2t"].dims == ("model", "time", "cell")
-    assert dataset["2t_present"].values.tolist() == [[True, True], [False, True]]
+    assert dataset["2t"].dims == ("time", "model", "cell")
+    assert dataset["t"].dims == ("time", "model", "levelist", "cell")
+    assert dataset["2t_present"].values.tolist() == [[True, False], [True, True]]
     assert dataset.activity.sel(model="ifs") == "b"
     assert dataset["t"].sel(model="ifs", levelist=1000, time="1990-01-02").values.tolist() == [8, 8]
 
@@ -115,7 +116,7 @@ def test_a_trajectory_keeps_only_the_cells_swept_at_each_level():
     result = result_of(held, feature=path)
     assert [field.values.tolist() for field in result.fields()] == [[1], [2]]
     assert result.to_pandas().latitude.tolist() == [10, 20]
-    np.testing.assert_array_equal(result.to_xarray().t[:, 0], [[1, np.nan], [np.nan, 2]])
+    np.testing.assert_array_equal(result.to_xarray().t[0], [[1, np.nan], [np.nan, 2]])
 
 
 @pytest.mark.parametrize("suffix", ["nc", "zarr"])

@@ -154,6 +154,19 @@ def test_a_start_in_twos_complement(hours):
     check(bytes(message), end, (start, end))
 
 
+@pytest.mark.parametrize("hours", [1, 6, 24])
+@pytest.mark.parametrize("stated", ["later", "earlier"])
+def test_a_length_in_twos_complement_has_the_time_that_eccodes_gives(hours, stated):
+    for day, start in [(10, 0), (11, 0), (10, 24), (10, 6), (10, 30), (12, 1), (12, 48)]:
+        run = datetime(2024, 3, day, 12)
+        end = run + (start - hours * (stated == "earlier")) * HOUR
+        keys = step(8, start, 1) | starting(run) | lasting(23, 1) | ending(end)
+        message = bytearray(gribs.message(keys))
+        only_field(message).product[49:53] = (-hours).to_bytes(4, signed=True)
+        assert gribs.get(bytes(message), "validityDate") == int(f"{end:%Y%m%d}")
+        assert dated(bytes(message)) == (end, (end - hours * HOUR, end))
+
+
 def test_a_period_whose_end_is_given_as_its_start():
     run = datetime(2011, 9, 29, 22)
     keys = step(8, 2, 1) | starting(run) | lasting(12, 1, 2, 255) | ending(run + 2 * HOUR)

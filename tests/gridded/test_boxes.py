@@ -82,7 +82,7 @@ def test_models_on_different_grids_share_stations_and_regions(lake, tmp_path):
         assert np.array_equal(saved["2t"].transpose(*got["2t"].dims), got["2t"])
     assert complaints(tmp_path / "models.nc") == []
     means = lake.extract(MODELS | {"area": "70/-20/20/50"}, reduce="area-mean").to_xarray()["2t"]
-    assert means.dims == ("model", "time") and means.notnull().all()
+    assert means.dims == ("time", "model") and means.notnull().all()
     assert means.time[0] == np.datetime64(DAYS[0])
     both = lake.extract(MODELS | BOX | {"grid": "4/4"}).to_xarray()["2t"]
     assert both.dims == ("model", "time", "latitude", "longitude") and both.notnull().all()

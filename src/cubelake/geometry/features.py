@@ -10,16 +10,25 @@ ON_MAP, OFF_MAP = slice(2), slice(2, None)  # those two, and any level or step
 X, Y = range(2)  # of GeoJSON and shapely, which put longitude first
 
 
-class Points(msgspec.Struct, frozen=True, tag="points"):
+class Points(msgspec.Struct, frozen=True, omit_defaults=True, tag="points"):
     """The cell nearest to each point."""
 
     kind: str  # timeseries, position or verticalprofile
     packed: bytes
     names: list[str] | None = None
+    ids: list[str] | None = None  # the user's own keys, where the points have names as well
 
     @property
     def coordinates(self) -> Floats:
         return np.frombuffer(self.packed).reshape(-1, 2)
+
+    def labels(self, number: int) -> dict[str, str]:
+        """What tells a user which point this is. They count from 1."""
+        latitude, longitude = self.coordinates[number].tolist()
+        labels = {"point": str(number + 1)}
+        labels |= {"station": self.names[number]} if self.names else {}
+        labels |= {"id": self.ids[number]} if self.ids else {}
+        return labels | {"latitude": f"{latitude:.10g}", "longitude": f"{longitude:.10g}"}
 
 
 class Polygons(msgspec.Struct, frozen=True, omit_defaults=True, tag="polygons"):

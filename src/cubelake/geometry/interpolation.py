@@ -1,5 +1,6 @@
 """The cells that interpolation reads, and how much of each goes into each place asked for."""
 
+import re
 from typing import NamedTuple
 
 import numpy as np
@@ -10,13 +11,14 @@ from cubelake.geometry.features import Feature, Points
 from cubelake.geometry.grids.base import FoundCells, Grid
 from cubelake.geometry.grids.cache import Coordinates
 from cubelake.geometry.limits import MAX_TARGETS, check_limit
+from cubelake.geometry.patches import cells_at
 from cubelake.geometry.selection import (
     Selection,
     cells_under,
     grids,
     nothing_inside,
     select,
-    stations_on,
+    strays_of,
 )
 from cubelake.geometry.sphere import fold
 from cubelake.geometry.targets import Interpolation, count_about, target_grid
@@ -26,6 +28,7 @@ from cubelake.model.meaning import meaning_of
 from cubelake.protocol.answer import Blend, Cells
 
 _BATCH = 1 << 18
+_COMPONENT = re.compile(r"(?i)\b([uv]|eastward|northward|zonal|meridional|east-west|north-south)\b")
 
 
 class Stencil(NamedTuple):
@@ -48,8 +51,7 @@ def stencil_of(grid: Grid, places: FoundCells, method: str) -> Stencil:
     parts = []
     for some in batches(len(places.index), _BATCH):
         latitude, longitude = places.latitude[some], places.longitude[some]
-        cells, outside = grid.nearest(latitude, longitude)
-        nearest = cells.index if outside is None else np.where(outside, -1, cells.index)
+        nearest = cells_at(grid, latitude, longitude)
         corners, weights = np.zeros((len(nearest), 0), np.int64), np.zeros((len(nearest), 0))
         if method == "linear":
             corners, weights = grid.around(latitude, longitude)
@@ -59,35 +61,100 @@ def stencil_of(grid: Grid, places: FoundCells, method: str) -> Stencil:
     return Stencil(*map(np.concatenate, zip(*parts, strict=True)))
 
 
+def caps_of(grid: Grid, places: FoundCells, plain: Stencil) -> tuple[Ints, Stencil]:
+    """Which places lie between a grid's last row and its pole, and a stencil for them.
+
+    A pole has one value, which is the mean of four cells around it. `plain` keeps to the last
+    row, and that is right for a wind, whose components at a pole do depend on the longitude.
+    """
+    shares, quarters = grid.towards_poles(places.latitude)
+    which = np.flatnonzero((shares > 0) & (plain.nearest >= 0))
+    share, quarters = shares[which, None], quarters[which]
+    nearest, corners, weights = plain.nearest[which], plain.corners[which], plain.weights[which]
+    nearest = np.where(share[:, 0] == 1, quarters[:, 0], nearest)
+    if corners.shape[1]:
+        corners = np.hstack([corners, quarters])
+        weights = np.hstack([weights * (1 - share), share.repeat(4, axis=1) / 4])
+    return which, Stencil(nearest, corners, weights)
+
+
+def with_caps(plain: Stencil, which: Ints, caps: Stencil) -> Stencil:
+    """One stencil, in which those places have the caps'."""
+    if not len(which):
+        return plain
+    more = [(0, 0), (0, caps.corners.shape[1] - plain.corners.shape[1])]
+    corners = np.pad(plain.corners, more, "edge")
+    whole = Stencil(plain.nearest.copy(), corners, np.pad(plain.weights, more))
+    for own, replacement in zip(whole, caps, strict=True):
+        own[which] = replacement
+    return whole
+
+
+def turns_at_poles(variable: Variable) -> bool:
+    """Whether its values are told against north, which at a pole follows the longitude."""
+    is_direction = meaning_of(variable).quantity == "direction"
+    return is_direction or bool(_COMPONENT.search(variable.long_name))
+
+
+def blend_for(variable: Variable, blend: Blend) -> Blend:
+    """The weights that suit the variable, of those that a site sent for its grid."""
+    if blend.caps is None or turns_at_poles(variable):
+        return blend
+    if (caps := blend.caps).places is not blend.places:  # Once for all the series of a grid.
+        which = np.frombuffer(caps.places.order or b"", "<i8")
+        stencil = with_caps(_unpacked(blend), which, _unpacked(caps))
+        blend.caps = _packed(blend.method, blend.places, stencil)
+    return blend.caps
+
+
 def select_to_interpolate(
-    spec: GridSpec, feature: Feature, coordinates: Coordinates | None, how: Interpolation
+    spec: GridSpec,
+    feature: Feature,
+    coordinates: Coordinates | None,
+    how: Interpolation,
+    partial: bool = False,
 ) -> tuple[Selection, Cells]:
     """As `select`, with the cells as they travel."""
-    grid = grids.get(spec, coordinates)
-    places, target = _places(grid, spec.name, feature, how)
-    nearest, corners, weights = stencil_of(grid, places, how.method)
-    index = distinct(np.concatenate([nearest, corners.ravel()]))
+    grid, strays = grids.get(spec, coordinates), None
+    places, target = _places(feature, how)
+    plain = stencil_of(grid, places, how.method)
+    if isinstance(feature, Points) and (outside := plain.nearest < 0).any():
+        strays = strays_of(grid, spec.name, feature, outside, partial)
+    which, caps = caps_of(grid, places, plain)
+    read = [own.ravel() for stencil in (plain, caps) for own in stencil[:2]]
+    index = distinct(np.concatenate(read))
     if not len(index := index[index >= 0]):
         raise nothing_inside(grid, spec.name, feature)
-    selection = Selection(*grid.at(index), to_ranges(index), None, grid)
+    selection = Selection(*grid.at(index), to_ranges(index), None, grid, strays)
     cells = selection.cells()
     numbers, latitude, longitude = (column.tobytes() for column in places)
-    cells.blend = Blend(
-        how.method,
-        Cells(len(places.index), numbers, latitude, longitude, grid=target),
-        np.where(nearest < 0, -1, index.searchsorted(nearest)).astype("<i4").tobytes(),
-        index.searchsorted(corners).astype("<i4").tobytes(),
-        weights.tobytes(),
-    )
+    asked = Cells(len(places.index), numbers, latitude, longitude, grid=target)
+    cells.blend = _packed(how.method, asked, _in_columns(plain, index))
+    if len(which):
+        polar = Cells(len(which), b"", b"", b"", which.tobytes())
+        cells.blend.caps = _packed(how.method, polar, _in_columns(caps, index))
     return selection, cells
 
 
-def _places(
-    grid: Grid, name: str, feature: Feature, how: Interpolation
-) -> tuple[FoundCells, GridSpec | None]:
+def _in_columns(stencil: Stencil, index: Ints) -> Stencil:
+    nearest = np.where(stencil.nearest < 0, -1, index.searchsorted(stencil.nearest))
+    return Stencil(nearest, index.searchsorted(stencil.corners), stencil.weights)
+
+
+def _packed(method: str, places: Cells, stencil: Stencil) -> Blend:
+    nearest, corners = (own.astype("<i4").tobytes() for own in stencil[:2])
+    return Blend(method, places, nearest, corners, stencil.weights.tobytes())
+
+
+def _unpacked(blend: Blend) -> Stencil:
+    nearest = np.frombuffer(blend.nearest, "<i4")
+    corners = np.frombuffer(blend.corners, "<i4").reshape(len(nearest), -1)
+    return Stencil(nearest, corners, np.frombuffer(blend.weights).reshape(corners.shape))
+
+
+def _places(feature: Feature, how: Interpolation) -> tuple[FoundCells, GridSpec | None]:
     if how.grid is None:
         assert isinstance(feature, Points)
-        stations_on(grid, name, feature)  # refuses one that is off the grid
         latitude, longitude = feature.coordinates.T.copy()
         return FoundCells(np.full(len(latitude), -1), latitude, fold(longitude)), None
     target = target_grid(how.grid, feature)

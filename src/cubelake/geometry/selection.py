@@ -20,14 +20,15 @@ from cubelake.geometry.features import (
 from cubelake.geometry.grids.base import FoundCells, Grid
 from cubelake.geometry.grids.cache import Coordinates, GridCache
 from cubelake.geometry.grids.unstructured import UnstructuredGrid
-from cubelake.geometry.sphere import separation
+from cubelake.geometry.sphere import fold, separation
 from cubelake.geometry.trajectory import sample_path
-from cubelake.model.arrays import Floats, Ints
+from cubelake.model.arrays import Flags, Floats, Ints
 from cubelake.model.field import GridSpec
 from cubelake.protocol.answer import Cells
 
 grids = GridCache()
 MOST_OUTLINED = 1_000_000  # cells of an unstructured grid whose neighbours are sent along
+_MOST_NAMED = 10  # points in a refusal
 
 
 class OffGrid(BadRequest):
@@ -44,6 +45,7 @@ class Selection:
     ranges: Ints  # `index` as rows of [start, stop)
     order: Ints | None  # for each point asked, its place in `index`; None for an area
     grid: Grid
+    strays: Cells | None = None  # the points that are off the grid, which follow `index`
 
     def weights(self) -> Floats:
         """The cells' areas in m². They depend on the grid and the cell, never the feature."""
@@ -56,6 +58,7 @@ class Selection:
             self.latitude.tobytes(),
             self.longitude.tobytes(),
             None if self.order is None else self.order.tobytes(),
+            strays=self.strays,
         )
 
     def described(self, spec: GridSpec) -> Cells:
@@ -70,21 +73,34 @@ class Selection:
         return cells
 
 
-def select(grid: GridSpec, feature: Feature, coordinates: Coordinates | None = None) -> Selection:
+def select(
+    grid: GridSpec, feature: Feature, coordinates: Coordinates | None = None, partial: bool = False
+) -> Selection:
     """The cells of `grid` that `feature` takes. Thread-safe.
 
     A grid that `needs_coordinates` takes them as (latitude, longitude), with cell areas as an
     optional third array. Its search tree is kept while the same array objects are passed.
+    With `partial`, some points may be off the grid.
     """
     placed = grids.get(grid, coordinates)
-    order = None
     if isinstance(feature, Points):
-        cells, order = _distinct(stations_on(placed, grid.name, feature))
-    else:
-        cells = cells_under(placed, feature)
+        return _at_points(placed, grid.name, feature, partial)
+    cells = cells_under(placed, feature)
     if not len(cells.index):
         raise nothing_inside(placed, grid.name, feature)
-    return Selection(*cells, to_ranges(cells.index), order, placed)
+    return Selection(*cells, to_ranges(cells.index), None, placed)
+
+
+def _at_points(grid: Grid, name: str, feature: Points, partial: bool) -> Selection:
+    cells, outside = grid.nearest(*feature.coordinates.T)
+    if outside is None or not outside.any():
+        cells, order = _distinct(cells)
+        return Selection(*cells, to_ranges(cells.index), order, grid)
+    strays = strays_of(grid, name, feature, outside, partial)
+    order = np.empty(len(outside), np.int64)
+    cells, order[~outside] = _distinct(cells.take(~outside))
+    order[outside] = len(cells.index) + np.arange(strays.count)
+    return Selection(*cells, to_ranges(cells.index), order, grid, strays)
 
 
 def cells_under(grid: Grid, feature: Polygons | Circles | Trajectory) -> FoundCells:
@@ -119,19 +135,29 @@ def area_of(feature: Polygons | Circles | Trajectory) -> Area:
     return Corridor(starts[:, ON_MAP], ends[:, ON_MAP], half, feature.inflate == "round")
 
 
-def stations_on(grid: Grid, name: str, feature: Points) -> FoundCells:
-    points = feature.coordinates
-    cells, outside = grid.nearest(points[:, LAT], points[:, LON])
-    if outside is None or not outside.any():
-        return cells
-    first, others = int(outside.argmax()), int(outside.sum()) - 1
-    label = repr(feature.names[first]) if feature.names else str(first + 1)
+def strays_of(grid: Grid, name: str, feature: Points, outside: Flags, partial: bool) -> Cells:
+    """The points that are `outside`, as they travel. Raises OffGrid if they cannot be left out."""
+    numbers, points = np.flatnonzero(outside), feature.coordinates
+    latitude, longitude = points[numbers].T
+    if partial and not outside.all():
+        columns = np.full(len(numbers), -1), latitude, fold(longitude), numbers
+        index, north, east, order = (column.tobytes() for column in columns)
+        return Cells(len(numbers), index, north, east, order)
+    first, *others = (_called(feature, number) for number in numbers[:_MOST_NAMED].tolist())
+    further = ", ".join(others + ["..."] * (len(numbers) > _MOST_NAMED))
+    cell = grid.nearest(latitude[:1], longitude[:1])[0]
     raise OffGrid(
-        f"point {label} ({_place(*points[first])}) is outside the regional grid {name}"
-        + (f", as are {others:,} more" if others else "")
-        + f"; the nearest cell is at {_place(cells.latitude[first], cells.longitude[first])}"
+        f"point {first} ({_place(latitude[0], longitude[0])}) is outside the regional grid {name}"
+        + (f", as are {len(numbers) - 1:,} more ({further})" if others else "")
+        + f"; the nearest cell is at {_place(cell.latitude[0], cell.longitude[0])}"
+        + ("" if outside.all() else "; a partial answer has the other points, and lists these")
         + _swap_hint(grid, points)
     )
+
+
+def _called(feature: Points, number: int) -> str:
+    labels = feature.ids or feature.names
+    return repr(labels[number]) if labels and labels[number] else str(number + 1)
 
 
 def nothing_inside(grid: Grid, name: str, feature: Feature) -> OffGrid:

@@ -47,7 +47,9 @@ def running_on(longitude: Floats, west: float) -> Floats:
         return longitude
     gaps = np.diff(known, prepend=known[-1] - 360)
     first = known.searchsorted(west % 360 - 1e-9) % len(known)
-    first = first if 2 * gaps[first] > gaps.max() else gaps.argmax()
+    # A step such as 0.7 degrees goes around the globe too, and leaves a short last gap.
+    if 2 * gaps[first] <= gaps.max() and gaps.max() > 1.5 * np.median(gaps):
+        first = gaps.argmax()
     return (
         np.where(longitude >= known[first], tidy(longitude - 360), longitude)
         if first

@@ -36,7 +36,7 @@ def read_method(text: str) -> Method:
 
 def read_grid(items: list[str]) -> str:
     """Its name as `target_grid` takes it."""
-    text = "/".join(items).lower()
+    text = re.sub(r"^h([nr])([0-9]+)$", r"h\2\1", "/".join(items).lower())  # ECMWF writes HN128.
     named = _GAUSSIAN.fullmatch(text) or _HEALPIX.fullmatch(text)
     if named and 1 <= (rows := int(re.sub(r"\D", "", text))) <= MOST_ROWS:
         if text.endswith(("n", "nested")) and rows & (rows - 1):
@@ -50,7 +50,7 @@ def read_grid(items: list[str]) -> str:
         return f"{steps[0]:.12g}/{steps[-1]:.12g}"
     raise BadRequest(
         f"grid={text[:40]}: give degrees west-east/south-north from {FINEST_STEP} up, as in"
-        f" 0.25/0.25, or a grid such as O320, F128, N80 or H64, up to {MOST_ROWS}"
+        f" 0.25/0.25, or a grid such as O320, F128, N80, H64 or HN64, up to {MOST_ROWS}"
     )
 
 

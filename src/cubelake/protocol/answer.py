@@ -37,6 +37,9 @@ class Cells(msgspec.Struct, array_like=True):
     grid: GridSpec | None = None  # for an area, and in a listing of keys
     rim: bytes | None = None  # there, float64 latitudes and then longitudes of the cells around
     blend: "Blend | None" = None
+    # In a partial answer, the points that are off the grid, with their numbers as `order`.
+    # Their values are NaN. This one's `order` counts them as further columns.
+    strays: "Cells | None" = None
 
 
 class Blend(msgspec.Struct, array_like=True):
@@ -47,6 +50,8 @@ class Blend(msgspec.Struct, array_like=True):
     nearest: bytes  # int32 column for each place; -1 if it is off the grid
     corners: bytes  # int32 [place, corner] columns; none for the method `nearest`
     weights: bytes  # float64, alike
+    # What a quantity without a direction takes near a pole. Its `places.order` says where.
+    caps: "Blend | None" = None
 
 
 class SeriesRows(msgspec.Struct, array_like=True, omit_defaults=True):

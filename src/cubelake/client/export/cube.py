@@ -41,7 +41,9 @@ class TimeAxes:
         # Monthly means have steps of 28 to 31 days, and yet one each.
         one_run_a_time = bool((bases[first][position] == bases).all())
         in_line = one_run_a_time and len(self._times) == len(self.bases)
-        if by_valid_time and not runs_apart and all(map(_runs_share_no_time, by_quantity(series))):
+        variables = [] if runs_apart or in_line else by_quantity(series)
+        by_valid_time = by_valid_time or _has_analyses_between_runs(variables)
+        if by_valid_time and variables and all(map(_runs_share_no_time, variables)):
             in_line, self.forecast = True, self.forecast and one_run_a_time
         self._square = len(self.bases) > 1 and len(self.leads) > 1 and (runs_apart or not in_line)
         self.dimensions = ("reference_time", "step") if self._square else ("time",)
@@ -169,6 +171,21 @@ class Cube:
             moments.setdefault(rest, []).append(self.time.positions(each))
         joined = (np.concatenate(own) for own in moments.values() if len(own) > 1)
         return any(len(distinct(positions)) < len(positions) for positions in joined)
+
+
+def _has_analyses_between_runs(variables: list[list[Series]]) -> bool:
+    """As in a reanalysis, whose hourly temperatures have no step and whose rain has two runs a day.
+
+    Only their valid times bring such variables together.
+    """
+    analysed: list[Series] = []
+    forecast: list[Series] = []
+    for own in variables:
+        (forecast if is_forecast(own) else analysed).extend(own)
+    if not (analysed and forecast):
+        return False
+    times, runs = (np.concatenate([s.forecast.base for s in own]) for own in (analysed, forecast))
+    return not np.isin(times, runs).all()
 
 
 def _runs_share_no_time(variable: list[Series]) -> bool:

@@ -34,7 +34,7 @@ NOT_A_TIME = np.datetime64("NaT", "s")
 TIME_ENCODING = {"units": "seconds since 1970-01-01", "dtype": "int64"}
 A_TIME = {"units_metadata": "leap_seconds: none"}
 
-Filler = Callable[[Cube, list[KeyAxis], list[Series]], Any]  # gives a variable's values
+Filler = Callable[[Cube, list[KeyAxis], list[Series]], Any]  # gives values, with time first
 
 
 def to_dataset(
@@ -68,12 +68,15 @@ def labelled(result: Extraction, cube: Cube, places: Places, fill: Filler) -> xr
         labels = _attributes(own) | places.attributes
         for part, fact in _facts(cube, axes, own, places, name):
             further, values, about = fact
-            coordinates[f"{name}_{part}"] = ((*dimensions, *further), values, about)
+            coordinates[f"{name}_{part}"] = _time_first(
+                cube, (*dimensions, *further), values, about
+            )
         if (bounds := _bounds(cube, axes, own)) is not None:
             along = dimensions[len(dimensions) + 1 - bounds.ndim :]
-            coordinates[f"{name}_bounds"] = ((*along, "bounds"), bounds)
+            coordinates[f"{name}_bounds"] = _time_first(cube, (*along, "bounds"), bounds, {})
             labels["time_bounds"] = f"{name}_bounds"
-        variables[name] = ((*dimensions, *places.sizes), fill(cube, axes, own), labels)
+        across = (*cube.time.dimensions, *(axis.name for axis in axes), *places.sizes)
+        variables[name] = (across, fill(cube, axes, own), labels)
     if any(isinstance(own[0], tuple) and "grid" in own[0] for own in coordinates.values()):
         coordinates["grid"] = (
             "grid",
@@ -84,6 +87,13 @@ def labelled(result: Extraction, cube: Cube, places: Places, fill: Filler) -> xr
     return (
         dataset.squeeze("cell") if result.series()[0].region and "cell" in places.sizes else dataset
     )
+
+
+def _time_first(
+    cube: Cube, dimensions: tuple[str, ...], values: NDArray, about: dict[str, str]
+) -> tuple[Any, ...]:
+    moved = xr.Variable(dimensions, values).transpose(*cube.time.dimensions, ...)
+    return moved.dims, moved.values, about
 
 
 def _facts(
@@ -162,7 +172,7 @@ def _values(
     dense = budget.matrix(rows, places.size)
     if held < dense.size or places.spots is not None:
         dense.fill(np.nan)
-    flat = dense.reshape(*outer, cube.time.size, places.size)
+    flat = np.moveaxis(dense.reshape(cube.time.size, *outer, places.size), 0, -2)
     for each in variable:
         plane, positions = flat[slot(axes, each)], cube.time.positions(each)
         for some, block in tally.blocks(each):
@@ -170,7 +180,7 @@ def _values(
                 plane[positions[some], cube.cells.columns(each)] = block
             else:
                 plane[positions[some, None], places.spots] = block
-    return dense.reshape(*outer, *cube.time.shape, *places.sizes.values())
+    return dense.reshape(*cube.time.shape, *outer, *places.sizes.values())
 
 
 def slot(axes: list[KeyAxis], series: Series) -> tuple[int, ...]:

@@ -14,6 +14,7 @@ from cubelake.geometry import is_points, needs_coordinates
 from cubelake.geometry.arrays import batches
 from cubelake.geometry.grids.base import FoundCells, Grid, Rectangle
 from cubelake.geometry.outlines import voronoi_corners
+from cubelake.geometry.patches import Patch, positions_in
 from cubelake.geometry.selection import area_of, grids, is_line
 from cubelake.geometry.sphere import fold, running_on, tidy
 from cubelake.model.arrays import Floats, Ints
@@ -138,7 +139,7 @@ def _box(grid: Grid, whole: Rectangle, index: Ints, west: float) -> Places:
     rows = whole.rows[kept]
     places = axes_of(Rectangle(rows, whole.y[kept], x, whole.mapping))
     across, shape = tuple(places.sizes), (len(rows), len(columns))
-    spots = _positions(rows, row) * len(columns) + _positions(columns, column)
+    spots = positions_in(rows, row) * len(columns) + positions_in(columns, column)
     places.spots = None if np.array_equal(spots, np.arange(places.size)) else spots
     found = grid.cells(rows.repeat(len(columns)), np.tile(columns, len(rows)))
     places.coordinates["cell_index"] = (across, found.index.reshape(shape), INDEX)
@@ -187,9 +188,12 @@ def axes_of(rectangle: Rectangle) -> Places:
     return places
 
 
-def _positions(listed: Ints, wanted: Ints) -> Ints:
-    order = listed.argsort()
-    return order[listed.searchsorted(wanted, sorter=order)]
+def patch_of(series: Series) -> Patch | None:
+    """None for points and regions, which are not an area's cells."""
+    if series.region or not (series.cells and series.cells.grid):
+        return None
+    cells = FoundCells(series.index, series.latitude, series.longitude)
+    return Patch(cells, series.cells.grid, series.cells.rim)
 
 
 def _described(series: Series) -> Grid | None:

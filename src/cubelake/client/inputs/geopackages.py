@@ -13,9 +13,10 @@ from cubelake.errors import BadRequest
 _HEADER_BYTES = 8
 _ENVELOPE_BYTES = (0, 32, 48, 48, 64)  # by bits 1 to 3 of the header's flags
 _UNDEFINED = ("undefined", "undefined srs")
+_UNDEFINED_CARTESIAN = -1  # The standard reserves this id, and 0 for undefined degrees.
 _LAYERS = """
-    SELECT table_name, column_name, srs_name, organization, organization_coordsys_id, systems.*
-    FROM gpkg_geometry_columns LEFT JOIN gpkg_spatial_ref_sys AS systems USING (srs_id)
+    SELECT table_name, column_name, layers.srs_id AS layer_srs, systems.*
+    FROM gpkg_geometry_columns AS layers LEFT JOIN gpkg_spatial_ref_sys AS systems USING (srs_id)
     ORDER BY table_name
 """
 
@@ -37,8 +38,9 @@ def read_geopackage(path: Path, layer: str | None) -> Layer:
         raise BadRequest(f"{path} holds curves; export them as straight segments") from error
     except (sqlite3.Error, shapely.GEOSException, LookupError, TypeError) as error:
         raise BadRequest(f"{path} is not a readable GeoPackage: {error}") from error
+    system = _system(dict(chosen), path)
     titles = list(records[0]) if records else []
-    return Layer(shapes, _system(dict(chosen)), titles, lambda title: [r[title] for r in records])
+    return Layer(shapes, system, titles, lambda title: [r[title] for r in records])
 
 
 def _geometry(blob: bytes | None) -> Any:
@@ -48,7 +50,14 @@ def _geometry(blob: bytes | None) -> Any:
     return None if shape.is_empty else shapely.force_2d(shape).__geo_interface__
 
 
-def _system(row: dict[str, Any]) -> str | None:
+def _system(row: dict[str, Any], path: Path) -> str | None:
+    if row["layer_srs"] == _UNDEFINED_CARTESIAN:
+        raise BadRequest(
+            f"{path} is in an undefined Cartesian system, so its coordinates are not degrees and"
+            " have no place on the Earth; assign the layer its reference system"
+        )
+    if row["srs_name"] is None and row["layer_srs"]:
+        raise BadRequest(f"{path} does not define its reference system {row['layer_srs']}")
     if str(row["organization"]).upper() == "EPSG":
         return f"EPSG:{row['organization_coordsys_id']}"
     if str(row["srs_name"]).lower() in _UNDEFINED:

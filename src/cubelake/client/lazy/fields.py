@@ -78,17 +78,16 @@ class Fields(LazyArray):
     ) -> None:
         self._source, self._ground, self._tracks = source, ground, tracks
         self._keys, self._times = len(keys), times
-        self.shape, self.dtype = (*keys, *times, *ground.shape), np.dtype(np.float64)
+        self.shape, self.dtype = (*times, *keys, *ground.shape), np.dtype(np.float64)
 
     def read(self, taken: list[Ints]) -> NDArray:
         if (count := math.prod(map(len, taken))) > MOST_VALUES:
             raise TooLarge(f"this would read {count:,} values at once: select less, or use chunks")
-        keys, rest = taken[: self._keys], taken[self._keys :]
-        times = flattened(rest[: len(self._times)], self._times)
-        places = flattened(rest[len(self._times) :], self._ground.shape)
-        out = Budget(None).matrix(math.prod(map(len, keys)) * len(times), len(places))
+        times, rest = flattened(taken[: len(self._times)], self._times), taken[len(self._times) :]
+        keys, places = rest[: self._keys], flattened(rest[self._keys :], self._ground.shape)
+        out = Budget(None).matrix(len(times) * math.prod(map(len, keys)), len(places))
         out.fill(np.nan)
-        planes = out.reshape(*map(len, keys), len(times), len(places))
+        planes = np.moveaxis(out.reshape(len(times), *map(len, keys), len(places)), 0, -2)
         alike: dict[tuple, list[_Wanted]] = {}
         for own in self._wanted(keys, times, planes):
             alike.setdefault((*sorted(own.variable.key), own.variable.axes), []).append(own)

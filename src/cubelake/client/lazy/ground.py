@@ -10,19 +10,51 @@ import numpy as np
 from numpy.typing import NDArray
 from xarray.core.indexing import LazilyIndexedArray
 
-from cubelake.client.export.places import AREA, EAST, INDEX, NORTH, Places, axes_of
+from cubelake.client.export.places import AREA, EAST, INDEX, NORTH, Places, axes_of, patch_of
 from cubelake.client.lazy.arrays import LazyArray, flattened
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series
+from cubelake.errors import Missing
 from cubelake.geometry import Points, parse_feature
 from cubelake.geometry.grids.base import FoundCells, Grid
-from cubelake.geometry.selection import cells_under, grids, stations_on
-from cubelake.geometry.sphere import fold, running_on, separation
-from cubelake.model.arrays import Floats, Ints
+from cubelake.geometry.patches import Patch, cells_at, nearest_within, positions_in
+from cubelake.geometry.selection import OffGrid, cells_under, grids
+from cubelake.geometry.sphere import fold, running_on
+from cubelake.model.arrays import Flags, Floats, Ints
 from cubelake.model.field import GridSpec
+from cubelake.model.reduction import UNCOVERED
 
 MOST_POINTS = 20_000  # More cells than this are asked for as an area.
 _MARGIN = 1e-7  # degrees
+_MOST_SHOWN = 10
+
+
+class OutsideView(OffGrid, KeyError):
+    """Points have no cell in a view, and `missing` lists them. xarray's users expect a KeyError."""
+
+    __str__ = OffGrid.__str__
+
+    @classmethod
+    def check(cls, held: Flags, **coordinates: Floats) -> None:
+        """Raises unless every point is `held`."""
+        missing = [
+            Missing(
+                {"point": str(number + 1)}
+                | {name: f"{own[number]:.10g}" for name, own in coordinates.items()},
+                UNCOVERED,
+            )
+            for number in np.flatnonzero(~held).tolist()
+        ]
+        if missing:
+            remedy = 'Select with method="nearest", and a `tolerance` in degrees to reach further.'
+            raise cls.listing(missing, remedy)
+
+    @classmethod
+    def listing(cls, missing: list[Missing], remedy: str) -> "OutsideView":
+        lines = [f"  {entry}" for entry in missing[:_MOST_SHOWN]]
+        lines += [f"  and {len(missing) - _MOST_SHOWN:,} more"] * (len(missing) > _MOST_SHOWN)
+        head = "these points have no cell in the view:"
+        return cls("\n".join([head, *lines, remedy]), missing=missing)
 
 
 class Way(NamedTuple):
@@ -37,6 +69,11 @@ class HorizontalAxes(ABC):
 
     @property
     @abstractmethod
+    def spec(self) -> GridSpec | None:
+        """The grid that the places are cells of, unless they are points."""
+
+    @property
+    @abstractmethod
     def name(self) -> object:
         """Equal for equal grounds."""
 
@@ -45,7 +82,8 @@ class HorizontalAxes(ABC):
         """The cheapest first. Points fail where cells share a centre, as they do at a pole."""
 
     @abstractmethod
-    def nearest(self, latitude: Floats, longitude: Floats) -> Ints: ...
+    def nearest(self, latitude: Floats, longitude: Floats) -> Ints:
+        """The place of each point's own cell, or -1 if the ground does not have that cell."""
 
     @abstractmethod
     def inside(self, south: float, west: float, north: float, east: float) -> Ints:
@@ -59,6 +97,10 @@ class Whole(HorizontalAxes):
         self._spec = spec
         self._rectangle = own = self.grid.rectangle()
         self.shape = (spec.size,) if own is None else (len(own.y), len(own.x))
+
+    @property
+    def spec(self) -> GridSpec:
+        return self._spec
 
     @property
     def grid(self) -> Grid:
@@ -98,12 +140,12 @@ class Whole(HorizontalAxes):
         yield Way(_box_around(cells) if len(cells.index) else {"area": "global"}, pick)
 
     def nearest(self, latitude: Floats, longitude: Floats) -> Ints:
-        points = Points("position", np.stack([latitude, longitude], axis=1).tobytes())
-        index = stations_on(self.grid, self._spec.name, points).index
+        index = cells_at(self.grid, latitude, longitude)
         if self._rectangle is None:
             return index
-        row, column = self.grid.locate(index)
-        return self._rectangle.rows.argsort()[row] * self.shape[1] + column % self.shape[1]
+        row, column = self.grid.locate(index.clip(0))
+        places = self._rectangle.rows.argsort()[row] * self.shape[1] + column % self.shape[1]
+        return np.where(index < 0, -1, places)
 
     def inside(self, south: float, west: float, north: float, east: float) -> Ints:
         box: Any = parse_feature({"type": "boundingbox", "points": [[south, west], [north, east]]})
@@ -133,18 +175,29 @@ class FeatureAxes(HorizontalAxes):
     columns: Ints  # of the feature's answer, for each place; -1 for a place outside it
     cells: FoundCells  # of each column
     as_points: dict[str, str] | None  # what points need besides, unless they are cells of a grid
+    spots: Ints  # the place of each column
+    patch: Patch | None  # unless the places are points
+    has_strays: bool  # whether some point is off a grid
 
     @classmethod
     def of(cls, keys: dict[str, Any], result: Extraction, places: Places) -> "FeatureAxes":
         first = result.series()[0]
         cells, as_points = FoundCells(first.index, first.latitude, first.longitude), None
+        patch = patch_of(first)
         if first.interpolation:
             as_points = {"interpolation": keys.get("interpolation", "linear")}
         elif isinstance(result.feature, Points):
             cells, as_points = FoundCells(first.index, *result.feature.coordinates.T), {}
+        spots = np.arange(len(first.index)) if places.spots is None else places.spots
         columns = np.full(places.size, -1)
-        columns[slice(None) if places.spots is None else places.spots] = np.arange(len(first.index))
-        return cls(keys, tuple(places.sizes.values()), columns, cells, as_points)
+        columns[spots] = np.arange(len(spots))
+        has_strays = any("point" in entry.key for entry in result.missing)
+        shape = tuple(places.sizes.values())
+        return cls(keys, shape, columns, cells, as_points, spots, patch, has_strays)
+
+    @property
+    def spec(self) -> GridSpec | None:
+        return self.patch.spec if self.patch else None
 
     @property
     def name(self) -> object:
@@ -155,7 +208,7 @@ class FeatureAxes(HorizontalAxes):
         columns = self.columns[places[inside]]
         cells = self.cells.take(columns)
         pick = _padded(partial(_by_index, cells.index), inside)
-        if 0 < len(columns) <= min(MOST_POINTS, len(self.cells.index) // 2):
+        if 0 < len(columns) <= min(MOST_POINTS, len(self.cells.index) // 2) and not self.has_strays:
             if self.as_points is None:
                 yield Way(_points(cells), pick)
             else:
@@ -163,10 +216,11 @@ class FeatureAxes(HorizontalAxes):
         yield Way(self.keys, _padded(lambda series: series.values.take(columns, axis=1), inside))
 
     def nearest(self, latitude: Floats, longitude: Floats) -> Ints:
-        points = zip(latitude, longitude, strict=True)
-        columns = [separation(*point, *self.cells[1:]).argmin() for point in points]
-        order = self.columns.argsort()
-        return order[self.columns.searchsorted(columns, sorter=order)]
+        if self.patch:
+            columns = self.patch.columns_at(latitude, longitude)
+        else:
+            columns = nearest_within(self.cells[1:], latitude, longitude, 0)
+        return np.where(columns < 0, -1, self.spots[columns])
 
     def inside(self, south: float, west: float, north: float, east: float) -> Ints:
         _, latitude, longitude = self.cells
@@ -188,9 +242,8 @@ def _box_around(cells: FoundCells) -> dict[str, Any]:
 def _by_index(index: Ints, series: Series) -> Floats | None:
     if np.array_equal(index, series.index):
         return series.values
-    order = series.index.argsort()
-    columns = order[series.index.searchsorted(index, sorter=order).clip(max=len(order) - 1)]
-    return series.values.take(columns, axis=1) if (series.index[columns] == index).all() else None
+    columns = positions_in(series.index, index)
+    return series.values.take(columns, axis=1) if (columns >= 0).all() else None
 
 
 def _padded(pick: Callable[[Series], Floats | None], held: NDArray) -> Callable[..., Floats | None]:

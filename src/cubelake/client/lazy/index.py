@@ -1,7 +1,12 @@
-"""Lets `sel` find cells by latitude and longitude, where those are no dimensions."""
+"""Lets `sel` find cells by latitude and longitude, where those are no dimensions.
+
+A point gets the cell that `extract` would give it. If the view lacks that cell, the point is
+listed in an error, since the nearest cell that the view does have may be anywhere.
+"""
 
 import math
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable, Iterable, Mapping, Sequence
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -9,50 +14,144 @@ import pandas as pd
 import xarray as xr
 from xarray.core.indexing import IndexSelResult
 
-from cubelake.client.lazy.ground import HorizontalAxes
+from cubelake.client.lazy.ground import HorizontalAxes, OutsideView
+from cubelake.geometry.patches import nearest_within, positions_in
+from cubelake.model.arrays import Floats, Ints
 
 _USAGE = 'give both latitude and longitude with method="nearest", or, along `cell`, slices of them'
 
 
+@dataclass(frozen=True, eq=False, repr=False)
 class CellIndex(xr.Index):
-    """It describes the whole ground, so a selection of cells no longer has it."""
+    """It follows selections of cells, so a view can be narrowed step by step."""
 
-    def __init__(self, ground: HorizontalAxes, dimensions: tuple[Hashable, ...]) -> None:
-        self._ground, self._dimensions = ground, dimensions
+    ground: HorizontalAxes
+    coordinates: dict[Hashable, xr.Variable]  # the latitudes, then the longitudes
+    taken: tuple[Ints | None, ...]  # what is left of each of the ground's axes; None for all
 
     @classmethod
     def from_variables(
         cls, variables: Mapping[Any, xr.Variable], *, options: Mapping[str, Any]
     ) -> "CellIndex":
-        return cls(options["ground"], variables["latitude"].dims)
+        return cls(options["ground"], dict(variables), (None,) * len(options["ground"].shape))
+
+    @property
+    def _latitude(self) -> xr.Variable:
+        return next(iter(self.coordinates.values()))
+
+    def create_variables(self, variables: Mapping[Any, xr.Variable] | None = None) -> Any:
+        made = {name: own.copy(deep=False) for name, own in self.coordinates.items()}
+        for name, given in (variables or {}).items():
+            made[name].attrs, made[name].encoding = dict(given.attrs), dict(given.encoding)
+        return made
+
+    def _copy(self, deep: bool = True, memo: object = None) -> "CellIndex":
+        return replace(self)  # Nothing in it ever changes.
+
+    def rename(self, name_dict: Mapping[Any, Any], dims_dict: Mapping[Any, Any]) -> "CellIndex":
+        renamed = {name_dict.get(name, name): own for name, own in self.create_variables().items()}
+        for own in renamed.values():
+            own.dims = tuple(dims_dict.get(name, name) for name in own.dims)
+        return replace(self, coordinates=renamed)
+
+    def isel(self, indexers: Mapping[Any, Any]) -> "CellIndex | None":
+        """None once a dimension is dropped or replaced, as it is by a selection of points."""
+        taken = list(self.taken)
+        for name, chosen in indexers.items():
+            is_list = np.ndim(chosen) == 1 and getattr(chosen, "dims", (name,)) == (name,)
+            if not (is_list or isinstance(chosen, slice)):
+                return None
+            axis = self._latitude.dims.index(name)
+            taken[axis] = self._positions(axis)[np.asarray(chosen) if is_list else chosen]
+        coordinates = {name: own.isel(indexers) for name, own in self.coordinates.items()}
+        return CellIndex(self.ground, coordinates, tuple(taken))
+
+    @classmethod
+    def concat(
+        cls,
+        indexes: Sequence["CellIndex"],
+        dim: Hashable,
+        positions: Iterable[Iterable[int]] | None = None,
+    ) -> "CellIndex":
+        first = indexes[0]
+        if any(own.ground.name != first.ground.name for own in indexes):
+            raise ValueError("call drop_indexes(['latitude', 'longitude']) on views that differ")
+        axis, taken = first._latitude.dims.index(dim), list(first.taken)
+        joined = [xr.Variable(dim, own._positions(axis)) for own in indexes]
+        taken[axis] = xr.Variable.concat(joined, dim, positions).values
+        coordinates = {
+            name: xr.Variable.concat([own.coordinates[name] for own in indexes], dim, positions)
+            for name in first.coordinates
+        }
+        return cls(first.ground, coordinates, tuple(taken))
 
     def equals(self, other: xr.Index, *, exclude: object = None) -> bool:
-        return isinstance(other, CellIndex) and other._ground.name == self._ground.name
+        if not isinstance(other, CellIndex):
+            return False
+        if exclude and set(self._latitude.dims) & set(exclude):  # type: ignore[call-overload]
+            return other.ground.name == self.ground.name
+        if other.ground.name == self.ground.name and all(
+            ours is theirs or np.array_equal(self._positions(axis), other._positions(axis))
+            for axis, (ours, theirs) in enumerate(zip(self.taken, other.taken, strict=True))
+        ):
+            return True
+        return all(map(xr.Variable.equals, self.coordinates.values(), other.coordinates.values()))
 
     def to_pandas_index(self) -> pd.Index:
         """Libraries such as xclim look through `indexes`, which fails if one has none."""
-        return pd.RangeIndex(math.prod(self._ground.shape))
+        return pd.RangeIndex(math.prod(self._latitude.shape))
 
     def sel(
-        self, labels: dict[Any, Any], method: str | None = None, tolerance: object = None
+        self, labels: dict[Any, Any], method: str | None = None, tolerance: float | None = None
     ) -> IndexSelResult:
-        north, east = (labels.get(name, slice(None)) for name in ("latitude", "longitude"))
-        slices = isinstance(north, slice) + isinstance(east, slice)
-        if slices == 2 and len(self._dimensions) == 1:
-            return IndexSelResult({self._dimensions[0]: self._inside(north, east)})
-        if slices or method != "nearest" or tolerance is not None:
+        north, east = (labels.get(name, slice(None)) for name in self.coordinates)
+        slices, dimensions = isinstance(north, slice) + isinstance(east, slice), self._latitude.dims
+        if slices == 2 and len(dimensions) == 1:
+            return IndexSelResult({dimensions[0]: self._inside(north, east)})
+        if slices or method != "nearest":
             raise ValueError(_USAGE)
         north, east = xr.broadcast(*map(_labelled, (north, east)))
-        places = self._ground.nearest(*(own.values.ravel().astype(float) for own in (north, east)))
-        found = np.unravel_index(places.reshape(north.shape), self._ground.shape)
+        latitude, longitude = (own.values.ravel().astype(float) for own in (north, east))
+        places = self._find(latitude, longitude, tolerance)
+        found = np.unravel_index(places.reshape(north.shape), self._latitude.shape)
         indexers = [north.copy(data=own) if north.ndim else int(own) for own in found]
-        return IndexSelResult(dict(zip(self._dimensions, indexers, strict=True)))
+        return IndexSelResult(dict(zip(dimensions, indexers, strict=True)))
 
-    def _inside(self, rows: slice, columns: slice) -> np.ndarray:
-        south, north = sorted([_or(rows.start, -90), _or(rows.stop, 90)])
+    def _find(self, latitude: Floats, longitude: Floats, tolerance: float | None) -> Ints:
+        """Each point's place along the flattened axes. Raises OutsideView if one has none."""
+        places = np.full(len(latitude), -1)
+        real = (np.abs(latitude) <= 90) & np.isfinite(longitude)
+        if tolerance is not None:
+            north, east = (own.values.ravel() for own in self.coordinates.values())
+            places[real] = nearest_within((north, east), latitude[real], longitude[real], tolerance)
+        elif real.any():
+            places[real] = self._among_taken(self.ground.nearest(latitude[real], longitude[real]))
+        OutsideView.check(places >= 0, latitude=latitude, longitude=longitude)
+        return places
+
+    def _among_taken(self, places: Ints) -> Ints:
+        along = [
+            own if taken is None else positions_in(taken, own)
+            for own, taken in zip(
+                np.unravel_index(places.clip(0), self.ground.shape), self.taken, strict=True
+            )
+        ]
+        held = (places >= 0) & (np.min(along, axis=0) >= 0)
+        found = np.full(len(places), -1)
+        if held.any():
+            found[held] = np.ravel_multi_index([own[held] for own in along], self._latitude.shape)
+        return found
+
+    def _positions(self, axis: int) -> Ints:
+        taken = self.taken[axis]
+        return np.arange(self.ground.shape[axis]) if taken is None else taken
+
+    def _inside(self, rows: slice, columns: slice) -> Ints:
+        south, north = np.clip(sorted([_or(rows.start, -90), _or(rows.stop, 90)]), -90, 90)
         west = _or(columns.start, 0)
         east = _or(columns.stop, 360)
-        return self._ground.inside(south, west, north, east + 360 * (east < west))
+        places = self.ground.inside(south, west, north, east + 360 * (east < west))
+        return places if self.taken[0] is None else np.flatnonzero(np.isin(self.taken[0], places))
 
 
 def _or(edge: float | None, default: float) -> float:

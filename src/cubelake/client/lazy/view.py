@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping
 from hashlib import sha256
+from itertools import chain
 from typing import Any
 
 import msgspec
@@ -13,13 +14,14 @@ from cubelake.client.export.cube import Cube, KeyAxis
 from cubelake.client.export.dataset import cube_of, labelled, slot
 from cubelake.client.export.places import Places, places_of
 from cubelake.client.inputs.requests import encode_query
+from cubelake.client.lazy.axes import AxisIndex
 from cubelake.client.lazy.chunked import Selectable
 from cubelake.client.lazy.fields import Fields, LazySeries, LazySource, Reader, Timeline
-from cubelake.client.lazy.ground import FeatureAxes, HorizontalAxes, Whole
+from cubelake.client.lazy.ground import FeatureAxes, HorizontalAxes, OutsideView, Whole
 from cubelake.client.lazy.index import CellIndex
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series, merge
-from cubelake.errors import BadRequest, Incomplete, NotFound
+from cubelake.errors import BadRequest, Incomplete, Missing, NotFound
 from cubelake.geometry import needs_coordinates
 from cubelake.host.extras import naming_extras
 from cubelake.protocol.answer import Cells
@@ -42,7 +44,8 @@ class LazyView:
             raise BadRequest("a lazy view has stored fields; `extract` takes `reduce`")
         self._cut = {name: asked.pop(name) for name in _OF_THE_GROUND if name in asked}
         listing = lake.keys(Query(asked, partial))
-        self._ledger = listing.ledger
+        self._ledger, self._partial = listing.ledger, partial
+        self._strays: dict[str, list[Missing]] = {}  # the points that are off each grid
         always = {name: asked[name] for name in _OF_EVERY_READ if name in asked}
         self._source = LazySource(
             lake, always | ({"as_of": listing.snapshot} if listing.snapshot else {})
@@ -106,6 +109,7 @@ class LazyView:
     def _result(self, series: list[Series]) -> Extraction:
         result = Extraction(self._ledger, 0, None, series)
         result.query = self._query
+        result.missing = [*result.missing, *chain.from_iterable(self._strays.values())]
         return result
 
     def _probe(self, series: Series, cut: dict[str, Any]) -> Cells | None:
@@ -115,6 +119,10 @@ class LazyView:
             raise Incomplete(
                 f"the view cannot be opened: {result.missing[0]}", missing=result.missing
             )
+        strays = [entry for entry in result.missing if "point" in entry.key]
+        if strays and not self._partial:
+            raise OutsideView.listing(strays, "Open it with partial=True to get the others.")
+        self._strays[series.key["gridspec"]] = strays
         return result.series()[0].fragments[0].cells
 
 
@@ -154,6 +162,8 @@ def _tiles(places: Places) -> dict[str, int]:
 
 
 def _indexed(dataset: xr.Dataset, places: Places, ground: HorizontalAxes) -> xr.Dataset:
-    if places.sizes.keys() & {"latitude", "point"}:
-        return dataset
-    return dataset.set_xindex(["latitude", "longitude"], CellIndex, ground=ground)
+    if "latitude" not in places.sizes:
+        return dataset.set_xindex(["latitude", "longitude"], CellIndex, ground=ground)
+    for name in places.sizes:
+        dataset = dataset.drop_indexes(name).set_xindex(name, AxisIndex, spec=ground.spec)
+    return dataset

@@ -1,5 +1,6 @@
 """Kept HTTP connections to one gateway, which notice when it has stopped."""
 
+import base64
 import contextlib
 import http.client
 import io
@@ -13,7 +14,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
-from urllib.parse import SplitResult, urlsplit
+from urllib.parse import SplitResult, unquote_to_bytes, urlsplit
 
 from cubelake.errors import BadRequest
 from cubelake.host.sockets import was_closed
@@ -153,7 +154,7 @@ class Endpoint:
             first_hop = (proxy.hostname or "", proxy.port or 80) if proxy else (host, port)
             opened = http.client.HTTPSConnection(*first_hop, timeout=timeout, context=self._tls())
             if proxy:
-                opened.set_tunnel(host, port or 443)
+                opened.set_tunnel(host, port or 443, _credentials(proxy))
         opened.connect()
         return opened
 
@@ -189,4 +190,20 @@ def proxy_for(host: str) -> SplitResult | None:
     proxy = urllib.request.getproxies().get("https")
     if loopback or not proxy or urllib.request.proxy_bypass(host):
         return None
-    return urlsplit(proxy if "//" in proxy else f"//{proxy}")
+    with contextlib.suppress(ValueError):  # Its message could show a part of the password.
+        address = urlsplit(proxy if "//" in proxy else f"//{proxy}")
+        after_host = address.path + address.query + address.fragment
+        if address.hostname and address.port != 0 and "@" not in after_host:
+            return address
+    raise BadRequest(
+        "https_proxy is not of the form http://USER:PASSWORD@HOST:PORT;"
+        " in a password, write / as %2F, ? as %3F and # as %23"
+    )
+
+
+def _credentials(proxy: SplitResult) -> dict[str, str]:
+    """Headers for the proxy alone, since they go with CONNECT and not through the tunnel."""
+    if proxy.username is None:
+        return {}
+    pair = unquote_to_bytes(f"{proxy.username}:{proxy.password or ''}")
+    return {"Proxy-Authorization": f"Basic {base64.b64encode(pair).decode()}"}

@@ -8,7 +8,7 @@ import numpy as np
 from cubelake.client.results.ledger import Fragment
 from cubelake.client.results.memory import Budget
 from cubelake.client.results.regions import Region, SentQuery
-from cubelake.client.results.series import Series
+from cubelake.client.results.series import Series, in_order, labels_of
 from cubelake.client.results.statistics import Reduced
 from cubelake.errors import Unavailable
 from cubelake.model.arrays import Buffer, Floats, Ints
@@ -136,7 +136,7 @@ class ReducedAssembly:
         shares = self._reach[flow.grid][0].shares
         for own in rows.values():
             if self._basis.points and flow.inputs[0].parts:
-                own.values = own.values.take(self._order(flow.grid), axis=2)
+                own.values = in_order(own.values, self._order(flow.grid))
             if shares and flow.over_area:
                 cover = np.ones(own.values.shape[1:]) if own.cover is None else own.cover
                 own.cover = cover * np.frombuffer(shares)
@@ -194,8 +194,8 @@ class ReducedAssembly:
         if cells is None or cells.order is None:
             return cells
         order = self._order(track.grid)
-        columns = cells.index, cells.latitude, cells.longitude
-        index, north, east = (np.frombuffer(own, "<i8")[order].tobytes() for own in columns)
+        names = "index", "latitude", "longitude"
+        index, north, east = (labels_of(cells, name, "<i8")[order].tobytes() for name in names)
         return Cells(len(order), index, north, east)
 
 

@@ -75,7 +75,10 @@ class Series:
             self.steps, self.whole = reduced.steps, reduced.whole
             self.variable = reduced.describe(self.variable)
         if cells and cells.blend:
-            self._blender = Blender.of(cells.blend, self.meaning.quantity, bool(reduced))
+            from cubelake.geometry.interpolation import blend_for
+
+            blend = blend_for(fragments[0].variable, cells.blend)
+            self._blender = Blender.of(blend, self.meaning.quantity, bool(reduced))
             self.cells, self.interpolation = cells.blend.places, self._blender.method
             name = f"{self.variable.long_name or self.name}, interpolated ({self.interpolation})"
             self.variable = msgspec.structs.replace(self.variable, long_name=name)
@@ -217,7 +220,7 @@ class Series:
         """`values[start:stop]`, without touching the rest."""
         block = self._slice(start, stop) if self._is_end_to_end else self._gather(start, stop)
         if self._order is not None:
-            block = block.take(self._order, axis=1)
+            block = in_order(block, self._order)
         if self._blender:
             block = self._blender(block)
         return block if self.on_path is None else np.where(self.on_path[start:stop], block, np.nan)
@@ -282,8 +285,23 @@ class Series:
     def _per_cell(self, name: str, dtype: str) -> NDArray:
         if self.region:
             return getattr(self.region.centres, name)
-        column = np.frombuffer(getattr(self.cells, name), dtype)
+        assert self.cells
+        column = labels_of(self.cells, name, dtype)
         return column if self._order is None else column[self._order]
+
+
+def in_order(values: NDArray, order: Ints) -> NDArray:
+    """The column of each point. Those past the last are of points off the grid, and are NaN."""
+    taken = values.take(order, axis=-1, mode="clip")
+    if len(strays := np.flatnonzero(order >= values.shape[-1])):
+        taken[..., strays] = np.nan
+    return taken
+
+
+def labels_of(cells: Cells, name: str, dtype: str) -> NDArray:
+    """The `index`, `latitude` or `longitude` of each column, and of each point off the grid."""
+    packed = getattr(cells, name)
+    return np.frombuffer(packed + getattr(cells.strays, name) if cells.strays else packed, dtype)
 
 
 def _run_of(fragment: Fragment) -> slice | None:

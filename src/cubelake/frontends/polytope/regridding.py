@@ -13,7 +13,13 @@ from cubelake.errors import BadRequest, Missing, TooLarge
 from cubelake.geometry.areas import Box
 from cubelake.geometry.arrays import batches
 from cubelake.geometry.grids.base import FoundCells
-from cubelake.geometry.interpolation import check_regriddable, stencil_of
+from cubelake.geometry.interpolation import (
+    caps_of,
+    check_regriddable,
+    stencil_of,
+    turns_at_poles,
+    with_caps,
+)
 from cubelake.geometry.limits import MAX_TARGETS
 from cubelake.geometry.selection import area_of, cells_under, grids
 from cubelake.geometry.targets import count_about, target_grid
@@ -98,7 +104,10 @@ def _from_whole_fields(
         source, stored = grids.get(header.grid), grib.decode(original)[None]
         values, quantity = np.empty(len(index)), meaning_of(header.variable).quantity
         for some in batches(len(index), _BATCH):
-            stencil = stencil_of(source, grids.get(target).at(index[some]), method)
+            places = grids.get(target).at(index[some])
+            stencil = stencil_of(source, places, method)
+            if not turns_at_poles(header.variable):
+                stencil = with_caps(stencil, *caps_of(source, places, stencil))
             values[some] = Blender(*stencil, quantity)(stored)[0]
         yield new_grid.message(original, values, derived=True)
     originals.unlink()

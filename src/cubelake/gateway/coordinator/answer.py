@@ -17,8 +17,9 @@ from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.histories import snapshot_of, unheard_restarts
 from cubelake.gateway.coordinator.judging import Evidence, Judge, Ruling
 from cubelake.gateway.coordinator.site_stream import Outlet, SiteOrder, SiteStream
+from cubelake.gateway.coordinator.strays import stray_points
 from cubelake.gateway.other_sites.routes import Routes
-from cubelake.gateway.reading.calls import Digests
+from cubelake.gateway.reading.calls import STRAYS, Digests
 from cubelake.gateway.simulations.calls import Tell
 from cubelake.gateway.simulations.reconciling import note_rivals
 from cubelake.grib.naming.streams import simulation_name
@@ -141,7 +142,7 @@ class Answer:
         """Fields on silent nodes are given up last, since another gateway may reach them."""
         if (self._order.request.as_of or {}).get(name) == NOT_HEARD:
             return
-        tolerated = [LOST, UNCOVERED] + [UNREACHABLE] * last_try
+        tolerated = [LOST, UNCOVERED] + [UNREACHABLE] * last_try + [STRAYS] * self._order.partial
         try:
             self._streams[name] = await SiteStream.open(
                 self._routes, name, self._order, self._admission, tolerated, eager=bool(self._place)
@@ -242,7 +243,9 @@ class Answer:
             self._ruling, self._ruled_on = ruling, evidence
 
     async def _rule(self, evidence: Evidence) -> Ruling:
-        return await self._judge.rule(evidence)
+        ruling = await self._judge.rule(evidence)
+        strays = stray_points(evidence.request.feature, evidence.site_results, ruling.omitted)
+        return replace(ruling, missing=ruling.missing + strays) if strays else ruling
 
     async def _compare(self, twin: query.Twin, evidence: Evidence) -> None:
         """Two sites must agree on a key that both hold. One that cannot say is withdrawn."""

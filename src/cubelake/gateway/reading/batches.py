@@ -13,7 +13,7 @@ from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import NodesSilent, TooLarge, Unavailable
 from cubelake.flow.threads import Threads
-from cubelake.gateway.reading.calls import OpenResult, ShortBatch
+from cubelake.gateway.reading.calls import STRAYS, OpenResult, ShortBatch
 from cubelake.gateway.reading.fetching.fanout import Fetched
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.gridfiles import GridFiles
@@ -162,11 +162,13 @@ class Batcher:
             facts = grid, feature, coordinates, reduction, call.request_id, sealed
             read, site_result.reach[grid.name] = await self._threads.run(_over_area, *facts)
             return read
+        partial = STRAYS in call.tolerated
         if how := call.request.interpolation:
             _check_no_components(site_result, grid, how)
-            found = await self._threads.run(select_to_interpolate, grid, feature, coordinates, how)
+            asked = grid, feature, coordinates, how, partial
+            found = await self._threads.run(select_to_interpolate, *asked)
         else:
-            found = await self._select(grid, feature, coordinates)
+            found = await self._select(grid, feature, coordinates, partial)
         selection, site_result.cells[grid.name] = found
         read = _values(selection.ranges, call.request_id)
         if reduction:
@@ -175,20 +177,27 @@ class Batcher:
         return read
 
     async def _select(
-        self, grid: GridSpec, feature: geometry.Feature, coordinates: Coordinates | None
+        self,
+        grid: GridSpec,
+        feature: geometry.Feature,
+        coordinates: Coordinates | None,
+        partial: bool,
     ) -> tuple[geometry.Selection, Cells]:
         one_point = geometry.is_points(feature) and len(feature.coordinates) == 1
         if one_point and coordinates is None and grid.name == self._latest_grid:
             return _selected(grid, feature, None)  # It takes less than waking a thread does.
-        found = await self._threads.run(_selected, grid, feature, coordinates)
+        found = await self._threads.run(_selected, grid, feature, coordinates, partial)
         self._latest_grid = grid.name
         return found
 
 
 def _selected(
-    grid: GridSpec, feature: geometry.Feature, coordinates: Coordinates | None
+    grid: GridSpec,
+    feature: geometry.Feature,
+    coordinates: Coordinates | None,
+    partial: bool = False,
 ) -> tuple[geometry.Selection, Cells]:
-    selection = geometry.select(grid, feature, coordinates)
+    selection = geometry.select(grid, feature, coordinates, partial)
     return selection, selection.described(grid)
 
 

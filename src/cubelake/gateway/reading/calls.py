@@ -17,6 +17,7 @@ from cubelake.security.tokens import Projects
 from cubelake.transport import Call
 
 Want = Literal["values", "messages", "keys", "cost"]
+STRAYS = "strays"  # Tolerated by an entry gateway that lists the points which are off a grid.
 
 
 class ResultHistory(msgspec.Struct):

@@ -65,6 +65,12 @@ class Grid(ABC):
     def at(self, index: Ints) -> FoundCells:
         return self.cells(*self.locate(index))
 
+    def towards_poles(self, latitude: Floats) -> tuple[Floats, Ints]:
+        """For points between a last row and a pole that has no cell: the share of the way that
+        each is from the row to the pole, and four cells around that pole. Others have share 0.
+        """
+        return np.zeros(len(latitude)), np.zeros((len(latitude), 4), np.int64)
+
     def corners(self, cells: FoundCells) -> tuple[Floats, Floats]:
         """[cell, corner]: latitudes and longitudes, anticlockwise."""
         raise NotImplementedError

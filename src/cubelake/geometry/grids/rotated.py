@@ -7,7 +7,7 @@ from cubelake.geometry.grids.base import FoundCells, Rectangle
 from cubelake.geometry.grids.lattice import Lattice
 from cubelake.geometry.grids.rows import RowGrid
 from cubelake.geometry.grids.scattered import ScatteredGrid
-from cubelake.geometry.sphere import fold, tidy, to_degrees, to_vectors
+from cubelake.geometry.sphere import EARTH_RADIUS, fold, tidy, to_degrees, to_vectors
 from cubelake.model.arrays import Flags, Floats, Ints
 
 
@@ -59,6 +59,7 @@ class RotatedGrid(ScatteredGrid, Lattice):
             "grid_mapping_name": "rotated_latitude_longitude",
             "grid_north_pole_latitude": self._pole[0],
             "grid_north_pole_longitude": self._pole[1],
+            "earth_radius": EARTH_RADIUS,  # Without it, GDAL does not place the grid.
         }
         return own._replace(x=tidy(own.x - 360 * (own.x[0] >= 180)), mapping=mapping)
 

@@ -92,12 +92,27 @@ class RowGrid(Grid):
         closed = (lap + 0.5) * step > 360
         lead = np.where(closed, 0, 180 - width / 2)
         place = ((longitude[:, None] - self._west[row] + lead) % 360 - lead) / step
-        place = np.minimum(place, np.where(closed, lap, lap - 1))
+        # The gap that closes a circle need not be a whole step.
+        beyond = np.maximum(place - (lap - 1), 0)
+        gap = np.where(np.abs(lap * step - 360) < TOLERANCE, 1, 360 / step - (lap - 1))
+        place = np.minimum(place - beyond + closed * beyond / gap, lap)
         column, along = between(np.arange(self._lap.max() + 1.0), place.T.ravel())
         column = column.reshape(2, -1, 2).swapaxes(0, 1)
         along = along.reshape(2, -1, 2).swapaxes(0, 1)
         index = self._storage(self._filled[row][:, :, None], column % lap[:, :, None])
         return index.reshape(-1, 4), (across[:, :, None] * along).reshape(-1, 4)
+
+    def towards_poles(self, latitude: Floats) -> tuple[Floats, Ints]:
+        shares, quarters = super().towards_poles(latitude)
+        for row, pole in ((0, -90), (-1, 90)):
+            last, lap = self._latitude[row], self._lap[row]
+            is_reached = self._extent is None or pole in self._extent[:2]
+            if last != pole and is_reached and (lap + 0.5) * self._step[row] > 360:
+                share = (latitude - last) / (pole - last)
+                shares[share > 0] = share[share > 0]
+                ring = self._storage(self._filled[[row] * 4], np.arange(4) * lap // 4)
+                quarters[share > 0] = ring
+        return shares, quarters
 
     def everything(self) -> FoundCells:
         return self._numbered(np.arange(self.size))

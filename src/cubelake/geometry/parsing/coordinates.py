@@ -12,9 +12,10 @@ import msgspec
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.geometry.features import LAT, LON, Polygons
+from cubelake.geometry.features import LAT, LON, Polygons, X
 from cubelake.geometry.limits import MAX_LONGITUDE, MAX_VERTICES, check_limit
-from cubelake.geometry.parsing.seam import across_seam, holes_into_place
+from cubelake.geometry.parsing.poles import around_a_pole, goes_round
+from cubelake.geometry.parsing.seam import Counts, across_seam, holes_into_place
 from cubelake.model.arrays import Floats
 
 LAT_LON = ("latitude", "longitude")
@@ -149,14 +150,44 @@ def read_polygons(
         if not is_list(part) or not len(part) or not all(map(is_list, part)):
             raise BadRequest(f"{what} must hold rings of coordinates, not {shown(part)}")
     rings = list(chain.from_iterable(parts))
-    lengths = np.array([len(ring) for ring in rings], dtype=np.int32)
+    lengths: Counts = np.array([len(ring) for ring in rings], dtype=np.int32)
     check_limit(int(lengths.sum()), MAX_VERTICES, "vertices")
     vertices = read_rows(list(chain.from_iterable(rings)), axes, what, heights=heights)
     if lengths.min() < 3:
         raise BadRequest(f"{what}: a ring needs at least 3 vertices, and one has {lengths.min()}")
-    owners = np.repeat(np.arange(len(parts), dtype=np.int32), [len(part) for part in parts])
+    owners: Counts = np.repeat(np.arange(len(parts), dtype=np.int32), list(map(len, parts)))
     if kind == "polygon" and np.ptp(vertices[:, LON]) > 180:
+        edge = f"an edge of {what}"
+        vertices, lengths, owners = _with_poles_enclosed(vertices, lengths, owners, edge)
         written = vertices[:, LON].copy()
-        across_seam(vertices, lengths, True, f"an edge of {what}")
+        across_seam(vertices, lengths, True, edge)
         holes_into_place(vertices, lengths, owners, written)
     return Polygons(kind, vertices.tobytes(), lengths.tobytes(), owners.tobytes())
+
+
+def _with_poles_enclosed(
+    vertices: Floats, lengths: Counts, owners: Counts, what: str
+) -> tuple[Floats, Counts, Counts]:
+    """Redraws each part that has a ring around a pole, so that it runs along that pole."""
+    starts = lengths.cumsum() - lengths
+    east, west = (end.reduceat(vertices[:, LON], starts) for end in (np.maximum, np.minimum))
+    polar = {
+        owners.item(ring)
+        for ring in np.flatnonzero(east - west > 180)
+        if goes_round(vertices[starts[ring] :][: lengths[ring]], what)
+    }
+    if not polar:
+        return vertices, lengths, owners
+    parts: dict[int, list[Floats]] = {}
+    for owner, ring in zip(owners.tolist(), np.split(vertices, starts[1:]), strict=True):
+        parts.setdefault(owner, []).append(ring)
+    for owner in polar:
+        closed = [np.vstack([ring, ring[:1]])[:, ::-1] for ring in parts[owner]]
+        for ring in closed:
+            ring[:, X] += 360 * np.round((np.unwrap(ring[:, X], period=360) - ring[:, X]) / 360)
+        parts[owner] = [np.array(ring)[:, ::-1] for part in around_a_pole(closed) for ring in part]
+        if not parts[owner]:
+            raise BadRequest(f"{what} is in a polygon around a pole that its holes wholly cover")
+    rings = list(chain.from_iterable(parts.values()))
+    owners = np.repeat(np.array(list(parts), np.int32), list(map(len, parts.values())))
+    return np.concatenate(rings), np.array(list(map(len, rings)), np.int32), owners

@@ -12,9 +12,10 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.geometry.features import X, Y
+from cubelake.geometry.features import X
 from cubelake.geometry.limits import MAX_VERTICES, check_limit
 from cubelake.geometry.parsing.coordinates import is_list, read_numbers, shown
+from cubelake.geometry.parsing.poles import around_a_pole
 from cubelake.geometry.sphere import EARTH_RADIUS
 from cubelake.model.arrays import Floats, aranges
 
@@ -156,24 +157,8 @@ class _Redrawing:
         tables = [self._table(ring) for ring in part]
         rings = [self._line(np.vstack([table, table[:1]])) for table in tables]
         if any(abs(ring[-1, 0] - ring[0, 0]) > 180 for ring in rings):
-            return _around_a_pole(rings)
+            return around_a_pole(rings)
         if self._bends:
             for hole in rings[1:]:
                 hole[:, X] += 360 * round((rings[0][:, X].mean() - hole[:, X].mean()) / 360)
         return [[ring[:-1].tolist() for ring in rings]]
-
-
-def _around_a_pole(rings: list[Floats]) -> list[Any]:
-    """A ring that goes round the globe is closed along its pole. All are cut at the date line."""
-    import shapely
-
-    def filled(ring: Floats) -> shapely.Geometry:
-        if abs(ring[-1, 0] - ring[0, 0]) > 180:
-            pole = math.copysign(90, ring[1:, Y] @ np.abs(np.diff(ring[:, X])))
-            ring = np.vstack([ring, [ring[-1, 0], pole], [ring[0, 0], pole]])
-        copies = [shapely.Polygon(ring + np.array([360 * turn, 0])) for turn in range(-2, 3)]
-        whole = shapely.union_all(shapely.make_valid(copies, method="structure"), grid_size=1e-10)
-        return whole.intersection(shapely.box(-180, -90, 180, 90))
-
-    area = functools.reduce(shapely.difference, map(filled, rings))
-    return [part.__geo_interface__["coordinates"] for part in shapely.get_parts(area) if part.area]

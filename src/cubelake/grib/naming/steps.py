@@ -1,5 +1,6 @@
 """The step and period that a message's octets give, in either edition."""
 
+from datetime import datetime
 from typing import NamedTuple
 
 from cubelake.errors import BadGrib
@@ -8,6 +9,7 @@ from cubelake.model.dating import STEP_MONTH, STEP_YEAR
 from cubelake.model.moments import DAY
 
 HOUR = 3600
+PARTS = "year", "month", "day", "hour", "minute", "second"
 _YEARS = {4: 1, 5: 10, 6: 30, 7: 100}
 _MONTH_UNIT = 3
 _COMMON_UNITS = {0: 60, 1: HOUR, 2: DAY, 10: 3 * HOUR, 11: 6 * HOUR, 12: 12 * HOUR}
@@ -55,6 +57,7 @@ class TimeRange(NamedTuple):
     length: int
     calendar: str
     is_known: bool = True  # whether its length could be read
+    runs_backwards: bool = False  # its length was written as a negative number
 
 
 def seconds(edition: int, amount: int, unit: int | None) -> int:
@@ -85,8 +88,23 @@ def read_steps(handle: Handle, product: memoryview) -> Steps:
     if not all(each.is_known for each in ranges):
         raise UnknownTime("the length of the period is unknown")
     own = next((each for each in ranges if each.increment == _WITHIN_ONE_RUN), ranges[0])
+    if own.runs_backwards:
+        start = _end_of_backward_period(handle, start, own.length) - own.length
     end = start if own.increment == _SUCCESSIVE_RUNS else start + own.length
     return Steps(start, end, own.length, own.calendar)
+
+
+def _end_of_backward_period(handle: Handle, step: int, length: int) -> int:
+    """Its producer states either end of it as the end, and ecCodes takes that for its time."""
+    run = [handle.integer(name) or 0 for name in PARTS]
+    end = [handle.integer(f"{name}OfEndOfOverallTimeInterval") or 0 for name in PARTS]
+    try:
+        stated = (datetime(*end) - datetime(*run)).total_seconds()  # type: ignore[arg-type]
+    except ValueError:
+        stated = None
+    if stated not in (step, step - length) and 2**32 - 1 in handle.integers("lengthOfTimeRange"):
+        raise UnknownTime("the length of the period is missing")  # which is spelled as -1 is
+    return step - length if stated == step - length else step
 
 
 def time_ranges(handle: Handle) -> list[TimeRange]:
@@ -101,8 +119,11 @@ def time_ranges(handle: Handle) -> list[TimeRange]:
 def _time_range(process: int, increment: int, length: int, unit: int) -> TimeRange:
     if unit == _NO_UNIT:
         return TimeRange(process, increment, 0, "")
+    backwards = length >= 2**31
+    length = 2**32 - length if backwards else length  # as two's complement
     try:
-        return TimeRange(process, increment, seconds(2, length, unit), _calendar(length, unit))
+        known = seconds(2, length, unit), _calendar(length, unit)
+        return TimeRange(process, increment, *known, runs_backwards=backwards)
     except UnknownTime:
         return TimeRange(process, increment, 0, "", is_known=False)
 

@@ -34,6 +34,7 @@ _GRIB2_BLANKS = {
     "numberOfMissingInStatisticalProcess": 4,
 }
 _TWO_OCTET_STEP = 44  # the one product template whose forecastTime may be short
+_LENGTH_AFTER_END = 15  # octets from the end of a period to its length
 
 
 class Clock(NamedTuple):
@@ -97,7 +98,9 @@ class TimeOctets(NamedTuple):
             if self.end_at is not None:
                 end = _REFERENCE_TIME.unpack_from(product, self.end_at)
                 whole_months = end[2:] == when[2:] and when[2] <= 28 and not start
-                period = repr((_stated_length(when, start, end), whole_months)).encode()
+                backwards = bytes(product[self.end_at + _LENGTH_AFTER_END :][:1]) >= b"\x80"
+                length = _stated_length(when, start, end, backwards)
+                period = repr((length, whole_months, start * backwards)).encode()
             rest = field.identification
             yearless = b"y" if when[0] in (0, 65535) else b"-"
             header = (yearless, period, field.indicator[6:8], rest[:12], rest[19:], field.local)
@@ -123,9 +126,13 @@ class TimeOctets(NamedTuple):
         return moved
 
 
-def _stated_length(when: tuple[int, ...], start: int, end: tuple[int, ...]) -> int | None:
+def _stated_length(
+    when: tuple[int, ...], start: int, end: tuple[int, ...], backwards: bool
+) -> int | None:
     reference, stated = valid_timestamp(when), valid_timestamp(end)
-    if reference is None or stated is None or is_stale(stated, reference, start):
+    if reference is None or stated is None:
+        return None
+    if is_stale(stated, reference, start) and not backwards:
         return None
     return stated - reference - start
 

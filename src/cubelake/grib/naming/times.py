@@ -6,13 +6,19 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.grib.codes import Handle
-from cubelake.grib.naming.steps import Steps, UnknownTime, read_steps, stated_steps, time_ranges
+from cubelake.grib.naming.steps import (
+    PARTS,
+    Steps,
+    UnknownTime,
+    read_steps,
+    stated_steps,
+    time_ranges,
+)
 from cubelake.model.dating import MONTHLY_STREAMS, STEP_YEAR, dating_of
 from cubelake.model.field import FROM_START, UNDATED_AXES, UNDATED_KEY, Variable
 from cubelake.model.moments import DAY, TIME_AXES, Moments
 from cubelake.query.parse.spelling import EPOCH_DAY, timespan_text
 
-_PARTS = "year", "month", "day", "hour", "minute", "second"
 _FURTHEST_END = 7 * DAY  # beyond a period's own length
 
 
@@ -61,7 +67,7 @@ def is_stale(stated_end: int, reference: int, start: int) -> bool:
 
 
 def read_timing(handle: Handle, product: memoryview, mars: dict[str, str]) -> TimeKeys:
-    own = tuple(handle.integer(name) or 0 for name in _PARTS)
+    own = tuple(handle.integer(name) or 0 for name in PARTS)
     try:
         return _dated(handle, read_steps(handle, product), mars, own)
     except UnknownTime:
@@ -125,7 +131,7 @@ def _stated_end(handle: Handle, steps: Steps, reference: int) -> int | None:
     if handle.integer("edition") == 1:
         return None if steps.calendar else counted
     end = valid_timestamp(
-        tuple(handle.integer(f"{name}OfEndOfOverallTimeInterval") or 0 for name in _PARTS)
+        tuple(handle.integer(f"{name}OfEndOfOverallTimeInterval") or 0 for name in PARTS)
     )
     if end is None or is_stale(end, reference, steps.start):
         return None

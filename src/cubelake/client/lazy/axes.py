@@ -1,0 +1,142 @@
+"""Lets `sel` find rows and columns where latitude and longitude are dimensions.
+
+xarray's own index takes a longitude for a plain number, so that the nearest to -74 on a grid from
+0 to 358 is 0. It also finds a nearest row or column for a place that is far outside the view.
+"""
+
+from collections.abc import Hashable, Mapping
+from typing import Any, Self
+
+import numpy as np
+import xarray as xr
+from xarray.core.indexing import IndexSelResult
+from xarray.indexes import PandasIndex
+
+from cubelake.client.export.places import EAST
+from cubelake.client.lazy.ground import OutsideView
+from cubelake.geometry.patches import SAME_PLACE
+from cubelake.geometry.selection import grids
+from cubelake.geometry.sphere import tidy
+from cubelake.model.arrays import Floats, Ints
+from cubelake.model.field import GridSpec
+
+_SINGLE_PRECISION = 3e-5  # degrees
+
+
+class _AlignsAsPandasIndex(type):
+    """xarray aligns only indexes of equal types, and a view must mix with any other Dataset."""
+
+    def __eq__(cls, other: object) -> bool:
+        return other is cls or other is PandasIndex
+
+    def __hash__(cls) -> int:
+        return hash(PandasIndex)
+
+
+class AxisIndex(PandasIndex, metaclass=_AlignsAsPandasIndex):
+    """The rows or the columns of a grid. Without a `spec` it is a plain index."""
+
+    spec: GridSpec | None = None
+    is_longitude = False
+
+    @classmethod
+    def from_variables(
+        cls, variables: Mapping[Any, xr.Variable], *, options: Mapping[str, Any]
+    ) -> Self:
+        made: Any = super().from_variables(variables, options={})
+        made.spec, made.is_longitude = options["spec"], "longitude" in variables
+        return made
+
+    @classmethod
+    def concat(cls, indexes: Any, dim: Hashable, positions: Any = None) -> Self:
+        return indexes[0]._replace(PandasIndex.concat(indexes, dim, positions).index)
+
+    def join(self, other: Any, how: str = "inner") -> Self:
+        return self._replace(super().join(other, how).index)
+
+    def _replace(self, index: Any, dim: Hashable | None = None, coord_dtype: Any = None) -> Self:
+        made = super()._replace(index, dim, coord_dtype)
+        made.spec, made.is_longitude = self.spec, self.is_longitude
+        return made
+
+    def sel(
+        self, labels: dict[Any, Any], method: str | None = None, tolerance: Any = None
+    ) -> IndexSelResult:
+        [(name, label)] = labels.items()
+        if isinstance(label, slice):
+            is_span = None not in (label.start, label.stop) and label.step is method is None
+            if is_span and self.spec and len(self.index):
+                return self._between(name, float(label.start), float(label.stop))
+            return super().sel(labels, method, tolerance)
+        asked = np.asarray(label)
+        if not (self.spec and len(self.index)) or asked.dtype.kind not in "iuf":
+            return super().sel(labels, method, tolerance)
+        if method not in (None, "nearest"):
+            return super().sel({name: _like(label, self._turned(asked))}, method, tolerance)
+        wanted = asked.astype(float).ravel()
+        by_cell = method == "nearest" and tolerance is None
+        slack = tolerance or _SINGLE_PRECISION * (asked.dtype == np.float32)
+        found = self._within(self._centres(wanted) if by_cell else wanted, SAME_PLACE + slack)
+        OutsideView.check(found >= 0, **{str(name): wanted})
+        return IndexSelResult({self.dim: _like(label, found.reshape(asked.shape))})
+
+    def _centres(self, degrees: Floats) -> Floats:
+        """Of the grid's row or column that each is in, or NaN off the grid."""
+        assert self.spec
+        grid = grids.get(self.spec)
+        rectangle = grid.rectangle()
+        assert rectangle
+        real = np.isfinite(degrees) if self.is_longitude else np.abs(degrees) <= 90
+        degrees = np.where(real, degrees, 0)
+        if self.is_longitude:
+            widest_row = rectangle.y[np.abs(rectangle.y).argmin()]
+            cells, outside = grid.nearest(np.full(len(degrees), widest_row), degrees)
+        else:
+            cells, outside = grid.nearest(degrees, np.full(len(degrees), rectangle.x[0]))
+        on_grid = real if outside is None else real & ~outside
+        return np.where(on_grid, cells.longitude if self.is_longitude else cells.latitude, np.nan)
+
+    def _within(self, degrees: Floats, reach: float) -> Ints:
+        """The nearest position to each, or -1 if that is out of reach."""
+        values, order = self.index.values, self.index.values.argsort()
+        after = values.searchsorted(self._turned(degrees), sorter=order)
+        either = order[np.stack([after - 1, after]) % len(order)]
+        apart = values[either] - degrees
+        apart = np.abs((apart + 180) % 360 - 180 if self.is_longitude else apart)
+        nearer = apart.argmin(axis=0), np.arange(len(degrees))
+        return np.where(apart[nearer] <= reach, either[nearer], -1)
+
+    def _turned(self, degrees: Floats) -> Floats:
+        """Longitudes, moved by whole turns to where this axis has them."""
+        if not self.is_longitude:
+            return degrees
+        west = self.index.min()
+        return degrees - 360 * np.floor((degrees - west) / 360)
+
+    def _between(self, name: Hashable, start: float, stop: float) -> IndexSelResult:
+        """Longitudes run east from `start`, and are counted from there, as those of a box are."""
+        values = self.index.values
+        if self.is_longitude and not (len(values) > 1 and self.index.is_monotonic_decreasing):
+            stop += 360 * (stop < start)
+            turns = np.floor((values - start + SAME_PLACE) / 360)
+            labels = np.where(turns, tidy(values - 360 * turns), values)
+            order = labels.argsort()
+        else:
+            (start, stop), labels, order = sorted((start, stop)), values, np.arange(len(values))
+        order = order[((labels >= start - SAME_PLACE) & (labels <= stop + SAME_PLACE))[order]]
+        is_run = len(order) and (np.diff(order) == 1).all()
+        result = IndexSelResult({self.dim: slice(order[0], order[-1] + 1) if is_run else order})
+        if (labels[order] != values[order]).any():
+            result.indexes[name] = index = self._replace(type(self.index)(labels[order], name=name))
+            result.variables.update(index.create_variables())
+            result.variables[name].attrs = EAST | {"axis": "X"}
+        return result
+
+
+def _like(label: Any, values: np.ndarray) -> Any:
+    """With the label's dimensions, if it has any."""
+    if isinstance(label, xr.DataArray):
+        return xr.DataArray(values, label.coords, label.dims)
+    if isinstance(label, xr.Variable):
+        return xr.Variable(label.dims, values)
+    return values if values.ndim else values.item()
