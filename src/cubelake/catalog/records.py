@@ -12,6 +12,7 @@ import numpy as np
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
 from cubelake.node.calls import ShardInfo
+from cubelake.simulations.record import RunRecord
 
 # Rows of `StagePart.fields` and of `Append.extents`. See state/extents.py.
 STAGED_FIELD = np.dtype([(n, "<i8") for n in ("variable", "volume", "column", "position", "size")])
@@ -217,6 +218,21 @@ class Withdraw(Record):
     at: float = 0.0
 
 
+class AddFacts(Record):
+    """Facts for a simulation's record that were stated at this site. It stamps them."""
+
+    facts: RunRecord
+    site: str
+    at: float
+    urgent: bool = False  # whether they may hide fields at another site
+
+
+class Learn(Record):
+    """Facts for a simulation's record that another site has stamped."""
+
+    news: RunRecord
+
+
 class Publish(Record):
     simulations: list[str]
 
@@ -328,6 +344,8 @@ AnyRecord = (
     | Commit
     | Restart
     | Withdraw
+    | AddFacts
+    | Learn
     | Publish
     | SetQuota
     | NoteWriter

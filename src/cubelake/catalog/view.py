@@ -1,6 +1,7 @@
 """The one way to read the catalog. Its tables and indexes are known only inside this folder."""
 
 import copy
+import itertools
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.records import MoveCursor, NoteRivals, Owner, Restart
 from cubelake.catalog.rules import filling, forgetting
-from cubelake.catalog.simulations import changes, cursors, hiding, numbering, projects
+from cubelake.catalog.simulations import changes, cursors, hiding, numbering, projects, recording
 from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.simulations.changes import Change, WholeLog
 from cubelake.catalog.simulations.stamps import Stamps
@@ -24,6 +25,7 @@ from cubelake.model.arrays import Ints
 from cubelake.model.field import GRID_STREAM_PREFIX, GridSpec, Identity, Variable
 from cubelake.model.moments import Moment, Moments
 from cubelake.query import Request
+from cubelake.simulations.record import RunName, RunRecord
 
 
 class Match(NamedTuple):
@@ -123,6 +125,14 @@ class View(StorageView):
         return step in self._tables.mixable
 
     # Simulations
+
+    def record(self, run: RunName) -> RunRecord:
+        """The site's copy of a simulation's record, as it is now. It is empty if there is none."""
+        return recording.record_of(self._tables, run)
+
+    def records_changed_since(self, index: int) -> list[RunName]:
+        changed = self._tables.runs_changed
+        return list(itertools.takewhile(lambda run: changed[run] > index, reversed(changed)))
 
     def may_see(self, simulation: str) -> bool:
         if self._projects is None or not (known := self._tables.simulations.get(simulation)):

@@ -16,6 +16,7 @@ from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.access import Access
 from cubelake.gateway.operations.metrics import Metrics
 from cubelake.gateway.operations.status import Reporter
+from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.other_sites.summarizing import Summarizer
@@ -24,6 +25,7 @@ from cubelake.gateway.reading.site_reads import SiteReads
 from cubelake.gateway.simulations.amending import Amender
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.simulations.reconciling import Reconciler
+from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.storage import open_storage
 from cubelake.gateway.upkeep.catalog.enrolment import enrol_disks
 from cubelake.gateway.upkeep.catalog.forgetting import forget_spent_streams
@@ -79,6 +81,8 @@ class Gateway:
         self._logs = Logs(site, catalog, settings)
 
         # Writes.
+        asker = Asker(routes, settings)
+        self.spreader = spreader = Spreader(catalog, nodes, gateways, asker)
         comparer = Comparer(catalog, gateways, routes, reader, settings)
         self.amender = Amender(catalog, nodes, routes)
         volumes = Volumes(catalog, nodes, gateways, settings)
@@ -114,7 +118,7 @@ class Gateway:
             Recollect: catalog.recollect,
             SealNow: self._seal_now,
         }
-        answering = siblings, reads, self._logs, comparer, self.amender, self.access
+        answering = siblings, reads, self._logs, comparer, spreader, self.amender, self.access
         for part in *answering, Summarizer(catalog):
             routes.handlers |= part.handlers
 
@@ -141,6 +145,7 @@ class Gateway:
         )
         repeat(lambda: forget_spent_streams(catalog, gateways), 10 * beat)
         repeat(self._reconciler.hear_of_restarts, 4 * beat)
+        repeat(self.spreader.send_changes, 2 * beat)
         repeat(self._reconciler.look_for_rivals, 2 * beat)
         repeat(self._reconciler.recheck_rivals, 10 * beat)
         repeat(self._reload_if_behind, 10 * beat)

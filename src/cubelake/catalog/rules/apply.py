@@ -9,7 +9,7 @@ from cubelake.catalog.entries import decode_entry
 from cubelake.catalog.eras import ERAS_KEPT, Era
 from cubelake.catalog.rules import commits, revising, stripes, volumes
 from cubelake.catalog.rules.forgetting import forget
-from cubelake.catalog.simulations import cursors, elsewhere, hiding, numbering, projects
+from cubelake.catalog.simulations import cursors, elsewhere, hiding, numbering, projects, recording
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Known
 from cubelake.errors import CubelakeError
@@ -44,6 +44,10 @@ def apply(state: State, record: r.AnyRecord) -> int:
             return hiding.apply_restart(state, record)
         case r.Withdraw():
             hiding.apply_withdrawal(state, record)
+        case r.AddFacts():
+            recording.add_facts(state, record)
+        case r.Learn():
+            recording.learn(state, record.news)
         case r.Publish():
             projects.publish(state, record.simulations)
         case r.SetQuota():

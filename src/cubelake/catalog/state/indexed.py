@@ -28,6 +28,7 @@ from cubelake.model.moments import Moment
 from cubelake.model.slices import Address, FieldList, gather, table_of
 from cubelake.node.calls import Vitals, digest_volumes
 from cubelake.query import VariableIndex
+from cubelake.simulations.record import RunName, RunRecord
 
 Streams = tuple[Stream, ...]
 REMEMBERED_MOMENTS = 1000
@@ -162,6 +163,16 @@ class State:
             self.tables.simulations[name] = simulation
         else:
             del self.tables.simulations[name]
+
+    def put_record(self, run: RunName, record: RunRecord | None) -> None:
+        """Stores a simulation's record. None forgets it."""
+        tables = self.tables
+        others = {own: one for own, one in tables.runs.pop(run.name, {}).items() if one.run != run}
+        tables.runs_changed.pop(run, None)
+        if record:
+            others[run.project], tables.runs_changed[run] = record, self.index
+        if others:
+            tables.runs[run.name] = others
 
     def _index_project(
         self, name: str, before: SimulationRow | None, now: SimulationRow | None

@@ -16,6 +16,7 @@ from cubelake.membership.register import Enrolled
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
 from cubelake.protocol.formats import OLDEST_FORMAT
+from cubelake.simulations.record import RunName, RunRecord
 
 Writer = tuple[str, int]  # gateway and incarnation
 Span = tuple[str, int, int]  # a stream, and the first and last of its steps
@@ -122,6 +123,8 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     staged_by_older: set[str] = set()
     draining: set[str] = set()  # nodes
     revoked: dict[str, float] = {}
+    runs: dict[str, dict[str, RunRecord]] = {}  # by default name and project. Each is replaced.
+    runs_changed: dict[RunName, int] = {}  # the entry that last changed each record, oldest first
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

@@ -52,6 +52,11 @@ class Routes:
         links = self._gateways.partners(site)
         return bool(links) and all(link.reads_format < 2 for link in links)
 
+    def reads_less_than(self, site: str, format: int) -> bool:
+        """Whether another site answers, but only through gateways that lack that format."""
+        links = self._gateways.partners(site) if site != self.here else []
+        return bool(links) and all(link.reads_format < format for link in links)
+
     async def through_any(
         self, name: str, attempt: Callable[[Route], Awaitable[R]], expected: float = 0.0
     ) -> R:

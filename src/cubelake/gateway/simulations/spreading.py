@@ -1,0 +1,112 @@
+"""Brings every site's copies of the simulations' records up to date with this one's.
+
+A gateway that changes a record sends the news at once. One gateway of each site also sends on
+whatever has changed lately, wherever it came from, so news goes round a cut link and outlasts it.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Iterable, Sequence
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import AddFacts, Learn
+from cubelake.catalog.view import View
+from cubelake.errors import Unavailable
+from cubelake.flow.tasks import answers_from
+from cubelake.gateway.other_sites.asking import Asker
+from cubelake.membership.gateways import Gateways
+from cubelake.membership.nodes import Nodes
+from cubelake.simulations.record import RunName, RunRecord, Versions, is_news, news_since
+from cubelake.transport import Call
+from cubelake.transport.server import Handlers
+
+FACTS_A_CALL = 50  # of each site and record. Taking them holds up the other site's event loop.
+RECORDS_A_CALL = 50
+
+
+class TakeNews(Call[list[Versions]]):
+    """Has a site merge news into its records. Replies with what each has seen by then."""
+
+    news: list[RunRecord]
+
+    def needs_format(self) -> int:
+        return 3
+
+
+class FetchNews(Call[list[tuple[RunRecord, bool]]]):
+    """Asks for what copies that have seen so much lack, and whether still more is to come."""
+
+    copies: list[tuple[RunName, Versions]]
+
+    def needs_format(self) -> int:
+        return 3
+
+
+class Spreader:
+    def __init__(self, catalog: Replica, nodes: Nodes, gateways: Gateways, asker: Asker) -> None:
+        self._catalog, self._nodes, self._gateways, self._asker = catalog, nodes, gateways, asker
+        # By site: the generations of both catalogs, and the entry here that it has been sent up to.
+        self._sent: dict[str, tuple[tuple[int, int], int]] = {}
+        self.handlers: Handlers = {TakeNews: self._take, FetchNews: self._fetch}
+
+    async def add(self, facts: RunRecord, *, urgent: bool = False) -> list[str]:
+        """Adds facts to a record here, and spreads them. Returns the sites that were not told.
+
+        Those are told once they can be reached.
+        """
+        added = AddFacts(facts, self._nodes.site, self._nodes.now(), urgent)
+        await self._catalog.propose(added)
+        return await self.spread([facts.run])
+
+    async def spread(
+        self, runs: Sequence[RunName], sites: Iterable[str] | None = None
+    ) -> list[str]:
+        """Updates other sites' copies of these records. Returns the sites that did not confirm."""
+        asked = self._asker.others if sites is None else list(sites)
+        told = await answers_from(asked, lambda site: self.relay(runs, self._nodes.site, site))
+        return [site for site in asked if site not in told]
+
+    async def relay(self, runs: Sequence[RunName], source: str, target: str) -> None:
+        """Gives one site what another knows of these records."""
+        ask, more = self._asker.ask, True
+        seen = await ask(target, TakeNews([RunRecord(run) for run in runs]))
+        while more:
+            fetched = await ask(source, FetchNews(list(zip(runs, seen, strict=True))))
+            more = any(unfinished for _, unfinished in fetched)
+            seen = await ask(target, TakeNews([news for news, _ in fetched]))
+
+    async def send_changes(self) -> None:
+        if self._catalog.ready and self._catalog.format >= 3 and self._gateways.leads():
+            await asyncio.gather(*map(self._send_changes, self._asker.others))
+
+    async def _send_changes(self, site: str) -> None:
+        """Begins anew once either catalog has been rebuilt, since it may have lost some."""
+        view, links = self._catalog.view, self._gateways.partners(site)
+        reported = (link.presence and link.presence.applied for link in links)
+        theirs = max((applied[0] for applied in reported if applied), default=0)
+        generations, since = self._sent.get(site, (None, -1))
+        since = since if generations == (view.generation, theirs) else -1
+        reached, runs = view.index, view.records_changed_since(since)
+        with contextlib.suppress(Unavailable):
+            for at in range(0, len(runs), RECORDS_A_CALL):
+                await self.relay(runs[at : at + RECORDS_A_CALL], self._nodes.site, site)
+            self._sent[site] = (view.generation, theirs), reached
+
+    async def _current(self) -> View:
+        await self._catalog.current()
+        await self._catalog.require_format(3, "a simulation's record")
+        return self._catalog.view
+
+    async def _take(self, call: TakeNews, body: memoryview) -> list[Versions]:
+        view = await self._current()
+        unknown = [news for news in call.news if is_news(view.record(news.run), news)]
+        await asyncio.gather(*[self._catalog.propose(Learn(news)) for news in unknown])
+        return [self._catalog.view.record(news.run).seen for news in call.news]
+
+    async def _fetch(self, call: FetchNews, body: memoryview) -> list[tuple[RunRecord, bool]]:
+        view, found = await self._current(), []
+        for run, seen in call.copies:
+            record = view.record(run)
+            news = news_since(record, seen, FACTS_A_CALL)
+            found.append((news, any(news.seen[site] < record.seen[site] for site in news.seen)))
+        return found

@@ -1,0 +1,175 @@
+"""The record of one simulation, of which every site keeps a copy.
+
+A record only gains facts, so `merge` gives the same result in any order and however often it is
+repeated. Sites therefore agree after any cut, with no consensus.
+
+Each site stamps the facts that it adds, with rising numbers. `seen` has the last stamp of each site
+that a copy holds, so one site sends another only what is newer.
+"""
+
+import bisect
+import math
+from operator import attrgetter
+from typing import Literal, NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake.simulations import attempts
+from cubelake.simulations.attempts import Claims, claims_in
+
+Versions = dict[str, float]  # a stamp for each site
+_STAMP = attrgetter("stamp")
+
+
+class RunName(NamedTuple):
+    """Another project's fields under the same keys are no part of the simulation."""
+
+    name: str  # the default name, without any forecast's time
+    project: str = ""  # empty if it is open to all
+
+
+class Fields(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """Fields of one stream, by their site's own numbers."""
+
+    stream: str
+    steps: tuple[tuple[int, int], ...]  # first and last sequences
+    variables: frozenset[int] | None  # None for all
+
+
+class Withdrawal(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """An order to hide, or to show again, exactly the fields that its caller saw at one site."""
+
+    kind: Literal["withdrawn", "superseded", "reinstated"]
+    site: str
+    mark: str  # of that site's catalog, when the caller looked
+    fields: tuple[Fields, ...]
+    reason: str = ""
+    free_at: float = 0.0  # when steps that are left with no field expire. 0 keeps their expiry
+    stamp: float = 0.0
+
+
+class RunRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """A whole record, or the part of one that is news. Its members are never changed in place."""
+
+    run: RunName
+    sites: frozenset[str] = frozenset()  # that have saved steps of it
+    published: frozenset[str] = frozenset()  # names under which everyone may read it
+    schedule: bytes = b""  # as declared
+    claims: bytes = b""  # see attempts.py
+    withdrawals: dict[str, tuple[Withdrawal, ...]] = {}  # by the site that took the order
+    seen: Versions = {}
+    # The last stamps of facts that may hide fields at other sites. No answer joins what one site
+    # holds with what another holds before both have seen them.
+    urgent: Versions = {}
+
+    def lacks(self, versions: Versions) -> bool:
+        return is_behind(self.seen, versions)
+
+
+def is_behind(seen: Versions, others: Versions) -> bool:
+    return any(seen.get(site, 0.0) < stamp for site, stamp in others.items())
+
+
+def merge(one: RunRecord, other: RunRecord) -> RunRecord:
+    """Returns all that either knows. It is commutative, associative and idempotent."""
+    claims = one.claims
+    if other.claims:
+        claims = attempts.merged(claims_in(one.claims), claims_in(other.claims)).tobytes()
+    withdrawals = {
+        site: _in_order(one.withdrawals.get(site, ()), other.withdrawals.get(site, ()))
+        for site in sorted({*one.withdrawals, *other.withdrawals})
+    }
+    return RunRecord(
+        one.run,
+        one.sites | other.sites,
+        one.published | other.published,
+        max(one.schedule, other.schedule),
+        claims,
+        withdrawals,
+        _latest(one.seen, other.seen),
+        _latest(one.urgent, other.urgent),
+    )
+
+
+def _latest(one: Versions, other: Versions) -> Versions:
+    return {site: max(one.get(site, 0.0), other.get(site, 0.0)) for site in sorted({*one, *other})}
+
+
+def _in_order(one: tuple[Withdrawal, ...], other: tuple[Withdrawal, ...]) -> tuple[Withdrawal, ...]:
+    if not (one and other) or one[-1].stamp < other[0].stamp:
+        return one + other
+    return tuple(sorted({*one, *other}, key=_STAMP))
+
+
+def news_since(record: RunRecord, seen: Versions, most: int | None = None) -> RunRecord:
+    """Returns what a copy that has `seen` so much lacks: at most `most` facts of each site.
+
+    The result's own `seen` says how far it goes.
+    """
+    claims, parts = claims_in(record.claims), []
+    withdrawals, reached = {}, {}
+    for site, last in record.seen.items():
+        if last <= (after := seen.get(site, 0.0)):
+            continue
+        newer = (claims["site"] == attempts.code_of(site)) & (claims["stamp"] > after)
+        orders = record.withdrawals.get(site, ())
+        orders = orders[bisect.bisect_right(orders, after, key=_STAMP) :][:most]
+        stamps = np.sort(np.append(claims["stamp"][newer], [*map(_STAMP, orders)]))
+        reached[site] = float(stamps[most - 1]) if most and len(stamps) >= most else last
+        parts.append(attempts.chosen(claims, newer & (claims["stamp"] <= reached[site])))
+        if orders := orders[: bisect.bisect_right(orders, reached[site], key=_STAMP)]:
+            withdrawals[site] = orders
+    packed = attempts.merged(claims[:0], attempts.joined(parts)).tobytes()
+    return replace(record, claims=packed, withdrawals=withdrawals, seen=reached)
+
+
+def is_news(record: RunRecord, news: RunRecord) -> bool:
+    """Whether merging the news would change the record."""
+    known, told = (replace(one, claims=b"", withdrawals={}) for one in (record, news))
+    return merge(known, told) != known
+
+
+def stamped(
+    record: RunRecord, facts: RunRecord, site: str, now: float, *, urgent: bool
+) -> RunRecord:
+    """Returns a site's own new facts as news for the record, each with the next stamp.
+
+    Stamps follow the clock, so a site that is restored from an older copy does not use one twice.
+    """
+    claims, stamp = claims_in(record.claims), max([now, *record.seen.values()])
+    new, rows, orders = _issued(claims, claims_in(facts.claims), stamp), [], []
+    new["site"] = attempts.code_of(site)
+    lengthened = set()
+    for claim in new:
+        claim["born"] = stamp = math.nextafter(stamp, math.inf)
+        # Only a member's first new claim can carry on from an earlier one.
+        longer = None if claim["member"] in lengthened else attempts.lengthening(claims, claim)
+        lengthened.add(claim["member"])
+        rows.append(claim if longer is None else longer)
+        rows[-1]["stamp"] = stamp
+    for order in facts.withdrawals.get(site, ()):
+        stamp = math.nextafter(stamp, math.inf)
+        orders.append(replace(order, stamp=stamp))
+    seen = {site: stamp} if rows or orders else {}
+    return replace(
+        facts,
+        claims=b"".join(row.tobytes() for row in rows),
+        withdrawals={site: tuple(orders)} if orders else {},
+        seen=seen,
+        urgent=seen if urgent else {},
+    )
+
+
+def _issued(claims: Claims, new: Claims, stamp: float) -> Claims:
+    """Returns a copy of the new claims, with the stamps at which their attempts began.
+
+    An attempt begins anew for subscribers whenever it supersedes more.
+    """
+    new = new.copy()
+    for rank in np.unique(new["rank"]):
+        own, earlier = new["rank"] == rank, claims["issued"][claims["rank"] == rank]
+        begins = not len(earlier) or attempts.is_open_ended(new)[own].any()
+        new["issued"][own] = math.nextafter(stamp, math.inf) if begins else earlier.max()
+    return new
