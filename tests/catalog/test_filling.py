@@ -28,6 +28,13 @@ def test_a_site_fills_unless_its_intake_expires_first():
     assert days_left(State(), 1) is None
 
 
+def test_a_first_burst_is_not_taken_for_a_rate():
+    state = State()
+    filling.note_intake(state.tables, NOW - 20, NOW + 28 * DAY, 23_000_000)
+    assert days_left(state, 10e9) is None
+    assert days_left(state, 230e6) == pytest.approx(10, rel=0.01)
+
+
 def test_what_expires_meanwhile_makes_room():
     state = taking_1000_bytes_a_day(365)
     expiries = np.array([NOW + 10 * DAY, NOW + 900 * DAY]).tobytes()

@@ -5,10 +5,15 @@ import fcntl
 import os
 import subprocess
 import sys
+import tempfile
+from types import SimpleNamespace
 
+import psutil
 import pytest
 
 from cubelake.errors import BadRequest
+from cubelake.host.file_systems import unfit_for_data
+from cubelake.local import LocalCluster
 from cubelake.node.storage.disk import Disk
 
 
@@ -65,3 +70,37 @@ def test_large_fields_begin_on_the_machine_s_own_pages():
         "from cubelake.node.copies.uncached import whole_pages; print(whole_pages(5000))"
     )
     assert subprocess.check_output([sys.executable, "-c", ask]).strip() == b"65536"
+
+
+@pytest.mark.parametrize(
+    ("kind", "options", "named"),
+    [
+        ("ramfs", "rw", "ramfs"),
+        ("nfs4", "rw,hard", "nfs4"),
+        ("lustre", "rw,localflock", "lustre"),
+        ("fuse.sshfs", "rw", "fuse.sshfs"),
+        ("ext4", "rw,nobarrier", "nobarrier"),
+        ("xfs", "rw", None),
+    ],
+)
+def test_the_innermost_mount_decides_whether_a_folder_is_fit(
+    tmp_path, monkeypatch, kind, options, named
+):
+    mounts = [("/", "ext4", "rw"), (tmp_path / "a", "tmpfs", "rw"), (tmp_path / "a", kind, options)]
+    listed = [SimpleNamespace(mountpoint=str(at), fstype=fs, opts=opts) for at, fs, opts in mounts]
+    monkeypatch.setattr(psutil, "disk_partitions", lambda all: listed)
+    (tmp_path / "link").symlink_to(tmp_path / "a")
+    why = unfit_for_data(tmp_path / "link" / "node")
+    assert named in why if named else why is None
+    assert unfit_for_data(tmp_path / "ab") is None
+
+
+def test_in_memory_a_deployed_process_refuses_and_a_local_cluster_warns(run_cli):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder, LocalCluster(folder) as cluster:
+        cluster.configure(sites=["orca"], nodes=1, gateways=1)
+        for name in ("orca-node-1", "orca-gateway-1"):
+            refused = run_cli("serve", cluster.config_path, name, check=False, timeout=60)
+            assert refused.returncode and "on tmpfs" in refused.stderr
+        (node,) = cluster.up().connect().status()["nodes"]
+        assert node["unfit_file_system"].startswith("tmpfs")
+        assert "NOT SAFE: data is on tmpfs" in run_cli("status", cluster).stdout

@@ -11,8 +11,9 @@ from cubelake.errors import Conflict, Forbidden, Unavailable
 from cubelake.local import LocalCluster
 from cubelake.local.ports import reserve_port
 from cubelake.security.keys import encode_keys, keys_file
-from cubelake.transport import Call, Credentials, Peer, Reply, Server
+from cubelake.transport import Call, Credentials, Peer, Reply, Server, connection
 from cubelake.transport.bulk_channel import CARRIERS, LEAST_BYTES
+from cubelake.transport.server import Answering
 
 CREDENTIALS = Credentials(b"secret")
 LARGE = bytes(LEAST_BYTES)
@@ -57,6 +58,30 @@ def test_concurrent_calls_of_every_size_keep_their_bytes():
             assert [(r.value, bytes(r.body)) for r in replies] == list(enumerate(bodies))
             with pytest.raises(Conflict, match="negative"):
                 await peer.ask(Echo(-1))
+
+    uvloop.run(scenario())
+
+
+@pytest.mark.parametrize("size", [LEAST_BYTES // 10, LEAST_BYTES])
+def test_a_worn_connection_is_replaced_and_no_call_fails(monkeypatch, size):
+    monkeypatch.setattr(connection, "KEY_BYTES", 10 * size)
+    made, connection_made = [], Answering.connection_made
+    monkeypatch.setattr(
+        Answering, "connection_made", lambda *own: (made.append(own[0]), connection_made(*own))
+    )
+
+    async def scenario():
+        async with serving() as (peer, hanging):
+            long_call = asyncio.create_task(peer.call(Hang(), [bytes(size)]))
+            assert await hanging.get() == "began"
+            for number in range(100):
+                assert (await peer.call(Echo(number), [bytes(size)])).value == number
+            assert max(one.sent for one in made) < 25 * size
+            assert not long_call.done()
+            peer.close()
+            assert await hanging.get() == "ended"
+            with pytest.raises(Unavailable):
+                await long_call
 
     uvloop.run(scenario())
 

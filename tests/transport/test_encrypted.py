@@ -2,19 +2,22 @@
 
 import asyncio
 import contextlib
+import http.client
 import random
 import socket
 import ssl
 
 import pytest
 import uvloop
+from aiohttp import web
 
 from cubelake.errors import BadRequest, Unavailable
+from cubelake.gateway.http.app import close_if_worn
 from cubelake.local import LocalCluster
 from cubelake.local.ports import reserve_port
 from cubelake.security.sessions import Tls
 from cubelake.security.tls import TlsFiles
-from cubelake.transport import Call, Credentials, Peer, Server
+from cubelake.transport import Call, Credentials, Peer, Server, connection
 from cubelake.transport.encrypted import RECORD_BYTES, SLICE_BYTES, behind
 
 SIZES = [0, 1, RECORD_BYTES, RECORD_BYTES + 1, SLICE_BYTES - 1, SLICE_BYTES, 9, 20 << 20]
@@ -170,3 +173,33 @@ def test_a_key_that_is_missing_or_anothers_is_named(config, name):
     files = TlsFiles.of(config.tls.folder, "orca-gateway-1")
     with pytest.raises(BadRequest, match=rf"cannot load .*{name}\.key"):
         Tls(files._replace(key=TlsFiles.of(config.tls.folder, name).key))
+
+
+def test_an_http_connection_ends_between_answers_once_it_is_worn(config, monkeypatch):
+    monkeypatch.setattr(connection, "KEY_BYTES", 250_000)
+    files = TlsFiles.of(config.tls.folder, "orca-gateway-1")
+
+    async def answer(request):
+        return web.Response(body=bytes(100_000))
+
+    def ends_of_four_answers(port):
+        context = ssl.create_default_context(cafile=files.authority)
+        client, ends = http.client.HTTPSConnection("localhost", port, context=context), []
+        for _ in range(4):
+            client.request("GET", "/")
+            response = client.getresponse()
+            assert len(response.read()) == 100_000
+            ends.append(response.will_close)
+        return ends
+
+    async def scenario():
+        app = web.Application()
+        app.router.add_get("/", answer)
+        app.on_response_prepare.append(close_if_worn)
+        await (runner := web.AppRunner(app)).setup()
+        protocol, port = behind(Tls(files), runner.server, mutual=False), reserve_port()
+        listener = await asyncio.get_running_loop().create_server(protocol, "127.0.0.1", port)
+        with contextlib.closing(listener):
+            return await asyncio.to_thread(ends_of_four_answers, port)
+
+    assert uvloop.run(scenario()) == [False, False, False, True]

@@ -4,14 +4,18 @@ import itertools
 from collections.abc import Collection, Iterator, Mapping, Set
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cubelake.catalog.rules import forgetting
 from cubelake.catalog.state.extents import IN_VOLUME
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.tables import Staged, Volume, Writer
+from cubelake.catalog.state.stream import EXPIRED
+from cubelake.catalog.state.tables import Span, Staged, Volume, Writer
 from cubelake.membership.register import Enrolled
 from cubelake.model.arrays import Ints
 from cubelake.node.calls import Vitals
+
+SAMPLED_VOLUMES = 1000  # Of more, a sample tells what share has expired.
 
 
 class StorageView:
@@ -108,8 +112,25 @@ class StorageView:
         return set(self._state.staged_fields()["volume"].tolist())
 
     def unsealed_bytes(self) -> int:
-        """The bytes of GRIB in the volumes that have copies."""
-        return sum(self._tables.volumes[number].bytes for number in self.unsealed)
+        """About how many bytes of GRIB that has not expired are in volumes that have copies."""
+        volumes = [self._tables.volumes[number] for number in self.unsealed]
+        sample = volumes[:: len(volumes) // SAMPLED_VOLUMES + 1]
+        live = sum(volume.bytes * self._live_share(volume) for volume in sample)
+        share = live / max(1, sum(volume.bytes for volume in sample))
+        return round(share * sum(volume.bytes for volume in volumes))
+
+    def _live_share(self, volume: Volume) -> float:
+        """Of the steps that may have a field in the volume."""
+        steps = sum(last + 1 - first for _, first, last in volume.spans)
+        live = sum(np.count_nonzero(self._expiries(span) != EXPIRED) for span in volume.spans)
+        return int(live) / max(1, steps)
+
+    def _expiries(self, span: Span) -> NDArray[np.float64]:
+        """Of its steps, leaving out those before the stream's first live one."""
+        name, first, last = span
+        stream = self._tables.streams[name]
+        start, stop = max(0, first - stream.first_kept), max(0, last + 1 - stream.first_kept)
+        return stream.expiry_array()[start:stop]
 
     def empty_stripes(self) -> list[int]:
         """The stripes that no volume is in any more, or yet."""
@@ -127,12 +148,8 @@ class StorageView:
 
     def last_expiry(self, number: int) -> float:
         """The latest expiry of any step that may have a field in the volume."""
-        ends = [0.0]
-        for name, first, last in self._tables.volumes[number].spans:
-            stream = self._tables.streams[name]
-            start, stop = max(0, first - stream.first_kept), max(0, last + 1 - stream.first_kept)
-            ends.append(float(stream.expiry_array()[start:stop].max(initial=0)))
-        return max(ends)
+        spans = self._tables.volumes[number].spans
+        return max((float(self._expiries(span).max(initial=0)) for span in spans), default=0.0)
 
     def is_spent(self, volume: Volume) -> bool:
         """A quick test: it is closed, and each of its streams has expired past its last step."""

@@ -16,7 +16,7 @@ from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.simulations.changes import Change, WholeLog
 from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.state.indexed import Saved, State, Streams
-from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, Restarted, SimulationRow
 from cubelake.catalog.storage_view import StorageView
 from cubelake.geometry import needs_coordinates
@@ -318,7 +318,8 @@ class View(StorageView):
     def count_live_steps(self) -> int:
         streams = map(self._tables.streams.__getitem__, self._state.live_streams)
         shown = (s for s in streams if self.may_see(s.source)) if self.closed else streams
-        return sum(len(stream.expiries) // 8 for stream in shown)
+        expiries = np.frombuffer(b"".join(stream.expiries for stream in shown), "<f8")
+        return int(np.count_nonzero(expiries != EXPIRED))
 
     # Cursors
 

@@ -13,6 +13,7 @@ import msgspec
 
 from cubelake.config import GatewayConfig, LakeConfig, load_config, save_config
 from cubelake.errors import BadRequest, CubelakeError, NotFound, Unavailable
+from cubelake.host.file_systems import IN_LOCAL_CLUSTER
 from cubelake.host.files import write_private
 from cubelake.local.control import call_gateway
 from cubelake.local.layout import Shape, lay_out
@@ -261,6 +262,7 @@ class LocalCluster:
         Path(section.data).mkdir(parents=True, exist_ok=True)
         if sqlite := config.sites[site].sqlite:
             Path(sqlite).parent.mkdir(parents=True, exist_ok=True)
+        env = {**env, IN_LOCAL_CLUSTER: "1"}
         self.processes.spawn(name, ["cubelake", "serve", str(self.config_path), name], env)
 
     def _is_ready(self, config: LakeConfig, name: str) -> bool:

@@ -53,6 +53,7 @@ class Vitals(msgspec.Struct):
     for_repair: int = 0
     for_sealing: int = 0
     stripe_bytes: int = 0  # the size of the stripes for which it keeps that room
+    unfit: str | None = None  # why its file system cannot be trusted to keep data
 
     @property
     def is_blank(self) -> bool:

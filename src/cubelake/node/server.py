@@ -11,6 +11,7 @@ from typing import Any
 
 from cubelake.config import LakeConfig, NodeConfig, load_config
 from cubelake.errors import StorageFull, Unavailable
+from cubelake.host.file_systems import unfit_for_data
 from cubelake.host.process import Background, halt, log_as, until_stopped
 from cubelake.model.arrays import Buffer
 from cubelake.model.slices import COUNT, VOLUME, table_of
@@ -69,6 +70,7 @@ class Node:
         self.disk = Disk(Path(section.data), section.capacity)
         self.label = DiskLabel(self.disk.root, config.locate(section.name).site)
         self._reserves = Reserves.of(config, config.locate(section.name).site)
+        self._unfit = unfit_for_data(self.disk.root)
         self.accepted = asyncio.Event()  # by a gateway, as a disk of its lake
         self.remover = Remover(self.disk, config.settings)
         self._settings = config.settings
@@ -193,6 +195,7 @@ class Node:
             for_repair=room.for_repair,
             for_sealing=room.for_sealing,
             stripe_bytes=room.stripe_bytes,
+            unfit=self._unfit,
         )
 
     def _room(self) -> Room:

@@ -19,6 +19,7 @@ class NodeStatus(msgspec.Struct):
     refused: str | None = None  # why its disk is not used: another lake's, or a copy
     aside_bytes: int = 0  # of those used: removed, and kept for `keep_aside`
     held_volumes: int = 0  # at which an unusually large clean-up has stopped
+    unfit_file_system: str | None = None  # why it may lose what it has synced
 
 
 class LinkStatus(msgspec.Struct):
@@ -101,7 +102,7 @@ class SiteStatus(msgspec.Struct):
     lost_streams: list[str] = []  # the first hundred to send again
     failing_jobs: list[FailingJob] = []
     live_bytes: int = 0  # of GRIB
-    unsealed_bytes: int = 0  # of GRIB, in volumes that are still copies
+    unsealed_bytes: int = 0  # of those, in volumes that are still copies
     unsealed_share: float = 0.0
     code: tuple[int, int] | None = None  # the data and parity shards of a stripe sealed now
     projects: list[ProjectUse] = []  # the caller's, or for an admin of the site all

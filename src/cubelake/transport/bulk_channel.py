@@ -17,7 +17,7 @@ from cubelake.runtime import runtime
 from cubelake.security.sessions import TlsSocket
 from cubelake.transport.call import Credentials
 from cubelake.transport.congestion import stop_pacing
-from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome
+from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome, is_worn
 
 LEAST_BYTES = 1 << 20
 CARRIERS = 4  # to one peer, which thus holds at most so many of this process's bodies
@@ -37,6 +37,7 @@ class Carrier:
 
     def __init__(self, destination: Destination) -> None:
         self._destination = destination
+        self.carried = 0  # bytes, both ways
         self._aborted = False
         self._handle: socket.socket | None = None  # the same connection, below its TLS
         self._socket: messages.Blocking | None = None
@@ -109,7 +110,9 @@ class BulkChannel:
             finally:
                 self._busy.remove(carrier)
             if outcome:
-                self._idle.append(carrier)
+                carrier.carried += sum(map(len, (head, *body, *outcome[1:])))
+                if not is_worn(carrier.carried):
+                    self._idle.append(carrier)
             return outcome
 
     def close(self) -> None:

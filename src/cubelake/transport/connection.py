@@ -16,6 +16,13 @@ NO_CALL = 0xFFFFFFFF
 TRAILER_DELAY = 0.015  # so that it leaves in a packet of its own
 STAGING_BYTES = 1 << 16
 WRITE_BUFFER_BYTES = 4 << 20
+# A connection is replaced once it has carried this much. RFC 8446 allows one TLS key 389 GB.
+KEY_BYTES = 32 << 30
+
+
+def is_worn(carried: int) -> bool:
+    """Whether a connection that has carried so many bytes is due for new keys."""
+    return carried >= KEY_BYTES
 
 
 class Connection(asyncio.BufferedProtocol):
@@ -27,7 +34,7 @@ class Connection(asyncio.BufferedProtocol):
         self.transport: asyncio.Transport | None = None
         self.loop = asyncio.get_running_loop()
         self.leaves_machine = self.is_full = False
-        self.received = 0
+        self.received = self.sent = 0
         self._staging = memoryview(bytearray(STAGING_BYTES))
         self._staged = 0
         self._large: memoryview | None = None
@@ -68,7 +75,9 @@ class Connection(asyncio.BufferedProtocol):
         self, kind: MessageKind, call_id: int, head: bytes, body: Sequence[Buffer] = ()
     ) -> None:
         if self.transport and not self.transport.is_closing():
-            prefix = PREFIX.pack(kind, call_id, len(head), sum(map(len, body)))
+            size = sum(map(len, body))
+            self.sent += len(head) + size
+            prefix = PREFIX.pack(kind, call_id, len(head), size)
             self.transport.writelines([prefix + head, *body])
 
     def trail(self) -> None:

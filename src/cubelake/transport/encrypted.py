@@ -12,6 +12,7 @@ from typing import Any, cast
 
 from cubelake.model.arrays import Buffer
 from cubelake.security.sessions import Session, Tls
+from cubelake.transport.connection import is_worn
 
 SLICE_BYTES = 256 << 10
 RECORD_BYTES = 16 << 10
@@ -46,8 +47,13 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         self._settled = asyncio.Event()  # The handshake is done, or has failed.
         self._unsent: deque[memoryview] = deque()
         self._unsent_bytes, self._high_water = 0, SLICE_BYTES
+        self._carried = 0  # bytes, both ways
         self._reading, self._send_due = True, False
         self._shaken = self._closing = self._socket_full = self._protocol_paused = False
+
+    @property
+    def is_worn(self) -> bool:
+        return is_worn(self._carried)
 
     async def shaken(self) -> None:
         """Raises ConnectionError if the handshake fails."""
@@ -79,6 +85,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         return self._records
 
     def buffer_updated(self, nbytes: int) -> None:
+        self._carried += nbytes
         if self._shaken:
             self._deliver(self._records[:nbytes])
         else:
@@ -210,6 +217,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         self._send()
 
     def _encrypt(self, plain: Buffer) -> None:
+        self._carried += len(plain)
         try:
             self._socket.write(self._session.encrypt(plain))
         except ConnectionError:

@@ -14,7 +14,7 @@ from cubelake.protocol.messages import MessageKind
 from cubelake.runtime import runtime
 from cubelake.transport.bulk_channel import LEAST_BYTES, BulkChannel, Destination
 from cubelake.transport.call import Call, Credentials, Reply, encode_call, reply_decoder
-from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome
+from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome, is_worn
 from cubelake.transport.encrypted import Encrypted
 from cubelake.transport.spreading import NAME_BYTES, PARTS, Gathering
 
@@ -87,6 +87,7 @@ class Peer:
         self._lines = [Line() for _ in range(lines)]
         self._destination = Destination(name, host, port, credentials, self._certified_as, distant)
         self._bulk_channel = BulkChannel(self._destination)
+        self._replaced: set[Asking] = set()  # worn connections that still have calls
         self._ids = itertools.count()
         self.refused = False  # the last dial found the machine up and nothing listening
 
@@ -141,25 +142,36 @@ class Peer:
     @property
     def received(self) -> int:
         """A count that changes whenever any bytes arrive."""
-        return sum(line.connection.received for line in self._lines if line.connection)
+        return sum(connection.received for connection in self._connections())
 
     def close(self) -> None:
         """Fail every running call, and drop the connections. A later call dials again."""
         self._bulk_channel.close()
-        for line in self._lines:
-            if line.connection:
-                line.connection.abort()
+        for connection in self._connections():
+            connection.abort()
+
+    def _connections(self) -> list[Asking]:
+        return [*(line.connection for line in self._lines if line.connection), *self._replaced]
+
+    def _close_replaced(self) -> None:
+        for connection in [one for one in self._replaced if not one.waiting]:
+            self._replaced.remove(connection)
+            connection.abort()
+
+    async def _connection_of(self, line: Line) -> Asking | None:
+        """One that can take a call now. A worn one serves until its successor is connected."""
+        if not (line.connection and line.connection.transport):
+            await asyncio.shield(self._dial(line))
+        while line.connection and line.connection.is_full:
+            await line.connection.drain()
+        return line.connection
 
     async def _exchange(
         self, line: Line, head: bytes, body: Sequence[Buffer], large_reply: bool
     ) -> Outcome:
         if large_reply or (body and sum(map(len, body)) >= LEAST_BYTES):
             return await self._bulk_channel.exchange(head, body)
-        connection = line.connection
-        if not (connection and connection.transport):
-            connection = await asyncio.shield(self._dial(line))
-        if connection and connection.is_full:
-            await connection.drain()
+        connection = await self._connection_of(line)
         if not (connection and connection.transport):
             return None
         call_id = next(self._ids) & 0xFFFFFFFF
@@ -179,6 +191,14 @@ class Peer:
                 connection.send(MessageKind.CANCEL, call_id, b"")
             for one in listening:
                 one.waiting.pop(call_id, None)
+                if is_worn(one.sent + one.received):
+                    self._renew(one)
+
+    def _renew(self, worn: Asking) -> None:
+        for line in self._lines:
+            if line.connection is worn and worn.transport:
+                self._dial(line)
+        self._close_replaced()
 
     def _to_spread_over(self, turn: int) -> list[Asking]:
         live = [own for line in self._lines if (own := line.connection) and own.transport]
@@ -207,5 +227,8 @@ class Peer:
             if self._spread and connection.leaves_machine:
                 connection.name = runtime().random.randbytes(NAME_BYTES)
             connection.send(MessageKind.FILLER, 0, connection.name)
+        if line.connection and line.connection.transport:
+            self._replaced.add(line.connection)
+            self._close_replaced()
         line.connection = connection
         return connection

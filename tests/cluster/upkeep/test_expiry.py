@@ -114,3 +114,15 @@ def test_a_late_retry_brings_nothing_back(make_cluster, parts):
     with pytest.raises(cubelake.Incomplete):
         lake.extract(run.request([1], feature=BOX, param="2t"))
     assert send(0, "on purpose", "1h")[-1] == "saved"
+
+
+def test_status_counts_no_expired_bytes_as_unsealed(make_cluster):
+    cluster, run = make_cluster(SkippingCluster, settings={"seal_after": 3600}), Simulation()
+    lake, other = cluster.connect(), Simulation("0002")
+    lake.ingest(other.steps(range(8)))
+    lake.seal()
+    for day in range(8):
+        lake.ingest(run.steps([day]), expires=BRIEF if day % 4 else "1d")
+    cluster.expire_brief_steps()
+    eventually(lambda: lake.status()["catalog"]["live_steps"] == 10)
+    assert lake.status()["unsealed_bytes"] == pytest.approx(len(run.steps([0, 4])), rel=0.05)

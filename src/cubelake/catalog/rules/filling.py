@@ -11,7 +11,7 @@ from cubelake.catalog.state.tables import Tables
 
 HOUR = 3600
 WINDOW_HOURS = 7 * 24  # Centres work by the week.
-SHORTEST_WINDOW = 10.0
+SHORTEST_WINDOW = 24 * HOUR  # A new site's first burst is no rate, so it is spread over a day.
 LIFETIMES_AN_OCTAVE = 8
 AHEAD = np.concatenate([[0.0], np.geomspace(1, 30 * 365.25 * 86400, 4000)])  # seconds
 

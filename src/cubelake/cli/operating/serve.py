@@ -1,12 +1,14 @@
 """`serve`: one process of a federation."""
 
+import os
 from collections.abc import Coroutine
 from pathlib import Path
 
 import click
 
 from cubelake.cli.options import config_argument
-from cubelake.config import load_config
+from cubelake.config import GatewayConfig, LakeConfig, load_config
+from cubelake.errors import BadRequest
 from cubelake.host.extras import require_servers
 
 
@@ -24,13 +26,28 @@ def serve(config: Path, name: str) -> None:
     from cubelake.host.buffers import keep_freed_memory
     from cubelake.runtime import Runtime
 
-    role = load_config(config).locate(name).role
+    lake = load_config(config)
+    role = lake.locate(name).role
+    _require_fit_folder(lake, name)
     # Nodes keep their volumes open and gateways their clients; the usual 1,024 is too few.
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     if most_files != resource.RLIM_INFINITY:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     keep_freed_memory()
     Runtime().run(_serving(role, config.resolve(), name))
+
+
+def _require_fit_folder(lake: LakeConfig, name: str) -> None:
+    """A local cluster is for trying things out. It runs anywhere, and its status warns."""
+    from cubelake.host.file_systems import IN_LOCAL_CLUSTER, unfit_for_data
+
+    site, _, section = lake.locate(name)
+    kept = lake.sites[site].sqlite if isinstance(section, GatewayConfig) else section.data
+    if kept and IN_LOCAL_CLUSTER not in os.environ and (why := unfit_for_data(Path(kept))):
+        raise BadRequest(
+            f"{name} cannot keep its data in {kept}: that is on {why}."
+            " Move it to a local disk, with ext4, XFS or ZFS for example"
+        )
 
 
 def _serving(role: str, config: Path, name: str) -> Coroutine[None, None, None]:

@@ -147,6 +147,8 @@ def _health_lines(seen: SiteStatus) -> Iterator[str]:
     if seen.lost_fields:
         streams = ", ".join(seen.lost_streams)
         yield f"LOST:    {counted(seen.lost_fields, 'field')}. Send again: {streams}"
+    for why in sorted({node.unfit_file_system or "" for node in seen.nodes} - {""}):
+        yield f"NOT SAFE: data is on {why}"
     for job in seen.failing_jobs:
         yield f"FAILING: {job.job} on {job.process}: {job.error}"
     yield from (f"{_down(n) + ':':<8} {n.name}: {n.trouble}" for n in seen.nodes if n.trouble)

@@ -12,6 +12,7 @@ from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, note, refusal
 from cubelake.gateway.http.observing import observe
 from cubelake.host.process import request_id
 from cubelake.transport import LongLink
+from cubelake.transport.encrypted import Encrypted
 
 log = logging.getLogger(__name__)
 
@@ -46,10 +47,17 @@ async def ask_for_bbr(request: web.Request, response: web.StreamResponse) -> Non
     LongLink.under(request.transport)
 
 
+async def close_if_worn(request: web.Request, response: web.StreamResponse) -> None:
+    """The client's next request then comes over a new connection, with new TLS keys."""
+    if isinstance(request.transport, Encrypted) and request.transport.is_worn:
+        response.force_close()
+        response.headers["Connection"] = "close"
+
+
 def make_app(gateway: Gateway) -> web.Application:
     app = web.Application(middlewares=[observe, answer_errors], client_max_size=MOST_JSON_BYTES)
     app[GATEWAY] = gateway
-    app.on_response_prepare.extend([add_request_id, ask_for_bbr])
+    app.on_response_prepare.extend([add_request_id, ask_for_bbr, close_if_worn])
     for module in (reads, simulations, writes, events, operations):
         app.add_routes(module.routes)
     return app

@@ -123,7 +123,7 @@ class Reporter:
             intake=view.intake(now),
             full_at=self._full_at(now),
             live_bytes=live,
-            unsealed_bytes=unsealed,
+            unsealed_bytes=min(unsealed, live),
             unsealed_share=min(1.0, unsealed / max(1, live)),
             code=site_code(self._nodes.health(), self._nodes.copies)
             if self._settings.sealing
@@ -196,4 +196,5 @@ class Reporter:
             refused=node.refusal if node.reported else None,
             aside_bytes=vitals.aside if vitals else 0,
             held_volumes=vitals.held if vitals else 0,
+            unfit_file_system=vitals.unfit if vitals else None,
         )

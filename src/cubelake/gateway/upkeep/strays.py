@@ -87,19 +87,24 @@ class Strays:
         """
         asked = self._nodes.answering(disks)
         reports, view = await inspect(self._nodes, stripe, asked), self._catalog.view
+        if len(reports) < len(asked):
+            return False
         own = view.volumes.get(stripe)
         stripes = set(own.stripe.successors if own and own.stripe else ())
+        copies: list[tuple[Layout, int, bytes]] = []
         for number in sorted({n for one in reports.values() if one.info for n in one.info.volumes}):
             volume, layout = view.volumes.get(number), self._locator.layout_of(number)
             if not (volume and layout):
                 continue
             if not volume.disks:
                 stripes.add(volume.sealed_in)
-            elif not await self._is_complete(
-                layout, Verify(number, view.contents(number)[0].tobytes(), reread=False)
-            ):
-                return False
-        return len(reports) == len(asked) and await self._are_sound(sorted(stripes))
+            else:
+                copies.append((layout, number, view.contents(number)[0].tobytes()))
+        for reread in (False, True):  # Nothing is read again while any copy is known to be short.
+            for holders, number, kept in copies:
+                if not await self._is_complete(holders, Verify(number, kept, reread)):
+                    return False
+        return await self._are_sound(sorted(stripes))
 
     async def _are_sound(self, stripes: Iterable[int]) -> bool:
         """These, or for any that was emptied in its turn, those that followed it."""

@@ -47,8 +47,11 @@ def batches(entries: Ints) -> Iterator[Ints]:
         entries = entries[len(batch) :]
 
 
-def read_verified(disk: Disk, volume: VolumeCopy, entries: Ints) -> tuple[Ints, list[memoryview]]:
-    records = [volume.read_record(entry) for entry in entries]
+def read_verified(
+    disk: Disk, volume: VolumeCopy, entries: Ints, *, cached: bool = False
+) -> tuple[Ints, list[memoryview]]:
+    """The intact entries and their records. Only with `cached` may the page cache give them."""
+    records = [volume.read_record(entry) for entry in entries] if cached else volume.reread(entries)
     intact = np.array([record is not None for record in records], bool)
     if not intact.all():
         disk.report_damage(volume, entries[~intact])
@@ -62,7 +65,7 @@ def serve_fetch(disk: Disk, call: Fetch) -> Reply[bytes]:
         entries = entries[entries[:, LENGTH] > 0]
         while len(entries):
             batch = first_batch(entries)
-            intact, records = read_verified(disk, volume, batch)
+            intact, records = read_verified(disk, volume, batch, cached=True)
             if records:
                 return Reply(intact.tobytes(), records)
             entries = entries[len(batch) :]

@@ -1,9 +1,9 @@
-"""Keeps large fields and shards out of the page cache.
+"""Reads and writes past the page cache.
 
-They would push out everything that reads need, and filling fresh pages takes longer than the disk.
+Large fields and shards would push out everything that reads need, and filling fresh pages takes
+longer than the disk. A check of any size goes past it too, since it must see what the disk holds.
 """
 
-import contextlib
 import errno
 import fcntl
 import io
@@ -31,12 +31,17 @@ def whole_pages(size: int) -> int:
 
 def read_range(fd: int, offset: int, size: int, *, direct: bool) -> memoryview | None:
     """None if the file is too short or the disk cannot read it."""
-    if direct:
-        with (
-            contextlib.suppress(OSError),  # The plain read then says what is wrong, if anything.
-            io.FileIO(os.open(f"/proc/self/fd/{fd}", os.O_RDONLY | os.O_DIRECT)) as own,
-        ):
-            return read_pages(own.fileno(), offset, size)
+    if direct and size:
+        try:
+            with io.FileIO(os.open(f"/proc/self/fd/{fd}", os.O_RDONLY | os.O_DIRECT)) as own:
+                return read_pages(own.fileno(), offset, size)
+        except OSError as error:
+            if error.errno in (None, errno.EIO):  # The cache may have what the disk has lost.
+                return None
+        # The file system has no direct reads, so the cache is emptied instead.
+        os.posix_fadvise(
+            fd, offset - offset % PAGE, whole_pages(size) + PAGE, os.POSIX_FADV_DONTNEED
+        )
     data = buffers.take(size)
     return data if read_into(fd, data, offset) else None
 

@@ -13,7 +13,7 @@ from cubelake.host import buffers
 from cubelake.host.buffers import PAGE
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.node import table
-from cubelake.node.copies.uncached import DirectWriter, are_large, whole_pages
+from cubelake.node.copies.uncached import DirectWriter, are_large, read_range, whole_pages
 from cubelake.node.storage.files import punch_hole, read_into, sync_folder, write_at
 from cubelake.node.table import (
     AT_COLUMN,
@@ -119,6 +119,23 @@ class VolumeCopy:
             os.posix_fadvise(self.fd, int(entry[OFFSET]), len(record), os.POSIX_FADV_DONTNEED)
         return record if intact else None
 
+    def reread(self, entries: Ints) -> list[memoryview | None]:
+        """Each entry's record as the disk itself has it, or None if it is damaged there."""
+        stops = entries[:, OFFSET] + table.sizes(entries)
+        gaps = entries[1:, OFFSET] - stops[:-1]
+        runs = np.split(entries, np.flatnonzero((gaps < 0) | (gaps > PAGE)) + 1)
+        return [record for run in runs if len(run) for record in self._reread_run(run)]
+
+    def _reread_run(self, run: Ints) -> list[memoryview | None]:
+        """Neighbours are read together, and one by one only if that fails."""
+        starts, sizes = run[:, OFFSET] - run[0, OFFSET], table.sizes(run)
+        data = read_range(self.fd, int(run[0, OFFSET]), int(starts[-1] + sizes[-1]), direct=True)
+        if data is None:
+            return [self._reread_run(one[None])[0] if len(run) > 1 else None for one in run]
+        records = [data[start : start + size] for start, size in zip(starts, sizes, strict=True)]
+        pairs = zip(run, records, strict=True)
+        return [record if table.is_intact(entry, record) else None for entry, record in pairs]
+
     def release(self, entries: Ints, *, unused_too: bool = True) -> None:
         """Forget these fields and free their pages, and any others that no field uses.
 
@@ -155,10 +172,10 @@ class VolumeCopy:
     def table_matches_disk(self) -> bool:
         """Whether a restart would find every field that is known now."""
         with self._lock:
-            stored = runtime().pread(self._rows.fileno(), self._rows_end, 0)
-            known = self._table.entries()
+            rows_end, known = self._rows_end, self._table.entries()
+        stored = read_range(self._rows.fileno(), 0, rows_end, direct=True)
         on_disk = FieldTable()
-        on_disk.put(table.decode_rows(stored, self.number)[0])
+        on_disk.put(table.decode_rows(bytes(stored or b""), self.number)[0])
         return bool(np.isin(known[:, OFFSET], on_disk.entries()[:, OFFSET]).all())
 
     def write_table_again(self) -> None:

@@ -222,7 +222,7 @@ class _Job:
 
     def _finds_damage(self) -> bool:
         sound = sum(
-            len(read_verified(self._disk, volume, batch)[0])
+            len(read_verified(self._disk, volume, batch, cached=True)[0])
             for volume, entries in self._own
             for batch in batches(entries)
         )

@@ -16,7 +16,7 @@ from cubelake.model.arrays import Buffer, Flags, Ints, aranges
 from cubelake.node.calls import LENGTH, OFFSET, ShardInfo
 from cubelake.node.copies.uncached import read_range, write_range
 from cubelake.node.shards.scattered import BATCH, ScatteredReader
-from cubelake.node.storage.files import read_into, write_at
+from cubelake.node.storage.files import write_at
 from cubelake.runtime import runtime
 
 MAGIC = b"CLSHARD2"
@@ -84,7 +84,7 @@ class Shard:
         self.fd = self._file.fileno()
         if hasattr(os, "posix_fadvise"):  # Reads announce their own ranges, and need no others.
             os.posix_fadvise(self.fd, 0, 0, os.POSIX_FADV_RANDOM)
-        self.info, head, self.body_at = self._read_header()
+        self.info, head, self.body_at = self._read_header(direct=False)
         if self.info.stripe != stripe:
             raise DamagedShard
         start, data = self.info.index * self.info.length, self.info.index < self.info.data_shards
@@ -99,7 +99,7 @@ class Shard:
         status = os.fstat(self.fd)
         if not status.st_nlink:
             raise DamagedShard
-        return self._read_header()[1]
+        return self._read_header(direct=True)[1]
 
     def forget(self, blocks: Ints) -> None:
         """Drops them from the page cache, where they may have gone bad."""
@@ -124,16 +124,15 @@ class Shard:
         runtime().fdatasync(self.fd)
 
     def read_run(self, first: int, count: int) -> tuple[Buffer, Flags]:
-        """Consecutive blocks, and which pass their checksums. Raises OSError."""
+        """Consecutive blocks from the disk, and which pass their checksums. Raises OSError."""
         size = min(count * BLOCK, self.info.length - first * BLOCK)
-        data = read_range(
-            self.fd, self.body_at + first * BLOCK, size, direct=self.info.length >= UNCACHED_FROM
-        )
-        sums = memoryview(bytearray(count * SUM_BYTES))
+        data = read_range(self.fd, self.body_at + first * BLOCK, size, direct=True)
         sums_at = self.body_at + self.info.length + first * SUM_BYTES
-        if data is None or not read_into(self.fd, sums, sums_at):
+        sums = read_range(self.fd, sums_at, count * SUM_BYTES, direct=True)
+        if data is None or sums is None:
             raise OSError("the file is cut short or cannot be read")
-        return data, np.frombuffer(checksums(self.info, first, data), "<i8") == sums.cast("q")
+        found = np.frombuffer(checksums(self.info, first, data), "<i8")
+        return data, found == np.frombuffer(sums, "<i8")
 
     def _reread(self, first: int, count: int) -> list[Buffer | None]:
         try:
@@ -142,14 +141,20 @@ class Shard:
             return [self._reread(first + at, 1)[0] if count > 1 else None for at in range(count)]
         return [data[at * BLOCK :][:BLOCK] if ok else None for at, ok in enumerate(sound.tolist())]
 
-    def _read_header(self) -> tuple[ShardInfo, bytes, int]:
-        start = runtime().pread(self.fd, FIRST_READ, 0).ljust(PREFIX.size)
+    def _read_header(self, *, direct: bool) -> tuple[ShardInfo, bytes, int]:
+        def read(offset: int, size: int) -> bytes:
+            if (data := read_range(self.fd, offset, size, direct=direct)) is None:
+                raise DamagedShard
+            return bytes(data)
+
+        file_size = os.fstat(self.fd).st_size
+        start = read(0, min(FIRST_READ, file_size)).ljust(PREFIX.size)
         magic, info_length, head_length, checksum = PREFIX.unpack_from(start)
         end = PREFIX.size + info_length + head_length
-        if magic != MAGIC or end > os.fstat(self.fd).st_size:
+        if magic != MAGIC or end > file_size:
             raise DamagedShard
         if end > len(start):
-            start += runtime().pread(self.fd, end - len(start), len(start))
+            start += read(len(start), end - len(start))
         rest = start[PREFIX.size : end]
         if xxhash.xxh3_64_intdigest(rest) != checksum:
             raise DamagedShard

@@ -114,9 +114,11 @@ class ShardStore:
             write_at(fd, file.header_of(info, head), 0)
             runtime().fdatasync(fd)
             try:
-                return Shard(self._draft_path(info), info.stripe)
+                draft = Shard(self._draft_path(info), info.stripe)
+                draft.head()
             except DamagedShard:
                 raise Unavailable("a shard was damaged as it was written") from None
+        return draft
 
     def install(self, draft: Shard, damaged: set[int]) -> None:
         """It replaces only a file that cannot be opened, or an equal one."""

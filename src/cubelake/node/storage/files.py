@@ -60,8 +60,7 @@ def lock_folder(folder: Path) -> IO[str] | None:
             return file
     file.close()
     raise BadRequest(
-        f"the file system of {folder} has no file locks, which a node needs:"
-        " use a local one, or mount it with locks (on Lustre, `flock` or `localflock`)"
+        f"the file system of {folder} has no file locks, which a node needs: use a local disk"
     )
 
 
