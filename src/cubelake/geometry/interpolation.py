@@ -25,6 +25,7 @@ from cubelake.geometry.targets import Interpolation, count_about, target_grid
 from cubelake.model.arrays import Floats, Ints, distinct
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.meaning import meaning_of
+from cubelake.model.measures import check_interpolable
 from cubelake.protocol.answer import Blend, Cells
 
 _BATCH = 1 << 18
@@ -39,8 +40,10 @@ class Stencil(NamedTuple):
     weights: Floats
 
 
-def check_regriddable(variable: Variable) -> None:
-    if meaning_of(variable).along_grid:
+def check_suits(variable: Variable, how: Interpolation) -> None:
+    if how.method == "linear":
+        check_interpolable(variable)
+    if how.grid and meaning_of(variable).along_grid:
         raise BadRequest(
             f"{variable.short_name} is a component along its own grid's axes, and on another "
             "`grid` it would pass for east or north; ask for it at points, or on its own grid"

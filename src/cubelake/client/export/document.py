@@ -25,7 +25,8 @@ def write_document(result: Extraction, path: Path, progress: Progress | None) ->
         "missing": msgspec.to_builtins(result.missing),
     }
     head |= {"request": result.request, "snapshot": result.snapshot}
-    write_json(head | {"stations": result.stations, "series": series}, path)
+    head |= {"stations": result.stations} | ({"ids": result.ids} if result.ids else {})
+    write_json(head | {"series": series}, path)
 
 
 def _labels(series: Series) -> dict[str, Any]:

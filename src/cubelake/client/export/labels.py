@@ -72,3 +72,10 @@ class Tally:
             self._done += len(block)
             if self._progress:
                 self._progress(self._done, self._total)
+
+
+def place_labels(result: Extraction) -> dict[str, list[str]]:
+    """What users call each point or region, by the name of the column or coordinate."""
+    if result.regions:
+        return {"region": result.regions}
+    return {name: own for name, own in (("station", result.stations), ("id", result.ids)) if own}

@@ -27,7 +27,7 @@ RUNS_AND_STEPS = ("reference_time", "step")
 VALID = "valid_time"  # CDO's time axis, where the Dataset's has two dimensions
 HIDDEN = {"cdi": "ignore"}  # CDI is the library that CDO reads with
 _PLACE = ("latitude", "longitude")
-_FOR_CF = (*_PLACE, "station", "time", *RUNS_AND_STEPS)
+_FOR_CF = (*_PLACE, "station", "id", "time", *RUNS_AND_STEPS)
 
 
 def write_netcdf(result: Extraction, path: Path, progress: Progress | None) -> None:

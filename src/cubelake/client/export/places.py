@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.client.export.cube import CellAxis
+from cubelake.client.export.labels import place_labels
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series
 from cubelake.geometry import is_points, needs_coordinates
@@ -92,9 +93,8 @@ def _points(result: Extraction, cells: CellAxis) -> Places:
             own = np.array([getattr(each, name) for each in every])
             coordinates[f"cell_{name}"] = (("grid", "point"), own, about)
     coordinates |= {"latitude": ("point", latitude, NORTH), "longitude": ("point", longitude, EAST)}
-    if result.stations:
-        names = np.array(result.stations, object)
-        coordinates["station"] = ("point", names, {"long_name": "station"})
+    for name, labels in place_labels(result).items():
+        coordinates[name] = ("point", np.array(labels, object), {"long_name": name})
     return Places({"point": cells.size}, coordinates)
 
 

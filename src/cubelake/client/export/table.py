@@ -12,6 +12,7 @@ from cubelake.client.export.labels import (
     cell_methods,
     is_forecast,
     partial_mark,
+    place_labels,
     provenance,
     shared_keys,
     varying_keys,
@@ -50,11 +51,11 @@ class RowTable:
             columns |= {"steps": "count", "whole": "flag"}
         if any(each.reduced for each in series):
             columns["cell_methods"] = "text"
-        regions = series[0].region.names if series and series[0].region else None
-        names = regions or result.stations
-        self._names = {"region" if regions else "station": np.array(names, object)} if names else {}
+        self._names = {name: np.array(own, object) for name, own in place_labels(result).items()}
         columns |= dict.fromkeys(self._names, "text")
-        if regions or any(each.share is not None and (each.share < 1).any() for each in series):
+        if result.regions or any(
+            each.share is not None and (each.share < 1).any() for each in series
+        ):
             columns["share"] = "float"
         columns |= {"latitude": "float", "longitude": "float", "value": "float", "units": "text"}
         if any(each.interpolation for each in series):

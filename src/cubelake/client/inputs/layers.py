@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from cubelake.errors import BadRequest
-from cubelake.geometry.parsing.names import name_column
+from cubelake.geometry.parsing.names import name_column, point_labels
 from cubelake.geometry.parsing.reference import to_wgs84
 
 
@@ -37,13 +37,14 @@ class Layer(NamedTuple):
         return cls(shapes, frame.crs, list(columns), lambda title: columns[title].tolist())
 
     def geojson(self, source: str, wanted: Sequence[str] = ()) -> dict[str, Any]:
-        """In WGS 84. Of the attributes, only those `wanted` and the names of points are kept."""
+        """In WGS 84. Of the attributes, only those `wanted` and points' names and ids are kept."""
         has_points = any("Point" in each["type"] for each in self.geometries if each)
-        named = name_column(self.titles) if has_points else None
-        columns = {title: self._plain(title, source) for title in wanted}
-        if named is not None:
-            names = self._plain(self.titles[named], source)
-            columns["name"] = [None if name is None else str(name) for name in names]
+        columns: dict[str, list[Any]] = {title: self._plain(title, source) for title in wanted}
+        if has_points:
+            labels = point_labels(self.titles, lambda at: self._texts(self.titles[at], source))
+            columns |= {
+                title: own for title, own in zip(("name", "id"), labels, strict=True) if own
+            }
         rows = range(len(self.geometries))
         properties = [{title: own[row] for title, own in columns.items()} for row in rows]
         features = [
@@ -52,6 +53,16 @@ class Layer(NamedTuple):
         ]
         collection = {"type": "FeatureCollection", "features": features}
         return collection if self.system is None else to_wgs84(collection, self.system, source)
+
+    def _texts(self, title: str, source: str) -> list[str]:
+        """A column that cannot be read holds no ids. Only the names must be readable."""
+        try:
+            values = self._plain(title, source)
+        except BadRequest:
+            if self.titles.index(title) == name_column(self.titles):
+                raise
+            values = [None] * len(self.geometries)
+        return ["" if value is None else str(value) for value in values]
 
     def _plain(self, title: str, source: str) -> list[Any]:
         alike = [each for each in self.titles if each.lower() == title.lower()]

@@ -6,7 +6,7 @@ import re
 from typing import Any, NamedTuple
 
 from cubelake.errors import BadRequest
-from cubelake.geometry.parsing.names import name_column, words_of
+from cubelake.geometry.parsing.names import Labels, point_labels, words_of
 
 _DELIMITERS = ",;\t|"
 _LATITUDE = {"lat", "latitude", "latitud", "latitudine", "breite", "breitengrad", "geobreite"}
@@ -43,7 +43,6 @@ class _Header(NamedTuple):
     cells: list[str]
     latitude: int
     longitude: int
-    name: int | None
 
 
 def read_stations(text: str, source: str) -> dict[str, Any]:
@@ -53,7 +52,7 @@ def read_stations(text: str, source: str) -> dict[str, Any]:
         del rows[0]
     if rows and _TOTAL.fullmatch(next(filter(None, rows[-1][1]))):
         del rows[-1]
-    points, names = [], []
+    points = []
     for line, cells in rows:
         where = f"{source}, line {line}"
         if any(cells[len(header.cells) :]):
@@ -71,10 +70,20 @@ def read_stations(text: str, source: str) -> dict[str, Any]:
         if abs(longitude) > 360:
             raise BadRequest(f"{where}: longitude {longitude:g} is outside -360 to 360")
         points.append([latitude, longitude])
-        names.append("" if header.name is None else cells[header.name])
     if not points:
         raise BadRequest(f"{source} has a header and no stations")
-    return {"type": "timeseries", "points": points} | ({"names": names} if any(names) else {})
+    labels = _labels(header, [cells for _, cells in rows])._asdict()
+    return {"type": "timeseries", "points": points} | {k: own for k, own in labels.items() if own}
+
+
+def _labels(header: _Header, rows: list[list[str]]) -> Labels:
+    """If no title promises names or ids, the first column holds them."""
+    others = [at for at in range(len(header.cells)) if at not in header[1:]]
+    titles = [header.cells[at] for at in others]
+    labels = point_labels(titles, lambda at: [cells[others[at]] for cells in rows])
+    if labels.names is None and 0 in others and titles[0] and any(cells[0] for cells in rows):
+        return Labels([cells[0] for cells in rows], None)
+    return labels
 
 
 def _table(text: str, source: str) -> tuple[_Header, list[tuple[int, list[str]]]]:
@@ -127,10 +136,7 @@ def _header(cells: list[str], source: str) -> _Header | None:
         if len(found) > 1:
             rivals = " and ".join(repr(cells[at]) for at in found)
             raise BadRequest(f"{source}: the columns {rivals} name one coordinate; keep one")
-    others = [at for at in range(len(cells)) if at not in latitudes + longitudes]
-    named = name_column([cells[at] for at in others])
-    first = 0 if 0 in others and cells[0] else None
-    return _Header(cells, latitudes[0], longitudes[0], first if named is None else others[named])
+    return _Header(cells, latitudes[0], longitudes[0])
 
 
 def _degrees(cell: str, title: str, hemispheres: str, where: str) -> float:

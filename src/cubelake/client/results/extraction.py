@@ -64,6 +64,11 @@ class Extraction:
         return getattr(self.feature, "names", None)
 
     @property
+    def ids(self) -> list[str] | None:
+        """The points' ids in the order asked, if they have those as well as names."""
+        return getattr(self.feature, "ids", None)
+
+    @property
     def regions(self) -> list[str] | None:
         """The polygons' names, if each has a result of its own."""
         return next((each.region.names for each in self._series if each.region), None)

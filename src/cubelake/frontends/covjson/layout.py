@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from cubelake.client.export.cube import Cube
-from cubelake.client.export.labels import shared_keys, varying_keys
+from cubelake.client.export.labels import place_labels, shared_keys, varying_keys
 from cubelake.client.result import Result
 from cubelake.client.results.ordering import natural
 from cubelake.client.results.series import BLOCK_VALUES, Series
@@ -43,6 +43,7 @@ class Arrangement:
         series = result.series()
         self._cube = Cube(series, runs_apart=True)
         self.time = self._cube.time
+        self._labels = {"id" if k == "id" else "label": v for k, v in place_labels(result).items()}
         self.keys = {k: v for k, v in shared_keys(series).items() if k not in ("param", *OWN_AXES)}
         self.numbers = sorted({each.key.get("number", "") for each in series}, key=natural)
         self.grids = {each.key["gridspec"]: each for each in series}
@@ -81,6 +82,10 @@ class Arrangement:
 
     def cells(self, layer: GridLevel) -> int:
         return len(self.grids[layer.grid].latitude)
+
+    def labels(self, point: int) -> dict[str, str]:
+        """The name and the id of a point or region, as far as it has them."""
+        return {name: own[point] for name, own in self._labels.items()}
 
     def holds(self, name: str, number: str, layer: GridLevel) -> bool:
         return (name, number, layer) in self._members

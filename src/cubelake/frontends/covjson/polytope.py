@@ -72,7 +72,7 @@ class _Coverages:
         self._keys = layout.keys | (partial_mark(result) if result.partial else {})
 
     def point_series(self) -> Iterator[Json]:
-        layout, stations = self.layout, self._result.stations or self._result.regions
+        layout = self.layout
         monthly = all("month" in own[0].variable.axes for own in layout.variables.values())
         times = [encoded({"values": layout.valid[run]}) for run in layout.runs()]
         for layer in layout.layers:
@@ -82,9 +82,8 @@ class _Coverages:
                     blocks = {name: layout.read(name, number, layer, run) for name in self._names}
                     for point in range(layout.cells(layer)):
                         axes = self._place(layer.grid, point, [layer.height]) | {"t": t}
-                        label = {"label": stations[point]} if stations else {}
                         values = {name: block[:, point] for name, block in blocks.items()}
-                        yield self._coverage(number, about | label, axes, values)
+                        yield self._coverage(number, about | layout.labels(point), axes, values)
 
     def profiles(self) -> Iterator[Json]:
         """Every grid gets all levels, since twins must have the same."""
@@ -98,9 +97,8 @@ class _Coverages:
                 t = {"t": {"values": [layout.valid[position]]}}
                 for point in range(points):
                     values = {name: row[point::points] for name, row in rows.items()}
-                    yield self._coverage(
-                        number, about, self._place(grid, point, levels) | t, values
-                    )
+                    axes = self._place(grid, point, levels) | t
+                    yield self._coverage(number, about | layout.labels(point), axes, values)
 
     def areas(self) -> Iterator[Json]:
         layout = self.layout

@@ -78,7 +78,6 @@ def _is_profile(result: Result, layout: Arrangement) -> bool:
 class _Coverages:
     def __init__(self, result: Result) -> None:
         self.layout = Arrangement(result)
-        self._stations = result.stations or result.regions
 
     def point_series(self) -> Iterator[Json]:
         layout = self.layout
@@ -216,8 +215,7 @@ class _Coverages:
 
     def _points(self, layer: GridLevel) -> Iterator[tuple[Json, Json]]:
         for point, (x, y, _) in enumerate(self._cells(layer).tolist()):
-            label = {"label": self._stations[point]} if self._stations else {}
-            yield label, {"x": {"values": [x]}, "y": {"values": [y]}}
+            yield self.layout.labels(point), {"x": {"values": [x]}, "y": {"values": [y]}}
 
 
 def _z(layers: list[GridLevel]) -> Json:

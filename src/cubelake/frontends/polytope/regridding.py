@@ -15,14 +15,14 @@ from cubelake.geometry.arrays import batches
 from cubelake.geometry.grids.base import FoundCells
 from cubelake.geometry.interpolation import (
     caps_of,
-    check_regriddable,
+    check_suits,
     stencil_of,
     turns_at_poles,
     with_caps,
 )
 from cubelake.geometry.limits import MAX_TARGETS
 from cubelake.geometry.selection import area_of, cells_under, grids
-from cubelake.geometry.targets import count_about, target_grid
+from cubelake.geometry.targets import Interpolation, count_about, target_grid
 from cubelake.grib.grids.replacing import BITS, NewGrid
 from cubelake.model.field import GridSpec
 from cubelake.model.meaning import meaning_of
@@ -60,7 +60,7 @@ def write_regridded(
         cells = None if count == target.size else cells_under(grids.get(target), feature)
         originals = path.with_suffix(".stored")
         missing += lake.download(Query(selector, query.partial), originals).missing
-        messages = _from_whole_fields(originals, target, cells, box, how.method)
+        messages = _from_whole_fields(originals, target, cells, box, how)
     else:
         messages = _from_cells(lake, query, selector, box, most_values, missing)
     with path.open("wb") as file:
@@ -93,19 +93,19 @@ def _from_cells(
 
 
 def _from_whole_fields(
-    originals: Path, target: GridSpec, cells: FoundCells | None, box: Box, method: str
+    originals: Path, target: GridSpec, cells: FoundCells | None, box: Box, how: Interpolation
 ) -> Iterator[bytes]:
     """For so many points that their weights would be larger than the fields."""
     new_grid = NewGrid(target, cells, box)
     index = np.arange(target.size) if cells is None else cells.index
     for original in grib.scan(originals):
         header = grib.describe(original)
-        check_regriddable(header.variable)
+        check_suits(header.variable, how)
         source, stored = grids.get(header.grid), grib.decode(original)[None]
         values, quantity = np.empty(len(index)), meaning_of(header.variable).quantity
         for some in batches(len(index), _BATCH):
             places = grids.get(target).at(index[some])
-            stencil = stencil_of(source, places, method)
+            stencil = stencil_of(source, places, how.method)
             if not turns_at_poles(header.variable):
                 stencil = with_caps(stencil, *caps_of(source, places, stencil))
             values[some] = Blender(*stencil, quantity)(stored)[0]

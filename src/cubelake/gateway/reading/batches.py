@@ -19,7 +19,7 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.gridfiles import GridFiles
 from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.geometry.grids.cache import Coordinates
-from cubelake.geometry.interpolation import check_regriddable, select_to_interpolate
+from cubelake.geometry.interpolation import check_suits, select_to_interpolate
 from cubelake.geometry.regions.selection import Regions, in_columns, select_regions
 from cubelake.geometry.regions.shapes import Shape
 from cubelake.geometry.targets import Interpolation
@@ -164,7 +164,7 @@ class Batcher:
             return read
         partial = STRAYS in call.tolerated
         if how := call.request.interpolation:
-            _check_no_components(site_result, grid, how)
+            _check_variables(site_result, grid, how)
             asked = grid, feature, coordinates, how, partial
             found = await self._threads.run(select_to_interpolate, *asked)
         else:
@@ -201,10 +201,10 @@ def _selected(
     return selection, selection.described(grid)
 
 
-def _check_no_components(site_result: SiteResult, grid: GridSpec, how: Interpolation) -> None:
-    for series in site_result.series if how.grid else ():
+def _check_variables(site_result: SiteResult, grid: GridSpec, how: Interpolation) -> None:
+    for series in site_result.series:
         if series.variable.key["gridspec"] == grid.name:
-            check_regriddable(series.variable)
+            check_suits(series.variable, how)
 
 
 def _whole_fields(

@@ -18,7 +18,7 @@ from cubelake.geometry.parsing.coordinates import (
     read_rows,
     shown,
 )
-from cubelake.geometry.parsing.names import name_column
+from cubelake.geometry.parsing.names import Labels, point_labels
 from cubelake.geometry.parsing.reference import MAX_NESTING, by_code, stated_system, to_wgs84
 from cubelake.geometry.parsing.seam import across_seam
 
@@ -53,7 +53,7 @@ def read_geojson(raw: Any) -> Feature:
     check_limit(len(positions), MAX_POINTS, "points")
     table = read_rows(positions, LON_LAT, "the GeoJSON", heights=True)
     if kinds == ["point"]:
-        return Points("position", table.tobytes(), _names([own for _, _, own in found]))
+        return Points("position", table.tobytes(), *_labels([own for _, _, own in found]))
     if min(map(len, shapes)) < 2:
         raise BadRequest("a GeoJSON line needs at least 2 points")
     breaks = tuple(accumulate(map(len, shapes[:-1])))
@@ -98,16 +98,18 @@ def _polygons(shapes: list[Any]) -> Polygons:
     return read_polygons("polygon", shapes, LON_LAT, "the GeoJSON", heights=True)
 
 
-def _names(properties: list[Mapping[Any, Any]]) -> list[str] | None:
-    titles = list(dict.fromkeys(chain.from_iterable(properties)))[:_MAX_PROPERTIES]
-    if (at := name_column([str(title)[:100] for title in titles])) is None:
-        return None
-    spellings = [title for title in titles if str(title).lower() == str(titles[at]).lower()]
-    names = [
-        next((str(own[title]) for title in spellings if own.get(title) is not None), "")
-        for own in properties
-    ]
-    return names if any(names) else None
+def _labels(properties: list[Mapping[Any, Any]]) -> Labels:
+    """Properties that differ only in case are one column."""
+    spellings: dict[str, list[Any]] = {}
+    for title in list(dict.fromkeys(chain.from_iterable(properties)))[:_MAX_PROPERTIES]:
+        spellings.setdefault(str(title).lower(), []).append(title)
+    columns = list(spellings.values())
+
+    def column(at: int) -> list[str]:
+        texts = ((property_text(own.get(title)) for title in columns[at]) for own in properties)
+        return [next(filter(None, own), "") for own in texts]
+
+    return point_labels([str(own[0])[:100] for own in columns], column)
 
 
 def _shapes(raw: Any, properties: Mapping, nesting: int) -> Iterator[tuple[str, Any, Any]]:
@@ -123,6 +125,8 @@ def _shapes(raw: Any, properties: Mapping, nesting: int) -> Iterator[tuple[str, 
     if kind == "feature":
         if isinstance(raw.get("properties"), Mapping):
             properties = raw["properties"]
+        if raw.get("id") is not None and "id" not in properties:
+            properties = {**properties, "id": raw["id"]}
         if raw.get("geometry") is not None:
             yield from _shapes(raw["geometry"], properties, nesting + 1)
     elif kind in _MEMBERS:

@@ -1,9 +1,10 @@
-"""Which column of a table, or property of GeoJSON, holds a station's own name."""
+"""Which column of a table, or property of GeoJSON, holds a station's own name or its id."""
 
 import re
 import unicodedata
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from enum import IntEnum
+from typing import NamedTuple
 
 _NAME = re.compile(r"name|^(nom|nombre|nome|naam|navn|namn|nazwa|nimi|название|名称|站名)s?$")
 _STATION = re.compile(
@@ -15,6 +16,13 @@ _HOLDER = re.compile(  # something that many stations share
     r"^(adm|sov|country|state|region|prov|county|district|land|bundesland|river|basin|network"
     r"|owner|operator|agency|source|file|layer|type|zone|time)"
 )
+_ID = re.compile(r"^(uu|gu|u|asset|loc|location|site|sta|station|point|policy)?id$|^identifier$")
+_SERIAL = _CODE | {"num", "ref", "reference", "key", "wmo", "wigos", "serial"}
+_ROW_NUMBERS = {"fid", "objectid", "ogc"}  # A GIS makes these up, and renumbers them at will.
+_NO_KEY = re.compile(
+    r"^(zip|post|plz|phone|house|street|elev|alt|height|hohe|hoehe|geom|wkt|lat|lon|[xyz]$)"
+)
+_DECIMAL = re.compile(r"[-+]?[0-9]*[.,][0-9]+")
 _QUALIFIER = {"ascii", "en", "long", "short", "full", "local", "official", "de", "la"}
 
 
@@ -29,6 +37,11 @@ class Fit(IntEnum):
     SOME_NAME = 5
     CODE = 6
     NONE = 7
+
+
+class Labels(NamedTuple):
+    names: list[str] | None
+    ids: list[str] | None
 
 
 def words_of(title: str) -> list[str]:
@@ -46,6 +59,44 @@ def name_column(titles: Sequence[str]) -> int | None:
     ranked = [(_fit(words_of(title)), len(title), at) for at, title in enumerate(titles)]
     fit, _, at = min(ranked, default=(Fit.NONE, 0, 0))
     return None if fit == Fit.NONE else at
+
+
+def id_column(
+    titles: Sequence[str], column: Callable[[int], Sequence[str]], named: int | None
+) -> int | None:
+    """The position of a column of keys other than `named`, by which users match up their rows.
+
+    `column` gives the values at a position. A column whose values all differ is preferred.
+    """
+
+    def is_key(at: int) -> bool:
+        values = column(at)
+        return len(set(values)) == len(values) and not any(map(_DECIMAL.fullmatch, values))
+
+    others = {at: words_of(title) for at, title in enumerate(titles) if at != named}
+    others = {at: words for at, words in others.items() if _may_be_a_key(words)}
+    ids = [at for at, words in others.items() if any(map(_ID.search, words))]
+    serials = [at for at, words in others.items() if _SERIAL.intersection(words)]
+    # Tables tend to start with their key, whatever it is called.
+    first = [0] if 0 in others and _fit(others[0]) == Fit.NONE else []
+    found = next(filter(is_key, [*ids, *serials]), next(iter(ids), None))
+    if found is None and named is not None:
+        found = next(filter(is_key, first if is_key(named) else others), None)
+    return found
+
+
+def _may_be_a_key(words: list[str]) -> bool:
+    is_shared = any(_HOLDER.search(word) or _NO_KEY.search(word) for word in words)
+    return bool(words) and not is_shared and not _ROW_NUMBERS.intersection(words)
+
+
+def point_labels(titles: Sequence[str], column: Callable[[int], list[str]]) -> Labels:
+    """The points' names and ids, where they have any. Points without names are called by id."""
+    named = name_column(titles)
+    chosen = [at for at in (named, id_column(titles, column, named)) if at is not None]
+    held = [values for values in map(column, chosen) if any(values)]
+    names, ids = [*held, None, None][:2]
+    return Labels(names, None if ids == names else ids)
 
 
 def _fit(words: list[str]) -> Fit:

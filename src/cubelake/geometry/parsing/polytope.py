@@ -119,12 +119,14 @@ def _points(kind: str, raw: Raw) -> Parsed:
     given = _field(kind, raw, "points", "geojson")
     if isinstance(given, Mapping):
         found = _from_geojson(kind, given, Points, "points")
-        packed, names = found.packed, found.names
+        packed, names, ids = found.packed, found.names, found.ids
     else:
         spatial = tuple(axis for axis in axes if axis in LAT_LON)
-        packed, names = _table(given, spatial, "points").tobytes(), None
+        packed, names, ids = _table(given, spatial, "points").tobytes(), None, None
     if "names" in raw or "labels" in raw:
-        names = _names(_field(kind, raw, "names", "labels"), len(packed) // 16)
+        names = _names(_field(kind, raw, "names", "labels"), len(packed) // 16, "names")
+    if "ids" in raw:
+        ids = _names(raw["ids"], len(packed) // 16, "ids")
     if "time_axis" in raw:
         axes = read_axes(raw["time_axis"], allowed, "time_axis")
     implied = {}
@@ -133,12 +135,12 @@ def _points(kind: str, raw: Raw) -> Parsed:
         if len(along) != 1:
             raise BadRequest(f"`range` needs one `time_axis`: {', '.join(TIME_AXES)}")
         implied[along[0]] = read_range(raw["range"])
-    return Points(kind, packed, names), implied
+    return Points(kind, packed, names, ids), implied
 
 
-def _names(given: Any, points: int) -> list[str]:
+def _names(given: Any, points: int, what: str) -> list[str]:
     if not is_list(given) or len(given) != points:
-        raise BadRequest(f"`names` must list one name for each of the {points:,} points")
+        raise BadRequest(f"`{what}` must list one {what[:-1]} for each of the {points:,} points")
     return [str(name) for name in given]
 
 
@@ -235,7 +237,7 @@ def _inflation(given: Any, axes: tuple[str, ...]) -> tuple[float, ...]:
     return tuple(widths[axis] for axis in canonical_axes(axes))
 
 
-_POINT_FIELDS = ("points", "geojson", "names", "labels")
+_POINT_FIELDS = ("points", "geojson", "names", "labels", "ids")
 _TYPES: dict[str, tuple[Callable[[str, Raw], Parsed], tuple[str, ...]]] = {
     "timeseries": (_points, (*_POINT_FIELDS, "time_axis", "range")),
     "position": (_points, _POINT_FIELDS),
