@@ -130,12 +130,48 @@ def test_a_snapshot_keeps_the_grid_file_that_it_had(shared_cluster, tmp_path):
     assert cells(as_of=second.snapshot) == second.series()[0].index.tolist()
 
 
-def test_an_outsider_cannot_move_a_projects_cells(make_cluster, tmp_path):
-    admin, request = make_cluster().connect(), {"case": "owned", "feature": BOX}
-    member, outsider = (
+@pytest.fixture(scope="module")
+def writers(make_module_cluster):
+    """An admin, a member of the project `gridded`, and a member of another."""
+    admin = make_module_cluster().connect()
+    return admin, *(
         admin.with_token(admin.issue_token(name, "write", site="kestrel", projects=own)["token"])
-        for name, own in [("grid-member", ["gridded"]), ("grid-outsider", [])]
+        for name, own in [("grid-member", ["gridded"]), ("grid-outsider", ["other"])]
     )
+
+
+def cells_of(lake, case):
+    return lake.extract({"case": case, "feature": BOX}).series()[0].index.tolist()
+
+
+def test_an_outsider_cannot_give_the_first_file_for_a_projects_fields(writers, tmp_path):
+    _, member, outsider = writers
+    member.ingest(field(7), set={"case": "bare", "expver": "own7"}, project="gridded")
+    with pytest.raises(cubelake.Forbidden, match="other projects"):
+        outsider.add_grid(csv_file(tmp_path, 1), field(7))
+    member.add_grid(csv_file(tmp_path), field(7))
+    assert cells_of(member, "bare") == INSIDE.tolist()
+
+
+@pytest.mark.parametrize(
+    ("number", "shift", "by_admin"), [(8, 1, False), (9, 0, False), (10, 0, True)]
+)
+def test_an_outsiders_earlier_file_places_no_projects_fields_until_it_is_sent_again(
+    writers, tmp_path, number, shift, by_admin
+):
+    admin, member, outsider = writers
+    theirs, ours = f"open{number}", f"ours{number}"
+    outsider.ingest(field(number), set={"case": theirs}, grid=csv_file(tmp_path, shift))
+    member.ingest(field(number), set={"case": ours, "expver": f"ow{number:02}"}, project="gridded")
+    assert cells_of(outsider, theirs)
+    with pytest.raises(cubelake.BadRequest, match="outside the project gridded"):
+        cells_of(member, ours)
+    (admin if by_admin else member).add_grid(csv_file(tmp_path), field(number), replace=True)
+    assert cells_of(member, ours) == cells_of(outsider, theirs) == INSIDE.tolist()
+
+
+def test_an_outsider_cannot_move_a_projects_cells(writers, tmp_path):
+    (_, member, outsider), request = writers, {"case": "owned", "feature": BOX}
     grid, other = csv_file(tmp_path), csv_file(tmp_path, 1)
     member.ingest(field(6), set={"case": "owned", "expver": "own6"}, project="gridded", grid=grid)
     (name,) = outsider.add_grid(grid, field(6))

@@ -242,6 +242,14 @@ class SetQuota(Record):
     bytes: int | None  # of GRIB that has not expired. None for no limit
 
 
+class AcceptGridFile(Record):
+    """These projects' fields may be placed by one version of a grid file."""
+
+    version: str
+    projects: list[str] | None  # None for all
+    anew: bool = False  # in place of those that accepted it so far
+
+
 class NoteWriter(Record):
     """Another site writes under this default name, so steps are compared with it before saving."""
 
@@ -348,6 +356,7 @@ AnyRecord = (
     | Learn
     | Publish
     | SetQuota
+    | AcceptGridFile
     | NoteWriter
     | NoteRivals
     | Declare

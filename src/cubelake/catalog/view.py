@@ -244,10 +244,14 @@ class View(StorageView):
     def project_by_keys(self, default_name: str) -> str | None:
         return projects.project_by_keys(self._state, default_name)
 
-    def projects_placed_by(self, stream: Stream) -> set[str]:
-        """If the stream is a grid file: the projects that have live fields on its grid."""
-        name = stream.source.removeprefix(GRID_STREAM_PREFIX)
-        grid = self._tables.grids.get(name) if name != stream.source else None
+    def projects_accepting(self, grid_file_version: str) -> tuple[str, ...] | None:
+        """None if all do."""
+        return self._tables.grid_files.get(grid_file_version)
+
+    def projects_placed_by(self, source: str) -> set[str]:
+        """If that is a grid file, saved or not: the projects that have live fields on its grid."""
+        name = source.removeprefix(GRID_STREAM_PREFIX)
+        grid = self._tables.grids.get(name) if name != source else None
         if not (grid and needs_coordinates(grid)):
             return set()
         knowns = enumerate(self._tables.variables)

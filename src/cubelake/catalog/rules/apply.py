@@ -52,6 +52,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
             projects.publish(state, record.simulations)
         case r.SetQuota():
             projects.set_quota(tables, record.project, record.bytes)
+        case r.AcceptGridFile():
+            projects.accept_grid_file(tables, record)
         case r.NoteWriter():
             elsewhere.note_writer(tables, record)
         case r.NoteRivals():

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from cubelake.catalog.records import Owner, Ownership
+from cubelake.catalog.records import AcceptGridFile, Owner, Ownership
 from cubelake.catalog.simulations import numbering
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Tables
@@ -68,6 +68,14 @@ def set_quota(tables: Tables, project: str, most: int | None) -> None:
     tables.quotas.pop(project, None)
     if most is not None:
         tables.quotas[project] = most
+
+
+def accept_grid_file(tables: Tables, record: AcceptGridFile) -> None:
+    before = () if record.anew else tables.grid_files.get(record.version)
+    if record.projects is None:
+        tables.grid_files.pop(record.version, None)
+    elif before is not None:
+        tables.grid_files[record.version] = tuple(sorted({*before, *record.projects}))
 
 
 def variables_behind(state: State, closed: frozenset[str]) -> frozenset[int]:

@@ -125,6 +125,8 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     revoked: dict[str, float] = {}
     runs: dict[str, dict[str, RunRecord]] = {}  # by default name and project. Each is replaced.
     runs_changed: dict[RunName, int] = {}  # the entry that last changed each record, oldest first
+    # The projects that accept each version of a grid file. All accept one that is not listed.
+    grid_files: dict[str, tuple[str, ...]] = {}
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

@@ -157,7 +157,7 @@ class Batcher:
             sealed = _sealed_share(self._catalog.view, plan.slices[grid.name])
             return _whole_fields(grid, site_result, call.request_id, sealed)
         sealed = _sealed_share(self._catalog.view, plan.slices[grid.name]) if reduction else 0.0
-        coordinates = await self._grid_files.coordinates(grid, as_of)
+        coordinates = await self._grid_files.coordinates(grid, as_of, plan.past.names)
         if reduction and reduction.area:
             facts = grid, feature, coordinates, reduction, call.request_id, sealed
             read, site_result.reach[grid.name] = await self._threads.run(_over_area, *facts)

@@ -1,6 +1,7 @@
 """The coordinates of unstructured grids, read from a snapshot's newest grid file and kept."""
 
 import asyncio
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -36,18 +37,25 @@ class GridFiles:
         self._kept: dict[bytes, Coordinates] = {}  # by where its fields lie, oldest use first
         self._reading = asyncio.Lock()
 
-    async def coordinates(self, grid: GridSpec, as_of: int | None) -> Coordinates | None:
-        """None for a grid that its messages describe. The catalog must be pinned."""
+    async def coordinates(
+        self, grid: GridSpec, as_of: int | None, simulations: Iterable[str]
+    ) -> Coordinates | None:
+        """For fields of these default names. None for a grid that its messages describe.
+
+        The catalog must be pinned.
+        """
         if not geometry.needs_coordinates(grid):
             return None
         view = self._catalog.view  # A snapshot from before the first file gets today's.
-        plan = self._newest(view.narrowed(as_of=as_of), grid) or self._newest(view, grid)
-        if not plan:
+        newest = self._newest(view.narrowed(as_of=as_of), grid) or self._newest(view, grid)
+        if not newest:
             known = ", ".join(f"{name} {value}" for name, value in grid.parameters.items())
             raise BadRequest(
                 f"{self._site_name} has no grid file for the unstructured grid {grid.name}"
                 f" ({known}); add it with `cubelake ingest --grid FILE`"
             )
+        lead, plan = newest
+        self._require_accepted(grid, lead, simulations)
         place = plan.slices[grid.name].tobytes()
         if place not in self._kept:
             async with self._reading:
@@ -59,14 +67,29 @@ class GridFiles:
                 del self._kept[other]
         return found
 
-    def _newest(self, view: View, grid: GridSpec) -> Plan | None:
+    def _require_accepted(self, grid: GridSpec, lead: int, simulations: Iterable[str]) -> None:
+        """Someone outside a project may have given the file before the project's fields came."""
+        view, stream = self._catalog.view, gridfields.stream_of(grid.name)
+        accepting = view.projects_accepting(gridfields.version_name(stream, lead))
+        if accepting is None or not view.has_projects:
+            return
+        others = {view.project_by_keys(name) or "" for name in simulations} - {"", *accepting}
+        if others and (others := others & view.projects_placed_by(stream)):
+            raise BadRequest(
+                f"{self._site_name}'s grid file for {grid.name} was given by someone outside the"
+                f" project {min(others)}. A member or an admin must send it too, or replace it:"
+                " `cubelake ingest --grid FILE`"
+            )
+
+    def _newest(self, view: View, grid: GridSpec) -> tuple[int, Plan] | None:
+        """The lead that numbers the version, and where its fields lie."""
         selector = gridfields.selector(grid.name)
         timelines = self._plan(view, selector).site_result.timelines
         leads = {int(lead) for own in timelines if own for lead in Moments.unpack(own).lead}
         for lead in sorted(leads, reverse=True):  # Withdrawn versions are among them.
             plan = self._plan(view, selector | {"step": str(lead // 3600)})
             if grid.name in plan.slices:
-                return plan
+                return lead, plan
         return None
 
     def _plan(self, view: View, selector: dict[str, str]) -> Plan:

@@ -72,7 +72,7 @@ def count(view: View, chosen: list[Chosen]) -> StepCounts:
 def is_foreign(view: View, chosen: list[Chosen], projects: Projects) -> bool:
     owners = (view.owner_by_name(one.stream.name) for one in chosen)
     theirs = {owner.project for owner in owners if owner}
-    theirs = theirs.union(*(view.projects_placed_by(one.stream) for one in chosen))
+    theirs = theirs.union(*(view.projects_placed_by(one.stream.source) for one in chosen))
     return not all(is_member(projects, project) for project in theirs)
 
 

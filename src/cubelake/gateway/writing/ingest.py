@@ -15,6 +15,7 @@ from cubelake.gateway.writing import deposits
 from cubelake.gateway.writing.balance import Intake
 from cubelake.gateway.writing.committing.commit import Committer
 from cubelake.gateway.writing.committing.declaring import declare
+from cubelake.gateway.writing.committing.grid_files import accept_grid_files, admit_grid_files
 from cubelake.gateway.writing.committing.owners import find_owners
 from cubelake.gateway.writing.committing.parts import Parts
 from cubelake.gateway.writing.fields import Terms, UploadedField, key_of
@@ -87,6 +88,7 @@ class Ingest:
             fields = await upload.receive(self._counted(chunks))
             if terms.running:
                 self._check_one_step(fields)
+            await admit_grid_files(self._catalog, fields, terms)
             owners = await self._find_owners(fields, terms)
             with self._catalog.pinned():
                 expires = self.expiry(terms.expires)
@@ -95,6 +97,8 @@ class Ingest:
                 else:
                     receipt = await self._new_parts(fields, terms, owners, expires).commit()
             assert receipt
+            if terms.part is None:
+                await accept_grid_files(self._catalog, fields, terms)
             await self._catalog.until_visible()  # A replay proposes nothing.
             if declared:
                 await declare(self._catalog, declared, sorted({one.variable for one in fields}))

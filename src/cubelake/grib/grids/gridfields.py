@@ -28,6 +28,10 @@ def stream_of(gridspec: str) -> str:
     return GRID_STREAM_PREFIX + gridspec
 
 
+def version_name(stream: str, lead: int) -> str:
+    return f"{stream} {lead}"
+
+
 def selector(gridspec: str) -> dict[str, str]:
     return MARK | {"gridspec": gridspec, "source": stream_of(gridspec)}
 

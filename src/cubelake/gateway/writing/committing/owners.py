@@ -72,8 +72,6 @@ async def find_owners(
         return Owners()
     samples = list({(one.stream, one.variable): one for one in fields}.values())
     names = sorted({one.stream for one in samples})
-    if view.has_projects:
-        _check_grid_files(view, names, fields, terms)
     known = all(view.owner_by_name(one.stream) and view.streams_of(one.variable) for one in samples)
     if not (terms.project or view.has_projects) and (known or not comparer.others):
         return Owners()
@@ -108,19 +106,6 @@ async def find_owners(
         owners.by_name[name] = named or Owner(project, shown or heard == Owner(project, True))
         owners.by_keys.update(dict.fromkeys(sorted(defaults[name]), project))
     return owners
-
-
-def _check_grid_files(
-    view: View, names: list[str], fields: list[UploadedField], terms: Terms
-) -> None:
-    """A further version of a grid file moves the cells of every field on that grid."""
-    for stream in filter(None, map(view.stream, names)):
-        if not all(
-            is_member(terms.projects, one) for one in view.projects_placed_by(stream)
-        ) and any(one.stream == stream.name and not view.locate(*one.key) for one in fields):
-            raise Forbidden(
-                "other projects' fields lie on this grid: ask an admin to replace its file"
-            )
 
 
 def _choose(projects: set[str], terms: Terms, name: str) -> str:
