@@ -102,6 +102,16 @@ def plotted(page):
     return curves
 
 
+def values(page):
+    return [value for curve in plotted(page).values() for value in curve.values()]
+
+
+def request_of(page):
+    """The request whose answer is plotted."""
+    settled(page)
+    return in_module(page, "plot", "it.shown.query.request")
+
+
 def download(page, label):
     with page.expect_download() as started:
         page.get_by_role("button", name=label).click()

@@ -27,6 +27,7 @@ from tests.frontends.browser import (
     plotted,
     sign_in,
     type_place,
+    values,
     visiting,
 )
 from tests.frontends.conftest import SHAPE
@@ -107,8 +108,8 @@ def test_a_click_plots_a_series_that_can_be_downloaded_and_copied(page, cluster,
     assert re.fullmatch(r"2t_icon-ssp3-7.0_[\d.]+-N-[\d.]+-E\.csv", saved.suggested_filename)
     table = pandas.read_csv(saved.path(), float_precision="round_trip")
     assert_exact(table.value, values_at(ICON, table.latitude[0], table.longitude[0]))
-    values = {f"{day:%F}": f"{value:.6g}" for day, value in zip(DAYS, table.value, strict=True)}
-    assert plotted(page) == {"icon": values}
+    stored = {f"{day:%F}": f"{value:.6g}" for day, value in zip(DAYS, table.value, strict=True)}
+    assert plotted(page) == {"icon": stored}
     python = copied(page, "Python")
     assert cluster.token not in python and "time: 12" in run(
         cluster, tmp_path, sys.executable, "-c", python
@@ -175,7 +176,10 @@ def test_places_are_read_as_people_type_them(page):
     typed |= dict.fromkeys(["48.86,2.35", "(48.86, 2.35)", "48°51'36\"N 2°21'E"], paris)
     typed |= {"-12.05, -77.04": [-77.04, -12.05], "12:03 S 77:30 W": [-77.5, -12.05]}
     typed |= {"paris": [2.35, 48.85], "Zurich": [8.55, 47.37], "London, CA": [-81.23, 42.98]}
-    typed |= dict.fromkeys(["Atlantis", "95, 10", "48N 2N", "-48S 2E", "48.86"])
+    typed |= {"Washington": [-77.04, 38.9], "Geneva": [6.15, 46.2], "Cologne": [6.95, 50.93]}
+    typed |= {"München": [11.58, 48.14], "Paris, France": [2.35, 48.85], "York": [-1.08, 53.96]}
+    typed |= {"St Petersburg": [30.31, 59.94], "St. Petersburg, USA": [-82.68, 27.77]}
+    typed |= dict.fromkeys(["Paris, Peru", "Atlantis", "95, 10", "48N 2N", "-48S 2E", "48.86"])
     for text, expected in typed.items():
         got = in_module(page, "gazetteer", f"it.locate({text!r}).then((x) => x.at, () => null)")
         assert got == (expected and pytest.approx(expected)), text
@@ -188,9 +192,9 @@ def test_a_drawn_polygon_plots_its_mean_and_a_part_period_is_marked(page):
     page.locator("#map").dblclick(position={"x": 400, "y": 200})
     expect(page.locator("#title")).to_contain_text("mean over the polygon")
     assert len(feature(page)["coordinates"][0]) == 6
+    expect(page.get_by_label("Show")).not_to_contain_text("monthly")  # Twelve days hold no month.
+    page.get_by_label("Allow partial").check()
     page.get_by_label("Show").select_option("monthly means")
-    expect(page.locator("#notice")).to_contain_text("would be incomplete")
-    page.get_by_role("button", name="Show the rest").click()
     expect(page.locator("#notes")).to_contain_text("Rings: periods that lack steps")
     assert plotted(page)["icon"]["1990-01"].endswith("(part)")
 
@@ -202,12 +206,12 @@ def test_each_statistic_is_plotted(page, cluster):
     cluster.connect().ingest([climate_field("icon", "avg_tprate", day, **rain) for day in days])
     choose_only(page, "0004")
     type_place(page)
-    page.get_by_label("Allow partial").check()
+    expect(page.locator("#show option")).to_have_count(16)
     for name in page.locator("#show option").all_text_contents()[1:]:
         page.get_by_label("Show").select_option(name)
         expect(page.locator("#title")).to_contain_text(name)
     page.get_by_label("Show").select_option("yearly totals")
-    expect(page.locator("#title")).to_contain_text("(kg m⁻²), yearly totals")
+    expect(page.locator("#title")).to_contain_text(re.compile(r"\(kg m⁻².*\), yearly totals"))
     [curve] = plotted(page).values()
     parts = [year for year, value in curve.items() if "part" in value]
     assert list(curve) == [str(year) for year in range(2000, 2004)] and parts == ["2000", "2003"]
@@ -337,20 +341,28 @@ def test_a_simulation_that_expires_takes_its_plot_along(page, cluster):
 def test_a_site_that_is_down_and_a_partial_answer_are_unmistakable(page, cluster):
     type_place(page)
     expect(page.locator("#fields")).to_have_text("12")
+    whole = values(page)
     cluster.kill(*cluster.names(site="orca"))
     expect(page.locator("#outage")).to_contain_text("orca is down")
     expect(card(page, *DAILY)).to_contain_text("orca (down)")
-    expect(page.locator("#notice")).to_contain_text(re.compile("Refused.*orca is unreachable"))
+    lacking = ["unreachable (orca), 6 fields: date=19900107/to/19900112/by/1"]
+    expect(page.locator("#notice li")).to_have_text(lacking)
+    expect(page.locator("#notice")).to_contain_text("Refused")
     expect(page.locator("#facts")).to_be_hidden()
     choose_only(page, "fesom")  # which is wholly at kestrel
+    expect(page.locator("#title")).to_contain_text(re.compile("^2 metre.*fesom"))
+    assert len(values(page)) == 12 and page.locator("#notice").is_hidden()
+    page.get_by_label("Show").select_option("daily means")
+    assert len(values(page)) == 3 and page.locator("#notice").is_hidden()
+    page.get_by_label("Show").select_option("each step")
+    choose_only(page, *DAILY)
     page.get_by_role("button", name="Show the rest").click()
-    expect(page.locator("#title")).to_contain_text(re.compile("Partial:.*fesom"))
-    expect(page.locator("#notice li")).to_have_text(
-        "orca is unreachable, and may hold more of this"
-    )
+    expect(page.locator("#title")).to_contain_text(re.compile("Partial:.*icon"))
+    assert values(page) == whole[:6] and page.locator("#notice li").all_inner_texts() == lacking
     assert download(page, "CSV").suggested_filename.endswith("-partial.csv")
     cluster.kill("kestrel-gateway-1")
     expect(page.locator("#outage")).to_contain_text("no answer came from the gateway")
+    expect(page.locator("#sites small")).to_have_text(["unknown", "unknown"])
     cluster.start("kestrel-gateway-1")
     page.get_by_label("Filter simulations").fill("enfo")
     expect(card(page)).to_have_text(["Nothing matches, but orca may hold data."])

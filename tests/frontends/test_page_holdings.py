@@ -15,6 +15,7 @@ from tests.frontends.browser import (
     settled,
     sign_in,
     type_place,
+    values,
     visiting,
 )
 from tests.frontends.holdings import values_at
@@ -83,10 +84,6 @@ def page(browser, cluster):  # noqa: F811
 
 def shown(*messages):
     return [f"{values_at([message], *PLACE).item():.6g}" for message in messages]
-
-
-def values(page):
-    return [value for curve in plotted(page).values() for value in curve.values()]
 
 
 def options(select):

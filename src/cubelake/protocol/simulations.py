@@ -31,7 +31,8 @@ class Parameter(msgspec.Struct):
     last: int
     # The further keys. Each entry is a cross product, of which every combination is stored.
     keys: list[dict[str, list[str]]]
-    # While a site is silent, time keys that spell out what is stored, as a complete answer needs.
+    # Time keys that spell out what is stored, where valid times alone give no complete answer:
+    # while a site is silent, and where a key such as `fcmonth` moves each series in time.
     times: dict[str, str] = {}
     periods: list[str] = []  # that its fields can fill: of day, month, season, year
     spacing: int = 0  # the least time between two fields; 31 days for a month, 0 for one field

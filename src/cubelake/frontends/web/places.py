@@ -43,6 +43,8 @@ async def place(request: web.Request) -> web.Response:
 
 
 def read_place(geojson: dict[str, Any]) -> Place:
+    if "type" not in geojson:
+        raise BadRequest("it holds no geometry")
     feature = read_geojson(geojson)
     positions = feature.coordinates[:, [LON, LAT]]
     match feature:

@@ -7,6 +7,7 @@ from typing import TypeVar
 from cubelake.gateway.listing.parts import GroupSteps
 from cubelake.gateway.listing.rhythm import describe_rhythm, time_keys
 from cubelake.gateway.listing.search import variables_found
+from cubelake.model.dating import RUN_KEYS
 from cubelake.model.field import Variable
 from cubelake.model.measures import offered_statistics
 from cubelake.protocol.simulations import Holding, Parameter, Simulation
@@ -112,7 +113,8 @@ def _parameters(
         fields = sum(part.steps for group in groups for part in by_group[group])
         steps = fields / len({variable.identity for variable in variables})
         parameter = Parameter(param, *about, axes, *ends, cross_products(keys))
-        parameter.times = time_keys(within, axes, steps) if spell else {}
+        if spell or not variables[0].key.keys().isdisjoint(RUN_KEYS):
+            parameter.times = time_keys(within, axes, steps)
         describe_rhythm(parameter, set(groups))
         parameter.statistics = offered_statistics(variables)
         parameters.append(parameter)

@@ -34,6 +34,8 @@ async function call(path, options = {}) {
 export const simulations = async (options) =>
   (await call(`v1/simulations?${new URLSearchParams(options)}`, { signal: AbortSignal.timeout(LISTING_PATIENCE) })).json();
 
+export const place = async (feature) => (await call("v1/place", { method: "POST", body: JSON.stringify({ feature }) })).json();
+
 export const extract = (query, format, signal) =>
   call(`v1/extract?format=${format}`, { method: "POST", body: JSON.stringify(query), signal });
 

@@ -43,14 +43,23 @@ function layersOf({ points, means }, stroke, curve) {
   ].filter(Boolean).map(([data, style]) => ({ data, style: { stroke, curve, ...style } }));
 }
 
+/** Curves may have periods of different lengths at one time. Each value is then given its own. */
 function readOut(curves, x) {
   const points = curves.map(({ byX }) => byX.get(x));
-  const { start, end } = points.find(Boolean) ?? {};
-  $("when").textContent = !points.some(Boolean) ? "" : start === undefined ? words.instant(x) : words.period(start, end);
+  const timeOf = ({ start, end }) => (start === undefined ? words.instant(x) : words.period(start, end));
+  const times = [...new Set(points.filter(Boolean).map(timeOf))];
+  $("when").textContent = times.length === 1 ? times[0] : "";
   $("legend").querySelectorAll("output").forEach((output, n) => {
     const { value, whole } = points[n] ?? {};
-    output.textContent = !points[n] ? "" : `: ${value === null ? "no value" : words.value(value)}${whole ? "" : " (part)"}`;
+    const notes = points[n] && [!whole && " (part)", times.length > 1 && ` (${timeOf(points[n])})`].filter(Boolean).join("");
+    output.textContent = points[n] ? `: ${value === null ? "no value" : words.value(value)}${notes}` : "";
   });
+}
+
+/** Room for the longest of an axis's labels, and for its ticks. */
+function widthOf(u, labels) {
+  u.ctx.font = u.axes[1].font[0];
+  return 22 + Math.max(...(labels ?? [""]).map((label) => u.ctx.measureText(label).width)) / devicePixelRatio;
 }
 
 export function show(curves) {
@@ -85,7 +94,7 @@ export function show(curves) {
     scales: { x: { range: padded } },
     axes: [
       { ...axis, values: TIME_LABELS, space, size: 50 },
-      { ...axis, size: 58, values: (_, ticks) => ticks.map((tick) => words.value(tick, 8)) },
+      { ...axis, size: widthOf, values: (_, ticks) => ticks.map((tick) => words.value(tick, 8)) },
     ],
     series: [{}, ...layers.map(({ style }) => style)],
     hooks: { setCursor: [(u) => readOut(indexed, u.data[0][u.cursor.idx])] },

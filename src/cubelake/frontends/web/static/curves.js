@@ -9,24 +9,24 @@ const ALONG_TIME = ["fcmonth", "hdate", "climdate", "timespan", "startoffset", "
 const distinct = (items, pick) => new Set(items.map(pick)).size;
 
 /** A period is drawn at its middle, and one that runs since the start at its end. */
-function pointsOf(series, cell) {
+function pointsOf(series, cell, areRuns) {
   return series.times.map((time, row) => {
     const [start, end] = series.periods?.[row].map(Date.parse) ?? [];
     const isRunning = series.key.timespan === "fs" && !series.whole;
     const x = start === undefined || isRunning ? Date.parse(time) : (start + end) / 2;
     const whole = series.whole?.[row] ?? true;
-    return { x, start, end, whole, value: series.values[row][cell], key: series.key, run: series.reference_times?.[row] };
+    return { x, start, end, whole, value: series.values[row][cell], key: series.key, run: series.reference_times?.[row] ?? (areRuns && time) };
   });
 }
 
 /** One curve has one value at a time, and periods of one length. Returns [label, points] pairs. */
-function split(points) {
+function split(points, areRuns) {
   const lengths = points.map(({ start, end }) => end - start || 0);
   const isEven = lengths.every((length) => Math.abs(length - lengths[0]) <= lengths[0] / 8);
   const overlaps = distinct(points, ({ x }) => x) < points.length;
   const byKey = (name) => ({ key }) => (key[name] ? words.key(name, key) : name === "timespan" ? "instant" : "");
   const byRun = ({ run }) => (run ? `run of ${words.instant(Date.parse(run))}` : "");
-  const ways = [...(isEven ? [] : [byKey("timespan")]), ...(overlaps ? [byRun, ...ALONG_TIME.map(byKey)] : [])];
+  const ways = [...(areRuns ? [byRun] : []), ...(isEven ? [] : [byKey("timespan")]), ...(overlaps ? [byRun, ...ALONG_TIME.map(byKey)] : [])];
   const way = ways.find((pick) => distinct(points, pick) > 1);
   if (!way) return [[[], points.sort((a, b) => a.x - b.x)]];
   return [...Map.groupBy(points, way)].flatMap(([label, own]) => split(own).map(([more, some]) => [[label, ...more], some]));
@@ -64,8 +64,8 @@ function hasSeasons(points) {
   return span > 4 * YEAR && span / points.length < 40 * words.DAY && distinct(points, ({ start, x }) => start ?? x) === points.length;
 }
 
-/** At most `most` curves. `shared` is what all have in common, and so goes in the title. */
-export function curvesOf({ series, stations }, isPoints, most) {
+/** At most `most` curves. With `areRuns`, each run of a forecast is a curve of its own. */
+export function curvesOf({ series, stations }, isPoints, most, areRuns) {
   const names = [...new Set(series.flatMap(({ key }) => Object.keys(key)))].filter((name) => !ALONG_TIME.includes(name));
   const telling = names.filter((name) => distinct(series, ({ key }) => key[name]) > 1);
   const named = telling.filter((name) => name !== "gridspec" || telling.length === 1 && !isPoints);
@@ -76,9 +76,9 @@ export function curvesOf({ series, stations }, isPoints, most) {
   for (const alike of Map.groupBy(series, ({ key }) => telling.map((name) => key[name]).join()).values()) {
     const [first] = alike;
     for (let cell = 0; cell < first.values[0].length; cell++) {
-      const where = isPoints && !isOneCell && (stations?.[cell] || cellOf(first, cell));
+      const where = isPoints ? !isOneCell && (stations?.[cell] || cellOf(first, cell)) : first.regions?.[cell];
       const keys = named.map((name) => first.key[name] && words.key(name, first.key));
-      for (const [more, points] of curves.length < most ? split(alike.flatMap((each) => pointsOf(each, cell))) : [[]]) {
+      for (const [more, points] of curves.length < most ? split(alike.flatMap((each) => pointsOf(each, cell, areRuns)), areRuns) : [[]]) {
         const label = [...keys, ...more ?? [], where].filter(Boolean).join(" · ") || first.key.model || first.short_name;
         if (curves.length < most) curves.push({ label, points, means: hasSeasons(points) && runningMean(points) });
         else left++;

@@ -5,19 +5,26 @@ import * as api from "./api.js";
 import * as catalog from "./catalog.js";
 import * as choices from "./choices.js";
 import { $ } from "./dom.js";
+import "./exports.js";
+import * as outline from "./outline.js";
 import "./places.js";
-import { changes } from "./state.js";
+import * as sites from "./sites.js";
+import { changes, state } from "./state.js";
 
 const POLL_EVERY = 2000;
+const FAREWELL = "cubelake-farewell";
 
 let timer;
 let polls = 0;
+let isTokenNew = false; // It was just typed, and nothing has been seen with it.
 
 function update() {
-  const { chosen, lost, silent } = catalog.current();
-  const { query, problem } = choices.follow(chosen);
-  if (lost || problem) answer.refuse(lost || problem, { clear: true });
-  else if (query) answer.follow(query, chosen, silent);
+  const { chosen, lost } = catalog.current();
+  const place = state.place ? outline.current() : {};
+  const { job, problem = lost ?? place.problem } = choices.follow(chosen, place.outline, sites.silent().length > 0);
+  if (job) answer.follow(job, sites.silent());
+  else if (problem || !state.place) answer.giveUp(problem);
+  else answer.wait();
 }
 
 function showPage(isIn) {
@@ -27,10 +34,18 @@ function showPage(isIn) {
 
 function showSignIn(message) {
   api.session.close();
-  catalog.showSites([]);
   $("sign-in-error").textContent = message;
   showPage(false);
   $("token").focus();
+}
+
+/** Loads the page afresh at its bare address, so that the next user finds nothing of this one's. */
+function signOut(message) {
+  api.session.close();
+  sessionStorage.setItem(FAREWELL, message);
+  document.querySelector("main").hidden = true;
+  history.replaceState(null, "", location.pathname);
+  location.reload();
 }
 
 async function poll() {
@@ -39,20 +54,27 @@ async function poll() {
   try {
     if (document.hidden && !$("sign-out").hidden) return;
     const listing = await catalog.read();
-    if (own !== polls) return;
+    if (own !== polls || !api.session.token) return;
+    isTokenNew = false;
     showPage(true);
+    sites.show(listing.sites);
     catalog.show(listing);
     update();
   } catch (error) {
-    if (error.code === "unauthorized") return showSignIn(`Not signed in: ${error.message}.`);
-    catalog.showOutage(`The list cannot be read: ${error.message}. What you see may be out of date.`);
+    if (own !== polls) return;
+    if (error.code === "unauthorized") return (isTokenNew ? showSignIn : signOut)(`Not signed in: ${error.message}.`);
+    sites.showUnknown(error.message);
     if (!(error instanceof api.Refusal)) reportError(error);
   } finally { // A large listing is asked for less often.
     if (own === polls && api.session.token) timer = setTimeout(poll, POLL_EVERY + 2 * (performance.now() - began));
   }
 }
 
-changes.addEventListener("change", ({ detail }) => (detail.simulations ? poll() : update()));
+changes.addEventListener("outline", update);
+changes.addEventListener("change", ({ detail }) => {
+  if (detail.simulations) poll();
+  if (!$("sign-out").hidden) update();
+});
 $("filter").addEventListener("input", () => {
   clearTimeout(timer);
   timer = setTimeout(poll, 200);
@@ -61,13 +83,14 @@ $("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   api.session.open($("token").value.trim());
   $("token").value = "";
+  isTokenNew = true;
   poll();
 });
-$("sign-out").addEventListener("click", () => {
-  api.session.close();
-  location.reload();
-});
+$("sign-out").addEventListener("click", () => signOut(""));
+// The browser's Back button may bring back a page as it was before its user signed out.
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 
 $("catalog").open = innerWidth > 860; // as in style.css
 if (api.session.token) poll();
-else showSignIn("");
+else showSignIn(sessionStorage.getItem(FAREWELL) ?? "");
+sessionStorage.removeItem(FAREWELL);

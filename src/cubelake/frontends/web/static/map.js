@@ -54,26 +54,31 @@ function paint() {
   chosen.setStyle(markStyle());
 }
 
-/** Shows the narrowest band of longitudes that holds them all, which may cross the date line. */
-function frame(vertices, margin) {
-  const xs = vertices.map(([x]) => x - 360 * Math.floor(x / 360)).sort((a, b) => a - b);
+/** The narrowest band of longitudes that holds the points, which may cross the date line. */
+function bandOf(points) {
+  const xs = points.map(([x]) => x - 360 * Math.floor(x / 360)).sort((a, b) => a - b);
   const gaps = xs.map((x, n) => (xs[n + 1] ?? xs[0] + 360) - x);
   const widest = gaps.reduce((best, gap, n) => (gap > gaps[best] ? n : best), 0);
   const east = xs[widest] - 360 * (xs[widest] > 180);
-  const ys = vertices.map(([, y]) => y).sort((a, b) => a - b);
-  view.fit([east - 360 + gaps[widest] - margin, ys[0] - margin / 2, east + margin, ys.at(-1) + margin / 2], { padding: [24, 24, 24, 24] });
+  return [east - 360 + gaps[widest], east];
 }
 
-/** Draws GeoJSON in place of what was drawn. */
-export function mark(shape, { framed = false } = {}) {
-  const isInDegrees = shape && /CRS84|4326/.test(shape.crs?.properties?.name ?? "CRS84"); // Only the gateway transforms.
-  const features = isInDegrees ? geojson.readFeatures({ ...shape, crs: null }).filter((each) => each.getGeometry()) : [];
+/** Draws a geometry from the lake in place of what was drawn. */
+export function mark(geometry, { framed = false } = {}) {
   marks.clear();
-  marks.addFeatures(features);
-  const pairs = (part) => part.getGeometries?.().flatMap(pairs) ?? part.getFlatCoordinates().flatMap((x, n, all) => (n % part.getStride() ? [] : [[x, all[n + 1]]]));
-  const vertices = features.flatMap((each) => pairs(each.getGeometry()));
-  if (framed && vertices.length && vertices.every(([, y]) => Math.abs(y) <= 90)) frame(vertices, vertices.length > 1 ? 1 : 12);
+  if (!geometry?.coordinates.length) return;
+  const feature = geojson.readFeature(geometry);
+  marks.addFeature(feature);
+  if (!framed) return;
+  const [left, south, right, north] = feature.getGeometry().getExtent();
+  const [west, east] = geometry.type === "MultiPoint" ? bandOf(geometry.coordinates) : [left, right];
+  const margin = left === right && south === north ? 12 : 1;
+  map.updateSize();
+  view.fit([west - margin, south - margin / 2, east + margin, north + margin / 2], { padding: [24, 24, 24, 24] });
 }
+
+/** The city whose name or dot is drawn at the pixel. */
+export const cityAt = (pixel) => map.forEachFeatureAtPixel(pixel, (each) => each.get("city"), { layerFilter: (layer) => layer === names, hitTolerance: 2 });
 
 paint();
 onTheme(paint);
@@ -81,5 +86,5 @@ $("zoom-in").addEventListener("click", () => view.adjustZoom(1));
 $("zoom-out").addEventListener("click", () => view.adjustZoom(-1));
 fetch("static/vendor/world.json").then((response) => response.json()).then((world) =>
   ground.getSource().addFeatures(new ol.TopoJSON({ layerName: "layer" }).readFeatures(world)));
-cities.then((all) => names.getSource().addFeatures(all.map(({ at, ...properties }) =>
-  geojson.readFeature({ type: "Feature", geometry: { type: "Point", coordinates: at }, properties }))));
+cities.then((all) => names.getSource().addFeatures(all.map((city) =>
+  geojson.readFeature({ type: "Feature", geometry: { type: "Point", coordinates: city.at }, properties: { ...city, city } }))));

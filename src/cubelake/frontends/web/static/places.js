@@ -1,10 +1,11 @@
 // Choosing a place: a click, a drawn polygon, typed text or a GeoJSON file.
-// A place is { feature, name, isPoints, fileName }, where the feature is GeoJSON.
+// A place is { feature, name, text, fileName }, where the feature is GeoJSON and the text is the box's.
 
-import { refuse } from "./answer.js";
 import { $ } from "./dom.js";
 import { cities, locate } from "./gazetteer.js";
-import { map, mark, markStyle, view } from "./map.js";
+import { cityAt, map, markStyle, view } from "./map.js";
+import { aboutAction } from "./notice.js";
+import { frameNext } from "./outline.js";
 import { choose, state } from "./state.js";
 import { Draw } from "./vendor/libraries.js";
 import * as words from "./words.js";
@@ -24,18 +25,32 @@ const drawing = new Draw({ type: "Polygon", snapTolerance: 1, style: markStyle()
 const tidied = (points) => points.map(([x, y]) =>
   [x - 360 * Math.round(points[0][0] / 360), Math.max(-90, Math.min(90, y))].map((degrees) => Number(degrees.toFixed(4))));
 
-function choosePlace(place, options) {
-  mark(place.feature, options);
+const refuse = (lead) => aboutAction({ lead });
+
+function choosePlace(place, { framed = false } = {}) {
+  $("coordinates").value = place.text ?? "";
+  frameNext(framed);
   choose({ place });
 }
 
-function choosePoint({ at, name }, options) {
+function pointOf({ at, name }) {
   const [[x, y]] = tidied([at]);
-  $("coordinates").value = name ?? `${y}, ${x}`;
-  choosePlace({ feature: { type: "Point", coordinates: [x, y] }, name: name ?? words.place(y, x), isPoints: true }, options);
+  return { feature: { type: "Point", coordinates: [x, y] }, name: name ?? words.place(y, x), text: name ?? `${y}, ${x}` };
 }
 
-const choosePolygon = (ring, options) => choosePlace({ feature: { type: "Polygon", coordinates: [tidied(ring)] }, name: "the polygon" }, options);
+function stationsOf(points) {
+  const features = points.map(({ feature, name }) => ({ type: "Feature", geometry: feature, properties: { name } }));
+  return { feature: { type: "FeatureCollection", features }, name: points.map(({ name }) => name).join(" and ") };
+}
+
+const polygonOf = (ring) => ({ feature: { type: "Polygon", coordinates: [tidied(ring)] }, name: "the polygon" });
+
+/** An edge that was drawn the long way round gets further corners, so that it can be read in one way only. */
+const withShortEdges = (ring) => ring.flatMap(([x, y], n) => {
+  const [nextX, nextY] = ring[n + 1] ?? [x, y];
+  const length = Math.floor(Math.abs(nextX - x) / 179) + 1;
+  return Array.from({ length }, (_, at) => [x + ((nextX - x) * at) / length, y + ((nextY - y) * at) / length]);
+});
 
 function use(tool) {
   drawing.abortDrawing();
@@ -44,12 +59,17 @@ function use(tool) {
   $("hint").textContent = HINTS[tool];
 }
 
+/** Semicolons separate places. Two are two points, and more are a polygon. */
 async function readTyped(text) {
-  const places = await Promise.all(text.split(text.split(";").length > 2 ? ";" : null).filter((part) => part.trim()).map((part) => locate(part.replace(";", " "))));
-  const ring = [...places, places[0]].map(({ at }) => at);
-  if (places.length > 2) choosePolygon(ring, { framed: true });
-  else if (places.length === 1) choosePoint(places[0], { framed: true });
-  else throw new Error("A polygon needs three corners or more.");
+  const parts = text.split(";").map((part) => part.trim()).filter(Boolean);
+  if (parts.length === 2 && parts.every((part) => /^-?\d+,\d+$/.test(part))) {
+    const [two, one] = [parts.join("; ").replaceAll(",", ", "), parts.map((part) => part.replace(",", ".")).join(", ")];
+    throw new Error(`${text} could be two points or one. Write ${two} for two, or ${one} for one.`);
+  }
+  const found = await Promise.all((parts.length ? parts : [text]).map(locate));
+  const points = found.map(pointOf);
+  const place = found.length > 2 ? polygonOf([...found, found[0]].map(({ at }) => at)) : found.length > 1 ? stationsOf(points) : points[0];
+  choosePlace({ ...place, text: points.map((each) => each.text).join("; ") }, { framed: true });
 }
 
 /** The gateway is the judge of whether it is valid. */
@@ -57,10 +77,7 @@ async function readFile(file) {
   try {
     if (file.size > MOST_FILE_BYTES) throw new Error("it is over 32 MiB");
     const feature = JSON.parse(await file.text());
-    const kinds = (node) => (node?.features ?? node?.geometries)?.flatMap(kinds) ?? (node?.geometry ? kinds(node.geometry) : node?.coordinates ? [node.type] : []);
-    if (!kinds(feature).length) throw new Error("it holds no geometry");
-    $("coordinates").value = "";
-    choosePlace({ feature, name: file.name, fileName: file.name, isPoints: kinds(feature).every((kind) => kind.endsWith("Point")) }, { framed: true });
+    choosePlace({ feature, name: file.name, fileName: file.name }, { framed: true });
   } catch (error) {
     refuse(`${file.name} is not usable GeoJSON: ${error.message}`);
   }
@@ -73,12 +90,11 @@ drawing.on("drawstart", ({ feature }) => feature.on("change", () => {
 }));
 drawing.on(["drawend", "drawabort"], ({ type, feature }) => {
   [corners, $("finish").hidden] = [[], true];
-  if (type !== "drawend") return;
-  $("coordinates").value = "";
-  choosePolygon(feature.getGeometry().getCoordinates()[0]);
+  if (type === "drawend") choosePlace(polygonOf(withShortEdges(feature.getGeometry().getCoordinates()[0])));
 });
 map.on("click", ({ coordinate, pixel }) => {
-  if (!drawing.getActive()) return choosePoint({ at: coordinate });
+  const city = cityAt(pixel);
+  if (!drawing.getActive()) return choosePlace(pointOf({ at: city?.at ?? coordinate, name: city?.label }));
   const [x, y] = corners.length > 3 ? map.getPixelFromCoordinate(corners[0]) : [];
   if (!(Math.hypot(x - pixel[0], y - pixel[1]) < CLOSING_PIXELS)) return;
   drawing.removeLastPoint();
@@ -87,7 +103,7 @@ map.on("click", ({ coordinate, pixel }) => {
 $("finish").addEventListener("click", () => drawing.finishDrawing());
 $("map").addEventListener("keydown", ({ key }) => {
   if (key === "Enter" && drawing.getActive()) drawing.appendCoordinates([view.getCenter()]);
-  else if (key === "Enter") choosePoint({ at: view.getCenter() });
+  else if (key === "Enter") choosePlace(pointOf({ at: view.getCenter() }));
 });
 document.addEventListener("keydown", ({ key }) => key === "Escape" && drawing.abortDrawing());
 for (const tool of Object.keys(HINTS)) $(`tool-${tool}`).addEventListener("click", () => use(tool));
@@ -95,7 +111,7 @@ $("tools").addEventListener("submit", (event) => {
   event.preventDefault();
   if ($("coordinates").value.trim()) readTyped($("coordinates").value).catch(({ message }) => refuse(message));
 });
-$("coordinates").addEventListener("focus", async () => $("cities").append(...(await cities).map(({ name, country }) => new Option(`${name}, ${country}`))), { once: true });
+$("coordinates").addEventListener("focus", async () => $("cities").append(...(await cities).map(({ label }) => new Option(label))), { once: true });
 $("tool-file").addEventListener("click", () => $("file").click());
 $("file").addEventListener("change", ({ target }) => target.files[0] && readFile(target.files[0]).then(() => (target.value = "")));
 // On the whole page, since a near miss would make the browser leave for the file.
@@ -108,4 +124,4 @@ for (const name of ["dragover", "dragleave", "drop"]) {
 }
 
 use("point");
-map.once("change:size", () => mark(state.place?.feature, { framed: true }));
+$("coordinates").value = state.place?.text ?? "";

@@ -1,28 +1,42 @@
-// The choices of "Show". Each is a list of stages of `reduce`, so a new one is a new row.
+// The choices of "Show", as words of `reduce`. The listing says which of them a variable allows.
 
-const over = (period, time) => [{ time, period }];
-
-export const STATISTICS = {
-  "each step": [],
-  "daily means": over("day", "mean"),
-  "monthly means": over("month", "mean"),
-  "seasonal means": over("season", "mean"),
-  "yearly means": over("year", "mean"),
-  "daily totals": over("day", "total"),
-  "monthly totals": over("month", "total"),
-  "yearly totals": over("year", "total"),
-  "daily maxima": over("day", "max"),
-  "yearly maxima": over("year", "max"),
-  "daily minima": over("day", "min"),
-  "yearly minima": over("year", "min"),
-  "yearly 90th percentiles": over("year", "p90"),
-  "monthly means of daily maxima": [...over("day", "max"), ...over("month", "mean")],
-  "monthly means of daily minima": [...over("day", "min"), ...over("month", "mean")],
+const STATISTICS = {
+  "daily means": "daily-mean",
+  "monthly means": "monthly-mean",
+  "seasonal means": "seasonal-mean",
+  "yearly means": "yearly-mean",
+  "daily totals": "daily-total",
+  "monthly totals": "monthly-total",
+  "seasonal totals": "seasonal-total",
+  "yearly totals": "yearly-total",
+  "daily maxima": "daily-max",
+  "yearly maxima": "yearly-max",
+  "daily minima": "daily-min",
+  "yearly minima": "yearly-min",
+  "yearly 90th percentiles": "yearly-p90",
+  "monthly means of daily maxima": "daily-max/monthly-mean",
+  "monthly means of daily minima": "daily-min/monthly-mean",
 };
+const PERIODS = { daily: "day", monthly: "month", seasonal: "season", yearly: "year" };
+
+/** The end of the period that holds the time. Seasons begin in December. */
+function endOf(period, time) {
+  const date = new Date(time);
+  const [year, month, day] = [date.getUTCFullYear(), date.getUTCMonth(), date.getUTCDate()];
+  return Date.UTC(...{ day: [year, month, day + 1], month: [year, month + 1], season: [year, month + 3 - ((month + 1) % 3)], year: [year + 1] }[period]);
+}
+
+/** Those that the lake answers for every parameter, and of which `span`, if given, holds a whole period. */
+export function offered(parameters, span) {
+  return Object.keys(STATISTICS).filter((name) => {
+    const periods = STATISTICS[name].split("/").map((word) => PERIODS[word.split("-")[0]]);
+    const isAllowed = (each) => STATISTICS[name] in each.statistics && periods.every((period) => each.periods.includes(period));
+    return parameters.every(isAllowed) && (!span || endOf(periods.at(-1), endOf(periods.at(-1), span.start - 1)) <= span.end);
+  });
+}
 
 /** The request's `reduce`, if it needs one. An area is averaged first. */
-export function reduction(name, isArea) {
-  const [first, ...later] = Object.hasOwn(STATISTICS, name) ? STATISTICS[name] : [];
-  const stages = [isArea ? { area: "mean", ...first } : first, ...later];
-  return later.length ? stages : stages[0];
+export function reduction(name, { isPoints, by }) {
+  const words = [!isPoints && !by && "area-mean", STATISTICS[name]].filter(Boolean).join("/");
+  return by ? [{ area: "mean", by }, ...words.split("/").filter(Boolean)] : words;
 }

@@ -41,7 +41,7 @@ export function key(name, { [name]: text, levtype }) {
 export const naturally = (a, b) => a - b || a.localeCompare(b, "en", { numeric: true });
 
 export const units = (text) =>
-  text.replace(/\*\*(-?\d+)/g, (_, power) => [...power].map((c) => "⁰¹²³⁴⁵⁶⁷⁸⁹"[c] ?? "⁻").join(""));
+  text.replace(/^\(([^()]*)\)$/, "$1").replace(/\*\*(-?\d+)/g, (_, power) => [...power].map((c) => "⁰¹²³⁴⁵⁶⁷⁸⁹"[c] ?? "⁻").join(""));
 
 export function place(latitude, longitude) {
   const east = ((((longitude + 180) % 360) + 360) % 360) - 180;

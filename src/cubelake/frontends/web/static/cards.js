@@ -1,0 +1,46 @@
+// One simulation in the list: what it is, which sites hold which times, and until when.
+
+import { element, swatch } from "./dom.js";
+import { colour } from "./sites.js";
+import * as words from "./words.js";
+
+const IN_TITLE = ["model", "experiment"];
+
+export const title = ({ keys, name }) => IN_TITLE.map((key) => keys[key]).filter(Boolean).join(" · ") || name;
+
+const times = (...ends) => [...new Set(ends)].map((seconds) => words.instant(seconds * 1000)).join(" to ");
+
+/** A bar from the first time to the last, which is broken where steps were withdrawn. */
+function timeline({ first, last, sites }) {
+  const share = (seconds) => `${(100 * seconds) / (last - first || 1)}%`;
+  const segments = (held) => {
+    const ends = [held.first, ...held.gaps.flat(), held.last];
+    return ends.flatMap((start, n) => (n % 2 ? [] : element("span", {
+      className: held.reachable ? "" : "down",
+      style: { left: `min(${share(start - first)}, 100% - 4px)`, width: share(ends[n + 1] - start), background: colour(held.site) },
+    })));
+  };
+  return element("span", { className: "timeline" }, ...sites.flatMap(segments));
+}
+
+function holding(held, dated) {
+  const gaps = held.gaps.length > 0 && `, ${held.gaps.length === 1 ? "a gap" : `${held.gaps.length} gaps`}`;
+  return [
+    element("span", { className: held.reachable ? "" : "down" }, swatch(colour(held.site)), held.site, !held.reachable && " (down)"),
+    element("span", {}, dated ? times(held.first, held.last) : "a climatology", held.steps > 1 && `, ${words.count(held.steps)}\u00a0steps`, gaps),
+  ];
+}
+
+export function card(simulation, { checked, isGrowing, onchange }) {
+  const { name, keys, dated, params, fields, bytes } = simulation;
+  const others = Object.keys(keys).filter((key) => !IN_TITLE.includes(key));
+  return element("li", {}, element("label", { title: name },
+    element("span", { className: "name" }, element("input", { type: "checkbox", name, checked, onchange }),
+      title(simulation), isGrowing && element("small", { className: "growing" }, "growing")),
+    element("small", {}, others.map((key) => words.key(key, keys)).join(" · ")),
+    timeline(simulation),
+    element("span", { className: "holding" }, ...simulation.sites.flatMap((held) => holding(held, dated))),
+    element("small", {}, params.slice(0, 8).join(", "), params.length > 8 && ` and ${params.length - 8} more`),
+    element("small", {}, `${words.fields(fields)}, ${words.bytes(bytes)} · kept until ${words.day(simulation.first_expiry * 1000)}`),
+  ));
+}

@@ -1,0 +1,63 @@
+// An answer on the screen: its title, curves, notes and figures.
+
+import { title as nameOf } from "./cards.js";
+import * as chart from "./chart.js";
+import { curvesOf } from "./curves.js";
+import { $, element } from "./dom.js";
+import * as words from "./words.js";
+
+const MOST_CURVES = 64;
+
+/** The job that is plotted, with the answer's snapshot and a name for its files. */
+export let shown = null;
+
+export function clear({ inviting = false } = {}) {
+  shown = null;
+  chart.show([]);
+  $("title").textContent = $("notes").textContent = "";
+  $("facts").hidden = true;
+  $("empty").hidden = !inviting;
+}
+
+/** What every curve has in common, as parts of a title. */
+function describe({ series }, { simulations, place, show }, cell) {
+  const [{ key, long_name, short_name, units, per }] = series;
+  const named = new Set(simulations.flatMap(({ parameters }) => parameters.flatMap(({ keys }) => keys.flatMap(Object.keys))));
+  const isShared = (name) => key[name] && series.every((each) => each.key[name] === key[name]);
+  const isTelling = (name) => !["gridspec", "resolution", "steptype"].includes(name) && !(name === "levtype" && ["pl", "sfc"].includes(key[name]));
+  const where = place.isPoints ? `at ${place.name}${cell && cell !== place.name ? ` (cell ${cell})` : ""}` : `mean over ${place.by ? "each area of " : ""}${place.name}`;
+  const keys = [...named].filter((name) => isShared(name) && isTelling(name)).map((name) => words.key(name, key));
+  const models = simulations.map(nameOf);
+  const unit = [words.units(units), per && series.every((each) => each.per === per) && `per ${per}`].filter(Boolean).join(" ");
+  return {
+    title: [`${long_name || short_name}${unit && ` (${unit})`}`, ...keys, show, where, models.length === 1 && models[0]],
+    file: [short_name, ...keys, show, ...models.slice(0, 3), place.name.replace(/\.\w*json$/, "")],
+  };
+}
+
+function notesOn(curves, left, { place, simulations }) {
+  return [
+    left && `${words.count(left)} more curves are not drawn: choose a level or a member, or download them.`,
+    place.features > 1 && !place.by && `The ${place.features} areas are pooled, as no property tells them apart.`,
+    curves.some(({ means }) => means) && "Bold: the running mean over a year.",
+    curves.some(({ points }) => points.some(({ whole }) => !whole)) && "Rings: periods that lack steps.",
+    curves.every(({ points }) => points.every(({ value }) => value === null)) && "The fields have no values here.",
+    !simulations[0].dated && "A climatology has no year: the one shown means nothing.",
+  ].filter(Boolean).join(" ");
+}
+
+export function show(answer, job) {
+  const byRun = new Set(job.simulations.map(({ keys }) => `${keys.date} ${keys.time}`)).size > 1;
+  const { curves, left, cell } = curvesOf(answer, job.place.isPoints, MOST_CURVES, byRun);
+  const { title, file } = describe(answer, job, cell);
+  shown = { ...job, snapshot: answer.snapshot, fields: answer.fields, name: file.filter(Boolean).join("_").replace(/[^\p{L}\p{N}._-]+/gu, "-").slice(0, 180) };
+  $("title").textContent = (answer.partial ? "Partial: " : "") + title.filter(Boolean).join(", ");
+  $("notes").textContent = notesOn(curves, left, job);
+  const saving = Math.round(answer.whole / answer.moved);
+  $("fields").textContent = words.count(answer.fields);
+  $("seconds").textContent = words.duration(answer.ms);
+  $("moved").textContent = words.bytes(answer.moved);
+  $("whole").replaceChildren(words.bytes(answer.whole), saving > 1 ? element("small", {}, `${words.count(saving)}× more`) : "");
+  $("facts").hidden = false;
+  chart.show(curves);
+}
