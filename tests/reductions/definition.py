@@ -23,7 +23,8 @@ def statistic(name, v, seconds=1, thresholds=(), years=None):
     if name == "trend":
         return DEFINED.trend(v, years) if len(v) > 1 else np.nan
     if name[1].isdigit() and name != "p90":
-        return np.quantile(v, float(f"0.{name[1:]}"))
+        seconds = np.broadcast_to(seconds, len(v))
+        return DEFINED.quantile(v, seconds // np.gcd.reduce(seconds), float(f"0.{name[1:]}"))
     return DEFINED.over_period(v, seconds, meets).get(name, np.nan)
 
 

@@ -60,8 +60,9 @@ def test_totals_since_the_start_of_one_forecast(lake):
     assert by_day(lake, request | {"feature": BOX}, "area-mean/daily-sum")[4] == 96
     assert by_day(lake, request | {"feature": BOX}, "area-max/daily-sum/overall-max") == {1: 96}
     assert by_day(lake, request | {"step": "24/to/96/by/6"}, "daily-max")[3] == 18
-    with pytest.raises(cubelake.BadRequest, match="different lengths"):
-        by_day(lake, request, "overall-mean")
+    for reduce in ("overall-mean", "daily-mean"):
+        with pytest.raises(cubelake.BadRequest, match="different lengths"):
+            by_day(lake, request, reduce)
 
 
 def test_totals_that_reset_within_each_run(lake):
@@ -115,15 +116,13 @@ def test_runs_after_their_spin_up(lake):
 def test_means_weigh_their_periods_and_rates_become_totals(lake):
     def rate(start, stop):
         keys = {"paramId": 3059, "stepType": "avg", "stepRange": f"{start}-{stop}"}
-        return field(
-            0, keys, rain(start, stop) / (stop - start) * (stop > 12) + (stop == 3), mars=False
-        )
+        return field(0, keys, (stop > 12) + {3: 1, 6: 0.75}.get(stop, 0), mars=False)
 
     spans = [(0, 3), (0, 6), (6, 12), (12, 13), (13, 24)]
     request = load(lake, "rates", [rate(*span) for span in spans])
-    added = DEFINED.added(0.0, 1.0, 6 * 3600, 3 * 3600)
+    added = DEFINED.added(0.75, 1.0, 6 * 3600, 3 * 3600)
     expected = DEFINED.over_period(np.array([1, added, 0, 1, 1]), np.array([3, 3, 6, 1, 11]) * 3600)
-    assert by_day(lake, request, "daily-mean") == {1: expected["mean"]} == {1: 0.5}
+    assert by_day(lake, request, "daily-mean") == {1: expected["mean"]} == {1: 0.6875}
     [series] = lake.extract(request, reduce="daily-total").series()
     assert (series.values.item(), series.units) == (expected["total"], "kg m**-2")
     with pytest.raises(cubelake.BadRequest, match="their total"):

@@ -109,8 +109,13 @@ def test_stations_keep_their_order(lake, requests):
     ("change", "reduce", "whole", "dates"),
     [
         ({"date": "20191202/to/20200131"}, "monthly-sum", [False, True], "20191201/to/20191231"),
-        ({"time": "0/12"}, "monthly-sum", [False, False], "20191201/to/20200131"),
-        ({"date": "20191231", "time": "6/to/18"}, "daily-min", [False], "20191231"),
+        (
+            {"date": "20191201/to/20200130", "time": "0/12"},
+            "monthly-sum",
+            [True, False],
+            "20200101/to/20200131",
+        ),
+        ({"date": "2019-12-31T06:00/to/2019-12-31T18:00"}, "daily-min", [False], "20191231"),
         ({"date": "all"}, "yearly-mean", [False, False], "20190101/to/20201231"),
     ],
 )

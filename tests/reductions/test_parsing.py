@@ -17,7 +17,6 @@ def stages(spelling):
     "spelling",
     [
         "area-mean/area-max/monthly-sum",
-        "monthly-sum/area-mean/area-max",
         ["Area_Average", "area maximum", "MONTHLY-sum"],
         {"Area": ["mean", "max"], "time": "sum", "period": "monthly"},
         '{"area": "mean/max", "time": ["sum"], "period": "month"}',
@@ -26,6 +25,19 @@ def stages(spelling):
 )
 def test_spellings(spelling):
     assert stages(spelling) == [("area", ("mean", "max"), None), ("time", ("sum",), "month")]
+
+
+@pytest.mark.parametrize("spelling", ["monthly-sum/area-max", ["monthly-sum", "area-max"]])
+def test_words_run_in_the_order_written(spelling):
+    assert stages(spelling) == [("time", ("sum",), "month"), ("area", ("max",), None)]
+
+
+def test_a_period_that_comes_again_is_a_stage_of_its_own():
+    assert [over for over, *_ in stages("daily-max/ensemble-mean/daily-min")] == [
+        "time",
+        "number",
+        "time",
+    ]
 
 
 def test_words_chain_periods_and_members():
@@ -60,6 +72,12 @@ def test_words_chain_periods_and_members():
         ({"area": "mean", "by": "name"}, "GeoJSON"),
         ({"area": "mean", "mask": "lsm"}, "a mask is the keys"),
         ([{"area": "mean"}, {"area": "max"}], "only one stage"),
+        ("area-mean/daily-sum/area-max", "only one stage"),
+        ("daily-mean/wind-speed", "first stage"),
+        ({"time": "sum", "period": "month", "year_starts": 10}, "goes with the period `year`"),
+        ({"time": "sum", "period": "year", "year_starts": 13}, "is a month"),
+        ({"time": "sum", "period": "year", "year_starts": "all"}, "is a month"),
+        ([{"time": "sum", "period": "year", "year_starts": 4}, "yearly-max"], "the same `year_"),
         ([{"area": "mean"}, {"derive": "wind_speed"}], "first stage"),
     ],
 )

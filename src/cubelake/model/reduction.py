@@ -28,11 +28,20 @@ class Stage(msgspec.Struct, frozen=True, omit_defaults=True):
     thresholds: tuple[Threshold, ...] = ()  # all of which a value must meet
     period: Period | None = None
     utc_offset: int = 0  # seconds by which local time is ahead
+    year_starts: int = 1  # the month in which the period `year` begins
     baseline: tuple[int, int] | None = None  # an anomaly's, as [start, stop) in seconds
     members: tuple[str, ...] = ()  # those that the request lists
     by: str | None = None  # the property that names each polygon
     fractions: bool = False  # a cell counts by its share in the polygon, not by its centre
     mask: Mask | None = None
+    # The planner sets these, by what it finds stored.
+    uneven: bool = False  # the inputs differ in length, and fractions and spreads weigh them
+    rising: str = ""  # in a difference, the names of running totals that must not fall
+    from_zero: bool = False  # the inputs are what those added, so below zero is only rounding
+
+    @property
+    def needs_format_3(self) -> bool:
+        return bool(self.uneven or self.rising or self.from_zero or self.year_starts != 1)
 
 
 DIFFERENCE = Stage("fields", ("difference",))
@@ -40,10 +49,13 @@ WIND_SPEED = Stage("fields", ("wind_speed",))
 Branch = tuple[tuple[Stage, str], ...]  # one statistic of each stage
 
 
-class Reduction(msgspec.Struct, frozen=True):
+class Reduction(msgspec.Struct, frozen=True, omit_defaults=True):
     stages: tuple[Stage, ...]
     dates_given: bool = False  # so a gap is either the request's choice, or a missing key
     spans: tuple[tuple[int, int], ...] = ()  # if any, what begins in no [start, stop) is left out
+    months: tuple[int, ...] = ()  # of each year, if the request selects only some
+    hours: tuple[tuple[int, int], ...] = ()  # likewise of each day in UTC, as [start, stop) seconds
+    blended: bool = False  # the places are interpolated between cells, before any stage
 
     @property
     def area(self) -> Stage | None:
@@ -63,6 +75,11 @@ def branches(stages: tuple[Stage, ...]) -> list[Branch]:
     """Every way through the stages. The last stage's statistic changes slowest."""
     choices = [[(stage, name) for name in stage.statistics] for stage in reversed(stages)]
     return [backwards[::-1] for backwards in product(*choices)]
+
+
+def weighs_by_length(statistic: str) -> bool:
+    """Whether a longer step counts for more in it, when it is taken over time."""
+    return statistic in ("mean", "fraction", "std") or quantile_of(statistic) is not None
 
 
 def quantile_of(statistic: str) -> float | None:

@@ -123,6 +123,8 @@ class Read(Call[Tiles]):
     newest_tiles: int = FIRST_TILES  # The encoding. An older node sends an older one.
 
     def needs_format(self) -> int:
+        if self.reduce and any(step.stage.needs_format_3 for step in self.reduce.steps):
+            return 3
         return 2 if self.reduce or self.holders else 1
 
     def skipped_shards(self) -> int:

@@ -158,6 +158,10 @@ class Basis(msgspec.Struct, tag="basis"):
     lacking: bool = False  # some key that was asked for is not delivered
 
 
+class Format3Basis(Basis, tag="basis3"):
+    """One from which an older process would make another plan. It cannot read this."""
+
+
 class End(msgspec.Struct, tag="end"):
     sites: list[str]
     missing: list[Missing] = []
@@ -174,7 +178,7 @@ class Failure(msgspec.Struct, tag="failure"):
 Frame = SiteResult | Basis | Values | Partials | Messages | End | Failure
 decode_series = msgspec.msgpack.Decoder(list[SeriesRows]).decode
 _decode = msgspec.msgpack.Decoder(
-    PackedResult | Basis | Values | Partials | Messages | End | Failure
+    PackedResult | Basis | Format3Basis | Values | Partials | Messages | End | Failure
 ).decode
 _decode_known = functools.lru_cache(16)(decode_series)
 KNOWN_BYTES = 1 << 19

@@ -12,10 +12,11 @@ from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
 from cubelake.model.reduction import Reduction
 from cubelake.query.parse.spelling import DAY, FIRST_DAY, LAST_DAY
-from cubelake.query.selection import Axis, KeyValues, column, days_of_years
+from cubelake.query.selection import Axis, KeyValues, column, day_column, days_of_years
 from cubelake.query.window import Window
 
 SURFACE_LEVEL_TYPES = ("sfc", "o2d")
+CALENDAR_AXES = ("year", "month")  # Of a variable that has dates, these select by valid time.
 
 
 class StepPart(msgspec.Struct, frozen=True, array_like=True):
@@ -53,8 +54,30 @@ class Request(msgspec.Struct, omit_defaults=True):
         is_open = any(axis.every or axis.spans for axis in self.axes.values())
         return bool(is_open or self.valid or self.reduce or not {"date", "year"} & {*self.axes})
 
+    @property
+    def by_valid_time(self) -> bool:
+        """Whether some key tests the time at which fields hold."""
+        return self.valid is not None or self.by_calendar
+
+    @property
+    def by_calendar(self) -> bool:
+        """Whether it selects some years or months."""
+        return any(name in self.axes and not self.axes[name].every for name in CALENDAR_AXES)
+
+    @property
+    def valid_bounds(self) -> Window | None:
+        """One span that holds every valid time asked for, if the request bounds them."""
+        bounds = [self.valid.bounds] if self.valid else []
+        if (years := self.axes.get("year")) and not years.every:
+            first, last = days_of_years(years)
+            bounds.append((first * DAY, (last + 1) * DAY - 1))
+        if not bounds:
+            return None
+        firsts, lasts = zip(*bounds, strict=True)
+        return Window(((max(firsts), min(lasts)),))
+
     def timing(self, variable: Variable) -> Timing:
-        return Timing(variable.axes, dating_of(variable) if self.valid else None)
+        return Timing(variable.axes, dating_of(variable) if self.by_valid_time else None)
 
     def mask(self, timing: Timing, moments: Moments) -> Flags | None:
         """Which moments of a matching variable are asked for; None for all of them."""
@@ -64,7 +87,10 @@ class Request(msgspec.Struct, omit_defaults=True):
         for name, axis in self.axes.items():
             if axis.every or (name in ("time", "step") and name not in axes):
                 continue
-            inside = axis.contains(column(name, moments))
+            if name in CALENDAR_AXES and "date" in axes and dating:
+                inside = axis.contains(day_column(name, dating.valid_times(moments) // DAY))
+            else:
+                inside = axis.contains(column(name, moments))
             mask = inside if mask is None else mask & inside
         return None if mask is None or mask.all() else mask
 
@@ -74,8 +100,7 @@ class Request(msgspec.Struct, omit_defaults=True):
         if (dates := self.axes.get("date")) and not dates.every:
             low, high = dates.bounds
         if (years := self.axes.get("year")) and not years.every:
-            first, last = days_of_years(years)
-            low, high = max(low, first), min(high, last)
+            high = min(high, days_of_years(years)[1])  # A run of any earlier year may reach them.
         return low * DAY, (high + 1) * DAY - 1
 
     def fits(self, axes: tuple[str, ...]) -> bool:

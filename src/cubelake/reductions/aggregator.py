@@ -10,6 +10,7 @@ from functools import partial
 
 import numpy as np
 
+from cubelake.errors import BadRequest
 from cubelake.kernel.group_sums import group_sums
 from cubelake.model.arrays import Flags, Floats, Ints, lengths_from, ramps
 from cubelake.model.reduction import Stage, Threshold, branches, quantile_of
@@ -23,9 +24,12 @@ SECONDS = "seconds"  # by which a rate becomes a total
 CENTRED = "centred"  # years from the middle of its group, for a trend
 FOLLOWS = "follows"  # 0 after a gap in time, which ends a spell
 SIGNS = "signs"  # its factor in a difference
+ENDS = "ends"  # when the stretch ends that a difference covers, to name it in a refusal
 
 VALUES = "values"
 COVER = "cover"  # the least share of a region that had values; absent if it is all
+SLACK = "slack"  # how far packing may have moved a running total
+FLOAT_SLACK = 2.0**-20  # and how far a 32-bit float may have, as a share of it
 LOOP_FROM = 1024  # values in a group, from which `reduceat` is the slower way
 
 _INGREDIENTS = {
@@ -39,6 +43,10 @@ _INGREDIENTS = {
     "spell": ("spell",),
     "std": ("sum", "squares"),
     "trend": ("moment", "spread"),
+}
+_UNEVEN_INGREDIENTS = {
+    "fraction": ("weighted_hits", "weight"),
+    "std": ("exactly_weighted", "weighted_squares", "weight"),
 }
 _TERMS = {"min": 1, "max": 1, "hits": 1, "spell": 3, "squares": 3, "weight": 0, "spread": 0}
 _COMPARISONS = {
@@ -60,15 +68,15 @@ class Aggregator:
         # Percentiles need all their inputs at once, so these wait as they are.
         self.keeps_inputs = not _INGREDIENTS.keys() >= set(asked)
         self.needs_order = "spell" in asked  # only the states of adjacent inputs can merge
-        self.ingredients = {each for name in asked for each in _INGREDIENTS.get(name, ())}
+        recipes = _INGREDIENTS | _UNEVEN_INGREDIENTS if self.stage.uneven else _INGREDIENTS
+        self.ingredients = {each for name in asked for each in recipes.get(name, ())}
         if direction and "mean" in asked:
             self.ingredients = {"sine", "cosine", "weight"}
         if self.stage.over == "area":
             self.ingredients = {"weighted" if i == "sum" else i for i in self.ingredients}
             self.ingredients.add("weight")
-        earlier = [{how for s, how in way if s.over == "time"} for way in branches(stages[:-1])]
-        self._are_means = np.array([not way & _NO_LONGER_MEANS for way in earlier])[:, None]
-        self._are_rates = np.array([not way & _NO_LONGER_RATES for way in earlier])[:, None]
+        self._are_means = are_means(stages[:-1])[:, None]
+        self._are_rates = _free_of(_NO_LONGER_RATES, stages[:-1])[:, None]
 
     @property
     def usual_terms(self) -> int:
@@ -96,7 +104,7 @@ class Aggregator:
     def finish(self, states: States, counts: Ints) -> States:
         """Rows of results, from one state for each group."""
         found = [self._statistic(name, states, counts) for name in self.stage.statistics]
-        return _rows(found, states.get(COVER))
+        return self._rows(found, states.get(COVER))
 
     def compute(self, rows: States, starts: Ints, factors: Factors) -> States:
         """Rows of results, from all the inputs of each group."""
@@ -105,10 +113,42 @@ class Aggregator:
         found = [
             self._statistic(name, states, counts)
             if name in _INGREDIENTS
-            else _of_all_inputs(name, values, starts, counts, factors)
+            else self._of_all_inputs(name, values, starts, counts, factors)
             for name in self.stage.statistics
         ]
-        return _rows(found, states.get(COVER))
+        if self.stage.rising:
+            _refuse_falls(self.stage.rising, found[0], rows, starts, factors)
+        return self._rows(found, states.get(COVER))
+
+    def _rows(self, statistics: list[Floats], cover: Floats | None) -> States:
+        if self.stage.from_zero:
+            statistics = [
+                own if name == "trend" else np.maximum(own, 0)
+                for name, own in zip(self.stage.statistics, statistics, strict=True)
+            ]
+        rows = {VALUES: canonical(np.concatenate(statistics, axis=1))[None]}
+        return rows if cover is None else rows | {COVER: cover}
+
+    def _of_all_inputs(
+        self, name: str, values: Floats, starts: Ints, counts: Ints, factors: Factors
+    ) -> Floats:
+        if (quantile := quantile_of(name)) is None:
+            return _of_pairs(name, values, starts, counts, factors)
+        out = np.empty((len(starts), *values.shape[1:]))
+        for which, block in _equal_groups(values, starts, counts):
+            out[which] = np.quantile(block, quantile, axis=1)
+            if self.stage.uneven:
+                weights = factors[WEIGHTS][starts[which, None] + np.arange(block.shape[1])]
+                applies = (weights != 1).any(axis=1)[:, None, None] & self._are_means
+                out[which] = np.where(
+                    applies, _weighted_quantile(block, weights, quantile), out[which]
+                )
+        return out
+
+    def _hits(self, values: Floats) -> Floats:
+        return hits(
+            np.maximum(values, 0) if self.stage.from_zero else values, self.stage.thresholds
+        )
 
     def _alone(self, ingredient: str, values: Floats, factors: Factors) -> Floats:
         """That of each input by itself."""
@@ -132,9 +172,16 @@ class Aggregator:
             case "spread":
                 values = factor(CENTRED) ** 2
             case "hits":
-                values = hits(values, self.stage.thresholds)
+                values = self._hits(values)
+            case "weighted_hits":
+                values = self._hits(values) * factor(WEIGHTS, self._are_means)
+            case "exactly_weighted" | "weighted_squares":
+                terms = (
+                    [values] if ingredient == "exactly_weighted" else products([values], [values])
+                )
+                return np.stack(products([factor(WEIGHTS, self._are_means)], terms))
             case "spell":  # those that begin the inputs, that end them, and the longest
-                met = hits(values, self.stage.thresholds)
+                met = self._hits(values)
                 return np.stack([met * factor(FOLLOWS), met, met])
         return values[None]
 
@@ -143,9 +190,9 @@ class Aggregator:
         match ingredient:
             case "min" | "cover":
                 return by_group(np.fmin if area else np.minimum, own[0], starts)[None]
-            case "max":
+            case "max" | "slack":
                 return by_group(np.fmax if area else np.maximum, own[0], starts)[None]
-            case "hits":
+            case "hits" | "weighted_hits":
                 return by_group(np.add, own[0], starts)[None]
             case "spell":
                 return _merged_spells(own, starts, counts)
@@ -166,17 +213,66 @@ class Aggregator:
                 return np.where(exact("weight") > 0, exact("weighted"), np.nan)
             case "count":
                 return states["hits"][0]
+            case "fraction" if self.stage.uneven:
+                return states["weighted_hits"][0] / exact("weight")
             case "fraction":
                 return states["hits"][0] / inputs
             case "spell":
                 return states["spell"][2]
             case "trend":
                 return exact("moment") / exact("spread")
+            case "std" if self.stage.uneven:
+                sums = states["exactly_weighted"], states["weighted_squares"]
+                return _deviation(exact("weight"), *sums)
             case "std":
-                terms = products([inputs], states["squares"])
-                terms += products(-states["sum"], states["sum"])
-                return np.sqrt(rounded(list(fewest_terms(np.stack(terms))))) / inputs
+                return _deviation(inputs, states["sum"], states["squares"])
         return exact(name)
+
+
+def are_means(stages: tuple[Stage, ...]) -> Flags:
+    """For each way through these stages, whether its results still count by their length."""
+    return _free_of(_NO_LONGER_MEANS, stages)
+
+
+def _free_of(statistics: set[str], stages: tuple[Stage, ...]) -> Flags:
+    ways = [{how for stage, how in way if stage.over == "time"} for way in branches(stages)]
+    return np.array([not way & statistics for way in ways])
+
+
+def _deviation(weight: Floats, sums: Floats, squares: Floats) -> Floats:
+    terms = products([weight], squares) + products(-sums, sums)
+    return np.sqrt(rounded(list(fewest_terms(np.stack(terms))))) / weight
+
+
+def _weighted_quantile(block: Floats, weights: Floats, quantile: float) -> Floats:
+    """Of [group, input, ...], as xarray weighs it. With equal weights it is NumPy's quantile.
+
+    It is the mean of the sorted values over a window of the weight that one input has on average.
+    """
+    order, weights = block.argsort(axis=1, kind="stable"), weights[:, :, None, None]
+    total = weights.sum(axis=1, keepdims=True)
+    width = (weights**2).sum(axis=1, keepdims=True) / total**2
+    shares = np.take_along_axis(np.broadcast_to(weights / total, block.shape), order, 1)
+    reached = np.clip((shares.cumsum(axis=1) - quantile * (1 - width)) / width, 0, 1)
+    inside, ordered = np.diff(reached, axis=1, prepend=0), np.take_along_axis(block, order, 1)
+    # From the value with most say, so that equal values give their very number.
+    middle = np.take_along_axis(ordered, inside.argmax(axis=1, keepdims=True), 1)
+    return middle[:, 0] + ((ordered - middle) * inside).cumsum(axis=1)[:, -1]
+
+
+def _refuse_falls(names: str, added: Floats, rows: States, starts: Ints, factors: Factors) -> None:
+    """Raises BadRequest if a running total has lost more than the rounding of its two fields."""
+    slack = rows[SLACK][0] + FLOAT_SLACK * np.abs(rows[VALUES][0])
+    allowed = by_group(np.add, slack * np.abs(factors[SIGNS])[:, None, None], starts)
+    fell = (added < -allowed) & (lengths_from(starts, len(slack)) > 1)[:, None, None]
+    if fell.any():
+        at = int(fell.any(axis=(1, 2)).argmax())
+        when = np.datetime64(int(factors[ENDS][starts[at]]), "s")
+        raise BadRequest(
+            f"reduce: the running total of {names} falls by {-added[at][fell[at]].min():.3g} at"
+            f" {when}, which is more than its packing explains. If the model emptied it there"
+            " without saying so, ask for the steps before and after that time separately"
+        )
 
 
 def total_weight(states: States) -> Floats:
@@ -244,11 +340,6 @@ def _sums(terms: Floats, starts: Ints, *, squares: bool = False) -> Floats:
     return np.stack(sum_terms(flat, longest, partial(by_group, np.add, starts=starts)))
 
 
-def _rows(statistics: list[Floats], cover: Floats | None) -> States:
-    rows = {VALUES: canonical(np.concatenate(statistics, axis=1))[None]}
-    return rows if cover is None else rows | {COVER: cover}
-
-
 def _equal_groups(values: Floats, starts: Ints, counts: Ints) -> Iterator[tuple[Ints, Floats]]:
     """Some groups of one length, and their values as [group, input, ...]."""
     changes = np.flatnonzero(np.diff(counts, prepend=-1))
@@ -263,14 +354,7 @@ def _equal_groups(values: Floats, starts: Ints, counts: Ints) -> Iterator[tuple[
             yield which, values[starts[which, None] + np.arange(length)]
 
 
-def _of_all_inputs(
-    name: str, values: Floats, starts: Ints, counts: Ints, factors: Factors
-) -> Floats:
-    if (quantile := quantile_of(name)) is not None:
-        out = np.empty((len(starts), *values.shape[1:]))
-        for which, block in _equal_groups(values, starts, counts):
-            out[which] = np.quantile(block, quantile, axis=1)
-        return out
+def _of_pairs(name: str, values: Floats, starts: Ints, counts: Ints, factors: Factors) -> Floats:
     combine: Callable[[Floats, Floats], Floats] = _speed
     if name != "wind_speed":  # a difference or an anomaly
         values, combine = values * factors[SIGNS][:, None, None], np.add

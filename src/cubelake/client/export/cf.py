@@ -25,7 +25,7 @@ _SPELLINGS = {  # tried in order, on units without `**`
     r"^dBz$": "dBZ",
 }
 _SYMBOLS = (
-    r"[kcmuh]?(?:m|g|Pa|W|J|A)|dam|s|min|h|hour|d|day|K|degC|N|Bq|Hz|mol|sr|rad|radians?|degree"
+    r"[kcmuh]?(?:m|g|Pa|W|J|A)|dam|s|min|h|hour|d|day|year|K|degC|N|Bq|Hz|mol|sr|rad|radians?|degree"
     r"|%|ppm|ppb|DU|Dobson|dBZ|knot|hft|cbar|klux|count|Joule|Byte|1|10|0\.01|1e-3|10-[0-9]"
 )
 _FACTOR = rf"\(?(?:(?:{_SYMBOLS})(?:(?<![0-9])-?[0-9])?)(?:\)(?:-?[0-9])?)?"
@@ -55,7 +55,9 @@ def udunits(units: str) -> str:
     return text if readable else ""
 
 
-def quantity_attributes(units: str, standard_name: str) -> dict[str, str]:
+def quantity_attributes(
+    units: str, standard_name: str, is_difference: bool = False
+) -> dict[str, str]:
     """`GRIB_units` keeps the source's words where they had to change."""
     read = udunits(units)
     if not read or _MISNAMED.fullmatch(f"{standard_name} in {read}"):
@@ -64,8 +66,8 @@ def quantity_attributes(units: str, standard_name: str) -> dict[str, str]:
     if read != units.replace("**", ""):
         labels["GRIB_units"] = units
     if re.search(r"\b(K|degC)", read):
-        on_scale = standard_name.endswith("temperature")
-        labels["units_metadata"] = f"temperature: {'on_scale' if on_scale else 'unknown'}"
+        kind = "on_scale" if standard_name.endswith("temperature") else "unknown"
+        labels["units_metadata"] = f"temperature: {'difference' if is_difference else kind}"
     return {name: text for name, text in labels.items() if text}
 
 

@@ -265,7 +265,9 @@ def _attributes(variable: list[Series]) -> dict[str, str]:
     about = variable[0].variable
     labels = {
         "long_name": about.long_name or variable[0].name,
-        **cf.quantity_attributes(about.units, about.standard_name),
+        **cf.quantity_attributes(
+            about.units, about.standard_name, variable[0].measure.is_difference
+        ),
         "cell_methods": cell_methods(variable[0]),
         "interpolation": variable[0].interpolation or "",
     }

@@ -39,6 +39,8 @@ def _labels(series: Series) -> dict[str, Any]:
         "longitude": series.longitude,
         "times": encoded(series.times),
     }
+    if per := series.measure.per:
+        labels["per"] = per
     if series.forecast.lead.any():
         labels["reference_times"] = encoded(series.forecast.base.astype("datetime64[s]"))
     if (bounds := period_bounds(series)) is not None:

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from cubelake.model.arrays import Floats, Ints
+from cubelake.model.field import Variable
 from cubelake.model.meaning import Quantity
 from cubelake.protocol.answer import Blend
 
@@ -21,17 +22,14 @@ class Blender:
     quantity: Quantity
 
     @classmethod
-    def of(cls, blend: Blend, quantity: Quantity, reduced: bool) -> "Blender":
+    def of(cls, blend: Blend, variable: Variable, quantity: Quantity) -> "Blender":
+        from cubelake.geometry.interpolation import blend_for
+
+        blend = blend_for(variable, blend)
         nearest = np.frombuffer(blend.nearest, "<i4")
         corners = np.frombuffer(blend.corners, "<i4").reshape(len(nearest), -1)
         weights = np.frombuffer(blend.weights).reshape(corners.shape)
-        # A statistic of directions may be one, or a count, and the nearest cell is right for both.
-        return cls(
-            nearest,
-            corners,
-            weights,
-            "category" if reduced and quantity == "direction" else quantity,
-        )
+        return cls(nearest, corners, weights, quantity)
 
     @property
     def method(self) -> str:

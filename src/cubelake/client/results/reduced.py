@@ -5,15 +5,17 @@ from itertools import accumulate
 
 import numpy as np
 
+from cubelake.client.results.blending import Blender
 from cubelake.client.results.ledger import Fragment
 from cubelake.client.results.memory import Budget
 from cubelake.client.results.regions import Region, SentQuery
-from cubelake.client.results.series import Series, in_order, labels_of
+from cubelake.client.results.series import Series, in_order, labels_of, places_in
 from cubelake.client.results.statistics import Reduced
 from cubelake.errors import Unavailable
 from cubelake.model.arrays import Buffer, Floats, Ints
+from cubelake.model.measures import measure_of
 from cubelake.model.reduction import MEMBER_KEYS, Branch, branches
-from cubelake.protocol.answer import Basis, Cells, Partials
+from cubelake.protocol.answer import Basis, Blend, Cells, Partials
 from cubelake.reductions import wire
 from cubelake.reductions.aggregator import COVER, VALUES
 from cubelake.reductions.cascade import Cascade, Ground, Partial
@@ -80,9 +82,14 @@ class ReducedAssembly:
 
     @property
     def size(self) -> int:
-        """The values of the answer, once points are repeated as asked."""
-        ways = len(branches(self._basis.reduction.stages))
-        return ways * sum(len(t.times) * len(self._order(t.grid)) for t in self._plan.results)
+        """The values of the answer, once points are repeated as asked.
+
+        Fields that are interpolated before they are reduced count, since they all arrive here.
+        """
+        reduction, tracks = self._basis.reduction, self._plan.results
+        size = len(branches(reduction.stages)) * sum(map(self._values_in, tracks))
+        arriving = (track for flow in self._plan.distributed for track in flow.outputs)
+        return max(size, sum(map(self._values_in, arriving))) if reduction.blended else size
 
     @property
     def progress(self) -> tuple[int, int]:
@@ -102,6 +109,9 @@ class ReducedAssembly:
         rows: dict[InputSeries, _Rows] = {}
         for number, flow in enumerate(self._plan.distributed):
             rows |= self._spread_out(flow, self._results_of(number).by_track())
+        for track, own in rows.items():
+            if (cells := self._cells.get(track.grid)) and cells.blend:
+                own.values = self._interpolated(own.values, cells.blend, track)
         for flow in self._plan.local:
             rows |= self._spread_out(flow, self._run(flow, [rows.pop(t) for t in flow.inputs]))
         regions: dict[str, Region] = {}
@@ -115,6 +125,12 @@ class ReducedAssembly:
             for series in self._labelled(track, rows[track], regions.get(track.grid))
         ]
         return sorted(found, key=lambda series: series.rank)
+
+    def _values_in(self, track: InputSeries) -> int:
+        cells = self._cells.get(track.grid)
+        return len(track.times) * max(
+            len(self._order(track.grid)), places_in(cells) if cells else 0
+        )
 
     def _results_of(self, number: int) -> _Results:
         if number not in self._results:
@@ -142,11 +158,24 @@ class ReducedAssembly:
                 own.cover = cover * np.frombuffer(shares)
         return rows
 
+    def _interpolated(self, values: Floats, blend: Blend, track: InputSeries) -> Floats:
+        """Of fields that are yet to be reduced. Only the nearest cell's results may be taken."""
+        if blend.method != "nearest" and not self._basis.reduction.blended:
+            raise Unavailable("the gateway must be upgraded to take statistics between cells")
+        blender = Blender.of(blend, track.variable, track.meaning.quantity)
+        flat = values.reshape(-1, values.shape[2])
+        out = self._budget.matrix(len(flat), blend.places.count)
+        step = 1 + CHUNK_VALUES // max(flat.shape[1], out.shape[1])
+        for start in range(0, len(flat), step):
+            out[start : start + step] = blender(flat[start : start + step])
+        return out.reshape(*values.shape[:2], -1)
+
     def _run(self, flow: Flow, inputs: list[_Rows]) -> dict[InputSeries, _Rows]:
         if flow.baseline:
             inputs = [*inputs, *self._run(flow.baseline, inputs).values()]
-        values = np.concatenate([own.values for own in inputs], axis=1)
-        count, _, width = values.shape
+        (count, _, width), rows = inputs[0].values.shape, sum(o.values.shape[1] for o in inputs)
+        values = self._budget.matrix(count * rows, width).reshape(count, rows, width)
+        np.concatenate([own.values for own in inputs], axis=1, out=values)
         cover = None
         if any(own.cover is not None for own in inputs):
             ones = np.ones(width)
@@ -182,9 +211,9 @@ class ReducedAssembly:
             fragment = Fragment(
                 track.variable, "", times.moments, order, rows.values[at], self._cells_of(track)
             )
-            series = Series(
-                [fragment], None, Reduced(ways[at], track.meaning, region, share, bounds, *facts)
-            )
+            measure = measure_of(track.variable, track.meaning, ways[at], track.per)
+            reduced = Reduced(ways[at], track.meaning, measure, region, share, bounds, *facts)
+            series = Series([fragment], None, reduced)
             series.sites = sorted(track.sites)
             found.append(series)
         return found

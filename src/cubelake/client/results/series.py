@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from cubelake.client.resources.threads import concatenate
 from cubelake.client.results.blending import Blender
+from cubelake.client.results.first_periods import with_first_periods_joined
 from cubelake.client.results.ledger import Fragment
 from cubelake.client.results.ordering import (
     first_moment,
@@ -23,11 +24,12 @@ from cubelake.client.results.ordering import (
     ranks_at_once,
 )
 from cubelake.client.results.regions import Region
-from cubelake.client.results.statistics import Reduced
+from cubelake.client.results.statistics import Reduced, relabelled
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.dating import Dating
 from cubelake.model.field import key_text
 from cubelake.model.meaning import Meaning, meaning_of
+from cubelake.model.measures import Measure, duration_words, may_change_units, measure_of
 from cubelake.model.moments import Moments
 from cubelake.protocol.answer import Cells
 
@@ -74,12 +76,12 @@ class Series:
             self.reduced, self.region, self.share = reduced, reduced.region, reduced.share
             self.steps, self.whole = reduced.steps, reduced.whole
             self.variable = reduced.describe(self.variable)
+        elif may_change_units(self.variable):
+            self.variable = relabelled(self.variable, self.measure, self.variable.long_name)
         if cells and cells.blend:
-            from cubelake.geometry.interpolation import blend_for
-
-            blend = blend_for(fragments[0].variable, cells.blend)
-            self._blender = Blender.of(blend, self.meaning.quantity, bool(reduced))
-            self.cells, self.interpolation = cells.blend.places, self._blender.method
+            blender = Blender.of(cells.blend, fragments[0].variable, self.meaning.quantity)
+            self._blender = None if reduced else blender  # A reduction has applied it first.
+            self.cells, self.interpolation = cells.blend.places, blender.method
             name = f"{self.variable.long_name or self.name}, interpolated ({self.interpolation})"
             self.variable = msgspec.structs.replace(self.variable, long_name=name)
 
@@ -136,7 +138,17 @@ class Series:
     @property
     def meaning(self) -> Meaning:
         """Of the stored fields, before any reduction."""
-        return self.reduced.meaning if self.reduced else meaning_of(self.variable)
+        return self.reduced.meaning if self.reduced else meaning_of(self.fragments[0].variable)
+
+    @property
+    def measure(self) -> Measure:
+        """What its numbers are, after any reduction."""
+        if self.reduced:
+            return self.reduced.measure
+        meaning = self.meaning
+        length = meaning.dating.length
+        per = duration_words(length) if length else ""
+        return measure_of(self.fragments[0].variable, meaning, per=per)
 
     @property
     def _dating(self) -> Dating:
@@ -332,7 +344,7 @@ def places_in(cells: Cells) -> int:
 
 def merge(fragments: Iterable[Fragment], path: "Trajectory | None" = None) -> list[Series]:
     """One Series for each variable, in key order."""
-    fragments = list(fragments)
+    fragments = with_first_periods_joined(list(fragments))
     variables = list(map(attrgetter("variable"), fragments))
     places = ranks_at_once(variables)
     groups: dict[tuple, list[Fragment]] = {}

@@ -8,26 +8,25 @@ from cubelake.client.results.regions import Region
 from cubelake.model.arrays import Flags, Floats, Ints
 from cubelake.model.field import Variable
 from cubelake.model.meaning import Meaning
+from cubelake.model.measures import ADJECTIVES, Measure, measure_of
 from cubelake.model.reduction import Branch, Stage, joins_steps, quantile_of
 from cubelake.reductions.planning.calendar import date_text
-from cubelake.reductions.planning.sense import total_units
 
 METHODS = {"total": "sum", "sum": "sum", "mean": "mean", "max": "maximum", "min": "minimum"}
 _METHODS = METHODS | {"std": "standard_deviation", "p50": "median"}
 # CF has no word for these. The nearest is given, and a comment says what was done.
 _NEAREST = {"count": "sum", "fraction": "mean", "spell": "maximum", "trend": "mean"}
-_ADJECTIVES = {"day": "daily", "month": "monthly", "season": "seasonal", "year": "yearly"}
-_ADJECTIVES |= {"all": "overall", "calendar_month": "calendar-month", "number": "ensemble"}
+_ADJECTIVES = {"all": "overall", "calendar_month": "calendar-month", "number": "ensemble"}
 _ADJECTIVES |= {"calendar_season": "calendar-season", "model": "multi-model"}
+_ADJECTIVES.update(ADJECTIVES.items())
 _NOUNS = {"std": "standard deviation", "spell": "longest spell"}
-_TOTALS = {"precipitation_flux": "precipitation_amount", "snowfall_flux": "snowfall_amount"}
-_ANOMALIES = {"air_temperature", "air_pressure", "geopotential_height", "surface_temperature"}
 
 
 @dataclass(frozen=True, slots=True, eq=False)
 class Reduced:
     stages: Branch
     meaning: Meaning  # of the stored fields
+    measure: Measure  # of the results
     region: Region | None = None
     share: Floats | None = None
     bounds: tuple[Ints, Ints] | None = None  # of its periods
@@ -52,24 +51,26 @@ class Reduced:
         return [_method(stage, how) for stage, how in self.stages if stage.over != "fields"]
 
     def describe(self, variable: Variable) -> Variable:
-        units, standard, renamed = variable.units, variable.standard_name, False
-        for stage, how in self.stages:
-            before = units, standard
-            if stage.over == "area" and how == "sum":
-                units, standard = f"{units} m**2".strip(), ""
-            elif how == "total" and (amount := total_units(units)):
-                units, standard = amount, _TOTALS.get(standard, "")
-            elif how in ("count", "fraction", "spell"):
-                units, standard = "1", ""
-            elif how == "trend":
-                units, standard = f"{units} year**-1".removeprefix("1 ").strip(), ""
-            elif how == "anomaly":
-                standard = f"{standard}_anomaly" * (standard in _ANOMALIES)
-            renamed |= (before != (units, standard) or how == "anomaly") and stage.over != "area"
-        name = f"{variable.long_name}: {self.words}" if renamed else variable.long_name
-        return msgspec.structs.replace(
-            variable, key=dict(variable.key), units=units, standard_name=standard, long_name=name
-        )
+        """With the names and units of the result."""
+        measure, stored = self.measure, measure_of(variable, self.meaning)
+        over_area_only = all(stage.over in ("area", "fields") for stage, _ in self.stages)
+        labels = measure.units, measure.standard_name, measure.is_difference
+        name = variable.long_name
+        if labels != (stored.units, stored.standard_name, stored.is_difference):
+            name = name if over_area_only else f"{name}: {self.words}"
+        elif measure.per and measure.accrual != "total":
+            name = f"{name}: {self.words} of the amounts per {measure.per}"
+        return relabelled(variable, measure, name)
+
+
+def relabelled(variable: Variable, measure: Measure, long_name: str) -> Variable:
+    return msgspec.structs.replace(
+        variable,
+        key=dict(variable.key),
+        long_name=long_name,
+        units=measure.units,
+        standard_name=measure.standard_name,
+    )
 
 
 def _words(stage: Stage, statistic: str) -> str:
@@ -94,6 +95,7 @@ def _method(stage: Stage, statistic: str) -> str:
     notes = [_noun(stage, statistic)] * (statistic not in _METHODS)
     notes += ["over models"] * (stage.over == "model")
     notes += [f"in local time, UTC{stage.utc_offset / 3600:+g}"] * bool(stage.utc_offset)
+    notes += [f"years from month {stage.year_starts}"] * (stage.year_starts != 1)
     if joins_steps(stage) and str(stage.period).startswith("calendar_"):
         notes.append(f"of each {str(stage.period).replace('_', ' ')} over the years")
     method = _METHODS.get(statistic) or _NEAREST.get(statistic, "point")

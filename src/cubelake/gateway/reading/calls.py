@@ -13,11 +13,13 @@ from cubelake.protocol.tiles import FIRST_TILES
 from cubelake.query import Request
 from cubelake.query.completeness.gaps import Gap
 from cubelake.query.completeness.reasons import Gone
+from cubelake.query.selection import Axis
 from cubelake.security.tokens import Projects
 from cubelake.transport import Call
 
 Want = Literal["values", "messages", "keys", "cost"]
 STRAYS = "strays"  # Tolerated by an entry gateway that lists the points which are off a grid.
+STEP_0 = Axis(((0, 0, 1),))
 
 
 class ResultHistory(msgspec.Struct):
@@ -56,6 +58,8 @@ class OpenResult(Call[Opened], tag="OpenShare"):
 
     def needs_format(self) -> int:
         request = self.request
+        if request.by_calendar and (request.valid or request.axes.get("step", STEP_0) != STEP_0):
+            return 3  # An older site would test the months and years in which runs start.
         newer = request.reduce or request.valid or request.exact or request.join or request.as_of
         return 2 if newer else 1
 

@@ -29,7 +29,7 @@ from cubelake.protocol.answer import Partials, frame_head
 from cubelake.protocol.job import PartialHead
 from cubelake.reductions import wire
 from cubelake.reductions.cascade import RUN_STEPS, Cascade, Ground, Program
-from cubelake.reductions.planning.kept import is_among, plan_from
+from cubelake.reductions.planning.kept import agreed_plan, is_among
 from cubelake.reductions.planning.portions import Portion, work_of
 
 PORTION_SECONDS = 0.1  # of work, after which other analysts get their turn
@@ -95,7 +95,7 @@ class Reducer:
     def _work(self, brief: Brief) -> _Work:
         if not is_among(self._plan.site_result, brief.basis):
             raise Unavailable("the reduction was planned for other fields")
-        plan, flows = plan_from(brief.basis), {}
+        plan, flows = agreed_plan(brief.basis), {}
         for number, flow in enumerate(plan.distributed):
             if read := self._reads.get(flow.grid):
                 ranges, program = as_ranges(read.call.ranges), flow.program

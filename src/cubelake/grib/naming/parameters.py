@@ -18,6 +18,7 @@ _ALONG_THE_GRID = {
 }
 # Grids whose axes point east and north, or that have no axes.
 _UNTURNED = re.compile(r"(regular|reduced|irregular)_(ll|gg)|mercator|healpix|sh|unstructured_grid")
+_UNASSIGNED = re.compile(r"[0-9]*|(?i:reserved|missing|unknown).*")
 _ACCUMULATION = 1
 _RELATIVE_TO_GRID = 8
 
@@ -27,12 +28,19 @@ def param_names(handle: Handle, param: str) -> dict[str, str]:
         text = handle.text(key) or ""
         return "" if text in ("unknown", "~") else text
 
-    return {
+    names = {
         "short_name": known("shortName") or param,
         "long_name": known("name"),
         "units": known("units"),
         "standard_name": known("cfName"),
     }
+    if handle.integer("edition") == 1:  # ecCodes has few of CF's names for this edition.
+        if param.isdigit() and not names["standard_name"]:
+            names["standard_name"] = look_up(param)[1]["standard_name"]
+    elif not names["long_name"] and not _UNASSIGNED.fullmatch(name := known("parameterName")):
+        # It has no id, but the WMO's table says what it is.
+        names |= {"long_name": name, "units": known("parameterUnits")}
+    return names
 
 
 def is_along_grid(handle: Handle, grid_kind: str, long_name: str) -> bool:

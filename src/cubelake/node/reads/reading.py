@@ -60,7 +60,7 @@ class Reading:
             is_sealed = np.isin(slices[:, VOLUME], list(shards)) if numbers - shards.keys() else ...
             yield from self._sealed(shards, slices[is_sealed])
             slices = slices[:0] if is_sealed is ... else slices[~is_sealed]
-        for found in self._find(slices):
+        for found in self.find(slices):
             read[self._call.want](found)
         self._answer.lacking = b"".join(slices.tobytes() for slices in self._lacking)
         self._disk.counters["read_bytes"] += self._answer.read_bytes
@@ -74,7 +74,7 @@ class Reading:
         for part in served.parts:
             self._add_tile(*part)
 
-    def _find(self, slices: Ints) -> Iterator[FoundFields]:
+    def find(self, slices: Ints) -> Iterator[FoundFields]:
         """Those that are held here, of many volumes at a time."""
         if not len(slices):
             return

@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from cubelake import kernel
-from cubelake.model.arrays import Ints, aranges
+from cubelake.model.arrays import Floats, Ints, aranges
 from cubelake.model.ranges import as_ranges, count_cells, ranges_between
 from cubelake.model.regions import in_cells
 from cubelake.model.slices import (
@@ -22,12 +22,13 @@ from cubelake.model.slices import (
 )
 from cubelake.node.calls import Read, Tile, Tiles
 from cubelake.node.reads.reading import Reading
+from cubelake.node.reads.rounding import packing_steps
 from cubelake.node.shards.reading import Steps
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.shards.summing import Summer
 from cubelake.node.storage.disk import Disk
 from cubelake.reductions import wire
-from cubelake.reductions.aggregator import VALUES
+from cubelake.reductions.aggregator import SLACK, VALUES, States
 from cubelake.reductions.blocks import split_segments
 from cubelake.reductions.cascade import RUN_STEPS, Cascade, Partial
 from cubelake.transport import Reply
@@ -46,6 +47,7 @@ class Reducing:
         self._ranges = as_ranges(call.ranges)
         self._answer = Tiles([])
         self._unsummed = self._rows[:0]
+        self._slack: tuple[Ints, Floats] | None = None  # rows, and the steps of their packings
         self._each_once = bool((self._rows[1:] > self._rows[:-1]).all())
 
     def steps(self) -> Steps[Reply[Tiles]]:
@@ -53,6 +55,12 @@ class Reducing:
         slices = slices[slices[:, ROW].argsort()]
         rows = aranges(slices[:, ROW], slices[:, COUNT])
         cascade = wire.cascade_for(self._job)
+        if any(step.stage.rising for step in self._job.steps):
+            steps = yield from packing_steps(self._disk, self._call, slices)
+            self._slack = rows, steps
+            if (unread := np.isnan(steps)).any():
+                self._answer.lacking += picked(slices, rows[unread]).tobytes()
+                rows = rows[~unread]
         # Another copy will serve all of a field that is damaged, so none of it may count here.
         while len(lacking := (yield from self._feed(cascade, slices, rows))):
             self._answer.lacking += picked(slices, lacking).tobytes()
@@ -101,6 +109,7 @@ class Reducing:
                 left[_places(rows, own)] = False
                 inputs, which = self._inputs_of(own)
                 states = {name: terms[:, which] for name, terms in states.items()}
+                states |= self._slack_of(own[which])
                 cascade.add(Partial(0, (0, regions), inputs, np.full(len(inputs), cells), states))
             if cascade.unsettled > CHUNK_VALUES // 8:
                 cascade.settle()
@@ -123,12 +132,19 @@ class Reducing:
                 if reply.value.lacking:
                     lacking.append(expand(table_of(reply.value.lacking)).row)
                 for tile, body in zip(reply.value.tiles, reply.buffers, strict=True):
-                    inputs, which = self._inputs_of(rows_of(tile.spans))
+                    inputs, which = self._inputs_of(own := rows_of(tile.spans))
                     states = {VALUES: kernel.values_of(body)[which][None, :, None]}
+                    states |= self._slack_of(own[which])
                     cascade.feed(inputs, (first + start, first + stop), states)
             if cascade.unsettled > CHUNK_VALUES // 8:
                 cascade.settle()
         return np.concatenate(lacking)
+
+    def _slack_of(self, rows: Ints) -> States:
+        if not self._slack:
+            return {}
+        every, steps = self._slack
+        return {SLACK: steps[every.searchsorted(rows)].reshape(1, -1, 1, 1)}
 
     def _inputs_of(self, rows: Ints) -> tuple[Ints, Ints | slice]:
         """And which of the rows each is. A running total is an input of two differences."""

@@ -43,7 +43,7 @@ class Summer:
         return _summed(rows, terms[:2], self._weights(segments, 1), terms[2:])
 
     def by_blocks(self, slices: Ints, split: Split) -> Steps[Summed]:
-        rows, facts = _facts(self._volumes, slices)
+        rows, facts = packings_of(self._volumes, slices, SUMS)
         exact = blocks.are_exact(facts, facts["greatest"].astype(np.int64), facts["bits"] == 0)
         if not exact.any():
             return Summed(rows[:0], {})
@@ -106,9 +106,11 @@ def _summed(rows: Ints, weighted: Floats, weights: Floats, absent: Floats) -> Su
     return Summed(rows, {name: own.swapaxes(1, 2)[:, :, None] for name, own in states.items()})
 
 
-def _facts(volumes: Mapping[int, sealed.Sealed], slices: Ints) -> tuple[Ints, sheets.Records]:
-    """The rows that have sums, ascending, and how their fields are packed."""
-    parts = sheets.locate(volumes, slices, SUMS)
+def packings_of(
+    volumes: Mapping[int, sealed.Sealed], slices: Ints, plane: int
+) -> tuple[Ints, sheets.Records]:
+    """The rows that have this plane, ascending, and how their fields are packed."""
+    parts = sheets.locate(volumes, slices, plane)
     parts = parts[parts[:, sheets.FATE] == sheets.WAITING]
     parts = parts[parts[:, ROW].argsort()]
     counts = parts[:, COUNT]

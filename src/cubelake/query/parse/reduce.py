@@ -1,11 +1,13 @@
 """The `reduce` key: a mapping, words such as `area-mean/monthly-sum`, or a list of stages."""
 
+import contextlib
 import math
 import re
 from collections.abc import Iterator
 from typing import Any, get_args
 
 import msgspec
+import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.geometry import Polygons, Trajectory, is_points
@@ -22,12 +24,12 @@ from cubelake.model.reduction import (
     quantile_of,
 )
 from cubelake.query.limits import MAX_STAGES, MAX_STATISTICS, check_limit
-from cubelake.query.parse.lists import split_items
+from cubelake.query.parse.lists import read_axis, read_terms, split_items
 from cubelake.query.parse.native import plain_value
 from cubelake.query.parse.spelling import DAY, parse_date, shorten
 from cubelake.query.parse.text import read_structure
 from cubelake.query.request import Request, StepPart
-from cubelake.query.selection import Axis, KeyValues, days_of_years
+from cubelake.query.selection import Axis, KeyValues, days_of_years, joined_spans
 
 _SYNONYMS = {"average": "mean", "avg": "mean", "minimum": "min", "maximum": "max", "median": "p50"}
 _SYNONYMS |= {"stdev": "std", "sd": "std", "spread": "std", "probability": "fraction"}
@@ -41,7 +43,10 @@ _STATISTICS |= dict.fromkeys(MEMBER_KEYS, _OVER_MEMBERS)
 _PERIODS = ("day", "month", "season", "year", "all", "calendar_month", "calendar_season")
 _PERCENTILE = re.compile(r"p(100|[0-9]{1,2}(\.[0-9]{1,6})?)")
 _THRESHOLDS = (*get_args(Comparison), "equals")
-_OPTIONS = {"area": ("by", "weights", "mask"), "time": ("period", "utc_offset", "baseline")}
+_OPTIONS = {
+    "area": ("by", "weights", "mask"),
+    "time": ("period", "utc_offset", "year_starts", "baseline"),
+}
 _KEYS = ("derive", *_STATISTICS, *_OPTIONS["area"], *_OPTIONS["time"], *_THRESHOLDS)
 
 
@@ -84,7 +89,13 @@ def reduction_of(stages: tuple[Stage, ...], request: Request) -> Reduction:
     listed = {key: request.keys[key].listed for key in MEMBER_KEYS if key in request.keys}
     stages = tuple(msgspec.structs.replace(s, members=listed.get(s.over, ())) for s in stages)
     dated = any(not request.axes.get(axis, Axis()).every for axis in ("date", "year"))
-    reduction = Reduction(stages, dated or request.valid is not None)
+    reduction = Reduction(
+        stages,
+        dates_given=dated or request.valid is not None,
+        months=_months_selected(request.axes.get("month", Axis())),
+        hours=_hours_selected(request.axes.get("time", Axis())),
+        blended=bool(request.interpolation and request.interpolation.method == "linear"),
+    )
     # GFS gives its rain both since the start and since the last reset. Their sums are the same.
     first = reduction.first_period
     if first and {*first.statistics} <= {"sum", "total"} and request.parts == (StepPart(),):
@@ -92,9 +103,21 @@ def reduction_of(stages: tuple[Stage, ...], request: Request) -> Reduction:
     return reduction
 
 
+def _months_selected(axis: Axis) -> tuple[int, ...]:
+    months = np.arange(1, 13)
+    selected = axis.contains(months)
+    return () if selected.all() else tuple(months[selected].tolist())
+
+
+def _hours_selected(axis: Axis) -> tuple[tuple[int, int], ...]:
+    listed = axis.listed.tolist() if axis.progressions else []
+    spans = [*axis.spans, *zip(listed, listed, strict=True)]
+    return joined_spans([(first, last + 1) for first, last in spans])
+
+
 def _from_words(raw: Any) -> list[dict[str, Any]]:
-    """Statistics over the same thing are one stage, and an area comes before any period."""
-    stages: dict[str, list[str]] = {"wind": [], "area": []}
+    """In the order written. Neighbours over the same thing are the statistics of one stage."""
+    stages: list[tuple[str, list[str]]] = []
     for word in split_items("reduce", raw):
         over, _, statistic = _spelled(word).rpartition("_")
         over = _SYNONYMS.get(over, over)
@@ -103,15 +126,16 @@ def _from_words(raw: Any) -> list[dict[str, Any]]:
                 f"reduce={shorten(word)}: write area-, daily-, monthly-, seasonal-, yearly-,"
                 " overall- or ensemble- before a statistic, as in area-mean/monthly-sum"
             )
-        stages.setdefault(over, []).append(statistic)
+        if not stages or stages[-1][0] != over:
+            stages.append((over, []))
+        stages[-1][1].append(statistic)
     return [
         {"derive": f"wind_{names[0]}"}
         if over == "wind"
         else {"time": names, "period": over}
         if over in _PERIODS
         else {over: names}
-        for over, names in stages.items()
-        if names
+        for over, names in stages
     ]
 
 
@@ -176,6 +200,8 @@ def _time(stage: Stage, given: dict[str, Any]) -> Stage:
     if "period" not in given and not anomaly:
         raise BadRequest(f"reduce: `time` and one `period` ({', '.join(_PERIODS)}) go together")
     period = _choose(given.get("period", "all"), _PERIODS, "period")
+    if "year_starts" in given and period != "year":
+        raise BadRequest("reduce: `year_starts` goes with the period `year`")
     if anomaly:
         period = f"calendar_{period}" if period in ("month", "season") else period
         if period in ("day", "year") or "utc_offset" in given:
@@ -186,7 +212,16 @@ def _time(stage: Stage, given: dict[str, Any]) -> Stage:
     hours = _number("utc_offset", given.get("utc_offset", 0))
     if not -14 <= hours <= 14:
         raise BadRequest(f"reduce: utc_offset is in hours, from -14 to 14, not {hours:g}")
-    return msgspec.structs.replace(stage, period=period, utc_offset=round(hours * 60) * 60)
+    offset, month = round(hours * 60) * 60, _first_month(given.get("year_starts", 1))
+    return msgspec.structs.replace(stage, period=period, utc_offset=offset, year_starts=month)
+
+
+def _first_month(raw: Any) -> int:
+    with contextlib.suppress(BadRequest):
+        months = read_axis("month", read_terms("month", raw))
+        if not months.every and months.bounds[0] == months.bounds[1]:
+            return months.bounds[0]
+    raise BadRequest(f"reduce: `year_starts` is a month, from 1 to 12, not {shorten(str(raw))!r}")
 
 
 def _baseline(raw: Any) -> tuple[int, int]:
@@ -222,6 +257,8 @@ def _chained(stages: tuple[Stage, ...]) -> tuple[Stage, ...]:
         raise BadRequest("reduce: a period cannot be shorter than that of an earlier stage")
     if any(stage.utc_offset not in (0, periods[0].utc_offset) for stage in periods):
         raise BadRequest("reduce: give `utc_offset` in the first stage over time")
+    if len({stage.year_starts for stage in periods if stage.period == "year"}) > 1:
+        raise BadRequest("reduce: all stages over years need the same `year_starts`")
     offset = periods[0].utc_offset if periods else 0
     return tuple(
         msgspec.structs.replace(stage, utc_offset=offset) if joins_steps(stage) else stage

@@ -1,22 +1,42 @@
 """Days, months, seasons and years, in seconds since 1970."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.moments import DAY, time_key
+from cubelake.model.reduction import Stage
 
-_MONTHS = {"month": 1, "season": 3, "year": 12}
+
+class Unit(NamedTuple):
+    """A kind of calendar period."""
+
+    months: int  # its length; 0 for a day
+    first_month: int = 1  # one in which such a period begins
 
 
-def start_of(seconds: Ints, unit: str, later: int = 0) -> Ints:
+DAYS, MONTHS, SEASONS, YEARS = Unit(0), Unit(1), Unit(3, 12), Unit(12)
+
+
+def unit_of(stage: Stage) -> Unit | None:
+    """The calendar period that a stage first sorts its rows into."""
+    units = {"day": DAYS, "month": MONTHS, "season": SEASONS, "year": Unit(12, stage.year_starts)}
+    return units.get(str(stage.period).removeprefix("calendar_"))
+
+
+def start_of(seconds: Ints, unit: Unit, later: int = 0) -> Ints:
     """The start of the period that holds each time, or of the one so many periods `later`."""
-    if unit == "day" or not len(seconds):
+    if unit == DAYS or not len(seconds):
         return (seconds // DAY + later) * DAY
-    length, (first, last) = _MONTHS[unit], months_of(np.array([seconds.min(), seconds.max()]))
-    first -= (first + (unit == "season")) % length  # Winter is from December.
-    months = np.arange(first, last + 1 + later * length, length)
-    starts = months.view("M8[M]").astype("M8[s]").view(np.int64)  # Calendars are slow.
-    return starts[starts.searchsorted(seconds, "right") + (later - 1)]
+    first, last = months_of(np.array([seconds.min(), seconds.max()]))
+    first -= (first + 1 - unit.first_month) % unit.months
+    starts = month_starts(np.arange(first, last + 1 + later * unit.months, unit.months))
+    return starts[starts.searchsorted(seconds, "right") + (later - 1)]  # Calendars are slow.
+
+
+def month_starts(months: Ints) -> Ints:
+    return months.view("M8[M]").astype("M8[s]").view(np.int64)
 
 
 def months_of(seconds: Ints) -> Ints:
@@ -26,7 +46,7 @@ def months_of(seconds: Ints) -> Ints:
 
 def years_of(seconds: Ints) -> Floats:
     """Since 1970, with the share of the last one that has passed."""
-    start, stop = start_of(seconds, "year"), start_of(seconds, "year", 1)
+    start, stop = start_of(seconds, YEARS), start_of(seconds, YEARS, 1)
     return (seconds - start) / (stop - start) + months_of(start) // 12
 
 

@@ -1,59 +1,52 @@
-"""Makes dates mean the days wanted, where the runs of those dates would cut them.
+"""Makes dates, months and years mean the days wanted, where the fields that they select do not.
 
 `date` picks runs. ERA5's runs start at 06 and 18, so those of 1 to 3 January give rain from 06:00
-on the 1st to 06:00 on the 4th. Likewise a local day starts on another date in UTC. One forecast
-is left alone, and so are runs that fill whole days by themselves.
+on the 1st to 06:00 on the 4th. A total is valid at its end, so `month=1` leaves out January's last.
+Likewise a local day starts on another date in UTC. The date of one forecast is left alone, and so
+are runs that fill whole days by themselves.
 """
 
 import msgspec
 import numpy as np
 
+from cubelake.model.arrays import Ints
 from cubelake.model.moments import DAY
 from cubelake.protocol.answer import Basis
 from cubelake.query import Request
-from cubelake.query.selection import day_column, days_of_years, joined_spans
+from cubelake.query.request import CALENDAR_AXES
+from cubelake.query.selection import Axis, day_column, days_of_years, joined_spans
 from cubelake.query.window import EARLIEST, LATEST, Window
+from cubelake.reductions.planning.calendar import DAYS, MONTHS, start_of
 from cubelake.reductions.planning.totals import successive
-from cubelake.reductions.planning.tracks import stored_tracks
+from cubelake.reductions.planning.tracks import InputSeries, Times, stored_tracks
 
 LONGEST_STEP = 2 * DAY  # Beyond this, runs are forecasts of other days than their own.
+Spans = tuple[tuple[int, int], ...]  # each as [start, stop) in seconds
 
 
 def for_days_wanted(request: Request, basis: Basis) -> Request | None:
     """The request by valid time that gives those days whole. None if this one will do."""
-    stage, days = basis.reduction.first_period, _days_asked(request)
-    if stage is None or not days or basis.reduction.spans:
+    stage = basis.reduction.first_period
+    if stage is None or basis.reduction.spans or not _names_days(request):
         return None
-    stepped = any(
-        "step" in own.variable.axes for result in basis.site_results for own in result.series
-    )
-    if not (stepped or stage.utc_offset):
+    shift, series = stage.utc_offset, (own for at in basis.site_results for own in at.series)
+    if not (shift or any("step" in own.variable.axes for own in series)):
         return None
-    tracks = stored_tracks(basis, over_time=True)
-    cut = before = ends = False
-    for track in {(track.times, track.meaning): track for track in tracks}.values():
-        times, dating = track.times, track.meaning.dating
-        longest, one_run = times.moments.lead.max(), not np.ptp(times.moments.base)
-        if dating.run_day is not None:
-            return None
-        if longest and not request.valid and (one_run or longest > LONGEST_STEP):
-            return None
-        rows = successive(track, "day", stage.utc_offset, ())
-        if not len(rows.sizes):
-            continue
-        begin, end = rows.times.begin + stage.utc_offset, rows.times.end + stage.utc_offset
-        if times.are_instants:
-            stride = int(np.diff(begin).min()) if len(begin) > 1 else DAY
-            cut |= begin[0] % DAY >= stride or (end[-1] + stride) % DAY >= stride
-        else:
-            cut |= bool(begin[0] % DAY or end[-1] % DAY)
-        by_start = times.are_instants or dating.dated_by_start
+    stored = stored_tracks(basis, over_time=True)
+    tracks = list({(track.times, track.meaning): track for track in stored}.values())
+    dates_pick_runs = bool(request.valid) or any(map(_is_a_forecast, tracks))
+    if dates_pick_runs and not (request.by_calendar or request.valid):
+        return None
+    cut, before, ends = bool(shift and tracks), False, False
+    for track in tracks:
+        rows = successive(track, DAYS, shift, ())
+        by_start = track.times.are_instants or track.meaning.dating.dated_by_start
+        cut |= _cuts_days(rows.times) or (request.by_calendar and not by_start)
         ends |= not by_start
         before |= by_start or bool((rows.sizes > 1).any())
-    if not cut:
+    if not cut or not (days := _days_asked(request, tracks, dates_pick_runs)):
         return None
     # A total is dated by its end, and a running one needs the one before it.
-    shift = stage.utc_offset
     valid = [
         (
             EARLIEST if start == EARLIEST else start - shift + (not before),
@@ -62,24 +55,77 @@ def for_days_wanted(request: Request, basis: Basis) -> Request | None:
         for start, stop in days
     ]
     window, spans = Window(tuple(valid)), tuple((a - shift, b - shift) for a, b in days)
-    # Beside `valid`, dates pick runs.
-    axes = {k: axis for k, axis in request.axes.items() if request.valid or k in ("time", "step")}
+    kept = ("time", "step", "date") if dates_pick_runs else ("time", "step")
+    axes = {name: axis for name, axis in request.axes.items() if name in kept}
     reduction = msgspec.structs.replace(basis.reduction, spans=spans)
     return msgspec.structs.replace(request, axes=axes, valid=window, reduce=reduction)
 
 
-def _days_asked(request: Request) -> tuple[tuple[int, int], ...]:
-    """Each unbroken stretch of them, as [start, stop) in seconds. Empty unless days are asked."""
+def _names_days(request: Request) -> bool:
+    if not request.valid:
+        return request.by_calendar or not request.axes.get("date", Axis()).every
+    is_open = request.valid.spans == ((EARLIEST, LATEST),)
+    return not np.any(np.ravel(_valid_spans(request.valid)) % DAY) and (
+        request.by_calendar or not is_open
+    )
+
+
+def _valid_spans(window: Window) -> Spans:
+    return joined_spans([(first, last + 1) for first, last in window.spans])
+
+
+def _is_a_forecast(track: InputSeries) -> bool:
+    moments = track.times.moments
+    longest, one_run = moments.lead.max(), not np.ptp(moments.base)
+    is_hindcast = track.meaning.dating.run_day is not None
+    return is_hindcast or bool(longest and (one_run or longest > LONGEST_STEP))
+
+
+def _cuts_days(times: Times) -> bool:
+    if not len(times):
+        return False
+    first, last = int(times.begin[0]), int(times.end[-1])
+    if not times.are_instants:
+        return bool(first % DAY or last % DAY)
+    stride = _spacing(times)
+    return first % DAY >= stride or (last + stride) % DAY >= stride
+
+
+def _spacing(times: Times) -> int:
+    gaps = np.diff(np.unique(times.end))
+    return int(gaps.min()) if len(gaps) else int((times.end - times.begin).max()) or DAY
+
+
+def _days_asked(request: Request, tracks: list[InputSeries], dates_pick_runs: bool) -> Spans:
+    """Each unbroken stretch of them."""
+    if request.valid and not request.by_calendar:
+        return _valid_spans(request.valid)
+    names = CALENDAR_AXES if dates_pick_runs else ("date", *CALENDAR_AXES)
+    given = {name: axis for name, axis in request.axes.items() if name in names and not axis.every}
+    first, last = _stored_days(tracks, given)
+    if "date" in given or "year" in given:
+        first, last = given["date"].bounds if "date" in given else days_of_years(given["year"])
     if request.valid:
-        spans = joined_spans([(first, last + 1) for first, last in request.valid.spans])
-        whole_days = not np.any(np.ravel(spans) % DAY)
-        return spans if whole_days and spans != ((EARLIEST, LATEST + 1),) else ()
-    given = {n: a for n, a in request.axes.items() if not (a.every or n in ("time", "step"))}
-    if not given.keys() & {"date", "year"}:
-        return ()
-    first, last = given["date"].bounds if "date" in given else days_of_years(given["year"])
-    days = np.arange(first, last + 1)
-    for name, axis in given.items():
-        days = days[axis.contains(days if name == "date" else day_column(name, days))]
+        low, high = request.valid.bounds
+        first = first if low == EARLIEST else low // DAY
+        last = last if high == LATEST else high // DAY
+    days = _among(np.arange(first, last + 1), given)
+    days = days[request.valid.contains(days * DAY)] if request.valid else days
     edges = np.setxor1d(days, days + 1, assume_unique=True) * DAY
     return tuple((start, stop) for start, stop in edges.reshape(-1, 2).tolist())
+
+
+def _among(days: Ints, axes: dict[str, Axis]) -> Ints:
+    for name, axis in axes.items():
+        days = days[axis.contains(day_column(name, days))]
+    return days
+
+
+def _stored_days(tracks: list[InputSeries], axes: dict[str, Axis]) -> tuple[int, int]:
+    """The first and last day of a request that names none: those that its fields reach."""
+    first = min(int(track.times.begin.min()) for track in tracks)
+    times = max((track.times for track in tracks), key=lambda times: times.end.max())
+    end = times.end.max(keepdims=True)
+    if not len(_among((end + _spacing(times)) // DAY, axes)):  # The next field was not selected.
+        return first // DAY, int(start_of(end, MONTHS, 1)[0]) // DAY - 1
+    return first // DAY, (int(end[0]) - (not times.are_instants)) // DAY

@@ -11,12 +11,23 @@ import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.model.arrays import Floats, Ints, aranges
-from cubelake.model.reduction import DIFFERENCE, MEMBER_KEYS, Stage, joins_steps
+from cubelake.model.meaning import Meaning
+from cubelake.model.measures import measure_of
+from cubelake.model.moments import DAY
+from cubelake.model.reduction import (
+    DIFFERENCE,
+    MEMBER_KEYS,
+    Stage,
+    branches,
+    joins_steps,
+    weighs_by_length,
+)
 from cubelake.protocol.answer import Basis
-from cubelake.reductions.aggregator import SECONDS, SIGNS, Factors
+from cubelake.reductions.aggregator import ENDS, SECONDS, SIGNS, WEIGHTS, Factors, are_means
 from cubelake.reductions.cascade import GroupedStage, Program
 from cubelake.reductions.planning import members, periods, sense
-from cubelake.reductions.planning.totals import in_key_order, successive
+from cubelake.reductions.planning.calendar import unit_of
+from cubelake.reductions.planning.totals import in_key_order, refuse_overlaps, successive
 from cubelake.reductions.planning.tracks import (
     Grouping,
     InputSeries,
@@ -26,9 +37,8 @@ from cubelake.reductions.planning.tracks import (
     stored_tracks,
 )
 
-Made = tuple[
-    InputSeries, Grouping
-]  # with `takes` that count through all the tracks before the stage
+# A stage's result, with `takes` that count through all the tracks before the stage.
+Made = tuple[InputSeries, Grouping]
 NO_STARTS = np.zeros(0, np.int64)
 
 
@@ -51,9 +61,7 @@ class Flow:
     program: Program
     outputs: list[InputSeries]
     baseline: "Flow | None" = None  # of an anomaly: its results count as further rows of `inputs`
-    holdings: dict[str, SiteInputs] = field(
-        default_factory=dict
-    )  # by site, as `portions` needs them
+    holdings: dict[str, SiteInputs] = field(default_factory=dict)  # by site, for `portions`
 
     @property
     def grid(self) -> str:
@@ -69,6 +77,7 @@ class ReductionPlan:
     distributed: list[Flow]  # from the stored fields, on nodes and at sites
     local: list[Flow]  # what needs all their results in one place, in the order to be run
     results: list[InputSeries]
+    needs_format_3: bool  # A process of format 2 would make another plan from the same basis.
 
 
 class _Level(NamedTuple):
@@ -81,14 +90,17 @@ class _Level(NamedTuple):
 def make_plan(basis: Basis) -> ReductionPlan:
     reduction = basis.reduction
     tracks = stored_tracks(basis, over_time=reduction.first_period is not None)
-    for track in {(t.meaning, t.variable.short_name): t for t in tracks}.values():
-        sense.check_quantity(track, reduction.stages)
-    planner = _Planner(basis)
+    for track in {(t.meaning, t.variable.key["param"]): t for t in tracks}.values():
+        for way in branches(reduction.stages):
+            measure_of(track.variable, track.meaning, way)  # It refuses what would mean nothing.
+    planner = _Planner(basis, tracks)
     several_grids = len({track.grid for track in tracks}) > 1
     cuts = [
         at
         for at, stage in enumerate(reduction.stages)
-        if stage.baseline or (stage.over == "model" and several_grids)
+        if stage.baseline
+        or (stage.over == "model" and several_grids)
+        or (reduction.blended and at == 0)
     ]
     phases: list[list[Flow]] = []
     for start, stop in zip([0, *cuts], [*cuts, len(reduction.stages)], strict=True):
@@ -96,64 +108,96 @@ def make_plan(basis: Basis) -> ReductionPlan:
         across_grids = bool(phases) and stages[0].over == "model"
         if across_grids and not (basis.points or any(stage.over == "area" for stage in earlier)):
             raise BadRequest("reduce: the models have different grids, so take an area first")
-        lanes = _lanes(tracks, across_grids)
+        lanes = planner.lanes(tracks, across_grids)
         phases.append([planner.flow(own, earlier, stages) for own in lanes])
         tracks = [track for flow in phases[-1] for track in flow.outputs]
-    return ReductionPlan(phases[0], [flow for phase in phases[1:] for flow in phase], tracks)
-
-
-def _lanes(tracks: list[InputSeries], across_grids: bool) -> Iterator[list[InputSeries]]:
-    """Series whose rows have the same columns, and are averaged in the same way."""
-
-    def lane(track: InputSeries) -> tuple[str, bool]:
-        return "" if across_grids else track.grid, track.meaning.quantity == "direction"
-
-    return (list(own) for _, own in groupby(sorted(tracks, key=lane), lane))
+    local = [flow for phase in phases[1:] for flow in phase]
+    steps = (step for flow in phases[0] + local for step in flow.program.steps)
+    is_new = reduction.blended or any(step.stage.needs_format_3 for step in steps)
+    return ReductionPlan(phases[0], local, tracks, is_new or planner.has_new_factors)
 
 
 class _Planner:
     """Series that share their Times share the work on them, so Python runs little for each."""
 
-    def __init__(self, basis: Basis) -> None:
+    def __init__(self, basis: Basis, stored: list[InputSeries]) -> None:
         self._reduction, self._basis = basis.reduction, basis
-        asked = periods.Range(basis.reduction.dates_given, basis.lacking)
+        self.has_new_factors = False  # that a process of format 2 would not use
+        asked = _range_asked(basis, stored)
         self._by_period = cache(lambda times, at: periods.by_period(times, self._stage(at), asked))
-        self._baselines = cache(lambda times, at: periods.baseline_means(times, self._stage(at)))
-        self._side_by_side = cache(members.side_by_side)
+        self._baselines = cache(
+            lambda times, at: periods.baseline_means(times, self._stage(at), asked)
+        )
+        self._side_by_side, self._common_length = (
+            cache(members.side_by_side),
+            cache(sense.common_length),
+        )
         self._in_key_order, self._unchanged = cache(in_key_order), cache(_unchanged)
         self._successive: dict[tuple[Times, str], Grouping] = {}
-        self._checked: set[tuple[Times, str]] = set()
+        self._checked: set[tuple[Times, Meaning]] = set()
+        # Differences of an area's mean are its differences' mean, which is far less to subtract.
+        first = self._stage(0)
+        self._differences_at = int(first.over == "area" and {*first.statistics} <= {"mean", "sum"})
+        # The parameters that are running totals and cannot fall, with their names.
+        self._rising = {
+            track.variable.key["param"]: track.variable.short_name
+            for track in (stored if self._reduction.first_period else ())
+            if track.meaning.never_negative and (self._succession(track).sizes > 1).any()
+        }
+
+    def lanes(self, tracks: list[InputSeries], across_grids: bool) -> Iterator[list[InputSeries]]:
+        """Series whose rows have the same columns, and are computed in the same way."""
+
+        def lane(track: InputSeries) -> tuple[str, bool, str]:
+            grid, rising = "" if across_grids else track.grid, self._rising_name(track)
+            return grid, track.meaning.quantity == "direction", rising
+
+        return (list(own) for _, own in groupby(sorted(tracks, key=lane), lane))
 
     def flow(
         self, inputs: list[InputSeries], earlier: tuple[Stage, ...], stages: tuple[Stage, ...]
     ) -> Flow:
-        direction = inputs[0].meaning.quantity == "direction"
+        direction, rising = inputs[0].meaning.quantity == "direction", self._rising_name(inputs[0])
         tracks, levels, baseline = inputs, list[_Level](), None
 
-        def advance(stage: Stage, made: list[Made]) -> None:
+        def advance(level: _Level, made: list[Made]) -> None:
             nonlocal tracks
             tracks = [track for track, grouping in made if len(grouping.sizes)]
-            levels.append(_level(stage, [grouping for _, grouping in made]))
+            levels.append(level)
 
-        # Differences of an area's mean are its differences' mean, which is far less to subtract.
-        linear = bool(stages) and stages[0].over == "area"
-        linear = linear and {*stages[0].statistics} <= {"mean", "sum"}
         to_order = bool(inputs[0].parts) and self._reduction.first_period is not None
         if inputs[0].parts and not to_order:
-            advance(DIFFERENCE, _each(tracks, lambda t: _made(t, self._in_key_order(t.times))))
-        for place, stage in enumerate([*stages, None]):
-            if to_order and place == linear:
-                advance(DIFFERENCE, _each(tracks, self._in_succession))
+            made = _each(tracks, lambda track: _made(track, self._in_key_order(track.times)))
+            advance(_level(DIFFERENCE, made), made)
+        for at, stage in enumerate([*stages, None], len(earlier)):
+            if to_order and at == self._differences_at:
+                made = _each(tracks, self._in_succession)
+                advance(_level(msgspec.structs.replace(DIFFERENCE, rising=rising), made), made)
             if stage is None or not tracks:
                 break
-            at = len(earlier) + place
             if stage.baseline:
                 baseline = self._baseline(tracks, earlier, at)
-                advance(stage, self._anomalies(tracks, at))
-            else:
-                advance(stage, self._group(tracks, at))
+            made = self._anomalies(tracks, at) if stage.baseline else self._group(tracks, at)
+            advance(self._as_found(_level(stage, made), at, bool(rising)), made)
         leaves, steps = _numbered(levels, sum(len(track.times) for track in tracks))
         return Flow(inputs, leaves, Program(steps, earlier, direction), tracks, baseline)
+
+    def _as_found(self, level: _Level, at: int, rising: bool) -> _Level:
+        """Tells the stage what the planner has learnt of its inputs."""
+        stage, before = level.stage, self._reduction.stages[:at]
+        uneven = WEIGHTS in level.factors and bool(are_means(before).any())
+        uneven &= any(weighs_by_length(name) and name != "mean" for name in stage.statistics)
+        takes_differences = at >= self._differences_at and all(
+            earlier.over == "fields" for earlier in before[self._differences_at :]
+        )
+        from_zero = rising and takes_differences and stage.over != "fields" and not stage.baseline
+        return level._replace(
+            stage=msgspec.structs.replace(stage, uneven=uneven, from_zero=from_zero)
+        )
+
+    def _rising_name(self, track: InputSeries) -> str:
+        never_negative = track.meaning.never_negative
+        return self._rising.get(track.variable.key["param"], "") if never_negative else ""
 
     def _stage(self, at: int) -> Stage:
         return self._reduction.stages[at]
@@ -169,26 +213,45 @@ class _Planner:
             return self._join(tracks, members.ensembles(tracks, stage, known), lone_rows=True)
         return self._join(tracks, members.winds(tracks), lone_rows=False)
 
-    def _in_succession(self, track: InputSeries) -> Made:
+    def _succession(self, track: InputSeries) -> Grouping:
         stage, alike = self._reduction.first_period, (track.times, track.meaning.statistic)
         assert stage
         if alike not in self._successive:
-            unit, spans = periods.unit_of(stage), self._reduction.spans
+            unit, spans = unit_of(stage), self._reduction.spans
             self._successive[alike] = successive(track, unit, stage.utc_offset, spans)
-        return _made(track, self._successive[alike])
+        return self._successive[alike]
+
+    def _in_succession(self, track: InputSeries) -> Made:
+        grouping = self._succession(track)
+        if self._rising_name(track):
+            ends = grouping.times.end.repeat(grouping.sizes).astype(np.float64)
+            grouping = grouping._replace(factors=grouping.factors | {ENDS: ends})
+        per = self._common_length(grouping.times) if track.meaning.accrual == "total" else ""
+        return replace(regrouped(track, grouping), per=per), grouping
 
     def _over_period(self, track: InputSeries, at: int) -> Made:
         stage, grouping = self._stage(at), self._by_period(track.times, at)
-        if (alike := (track.times, track.meaning.statistic)) not in self._checked:
+        is_first, accrual = track.times.utc_offset is None, track.meaning.accrual
+        if is_first and (alike := (track.times, track.meaning)) not in self._checked:
             self._checked.add(alike)
-            if track.times.utc_offset is None:
-                sense.check_lengths(track, stage, grouping)
-        if SECONDS in grouping.factors and sense.total_units(track.variable.units) is None:
-            factors = {name: own for name, own in grouping.factors.items() if name != SECONDS}
-            grouping = grouping._replace(factors=factors)
-        axes = periods.AXES.get(str(stage.period), ("year", "month"))
-        variable = msgspec.structs.replace(track.variable, axes=axes)
+            sense.check_lengths(track, stage, grouping)
+        factors = dict(grouping.factors)
+        if SECONDS in factors and accrual == "per_day":
+            factors[SECONDS], self.has_new_factors = factors[SECONDS] / DAY, True
+        elif accrual != "per_second":
+            factors.pop(SECONDS, None)
+        variable = msgspec.structs.replace(track.variable, axes=periods.axes_of(stage))
+        grouping = self._weighed(track, grouping._replace(factors=factors))
         return regrouped(track, grouping, variable), grouping
+
+    def _weighed(self, track: InputSeries, grouping: Grouping) -> Grouping:
+        """Stored totals count equally, as an earlier stage's do: February's as much as March's."""
+        if WEIGHTS not in grouping.factors:
+            return grouping
+        are_totals = track.times.utc_offset is None and track.meaning.statistic == "total"
+        self.has_new_factors |= bool(are_totals or self._reduction.months or self._reduction.hours)
+        others = {name: own for name, own in grouping.factors.items() if name != WEIGHTS}
+        return grouping._replace(factors=others) if are_totals else grouping
 
     def _join(
         self, tracks: list[InputSeries], teams: list[members.Team], *, lone_rows: bool
@@ -210,8 +273,13 @@ class _Planner:
         return made
 
     def _baseline(self, tracks: list[InputSeries], earlier: tuple[Stage, ...], at: int) -> Flow:
-        made = _each(tracks, lambda track: _made(track, self._baselines(track.times, at)[0]))
-        level = _level(Stage("time", ("mean",)), [grouping for _, grouping in made])
+        for track in {track.times: track for track in tracks}.values():
+            refuse_overlaps(track, track.times)
+        made = _each(
+            tracks,
+            lambda track: _made(track, self._weighed(track, self._baselines(track.times, at)[0])),
+        )
+        level = _level(Stage("time", ("mean",)), made)
         leaves, steps = _numbered([level], len(level.sizes))
         return Flow(tracks, leaves, Program(steps, earlier, False), [track for track, _ in made])
 
@@ -230,6 +298,15 @@ class _Planner:
             made.append((regrouped(track, grouping), grouping))
             first_mean += len(means.sizes)
         return made
+
+
+def _range_asked(basis: Basis, stored: list[InputSeries]) -> periods.Range:
+    """Some hours of each day can stand for its mean or its peak, but not for what it adds up to."""
+    reduction = basis.reduction
+    taken = {name for stage in reduction.stages if joins_steps(stage) for name in stage.statistics}
+    has_totals = any(track.meaning.accrual == "total" for track in stored)
+    hours = () if "total" in taken or ("sum" in taken and has_totals) else reduction.hours
+    return periods.Range(reduction.dates_given, basis.lacking, reduction.months, hours)
 
 
 def _unchanged(times: Times) -> Grouping:
@@ -254,7 +331,8 @@ def _each(tracks: list[InputSeries], make: Callable[[InputSeries], Made]) -> lis
     ]
 
 
-def _level(stage: Stage, groupings: list[Grouping]) -> _Level:
+def _level(stage: Stage, made: list[Made]) -> _Level:
+    groupings = [grouping for _, grouping in made]
     names = dict.fromkeys(name for grouping in groupings for name in grouping.factors)
     factors = {
         name: np.concatenate(

@@ -5,16 +5,26 @@ import threading
 import msgspec
 from cachetools import LRUCache, cached
 
-from cubelake.protocol.answer import Basis, SiteResult
+from cubelake.errors import Unavailable
+from cubelake.protocol.answer import Basis, Format3Basis, SiteResult
 from cubelake.reductions.planning.flows import ReductionPlan, make_plan
 
 KEPT_FIELDS = 500_000  # Each takes about 150 bytes.
 A_SERIES, A_PLAN = 20, 1000  # take as much memory as so many fields
+_decode = msgspec.msgpack.Decoder(Basis | Format3Basis).decode
 
 
 def plan_reduction(basis: Basis) -> ReductionPlan:
     """Raises BadRequest if the stages make no sense for these fields. Do not change the plan."""
-    return plan_from(pack_basis(basis))
+    return agreed_plan(pack_basis(basis))
+
+
+def agreed_plan(packed_basis: bytes) -> ReductionPlan:
+    """As `plan_from`, for a basis from another process, which must have made the same plan."""
+    plan = plan_from(packed_basis)
+    if plan.needs_format_3 and not isinstance(_decode(packed_basis), Format3Basis):
+        raise Unavailable("this statistic needs format 3: the gateway asked must be upgraded")
+    return plan
 
 
 def pack_basis(basis: Basis) -> bytes:
@@ -36,4 +46,4 @@ def _size(plan: ReductionPlan) -> int:
 
 @cached(LRUCache(KEPT_FIELDS, _size), lock=threading.Lock())
 def plan_from(packed_basis: bytes) -> ReductionPlan:
-    return make_plan(msgspec.msgpack.decode(packed_basis, type=Basis))
+    return make_plan(_decode(packed_basis))

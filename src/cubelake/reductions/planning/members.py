@@ -106,7 +106,7 @@ def side_by_side(members: Sequence[Times], due: int, *, by_run: bool) -> Groupin
         return np.concatenate(list(map(attrgetter(name), members)))
 
     rows = Moments(of_all("moments.base"), of_all("moments.lead")), of_all("begin"), of_all("end")
-    every = Times(*rows, of_all("steps"), of_all("whole"), first.history, first.utc_offset)
+    every = first.with_rows(*rows, of_all("steps"), of_all("whole"))
     keys = [every.moments.lead, every.moments.base]
     columns = np.stack(keys if by_run else [every.end, every.begin])
     takes = np.lexsort(columns)

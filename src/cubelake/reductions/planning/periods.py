@@ -1,7 +1,9 @@
 """Groups a series' rows by period, and says which periods are whole.
 
-Totals, means and extremes must cover their period from end to end. Instants must be at every
-time that `query/completeness` finds due in it.
+A request may select some months of every year, so a period is judged by its pieces: the unbroken
+stretches of it that were asked for. Totals, means and extremes must cover each piece from end to
+end. Instants must be at every time that `query/completeness` finds due in it, and that is among
+the times of day selected.
 """
 
 import math
@@ -11,15 +13,23 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.model.arrays import Flags, Floats, Ints, aranges
+from cubelake.model.arrays import Flags, Floats, Ints, aranges, changes, lengths_from
 from cubelake.model.moments import DAY, Moments
-from cubelake.model.reduction import Stage
+from cubelake.model.reduction import Stage, weighs_by_length
 from cubelake.query.completeness.instants import instants_due
+from cubelake.query.window import time_text
 from cubelake.reductions.aggregator import CENTRED, FOLLOWS, SECONDS, WEIGHTS, Factors
-from cubelake.reductions.planning.calendar import date_text, months_of, start_of, years_of
+from cubelake.reductions.planning.calendar import (
+    DAYS,
+    Unit,
+    date_text,
+    month_starts,
+    months_of,
+    start_of,
+    unit_of,
+    years_of,
+)
 from cubelake.reductions.planning.tracks import Grouping, Times
-
-AXES = {"day": ("date",), "year": ("year",), "all": ("date",)}  # others have year and month
 
 
 class Range(NamedTuple):
@@ -27,11 +37,24 @@ class Range(NamedTuple):
 
     dates_given: bool
     lacking: bool  # some key that was asked for is not delivered
+    months: tuple[int, ...] = ()  # as in a Reduction
+    hours: tuple[tuple[int, int], ...] = ()
 
 
-def unit_of(stage: Stage) -> str | None:
-    """The calendar period that rows are first sorted into."""
-    return None if stage.period in (None, "all") else str(stage.period).removeprefix("calendar_")
+class _Pieces(NamedTuple):
+    """Stretches of local time, in order, and the rows that begin in each."""
+
+    starts: Ints
+    stops: Ints
+    first: Ints
+    sizes: Ints
+
+
+def axes_of(stage: Stage) -> tuple[str, ...]:
+    """The time keys of a stage's results."""
+    if stage.period in ("day", "all"):
+        return ("date",)
+    return ("year",) if stage.period == "year" and stage.year_starts == 1 else ("year", "month")
 
 
 def by_period(times: Times, stage: Stage, asked: Range) -> Grouping:
@@ -40,36 +63,116 @@ def by_period(times: Times, stage: Stage, asked: Range) -> Grouping:
     local = replace(times, begin=times.begin + shift, end=times.end + shift)
     if unit := unit_of(stage):
         labels = start_of(local.begin, unit)
-        first = np.flatnonzero(np.diff(labels, prepend=labels[0] - 1))
+        first = changes(labels)
         starts = labels[first]
         stops = start_of(starts, unit, 1)
     else:
         first, starts, stops = np.zeros(1, np.int64), local.begin[:1], local.end[-1:]
-    sizes = np.diff(first, append=len(times))
-    if times.are_instants:
-        due = _instants_due(times, starts - shift, stops - shift + (unit is None))
-        whole = sizes == due
+    sizes = lengths_from(first, len(times))
+    past_the_last = stops + (unit is None and times.are_instants)
+    periods = _Pieces(starts, past_the_last, first, sizes)
+    pieces = _in_months(periods, local, asked.months if unit != DAYS else ())
+    filled = _are_filled(times, local, pieces, shift)
+    sampled = ~filled
+    if asked.hours and times.utc_offset is None and sampled.any():
+        sampled &= _are_sampled(times, pieces, shift, asked.hours)
     else:
-        whole = (local.begin[first] == starts) & (local.end[first + sizes - 1] == stops)
-        whole &= np.add.reduceat(times.end - times.begin, first) == stops - starts
-    lengths = sizes[:0]
-    if {"mean", "total", "spell"}.intersection(stage.statistics):
-        lengths = (
-            _lengths(local, first, sizes, whole, stops) if unit else _lengths_in_all(local, whole)
-        )
+        sampled[:] = False
+    whole = _all_pieces(periods, pieces, filled | sampled)
     if not unit:
         whole = (whole | asked.dates_given) & (not asked.lacking)
     whole &= np.logical_and.reduceat(times.whole, first)
-    moments = Moments(starts, np.zeros_like(starts))
-    periods = Times(moments, starts, stops, sizes, whole, times.history, stage.utc_offset)
-    takes = np.arange(len(times))
+    lengths = sizes[:0]
+    if any(weighs_by_length(name) or name in ("total", "spell") for name in stage.statistics):
+        lengths = _lengths(local, pieces, filled, sampled, ends_at_a_row=unit is None)
+    cause = times.cause or (_crossing(local, periods) if not whole.all() else None)
+    rows = Moments(starts, np.zeros_like(starts)), starts, stops, sizes, whole
+    made, takes = Times(*rows, times.history, stage.utc_offset, unit, cause), np.arange(len(times))
     if str(stage.period).startswith("calendar_"):
-        periods, takes = _across_years(periods, first, asked)
-    factors = _factors(stage, local, lengths, takes, periods.steps)
-    return Grouping(periods, takes, periods.steps, factors)
+        made, takes = _across_years(made, first, asked)
+    return Grouping(made, takes, made.steps, _factors(stage, local, lengths, takes, made.steps))
 
 
-def baseline_means(times: Times, stage: Stage) -> tuple[Grouping, Ints]:
+def _in_months(periods: _Pieces, local: Times, months: tuple[int, ...]) -> _Pieces:
+    """The parts of the periods that lie in these months. All of them, if no month is given."""
+    if not months:
+        return periods
+    early, late = months_of(np.array([periods.starts[0], periods.stops[-1]])).tolist()
+    numbers = np.arange(early - 12, late + 13)
+    selected = np.isin(numbers % 12 + 1, months)
+    if local.unit and local.unit.months > 1:  # A season stands for those of its months asked.
+        seasons = start_of(month_starts(numbers), local.unit)
+        selected = np.isin(seasons, seasons[selected])
+    turns = month_starts(numbers[np.diff(selected, prepend=False)])
+    edges = np.union1d(turns, np.append(periods.starts, periods.stops))
+    starts, stops = edges[:-1], edges[1:]
+    in_a_period = periods.starts.searchsorted(starts, "right") > periods.stops.searchsorted(
+        starts, "right"
+    )
+    kept = in_a_period & (turns.searchsorted(starts, "right") % 2 == 1)
+    starts, stops = starts[kept], stops[kept]
+    first = local.begin.searchsorted(starts)
+    sizes = local.begin.searchsorted(stops) - first
+    # If rows begin in other months, the selection does not describe them.
+    return _Pieces(starts, stops, first, sizes) if sizes.sum() == len(local) else periods
+
+
+def _all_pieces(periods: _Pieces, pieces: _Pieces, flags: Flags) -> Flags:
+    return np.logical_and.reduceat(flags, pieces.starts.searchsorted(periods.starts))
+
+
+def _are_filled(times: Times, local: Times, pieces: _Pieces, shift: int) -> Flags:
+    """Whether each piece has every instant that is due, or is covered from end to end."""
+    starts, stops, first, sizes = pieces
+    if times.are_instants:
+        return sizes == _instants_due(times, starts - shift, stops - shift)
+    covered = np.append(0, (times.end - times.begin).cumsum())
+    begins, ends = local.begin.take(first, mode="clip"), local.end[first + sizes - 1]
+    is_as_long = covered[first + sizes] - covered[first] == stops - starts
+    return (begins == starts) & (ends == stops) & is_as_long
+
+
+def _are_sampled(
+    times: Times, pieces: _Pieces, shift: int, hours: tuple[tuple[int, int], ...]
+) -> Flags:
+    """Whether each piece has every field that is due at these times of day, and others are due.
+
+    Of runs with several steps, a time of day selects runs, and so no sample of the day.
+    """
+    if np.ptp(times.moments.lead):
+        return np.zeros(len(pieces.sizes), bool)
+    starts, stops = pieces.starts - shift, pieces.stops - shift
+    after_key = times.begin[0] - times.moments.base[0]
+    days = np.arange((starts[0] - after_key) // DAY, (stops[-1] - after_key) // DAY + 1) * DAY
+    turns = np.add.outer(days + after_key, np.ravel(hours)).ravel()
+    edges = np.union1d(turns, np.append(starts, stops))
+    due = _instants_due(times, edges[:-1], edges[1:])
+    is_asked = turns.searchsorted(edges[:-1], "right") % 2 == 1
+
+    def by_piece(counts: Ints) -> Ints:
+        before = np.append(0, counts.cumsum())
+        return before[edges.searchsorted(stops)] - before[edges.searchsorted(starts)]
+
+    asked, left_out = by_piece(due * is_asked), by_piece(due * ~is_asked)
+    return (pieces.sizes == asked) & (left_out > 0) & (by_piece((due < 0).astype(np.int64)) == 0)
+
+
+def _crossing(local: Times, periods: _Pieces) -> str | None:
+    """Names a field that runs over the end of a period, which can then never be whole."""
+    # The field before the first, which the request did not take, is assumed to be as long.
+    begins = np.append(2 * local.begin[0] - local.end[0], local.begin)
+    ends = np.append(local.begin[0], local.end)
+    stops = np.append(periods.starts[0], periods.stops.repeat(periods.sizes))
+    if not len(crossing := np.flatnonzero((begins < stops) & (stops < ends))):
+        return None
+    begin, end = (time_text(int(own[crossing[0]]))[:16] for own in (begins, ends))
+    return (
+        f"the values from {begin} to {end} run over the end of their period and cannot be split:"
+        " choose a period, `utc_offset` or `year_starts` that begins where they do"
+    )
+
+
+def baseline_means(times: Times, stage: Stage, asked: Range) -> tuple[Grouping, Ints]:
     """The means that an anomaly takes away, and which of them belongs to each row."""
     assert stage.baseline
     (start, stop), unit = stage.baseline, unit_of(stage)
@@ -81,33 +184,36 @@ def baseline_means(times: Times, stage: Stage) -> tuple[Grouping, Ints]:
             " the dates of the request, and hold each month or season that they do"
         )
     rows = np.flatnonzero(inside)
-    means = by_period(times[rows], Stage("time", ("mean",), period=stage.period), _AS_GIVEN)
+    as_given = asked._replace(dates_given=True, lacking=False)
+    means = by_period(times[rows], Stage("time", ("mean",), period=stage.period), as_given)
     own = _kinds(means.times.begin, unit)
     if unit is None:
-        whole = means.times.whole & _spans(times[rows], start, stop)
+        whole = means.times.whole & _spans(times[rows], start, stop, asked)
     else:
         whole = means.times.whole & _in_every_year(times.begin[rows], unit, own, start, stop)
     means = means._replace(times=replace(means.times, whole=whole), takes=rows[means.takes])
     return means, own.argsort()[np.sort(own).searchsorted(kinds)]
 
 
-_AS_GIVEN = Range(dates_given=True, lacking=False)
-
-
-def _kinds(seconds: Ints, unit: str | None) -> Ints:
+def _kinds(seconds: Ints, unit: Unit | None) -> Ints:
     return months_of(start_of(seconds, unit)) % 12 if unit else np.zeros_like(seconds)
 
 
-def _spans(times: Times, start: int, stop: int) -> bool:
+def _spans(times: Times, start: int, stop: int, asked: Range) -> bool:
     """Whether the rows fill the time between these, as far as rows of their length can."""
-    if times.are_instants:
-        return bool(len(times) == _instants_due(times, np.array([start]), np.array([stop])))
-    longest = (times.end - times.begin).max()
-    reaches = times.begin[0] - start < longest and times.end[-1] >= stop
-    return bool(reaches and (times.begin[1:] == times.end[:-1]).all())
+    if not times.are_instants:
+        longest = (times.end - times.begin).max()
+        start = times.begin[0] if times.begin[0] - start < longest else start
+        stop = max(stop, times.end[-1])
+    baseline = _Pieces(*np.array([[start], [stop], [0], [len(times)]]))
+    pieces = _in_months(baseline, times, asked.months)
+    whole = _are_filled(times, times, pieces, 0)
+    if asked.hours and times.utc_offset is None:
+        whole |= _are_sampled(times, pieces, 0, asked.hours)
+    return bool(whole.all())
 
 
-def _in_every_year(begin: Ints, unit: str, kinds: Ints, start: int, stop: int) -> Flags:
+def _in_every_year(begin: Ints, unit: Unit, kinds: Ints, start: int, stop: int) -> Flags:
     """Whether each kind of month or season is there whenever it begins between these."""
     due = np.unique(start_of(np.arange(start, stop, 28 * DAY), unit))
     absent = np.setdiff1d(due[due >= start], start_of(begin, unit))
@@ -130,25 +236,31 @@ def _across_years(periods: Times, first: Ints, asked: Range) -> tuple[Times, Int
     return joined, aranges(first[order], periods.steps[order])
 
 
-def _lengths(times: Times, first: Ints, sizes: Ints, whole: Flags, stops: Ints) -> Ints:
+def _lengths(
+    times: Times, pieces: _Pieces, filled: Flags, sampled: Flags, *, ends_at_a_row: bool
+) -> Ints:
     """The seconds that each row stands for. Unevenly spaced instants last until the next."""
     if not times.are_instants:
         return times.end - times.begin
+    held = pieces.sizes > 0
+    (_, stops, first, sizes), stride = (own[held] for own in pieces), _stride(times)
     last = first + sizes - 1
     gaps = np.diff(times.begin, append=0)
-    gaps[last] = np.where(sizes > 1, gaps[last - 1], _stride(times))
+    gaps[last] = np.where(sizes > 1, gaps[last - 1], stride)
     even = np.minimum.reduceat(gaps, first) == np.maximum.reduceat(gaps, first)
+    even[-1] |= ends_at_a_row
     gaps[last] = np.where(even, gaps[last], stops - times.begin[last])
-    return np.where(whole.repeat(sizes), gaps, _stride(times))
-
-
-def _lengths_in_all(times: Times, whole: Flags) -> Ints:
-    if not times.are_instants:
-        return times.end - times.begin
-    if len(times) < 2 or not whole.all():
-        return np.full(len(times), _stride(times))
-    gaps = np.diff(times.begin)
-    return np.append(gaps, gaps[-1])
+    lengths = np.where(filled[held].repeat(sizes), gaps, stride)
+    if not sampled.any():
+        return lengths
+    # The times of day that were selected share their day equally.
+    days = times.begin // DAY
+    in_a_day = lengths_from(changes(days), len(days))
+    if len(in_a_day) > 2:  # The range may cut the first day and the last.
+        shared_by = np.concatenate([in_a_day[1:2], in_a_day[1:-1], in_a_day[-2:-1]])
+    else:
+        shared_by = np.full_like(in_a_day, in_a_day.max())
+    return np.where(sampled[held].repeat(sizes), (DAY // shared_by).repeat(in_a_day), lengths)
 
 
 def _stride(times: Times) -> int:
@@ -158,7 +270,7 @@ def _stride(times: Times) -> int:
 def _factors(stage: Stage, times: Times, lengths: Ints, takes: Ints, sizes: Ints) -> Factors:
     first, asked = sizes.cumsum() - sizes, set(stage.statistics)
     factors: Factors = {}
-    if "mean" in asked:
+    if any(map(weighs_by_length, asked)):
         weights = lengths[takes] // np.gcd.reduceat(lengths[takes], first).repeat(sizes)
         if (weights != 1).any():
             factors[WEIGHTS] = weights.astype(np.float64)

@@ -20,7 +20,7 @@ def incomplete_results(plan: ReductionPlan) -> Iterator[Missing]:
         if track.times not in known:
             known[track.times] = _short_days(track.times)
         for days in known[track.times]:
-            yield Missing(track.variable.key | {"date": days}, INCOMPLETE)
+            yield Missing(track.variable.key | {"date": days}, INCOMPLETE, note=track.times.cause)
 
 
 def uncovered_regions(

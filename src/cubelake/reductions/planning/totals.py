@@ -12,7 +12,7 @@ from cubelake.errors import BadRequest
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.field import key_text
 from cubelake.reductions.aggregator import SIGNS
-from cubelake.reductions.planning.calendar import date_text, start_of
+from cubelake.reductions.planning.calendar import Unit, date_text, start_of
 from cubelake.reductions.planning.tracks import Grouping, InputSeries, Times
 
 
@@ -23,7 +23,7 @@ def in_key_order(times: Times) -> Grouping:
 
 
 def successive(
-    track: InputSeries, unit: str | None, utc_offset: int, spans: tuple[tuple[int, int], ...]
+    track: InputSeries, unit: Unit | None, utc_offset: int, spans: tuple[tuple[int, int], ...]
 ) -> Grouping:
     """`unit` is that of the first stage's periods. What begins outside `spans` is left out."""
     times, statistic = track.times, track.meaning.statistic
@@ -54,7 +54,7 @@ def successive(
     again = _same(begin[at]) & _same(own.end[at]) & _same(own.moments.base[at])
     at = np.delete(at, 1 + np.flatnonzero(again & (continues[at][1:] | continues[at][:-1])))
     result = replace(own[at], begin=begin[at])
-    _refuse_overlaps(track, result)
+    refuse_overlaps(track, result)
     used = np.stack([np.ones(len(at), bool), continues[at]], axis=1)
     signs = np.tile([1.0, -1.0], (len(at), 1))
     if statistic == "mean":
@@ -65,7 +65,7 @@ def successive(
 
 
 def _only_subtracted(
-    own: Times, begin: Ints, continues: Flags, unit: str | None, utc_offset: int
+    own: Times, begin: Ints, continues: Flags, unit: Unit | None, utc_offset: int
 ) -> Flags:
     """A run's first total is no more than the start of its differences, if it reaches back
     into an earlier period or into what another run gives."""
@@ -81,7 +81,7 @@ def _only_subtracted(
     return opens & (own.end + utc_offset > start_of(begin + utc_offset, unit, 1))
 
 
-def _refuse_overlaps(track: InputSeries, times: Times) -> None:
+def refuse_overlaps(track: InputSeries, times: Times) -> None:
     twice = (times.begin[1:] < times.end[:-1]) | _same(times.end)
     if twice.any():
         raise BadRequest(

@@ -18,6 +18,7 @@ from cubelake.query.completeness.history import History
 from cubelake.query.match.table import Stock, stock_of
 from cubelake.query.match.timelines import Timelines
 from cubelake.reductions.aggregator import Factors
+from cubelake.reductions.planning.calendar import Unit
 
 _DATING_KEYS = set(SOFT_KEYS) - {"gridspec"}  # which may change along a series
 
@@ -33,13 +34,21 @@ class Times:
     whole: Flags
     history: History
     utc_offset: int | None = None  # set once the rows are calendar periods, in this local time
+    unit: Unit | None = None  # of those periods
+    cause: str | None = None  # of rows that are not whole, if it is not a lack of steps
 
     def __len__(self) -> int:
         return len(self.begin)
 
     def __getitem__(self, which: Ints | Flags) -> "Times":
         rows = self.moments[which], self.begin[which], self.end[which]
-        return Times(*rows, self.steps[which], self.whole[which], self.history, self.utc_offset)
+        return self.with_rows(*rows, self.steps[which], self.whole[which])
+
+    def with_rows(
+        self, moments: Moments, begin: Ints, end: Ints, steps: Ints, whole: Flags
+    ) -> "Times":
+        shared = self.history, self.utc_offset, self.unit, self.cause
+        return Times(moments, begin, end, steps, whole, *shared)
 
     @property
     def are_instants(self) -> bool:
@@ -54,6 +63,7 @@ class InputSeries:
     grid: str
     sites: frozenset[str]
     parts: list[Delivery] = field(default_factory=list)  # its rows, if they are stored fields
+    per: str = ""  # the time that each stored field adds, if it is the same for all
 
 
 class Grouping(NamedTuple):
@@ -120,8 +130,9 @@ def without_keys(variable: Variable, names: set[str]) -> Variable:
 def regrouped(
     track: InputSeries, grouping: Grouping, variable: Variable | None = None
 ) -> InputSeries:
+    variable = variable or track.variable
     return InputSeries(
-        variable or track.variable, track.meaning, grouping.times, track.grid, track.sites
+        variable, track.meaning, grouping.times, track.grid, track.sites, per=track.per
     )
 
 

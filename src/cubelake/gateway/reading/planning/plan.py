@@ -28,7 +28,6 @@ from cubelake.protocol.api import Sighting
 from cubelake.query import Cadence, Request, Timing
 from cubelake.query.completeness.siblings import holes_beside, with_siblings
 from cubelake.query.joins import joined
-from cubelake.query.window import Window
 
 BYTES_A_TURN = 400_000  # of slices and extents
 ROW_BYTES = 6 * 8  # of a slice, and of an extent
@@ -121,7 +120,7 @@ class Planner:
         rest = self._contexts.number(seats, nearby), precedence, own_keys
         cadence = self._cadences.setdefault(known.cadence, len(self._cadences))
         grid, announced = variable.key["gridspec"], len(result.series)
-        if self._request.valid or not (timing := self._timings.get(variable.axes)):
+        if self._request.by_valid_time or not (timing := self._timings.get(variable.axes)):
             timing = self._timings[variable.axes] = self._request.timing(variable)
         if self._historian.is_needed:
             streams = self._historian.veil(streams, number)
@@ -176,9 +175,8 @@ def _holes(request: Request, matches: list[Match], others: list[Match]) -> list[
 def _base_bounds(request: Request, knowns: Iterable[Known]) -> tuple[int, int]:
     """The first and last run times that the request reaches, given the stored steps."""
     low, high = request.base_bounds()
-    if not request.valid:
+    if not (whole := request.valid_bounds):
         return low, high
-    whole = Window((request.valid.bounds,))
     kinds = dict.fromkeys((dating_of(known.variable), known.cadence) for known in knowns)
     spans = [
         whole.base_spans(dating, Cadence.unpack(cadence).leads)[0] for dating, cadence in kinds

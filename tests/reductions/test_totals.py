@@ -1,0 +1,150 @@
+"""Totals that are not what they seem: per day, emptied without notice, or coarsely packed."""
+
+import numpy as np
+import pytest
+
+import cubelake
+from tests import gribs
+from tests.reductions.test_meanings import BOX, POINT, field, load, total
+
+CELLS = 496
+
+
+@pytest.fixture(scope="module")
+def lake(shared_cluster):
+    return shared_cluster.connect()
+
+
+def running(totals, param=228228, **packing):
+    """A field for each day of one run."""
+    keys = {"paramId": param, "stepType": "accum"}
+    return [
+        gribs.message(keys | {"stepRange": f"0-{24 * day}"}, values=values, **packing)
+        for day, values in enumerate(totals, 1)
+    ]
+
+
+def jittering():
+    """It rains in every other cell, so the packing coarsens and the others' totals move."""
+    random = np.random.default_rng(0)
+    days = random.uniform(0, 40, (31, CELLS)) * (np.arange(CELLS) % 2)
+    return random.uniform(1, 10, CELLS) + days.cumsum(axis=0) + np.arange(31)[:, None] % 2 * 1e-3
+
+
+@pytest.mark.parametrize("indicator", [{}, {"timeRangeIndicator": 130, "P1": 24, "P2": 24}])
+def test_monthly_means_of_rain_are_per_day(lake, indicator):
+    keys = {"class": "ea", "stream": "moda", "paramId": 228} | indicator
+    fields = [
+        gribs.message(keys | {"dataDate": 20190001 + 100 * month}, edition=1, values=[2.0] * CELLS)
+        for month in range(1, 13)
+    ]
+    request = load(lake, f"moda{len(indicator)}", fields)
+    [year] = lake.extract(request, reduce="yearly-total").series()
+    assert (year.values.item(), year.units) == (730, "m")
+    assert lake.extract(request).to_xarray()["tp"].attrs["units"] == "m day-1"
+    with pytest.raises(cubelake.BadRequest, match="Ask for its `total`"):
+        lake.extract(request, reduce="yearly-sum")
+
+
+@pytest.mark.parametrize("packing", ["grid_simple", "grid_ccsds", "grid_complex", "grid_jpeg"])
+def test_coarse_packing_gives_no_negative_rain(lake, packing):
+    totals = jittering()
+    request = load(lake, packing, running(totals, bits=10, packing=packing)) | {"feature": BOX}
+    [plain] = lake.extract(request).series()
+    added = np.diff(plain.values, axis=0, prepend=0)
+    assert added.min() < -0.1
+    [days] = lake.extract(request, reduce="daily-sum").series()
+    assert np.array_equal(days.values, np.maximum(added, 0))
+    # Setting each day's fall to zero would add rain to the month.
+    [month] = lake.extract(request, reduce="monthly-sum").series()
+    assert month.values[0] == pytest.approx(plain.values[-1], rel=1e-12)
+
+
+@pytest.mark.parametrize("reduce", ["daily-sum", "area-mean/monthly-sum", "area-sum/daily-max"])
+@pytest.mark.parametrize("together", [True, False])
+def test_a_total_that_is_emptied_is_refused(lake, reduce, together):
+    fields = running(np.outer([4, 8, 12, 4, 8], np.linspace(1, 2, CELLS)))
+    name = f"emptied-{together}"
+    request = load(lake, name, fields[:2] if together else fields) | {"case": name, "feature": BOX}
+    if together:
+        lake.ingest(fields[2:], "orca", stream=name, set={"case": name})
+    with pytest.raises(cubelake.BadRequest, match=r"total of tp falls by .* at 2020-01-05T00"):
+        lake.extract(request, partial=True, reduce=reduce)
+
+
+@pytest.mark.parametrize("sealed", [False, True])
+def test_the_packing_decides_how_far_a_total_may_fall(make_cluster, sealed):
+    lake = make_cluster(nodes=1, copies=1).connect()
+    totals = np.array([np.linspace(0, 255, CELLS), np.linspace(0, 255, CELLS) - 0.75]).clip(0)
+    for bits in (8, 12):
+        lake.ingest(running(totals, bits=bits), stream=f"b{bits}", set={"case": bits})
+    if sealed:
+        lake.seal()
+    request = {"step": "all", "feature": BOX, "reduce": "daily-sum"}
+    assert lake.extract(request | {"case": 8}).series()[0].values[1].tolist() == [0] * 81
+    with pytest.raises(cubelake.BadRequest, match="more than its packing explains"):
+        lake.extract(request | {"case": 12})
+
+
+def test_evaporation_may_go_either_way(lake):
+    request = load(lake, "evaporation", running(np.outer([-1, -3, -2], np.ones(CELLS)), 260259))
+    [days] = lake.extract(request, reduce="daily-sum").series()
+    assert days.values.ravel().tolist() == [-1, -2, 1]
+
+
+def test_the_first_hour_of_each_run_is_in_the_series_of_the_others(lake):
+    fields = [total(run, step - 1, step) for run in (6, 18) for step in range(1, 13)]
+    [series] = lake.extract(load(lake, "hourly", fields)).series()
+    assert (series.key["timespan"], series.values.ravel().tolist()) == ("1h", [1] * 18 + [2] * 6)
+    assert [key["timespan"] for key in series.keys()][11:14] == ["1h", "fs", "1h"]  # noqa: SIM118
+
+
+def test_a_mean_of_totals_says_per_what(lake):
+    request = load(lake, "per", [total(0, hour, hour + 3) for hour in range(0, 24, 3)])
+    [series] = lake.extract(request, reduce="daily-mean").series()
+    assert (series.values.item(), series.measure.per) == (3, "3 hours")
+    assert series.variable.long_name.endswith("daily mean of the amounts per 3 hours")
+
+
+def test_a_local_day_that_cuts_the_hours_names_the_cause(lake):
+    request = load(lake, "india", [total(0, hour, hour + 1) for hour in range(72)])
+    del request["date"], request["time"], request["step"]
+    local = {"time": "sum", "period": "day", "utc_offset": 5.5}
+    with pytest.raises(
+        cubelake.Incomplete, match=r"23:30 to .*00:30 .* cannot be split.*utc_offset"
+    ):
+        lake.extract(request | {"valid": "20200102"}, reduce=local)
+
+
+def test_a_parameter_without_an_id_is_known_by_the_table(lake):
+    def unnamed(number):
+        keys = {"centre": 85, "parameterCategory": 19, "parameterNumber": number}
+        codes = 61 + 10 * (np.arange(CELLS) % 2)
+        fields = [gribs.message(keys | {"step": step}, values=codes, mars=False) for step in (0, 6)]
+        return load(lake, f"n{number}", fields) | {"feature": BOX}
+
+    weather, unknown = unnamed(25), unnamed(250)
+    assert set(lake.extract(weather, grid="1.5/1.5").series()[0].values.ravel()) == {61, 71}
+    with pytest.raises(cubelake.BadRequest, match="codes of categories"):
+        lake.extract(weather, reduce="area-mean")
+    for how in ({"reduce": "area-mean"}, {"grid": "1.5/1.5"}):
+        with pytest.raises(cubelake.BadRequest, match="d0c19n250 is in no table"):
+            lake.extract(unknown, **how)
+    assert lake.extract(unknown, reduce="area-max").series()[0].values.max() == 71
+
+
+@pytest.mark.parametrize(
+    ("reduce", "units", "kind"),
+    [
+        ("daily-mean", "K", "on_scale"),
+        ("daily-std", "K", "difference"),
+        ("overall-trend", "K year-1", "difference"),
+        ({"time": "anomaly", "baseline": "20200101/to/20200102"}, "K", "difference"),
+    ],
+)
+def test_differences_of_temperature_are_marked(lake, reduce, units, kind):
+    fields = [field(12 * n, {"paramId": 167}, 280 + n, edition=1) for n in range(4)]
+    request = load(lake, "kelvin", fields) | {"feature": POINT}
+    about = lake.extract(request, reduce=reduce).to_xarray()["2t"].attrs
+    assert (about["units"], about["units_metadata"]) == (units, f"temperature: {kind}")
+    assert reduce != "daily-mean" or about["standard_name"] == "air_temperature"
