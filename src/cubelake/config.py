@@ -30,7 +30,7 @@ class NodeConfig(Section):
     host: str
     port: int
     data: str
-    domain: str | None = None  # failure domain; the node's own name if unset
+    domain: str | None = None  # failure domain; see SiteConfig.domain_of
     capacity: int | None = None  # bytes; the whole disk if unset
     bind: str | None = None
 
@@ -68,6 +68,26 @@ class SiteConfig(Section):
     def log_quorum(self) -> int:
         """Those that must have done so. It is what a rebuilt catalog counts on."""
         return min(2, self.log_copies)
+
+    def processes(self) -> list[GatewayConfig | NodeConfig | MemberConfig]:
+        return [*self.gateways, *self.nodes, *self.members]
+
+    def machine_of(self, process: GatewayConfig | NodeConfig | MemberConfig) -> str:
+        """Returns a name that all processes of one host share: its nodes' domain, or the host.
+
+        A site on a single host, such as a local cluster, may stand in for a larger one. There each
+        node is on the machine that its `domain` names. Without domains, each process has its own.
+        """
+        domains = [node.domain for node in self.nodes if node.host == process.host and node.domain]
+        if any(one.host != process.host for one in self.processes()):
+            return domains[0] if domains else process.host
+        if isinstance(process, NodeConfig):
+            return process.domain or process.name
+        return domains[0] if domains else process.name
+
+    def domain_of(self, node: NodeConfig) -> str:
+        """Returns the node's failure domain, which by default is its machine."""
+        return node.domain or self.machine_of(node)
 
 
 class TlsConfig(Section):
@@ -132,10 +152,7 @@ class LakeConfig(Section):
         return {name: list(map(self.url, site.gateways)) for name, site in self.sites.items()}
 
     def processes(self) -> list[GatewayConfig | NodeConfig | MemberConfig]:
-        found: list[GatewayConfig | NodeConfig | MemberConfig] = []
-        for site in self.sites.values():
-            found += [*site.gateways, *site.nodes, *site.members]
-        return found
+        return [process for site in self.sites.values() for process in site.processes()]
 
     def fingerprint(self) -> int:
         """Equal for configs that list the same sites and processes."""

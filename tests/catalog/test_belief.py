@@ -6,29 +6,41 @@ import sys
 
 import pytest
 
-from cubelake.catalog.log.belief import ReplicaStanding, doubt
+from cubelake.catalog.log.belief import Quorum, ReplicaStanding, doubt
 from cubelake.errors import Conflict, Unavailable
 from cubelake.node.journal import ENTRY, Journal
 
 NODES = {
-    "running": ReplicaStanding("running", True, logged=9, confirmed=True),
-    "restarted": ReplicaStanding("restarted", True, logged=9),
-    "behind": ReplicaStanding("behind", True, logged=5),
-    "copy": ReplicaStanding("copy", True, logged=9, restored=True),
-    "blank": ReplicaStanding("blank", True),
-    "slow": ReplicaStanding("slow", False),
-    "dead": ReplicaStanding("dead", False, overdue=True),
+    "running": {"up": True, "logged": 9, "confirmed": True},
+    "restarted": {"up": True, "logged": 9},
+    "behind": {"up": True, "logged": 5},
+    "copy": {"up": True, "logged": 9, "restored": True},
+    "blank": {"up": True},
+    "slow": {"up": False},
+    "dead": {"up": False, "overdue": True},
+    "retired": {"up": False, "overdue": True, "retired": True},
 }
 
 
+def reason(machines, replicated):
+    """Spaces part the machines, and `+` the nodes of one."""
+    standings = [
+        ReplicaStanding(f"{kind}-{machine}-{disk}", str(machine), **NODES[kind])
+        for machine, kinds in enumerate(machines.split())
+        for disk, kind in enumerate(kinds.split("+"))
+    ]
+    return doubt(standings, Quorum.of(2, standings), replicated=replicated)
+
+
 @pytest.mark.parametrize(
-    ("nodes", "embedded", "etcd"),
+    ("machines", "embedded", "etcd"),
     [
         ("copy copy copy", True, True),
         ("running running slow", True, True),
         ("running slow slow", False, False),
         ("restarted restarted slow", False, False),
-        ("restarted restarted dead", True, True),
+        ("restarted restarted dead", False, True),  # The first may be a snapshot.
+        ("restarted running dead", False, True),
         ("restarted behind dead", False, False),
         ("restarted copy dead", False, False),
         ("running copy dead", False, False),
@@ -36,12 +48,31 @@ NODES = {
         ("running running running slow slow", False, True),
         ("restarted restarted behind dead dead", False, True),
         ("restarted restarted restarted copy dead dead", False, False),
+        # A machine counts once, however many nodes it has.
+        ("running running slow+slow+slow", True, True),
+        ("running+running+running slow slow", False, False),
+        ("running+slow running+slow running", False, True),
+        ("running+running slow+slow", True, True),
+        ("restarted+restarted dead+dead", False, False),
+        ("running+running+slow", True, True),
+        ("running+slow+slow", False, False),
+        # No later entry went to a retired node first.
+        ("running running running retired retired", True, True),
+        ("restarted restarted restarted retired retired", True, True),
+        ("restarted restarted dead retired", False, True),
+        ("copy copy restarted retired", False, False),
     ],
 )
-def test_what_is_believed(nodes, embedded, etcd):
-    standings = [NODES[name] for name in nodes.split()]
-    assert (doubt(standings, 2, replicated=False) is None) == embedded
-    assert (doubt(standings, 2, replicated=True) is None) == etcd
+def test_what_is_believed(machines, embedded, etcd):
+    assert (reason(machines, replicated=False) is None) == embedded
+    assert (reason(machines, replicated=True) is None) == etcd
+
+
+def test_the_doubt_names_only_the_nodes_that_are_awaited():
+    assert reason("restarted restarted dead retired", replicated=False) == (
+        "it waits for dead-2-0, which may hold later entries if a machine that has restarted"
+        " was set back to a snapshot"
+    )
 
 
 def test_a_journal_knows_that_it_is_a_copy_until_the_next_checkpoint(tmp_path):

@@ -6,6 +6,7 @@ import sqlite3
 
 import pytest
 
+from cubelake.catalog.log.log_replicas import Recovered
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Drain
 from cubelake.catalog.stores import sqlite
@@ -26,7 +27,13 @@ class LogReplicas:
     def common_format(self):
         return self.format
 
-    async def hear(self, *, replicated):
+    async def hear(self):
+        return []
+
+    def doubt(self, standings, state, *, replicated):
+        return None
+
+    def require_whole(self, recovered, state):
         pass
 
     async def save_entry(self, generation, before, entry):
@@ -44,7 +51,7 @@ class LogReplicas:
 
     async def recover(self):
         later = range(self.checkpoint.index + 1, max(self.entries, default=0) + 1)
-        return self.checkpoint, [self.entries[index] for index in later]
+        return Recovered(self.checkpoint, [self.entries[index] for index in later])
 
 
 @contextlib.asynccontextmanager

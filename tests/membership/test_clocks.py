@@ -4,13 +4,14 @@ import asyncio
 
 import pytest
 
-from cubelake.config import NodeConfig, Settings
+from cubelake.config import GatewayConfig, MemberConfig, NodeConfig, Settings, SiteConfig
+from cubelake.membership.clocks import JUMP, NOTE_EVERY, ClockNote, SiteClock
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import Vitals
 from cubelake.runtime import Runtime
 from cubelake.transport import Credentials, Peer
 
-EPOCH = 1e9
+EPOCH, DAY = 1e9, 86400
 
 
 @pytest.mark.parametrize(
@@ -36,4 +37,100 @@ def test_a_slow_heartbeat_moves_no_clock(monkeypatch, before_reading, after_read
         nodes.add(NodeConfig(name=name, host="127.0.0.1", port=1, data=""))
     beat_all(0, 0, 0)
     beat_all(before_reading, after_reading, set_by)
-    assert nodes.now() == nodes.passed_by_most() == EPOCH + now[0] + set_by
+    assert nodes.now() == nodes.clock.passed_by_most() == EPOCH + now[0] + set_by
+
+
+class Site:
+    """Machines whose clocks are each some seconds ahead, and a catalog that keeps the notes."""
+
+    def __init__(self, monkeypatch, machines):
+        self.elapsed, self.errors, self.note = 0.0, [0] * machines, None
+        monkeypatch.setattr(Runtime, "monotonic", staticmethod(lambda: self.elapsed))
+        self.restart()
+        self.run(1)
+
+    @property
+    def true_time(self):
+        return EPOCH + self.elapsed
+
+    def restart(self):
+        self.clock = SiteClock(self.readings, lambda: self.note, 3 * DAY)
+
+    def readings(self):
+        return [[] if error is None else [self.true_time + error] for error in self.errors]
+
+    def run(self, seconds):
+        for _ in range(rounds := int(seconds // NOTE_EVERY) + 1):
+            self.elapsed += seconds / rounds
+            self.note = self.clock.note_due() or self.note
+            self.clock.now()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("jump", [30 * DAY, -30 * DAY, 2 * JUMP])
+@pytest.mark.parametrize(("machines", "wrong"), [(1, 1), (2, 1), (2, 2), (3, 1), (3, 2), (4, 2)])
+def test_no_jump_expires_a_step_early(monkeypatch, machines, wrong, jump, restarts):
+    site = Site(monkeypatch, machines)
+    site.errors[:wrong] = [jump] * wrong
+    for _ in range(4):
+        if restarts:
+            site.restart()
+        site.run(DAY / 2)
+        assert site.clock.surely_passed() <= site.true_time + 0.001
+        assert site.clock.now() >= site.true_time - JUMP  # by which a new step's expiry is set
+    site.errors = [0] * machines
+    site.run(1)
+    assert site.clock.surely_passed() == site.clock.now() == site.true_time
+    assert not site.note.jump
+
+
+@pytest.mark.parametrize("errors", [[30 * DAY, 0], [30 * DAY, 0, None], [-30 * DAY, 0]])
+def test_the_steady_time_breaks_a_tie(monkeypatch, errors):
+    site = Site(monkeypatch, len(errors))
+    site.errors = errors
+    assert site.clock.now() == site.true_time
+
+
+def test_steps_go_on_expiring_after_an_outage_and_catch_up_once_the_clocks_have_held(monkeypatch):
+    site = Site(monkeypatch, 3)
+    site.elapsed += 10 * DAY
+    site.restart()
+    site.run(2.9 * DAY)
+    assert site.clock.now() == site.true_time
+    assert site.clock.surely_passed() == pytest.approx(site.true_time - 10 * DAY, abs=JUMP)
+    site.run(0.2 * DAY)
+    assert site.clock.surely_passed() == site.true_time
+
+
+def test_a_second_jump_is_doubted_for_as_long_as_the_first(monkeypatch):
+    site = Site(monkeypatch, 1)
+    for jump in 10 * DAY, 40 * DAY:
+        site.errors = [jump]
+        site.run(2.9 * DAY)
+        assert site.clock.surely_passed() == pytest.approx(site.true_time, abs=1)
+
+
+def test_a_minority_of_machines_tells_no_time_to_expire_by():
+    clock = SiteClock(lambda: [[EPOCH] * 9, [], []], lambda: ClockNote(EPOCH), DAY)
+    assert clock.passed_by_most() is clock.surely_passed() is None
+
+
+@pytest.mark.parametrize(
+    ("hosts", "domains", "machines"),
+    [
+        ("aaab", [None] * 4, "aaaab"),
+        ("aaab", ["x", "x", "x", "y"], "xxxxy"),
+        ("aaab", ["x", "y", "z", "w"], "xxxxw"),  # A domain for each disk makes no more clocks.
+        ("aaaa", ["a"] * 4, "aaaaa"),
+        ("aaaa", [None] * 4, "g0123"),  # a local cluster
+    ],
+)
+def test_the_processes_of_a_host_are_one_machine(hosts, domains, machines):
+    gateway = GatewayConfig(name="g", host="a", port=1, peer_port=2, data="")
+    member = MemberConfig(name="g", host="a", port=1, peer_port=2, control_port=3, data="")
+    nodes = [
+        NodeConfig(name=str(number), host=host, port=1, data="", domain=domain)
+        for number, (host, domain) in enumerate(zip(hosts, domains, strict=True))
+    ]
+    site = SiteConfig(gateways=[gateway], nodes=nodes, members=[member])
+    assert "".join(map(site.machine_of, site.processes())) == machines + machines[0]

@@ -4,8 +4,12 @@ from types import SimpleNamespace
 
 import pytest
 
+from cubelake.config import NodeConfig
 from cubelake.gateway.upkeep.janitor import Janitor
-from tests.gateway.placement.paper_site import VOLUME, PaperSite
+from cubelake.node.calls import Vitals
+from tests.gateway.placement.paper_site import PaperSite
+
+BLANK = Vitals(1, 0.0, 0, 0, 0, [], {})
 
 
 @pytest.fixture
@@ -17,22 +21,27 @@ def site():
 
 
 def add_node_of_unknown_disk(site):
-    site.add_node("new", VOLUME)
-    node = site.nodes.all["new"]
-    node.wishes, node.outages, node.vitals.held = (), 0, 0
+    node = site.nodes.add(NodeConfig(name="new", host="127.0.0.1", port=0, data=""))
+    node.up, node.vitals = True, BLANK
     return node
 
 
 def test_a_disk_that_is_gone_stays_so_while_a_new_one_is_told_apart(site):
-    assert site.nodes.health().is_gone("old")
+    site.nodes.note_gone_disks()
     add_node_of_unknown_disk(site)
     for _ in range(2):
+        site.nodes.note_gone_disks()
         health = site.nodes.health()
         assert health.awaiting_disks and health.is_gone("old")
 
 
+def test_a_look_at_the_health_changes_nothing(site):
+    assert site.nodes.health().is_gone("old") and not site.nodes.gone_since
+
+
 def test_a_disk_that_was_never_gone_is_awaited(site):
     add_node_of_unknown_disk(site)
+    site.nodes.note_gone_disks()
     assert site.nodes.health().is_staying("old")
 
 
@@ -40,6 +49,7 @@ def test_the_janitor_notices_a_disk_that_came_back_and_went_between_two_looks(si
     def standing():
         return Janitor._standing(SimpleNamespace(_nodes=site.nodes), "old", site.nodes.health())
 
+    site.nodes.note_gone_disks()
     before = standing()
     assert before.leaving and standing() == before
     node = add_node_of_unknown_disk(site)

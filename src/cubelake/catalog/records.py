@@ -9,6 +9,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from cubelake.membership.clocks import ClockNote
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
 from cubelake.node.calls import ShardInfo
@@ -52,6 +53,18 @@ class ListGateways(Record):
     """The gateways that a read asks for the latest entries. See log/siblings.py."""
 
     identities: list[str]
+
+
+class Retire(Record):
+    """From the next entry on, these nodes and no others are left out of the log's replicas."""
+
+    nodes: list[str]
+
+
+class NoteClock(Record):
+    """Gateways count on from this time, and so notice a jump. See membership/clocks.py."""
+
+    note: ClockNote
 
 
 class Enrol(Record):
@@ -339,6 +352,8 @@ AnyRecord = (
     | Anchor
     | Identify
     | ListGateways
+    | Retire
+    | NoteClock
     | Enrol
     | Define
     | Open

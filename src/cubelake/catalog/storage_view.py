@@ -11,6 +11,7 @@ from cubelake.catalog.state.extents import IN_VOLUME
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import EXPIRED
 from cubelake.catalog.state.tables import Span, Staged, Volume, Writer
+from cubelake.membership.clocks import ClockNote
 from cubelake.membership.register import Enrolled
 from cubelake.model.arrays import Ints
 from cubelake.node.calls import Vitals
@@ -53,6 +54,15 @@ class StorageView:
     @property
     def draining(self) -> Set[str]:
         return self._tables.draining
+
+    @property
+    def retired(self) -> Set[str]:
+        """The nodes that are given no entries of the log."""
+        return self._tables.retired
+
+    @property
+    def clock(self) -> ClockNote | None:
+        return self._tables.clock
 
     @property
     def volumes(self) -> Mapping[int, Volume]:

@@ -26,6 +26,7 @@ COMMANDS = {
     "quota": "data.projects:quota",
     "seal": "operating.seal:seal",
     "drain": "operating.drain:drain",
+    "accept-clocks": "operating.clocks:accept_clocks",
     "settle": "operating.settle:settle",
     "cleanup": "operating.cleanup:cleanup",
     "rescue": "operating.rescue:rescue",

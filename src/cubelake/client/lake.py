@@ -321,6 +321,10 @@ class Lake:
         order = {"node": node, "drain": drain}
         return self.call("POST", "/v1/admin/drain", order, site or self.site)
 
+    def accept_clocks(self, site: str | None = None) -> float:
+        """Tell a site that its clocks are right after a jump. Returns the time that they show."""
+        return self.call("POST", "/v1/admin/accept-clocks", {}, site or self.site)["time"]
+
     def seal(self, site: str | None = None, timeout: float | None = None) -> None:
         """Seal now whatever can be, at one site or all. Returns once its copies are freed."""
         seal_sites(self._gateways, [site] if site else self.sites, timeout)

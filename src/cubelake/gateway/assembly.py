@@ -30,6 +30,9 @@ from cubelake.gateway.storage import open_storage
 from cubelake.gateway.upkeep.catalog.enrolment import enrol_disks
 from cubelake.gateway.upkeep.catalog.forgetting import forget_spent_streams
 from cubelake.gateway.upkeep.catalog.rereading import reread_stored_fields
+from cubelake.gateway.upkeep.catalog.retiring import retire_silent_nodes
+from cubelake.gateway.upkeep.catalog.scrubbing import scrub_catalog
+from cubelake.gateway.upkeep.catalog.timekeeping import keep_time
 from cubelake.gateway.upkeep.catalog.upgrade import upgrade_when_ready
 from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.upkeep.readers import RunningRequests
@@ -134,6 +137,10 @@ class Gateway:
         repeat(self.summaries.keep_fresh, 0)
         repeat(self._probe_loop, 0)
         repeat(lambda: enrol_disks(catalog, nodes, gateways, settings), 0)
+        repeat(lambda: keep_time(catalog, nodes.clock, gateways), beat)
+        repeat(lambda: retire_silent_nodes(catalog, gateways), beat)
+        if not catalog.store.is_remote:  # etcd's supervisors check their own members.
+            repeat(lambda: scrub_catalog(catalog, gateways, settings), 0)
         repeat(self.ingest.volumes.close_unused, beat)
         repeat(self._janitor.look_around, beat)
         repeat(self._janitor.checkpoint, beat)

@@ -8,6 +8,7 @@ from cubelake.catalog.stores import open_store
 from cubelake.config import LakeConfig
 from cubelake.host.process import Background
 from cubelake.membership.belonging import CatalogIdentity
+from cubelake.membership.clocks import ClockNote
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import Enrolled, Register
 from cubelake.node.calls import Pulse, Vitals
@@ -19,8 +20,9 @@ def open_storage(
 ) -> tuple[Replica, Nodes]:
     site, settings = config.locate(gateway).site, config.settings
     store = open_store(config, site, gateway)
-    nodes = Nodes(site, credentials, settings, background, _Register(site, lambda: catalog))
-    log_replicas = LogReplicas(nodes, lambda: catalog.view.draining, settings.repair_after)
+    register = _Register(site, lambda: catalog)
+    nodes = Nodes(site, credentials, settings, background, register, gateway)
+    log_replicas = LogReplicas(nodes, lambda: catalog.view, settings.repair_after)
     catalog: Replica = Replica(store, log_replicas, settings.site_deadline)
     return catalog, nodes
 
@@ -36,6 +38,9 @@ class _Register(Register):
 
     def pulse(self) -> Pulse:
         return Pulse(self._catalog().format, self._catalog().fresh_index)
+
+    def clock(self) -> ClockNote | None:
+        return self._catalog().view.clock if self._catalog().ready else None
 
     def disowns(self, vitals: Vitals) -> bool:
         return self._catalog().view.disowns(vitals)

@@ -47,7 +47,7 @@ class NodeLink(Link):
         self.pulse, self.inquiry = peer(), peer()  # to the process, whichever disk it has
         super().__init__(self._addressed[0], self._addressed, settings, self.pulse)
         self.section = section
-        self.domain = section.domain or section.name
+        self.domain = section.domain or section.name  # `Nodes.configure` knows better.
         self.pulsed = False  # Its first heartbeat has been answered, or has failed.
         self.reported: Vitals | None = None  # by the last heartbeat, whatever its disk
         self.vitals: Vitals | None = None  # of the last disk that was accepted

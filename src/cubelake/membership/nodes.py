@@ -3,9 +3,8 @@
 import asyncio
 import functools
 import math
-import statistics
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -16,6 +15,7 @@ from cubelake.flow.stragglers import Stragglers
 from cubelake.host.process import Background
 from cubelake.layout import DiskHealth, SiteHealth
 from cubelake.layout.health import WAITED_FOR
+from cubelake.membership.clocks import SiteClock
 from cubelake.membership.link import look_for_restarts
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.recognition import POLL, Recogniser
@@ -38,7 +38,9 @@ class Nodes:
         settings: Settings,
         background: Background,
         register: Register | None = None,
+        gateway: str = "",
     ) -> None:
+        """`gateway` is the name of this process."""
         self.site = site
         self.hedges, self.rebuilds = HedgeBudget(), HedgeBudget(REBUILD_COST)
         self.stragglers = Stragglers[NodeLink]()
@@ -47,15 +49,19 @@ class Nodes:
         self.all: dict[str, NodeLink] = {}
         self.copies = self.least_copies = 1  # of a field
         self.log_copies = self.log_quorum = 1  # of an entry of the catalog's log
-        self.gone_since: dict[str, float] = {}  # by disk, as of the last `health`
+        self.gone_since: dict[str, float] = {}  # by disk, as of the last heartbeat
         self.arrived = asyncio.Event()  # a node has come up; whoever waits for that clears it
         self._credentials = credentials
         self._settings = settings
         self._background = background
         self._register = register or Register()
         self._recogniser = Recogniser(self.all, self._register)
+        self.clock = SiteClock(self._readings, self._register.clock, settings.keep_aside)
+        self._gateway = gateway
+        self._machines: dict[str, str] = {}  # by the name of a process
         self._heartbeats: dict[str, asyncio.Task[None]] = {}
-        self._passed: tuple[float, float | None] = -math.inf, None
+        self._round_due = -math.inf
+        self._time_for_nodes: float | None = None
         self._by_disk: dict[str, NodeLink] = {}
         self._assigned_from: Mapping[str, Enrolled] | None = None
 
@@ -72,6 +78,8 @@ class Nodes:
                 check = functools.partial(self._check, self.add(section).name)
                 beating = self._background.repeat(check, self._settings.heartbeat)
                 self._heartbeats[section.name] = beating
+            self.all[section.name].domain = site.domain_of(section)
+        self._machines = {one.name: site.machine_of(one) for one in site.processes()}
         self._assigned_from = None
 
     def add(self, section: NodeConfig) -> NodeLink:
@@ -132,6 +140,7 @@ class Nodes:
         """Until it is enrolled. Without a name, or if another disk has it, it gets a new one."""
         new = new_disk_name(node.name, node.serial)
         node.wishes, self._assigned_from = (name, new) if name else (new,), None
+        self.note_gone_disks()
 
     def health(self) -> SiteHealth:
         draining, repair_after = self._register.draining(), self._settings.repair_after
@@ -161,47 +170,51 @@ class Nodes:
         named = set(self.by_disk.values())
         unknown = [node for node in self.all.values() if node not in named]
         awaiting = any(node.silent_for() < min(repair_after, WAITED_FOR) for node in unknown)
-        health = SiteHealth(disks, awaiting, self.gone_since)
+        return SiteHealth(disks, awaiting, self.gone_since)
+
+    def note_gone_disks(self) -> None:
+        """A disk that is gone stays so while a new one is told apart, and is not awaited again."""
         self.gone_since = {
             disk: self.gone_since.get(disk) or runtime().monotonic()
-            for disk in filter(health.is_gone, self._register.placed_on())
+            for disk in filter(self.health().is_gone, self._register.placed_on())
         }
-        return health
 
     async def recheck(self) -> None:
         """Before settling for fewer copies, look for a node that started since its last beat."""
-        if len(self.up()) < self.copies:
+        domains = {node.domain for node in self.all.values()}
+        answering = {node.domain for node in self.up()}
+        if len(self.up()) < self.copies or len(answering) < min(self.least_copies, len(domains)):
             await self.look_for_restarts()
 
     async def look_for_restarts(self) -> None:
         await look_for_restarts(self.all.values())
 
-    def in_turn(self, turn: int) -> list[NodeLink]:
-        nodes = self.up()
-        start = turn % max(len(nodes), 1)
-        return nodes[start:] + nodes[:start]
-
     def now(self) -> float:
-        """The site's time, which no single wrong clock can set back."""
-        return statistics.median_high(self._clocks())
+        """The site's time."""
+        return self.clock.now()
 
-    def passed_by_most(self) -> float | None:
-        """A time that a majority of all the site's clocks have passed, if so many answer."""
-        clocks, majority = sorted(self._clocks(), reverse=True), (len(self.all) + 1) // 2 + 1
-        return clocks[majority - 1] if len(clocks) >= majority else None
-
-    def _passed_lately(self) -> float | None:
-        """Worked out once a round, since every node's heartbeat carries it."""
-        if runtime().monotonic() > self._passed[0] + self._settings.heartbeat:
-            self._passed = runtime().monotonic(), self.passed_by_most()
-        return self._passed[1]
-
-    def _clocks(self) -> list[float]:
-        now = runtime().monotonic()
-        return [runtime().wall_time()] + [now + n.clock_lead for n in self.up() if n.vitals]
+    def _readings(self) -> Collection[list[float]]:
+        """The clocks of this gateway and of the nodes that answer, with a list for each machine."""
+        now, machines = runtime().monotonic(), self._machines
+        readings = {machines.get(self._gateway, ""): [runtime().wall_time()]}
+        for name, node in self.all.items():
+            own = readings.setdefault(machines.get(name, name), [])
+            if node.up and node.vitals:
+                own.append(now + node.clock_lead)
+        return readings.values()
 
     async def _check(self, name: str) -> None:
+        if runtime().monotonic() >= self._round_due:
+            self._begin_round()
         await self.all[name].check()
+
+    def _begin_round(self) -> None:
+        """Does once for each round of heartbeats what concerns all the nodes."""
+        self._round_due = runtime().monotonic() + self._settings.heartbeat / 2
+        self.note_gone_disks()
+        # Nodes free what they keep aside by this time, so they get none that is in doubt.
+        note = self.clock.judged()
+        self._time_for_nodes = note.time if note and not note.jump else None
 
     async def _beat(self, node: NodeLink, timeout: float) -> None:
         """A node leaves its disk untouched until a heartbeat says that the disk is accepted."""
@@ -230,7 +243,7 @@ class Nodes:
     def _link_anew(self, node: NodeLink) -> NodeLink:
         """Whoever still has the old link means the old disk, so all their calls must fail."""
         successor = self.add(node.section)
-        successor.heard = node.heard
+        successor.heard, successor.domain = node.heard, node.domain
         node.inquiry.close()
         return successor
 
@@ -251,7 +264,7 @@ class Nodes:
     async def _pulse(self, node: NodeLink, lake: str, timeout: float) -> Vitals:
         accepted = "" if node.refusal else node.serial
         pulse = self._register.pulse()
-        call = replace(pulse, accepted=accepted, lake=lake, now=self._passed_lately())
+        call = replace(pulse, accepted=accepted, lake=lake, now=self._time_for_nodes)
         try:
             node.reported = await node.pulse.ask(call, timeout)
         except Unavailable:

@@ -6,6 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from cubelake.membership.belonging import CatalogIdentity
+from cubelake.membership.clocks import ClockNote
 from cubelake.node.calls import Pulse, Vitals
 
 
@@ -26,6 +27,10 @@ class Register:
     def pulse(self) -> Pulse:
         """The heartbeat, with the catalog's format and index."""
         return Pulse()
+
+    def clock(self) -> ClockNote | None:
+        """The last note of the site's time, once the catalog is trusted."""
+        return None
 
     def disowns(self, vitals: Vitals) -> bool:
         """Whether the node has logged entries of another history of the catalog."""

@@ -241,10 +241,19 @@ class Journal:
         self.resets += 1
 
     def _keep_ballast(self) -> None:
-        """Room to give back when something else fills the disk."""
-        if not self._ballast.exists():
-            try:
-                with self._ballast.open("wb") as file:
-                    os.posix_fallocate(file.fileno(), 0, BALLAST_BYTES)
-            except OSError:
-                self._ballast.unlink(missing_ok=True)
+        """Reserves room to give back when something else fills the disk.
+
+        The bytes are random, since a file system that compresses, such as ZFS, stores no zeros.
+        """
+        try:
+            if not self._has_ballast():
+                self._ballast.write_bytes(runtime().random.randbytes(BALLAST_BYTES))
+        except OSError:
+            self._ballast.unlink(missing_ok=True)
+
+    def _has_ballast(self) -> bool:
+        """A crash may have cut it short, and an older release only allocated it."""
+        with contextlib.suppress(FileNotFoundError), self._ballast.open("rb") as file:
+            file.seek(BALLAST_BYTES - 16)
+            return any(file.read())
+        return False

@@ -98,6 +98,7 @@ class SiteStatus(msgspec.Struct):
     repairs_sweeping: int = 0  # of those waiting: only in a routine sweep
     copies: int = 3  # that the site keeps of each field
     certificate_end: float | None = None  # of this gateway's; None without TLS
+    clock_jump: float = 0.0  # seconds by which most clocks are ahead, while that is not believed
     lost_fields: int = 0  # that have no sound copy
     lost_streams: list[str] = []  # the first hundred to send again
     failing_jobs: list[FailingJob] = []

@@ -64,9 +64,13 @@ def issue(
     site: str | None = None,
     lifetime: float,
     now: float | None = None,
+    issued: float | None = None,
     projects: Sequence[str] = (),
 ) -> str:
-    """A token that every site accepts for `lifetime` seconds."""
+    """A token that every site accepts for `lifetime` seconds.
+
+    `issued` places it among its subject's revocations, and is `now` by default.
+    """
     if role not in ROLES:
         raise BadRequest(f"unknown role {role!r}: choose from {', '.join(ROLES)}")
     if not 0 < len(subject) <= LONGEST_SUBJECT or not subject.isprintable():
@@ -78,7 +82,8 @@ def issue(
     if len(own := (*sorted(set(map(check_project, projects))),)) > MOST_PROJECTS:
         raise BadRequest(f"a token has at most {MOST_PROJECTS} projects")
     now = time.time() if now is None else now
-    identity = Identity(subject, role, site, secrets.token_hex(8), now + lifetime, now, own)
+    issued = now if issued is None else issued
+    identity = Identity(subject, role, site, secrets.token_hex(8), now + lifetime, issued, own)
     return jwt.encode(msgspec.to_builtins(identity), _signing_key(secret), ALGORITHM)
 
 

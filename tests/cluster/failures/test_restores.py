@@ -5,7 +5,8 @@ import shutil
 import pytest
 
 import cubelake
-from tests.lake import Simulation, eventually
+from cubelake.node.journal import Journal
+from tests.lake import Simulation, eventually, is_mended
 
 RUN = Simulation()
 ONE, TWO, THREE = (f"kestrel-node-{n}" for n in (1, 2, 3))
@@ -38,7 +39,8 @@ def test_a_restored_machine_waits_for_the_node_that_knows_more(make_cluster):
     lake = cluster.connect()
     lake.ingest(RUN.steps(range(2)), stream="run")
     copy_aside(cluster)
-    start_without(cluster, THREE)
+    cluster.up()
+    cluster.kill(THREE)
     lake.ingest(RUN.steps([2, 3]), stream="run")
     restore(cluster, ONE, "kestrel-catalog")
     start_without(cluster, TWO)
@@ -46,6 +48,52 @@ def test_a_restored_machine_waits_for_the_node_that_knows_more(make_cluster):
     cluster.start(TWO)
     RUN.check_readable(lake, range(4))
     assert lake.ingest(RUN.steps([4]), stream="run").steps[0].sequence == 5
+
+
+def test_a_snapshot_that_keeps_inodes_is_not_believed_while_a_node_is_silent(make_cluster):
+    cluster = make_cluster(settings={"repair_after": 1})
+    lake, data = cluster.connect(), cluster.folder / "data"
+    lake.ingest(RUN.steps(range(2)), stream="run")
+    eventually(lambda: is_mended(lake))
+    cluster.kill(*cluster.names())
+    folders = cluster.data(ONE), data / "kestrel-catalog"
+    snapshot = {path: path.read_bytes() for one in folders for path in one.rglob("*.sqlite*")}
+    behind = {path: path.read_bytes() for path in cluster.data(THREE).rglob("*.sqlite*")}
+    cluster.up()
+    cluster.kill(THREE)
+    lake.ingest(RUN.steps([2, 3]), stream="run")
+    cluster.kill(*cluster.names())
+    for path, content in (snapshot | behind).items():
+        path.write_bytes(content)
+    for node in ONE, THREE:  # As after a rollback by the file system, nothing shows as a copy.
+        journal = Journal(next(cluster.data(node).glob("v*/journal.sqlite")).parent)
+        journal.restored = False
+        journal._stamp()
+        journal._database.close()
+    start_without(cluster, TWO)
+    eventually(lambda: f"waits for {TWO}" in (said := refusal(cluster)) and "snapshot" in said)
+    cluster.start(TWO)
+    RUN.check_readable(lake, range(4))
+    assert lake.ingest(RUN.steps([4]), stream="run").steps[0].sequence == 5
+
+
+def test_a_site_starts_and_rebuilds_its_catalog_without_nodes_that_are_long_gone(make_cluster):
+    cluster = make_cluster(nodes=5, settings={"repair_after": 1})
+    lake = cluster.connect()
+    lake.ingest(RUN.steps([0]), stream="run")
+    cluster.kill(ONE, TWO)
+    log = cluster.folder / "logs" / "kestrel-gateway-1.log"
+    eventually(lambda: f"log: {ONE}, {TWO}" in log.read_text())
+    eventually(lambda: lake.status()["missing_copies"] == 0)
+    for day, loses_catalog in (1, False), (2, True):
+        cluster.kill(*cluster.names())
+        if loses_catalog:
+            shutil.rmtree(cluster.folder / "data" / "kestrel-catalog")
+        cluster.start(*[name for name in cluster.names() if name not in (ONE, TWO)])
+        assert lake.ingest(RUN.steps([day]), stream="run").steps[0].sequence == day + 1
+    RUN.check_readable(lake, range(3))
+    cluster.start(ONE, TWO)
+    eventually(lambda: "log: no node" in log.read_text())
 
 
 def test_subscribers_and_a_returning_disk_notice_that_the_site_was_restored(make_cluster):

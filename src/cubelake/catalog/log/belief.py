@@ -1,53 +1,102 @@
 """Whether enough nodes have answered to rule out an acknowledged entry past the store's. No I/O.
 
-Every such entry is on at least `least_copies` nodes. Any store can be an older copy, and so can a
-node's journal, since they are restored together when they share a machine.
+Suppose that the store is an older copy. The first entry that it lacks was synced on a quorum of
+the nodes that, by the store's own last entry, were not retired. So nothing is missing if those of
+them that cannot vouch for the log are too few to be a quorum.
+
+A node vouches only if a gateway has told it since it started how far the log had come. Any other
+may have been set back together with the store, and a snapshot of a disk leaves no sign of that.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
+
+from cubelake.layout.placement import InDomain
+
+NAMES_SHOWN = 8
+
+
+class Quorum(NamedTuple):
+    """So many nodes, in so many failure domains."""
+
+    nodes: int
+    domains: int
+
+    @classmethod
+    def of(cls, copies: int, site: Iterable[InDomain]) -> "Quorum":
+        """Asks for a domain for each copy, as far as the site has them."""
+        return cls(copies, min(copies, count_domains(site)))
+
+    def is_met_by(self, nodes: Sequence[InDomain]) -> bool:
+        return len(nodes) >= self.nodes and count_domains(nodes) >= self.domains
 
 
 class ReplicaStanding(NamedTuple):
     """What one node can vouch for."""
 
     name: str
+    domain: str
     up: bool
-    overdue: bool = False  # silent for so long that its volumes would be copied elsewhere
+    overdue: bool = False  # it has been silent for longer than a slow start takes
     logged: int = 0  # the highest index in its journal
     restored: bool = False  # its files are copies
     confirmed: bool = False  # since it started, a gateway has told it how far the log had come
+    blank: bool = False  # it has no records for a rebuild
+    serial: str = ""  # of its disk
+    retired: bool = False
 
     @property
     def sound(self) -> bool:
+        """Whether it answers, and shows no sign of having lost entries."""
         return self.up and (self.confirmed or (self.logged > 0 and not self.restored))
 
 
-def doubt(nodes: Sequence[ReplicaStanding], least_copies: int, *, replicated: bool) -> str | None:
-    """Why the log may go further than these nodes know, or None.
+def count_domains(nodes: Iterable[InDomain]) -> int:
+    return len({node.domain for node in nodes})
 
-    `replicated`: the store is intact and has a quorum of its own, which no one machine sets back.
+
+def list_names(names: Sequence[str]) -> str:
+    return ", ".join(names[:NAMES_SHOWN]) + (" and more" if names[NAMES_SHOWN:] else "")
+
+
+def doubt(nodes: Sequence[ReplicaStanding], quorum: Quorum, *, replicated: bool) -> str | None:
+    """Returns why the log may go further than the nodes that answer know, or None.
+
+    `replicated` says that the store is intact, and that no one machine can set it back.
     """
-    silent = [node for node in nodes if not node.up]
+    if all(node.up for node in nodes):
+        return None
+    members = [node for node in nodes if not node.retired]
+    if _suffice([node for node in members if node.confirmed], members, quorum, replicated):
+        return None
+    silent = [node for node in members if not node.up]
+    sound = [node for node in members if node.sound]
+    awaited = list_names([node.name for node in silent or nodes if not node.up])
+    waiting = f"it waits for {awaited}, which may hold later entries"
+    restored = [node.name for node in members if node.up and node.restored and not node.sound]
+    if restored and not _suffice(sound, members, quorum, replicated=False):
+        return f"{waiting} than the restored disk of {restored[0]}"
+    if not _suffice(sound, members, quorum, replicated):
+        return f"{waiting} than the {len(sound)} nodes that answer with their records"
     if not silent:
         return None
-
-    def suffice(heard: list[ReplicaStanding]) -> bool:
-        by_majority = replicated and 2 * len(heard) >= len(nodes)
-        return by_majority or len(nodes) - len(heard) < least_copies
-
-    sound = [node for node in nodes if node.sound]
-    if suffice([node for node in sound if node.confirmed]):
-        return None
-    # They have all started afresh, and a disk that was set back as a whole shows no sign of it.
-    names = ", ".join(node.name for node in silent[:8]) + (" and more" if silent[8:] else "")
-    waiting = f"it waits for {names}, which may hold later entries"
-    restored = [node.name for node in nodes if node.up and node.restored and not node.sound]
-    if restored and len(nodes) - len(sound) >= least_copies:
-        return f"{waiting} than the restored disk of {restored[0]}"
     last = max((node.logged for node in sound), default=0)
-    if not suffice(sound) or sum(node.logged == last for node in sound) < least_copies:
+    if not quorum.is_met_by([node for node in sound if node.logged == last]):
         return f"{waiting} than the {len(sound)} nodes that answer with their records"
-    if not all(node.overdue for node in silent):
-        return f"{waiting}, until `repair_after` has passed"
-    return None
+    if not replicated:
+        return doubt_after_restart(waiting)
+    return None if all(node.overdue for node in silent) else f"{waiting}, for up to half a minute"
+
+
+def doubt_after_restart(waiting: str) -> str | None:
+    """The nodes that answer agree with the store, but they would after a snapshot too."""
+    return f"{waiting} if a machine that has restarted was set back to a snapshot"
+
+
+def _suffice(
+    heard: list[ReplicaStanding], members: list[ReplicaStanding], quorum: Quorum, replicated: bool
+) -> bool:
+    """Whether the other members are no quorum. A replicated store needs only half the domains."""
+    if replicated and 2 * count_domains(heard) >= count_domains(members) > 1:
+        return True
+    return not quorum.is_met_by([node for node in members if node not in heard])

@@ -4,15 +4,17 @@ import asyncio
 import contextlib
 from asyncio import FIRST_COMPLETED
 from collections import Counter, defaultdict
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Sequence
 from typing import Any, NamedTuple
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.log.belief import ReplicaStanding, doubt
+from cubelake.catalog.log.belief import Quorum, ReplicaStanding, doubt, list_names
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.storage_view import StorageView
 from cubelake.catalog.stores.base import Checkpoint
 from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.tasks import abandon
+from cubelake.layout.health import WAITED_FOR
 from cubelake.layout.placement import spread
 from cubelake.membership.node_link import NodeLink, lag_limit
 from cubelake.membership.nodes import Nodes
@@ -22,7 +24,10 @@ SAVE_WAIT = 10.0
 DUMP_WAIT = 30.0
 ENTRIES_A_TURN = 4096  # then other nodes take over
 WAY_ON = "If the catalog and those records are lost for good, see `cubelake rescue`"
-WAY_ON_WITHOUT = "To go on without a node that is lost for good, take it out of the config"
+WAY_ON_WITHOUT = (
+    "To go on without a node that is lost for good, start it on an empty folder,"
+    " or take it out of the config and restart the gateways"
+)
 
 
 class LogHistory(NamedTuple):
@@ -32,20 +37,32 @@ class LogHistory(NamedTuple):
     known: int  # the highest index that anyone has heard of
     dissent: int  # the most nodes that hold some other entry in the place of one of these
 
+    @property
+    def end(self) -> int:
+        return self.start + len(self.entries)
+
+
+class Recovered(NamedTuple):
+    """The longest log that the nodes hold, and what each node could vouch for at the time."""
+
+    checkpoint: Checkpoint
+    entries: list[bytes]
+    standings: Sequence[ReplicaStanding] = ()
+    dissent: int = 0  # as in LogHistory
+
 
 class LogReplicas:
     def __init__(
-        self, nodes: Nodes, draining: Callable[[], Container[str]], time_limit: float = 0.0
+        self, nodes: Nodes, view: Callable[[], StorageView], repair_after: float = WAITED_FOR
     ) -> None:
-        """`time_limit`: the seconds that a silent node is waited for, where the others may do."""
-        self._time_limit = time_limit
+        self._patience = min(WAITED_FOR, repair_after)
         self._nodes = nodes
-        self._draining = draining
+        self._view = view
 
     @property
-    def enough(self) -> int:
-        """How many nodes must answer for every entry to be on at least one of them."""
-        return len(self._nodes.all) - self._nodes.log_quorum + 1
+    def quorum(self) -> Quorum:
+        """The nodes that must have synced an entry before it is acknowledged."""
+        return Quorum.of(self._nodes.log_quorum, self._nodes.all.values())
 
     def highest(self) -> int:
         """An index that the store must have reached, unless it has lost entries."""
@@ -56,10 +73,39 @@ class LogReplicas:
         """The newest format that every node reads."""
         return min(node.reads_format for node in self._nodes.all.values())
 
-    async def hear(self, *, replicated: bool) -> str | None:
-        """Asks the nodes. Returns a reason if `highest` may miss an acknowledged entry."""
+    async def hear(self) -> Sequence[ReplicaStanding]:
+        """Asks the nodes, and returns what each of them can vouch for."""
         await self._nodes.look_for_restarts()
-        return self._doubt(self._nodes.up(), replicated=replicated)
+        return [self._standing(node, node.up) for node in self._nodes.all.values()]
+
+    def doubt(
+        self, standings: Sequence[ReplicaStanding], state: State, *, replicated: bool
+    ) -> str | None:
+        """Returns a reason if the log may go further than both the state and those who answered."""
+        standings = self._with_retirements(standings, state)
+        reason = doubt(standings, self.quorum, replicated=replicated)
+        refused = [node for node in self._nodes.all.values() if node.refusal and node.reported]
+        cause = "".join(f" {node.name} is not used: {node.refusal}." for node in refused[:1])
+        return reason and f"{reason}.{cause} {WAY_ON_WITHOUT}"
+
+    def doubt_rebuild(self, standings: Sequence[ReplicaStanding], state: State) -> str | None:
+        """As `doubt`, for a state that was made without the store, from the nodes' records."""
+        members = [one for one in self._with_retirements(standings, state) if not one.retired]
+        if self.quorum.is_met_by(unheard := [one for one in members if one.blank or not one.up]):
+            return (
+                f"{len(members) - len(unheard)} nodes answer with their records, which is too few:"
+                f" it waits for those of {list_names([one.name for one in unheard])}. {WAY_ON}"
+            )
+        return self.doubt(standings, state, replicated=False)
+
+    def to_retire(self) -> frozenset[str]:
+        """The nodes that have stayed silent, as far as the others can take a full set of copies."""
+        retired, chosen = self._view().retired, frozenset[str]()
+        for node in sorted(self._nodes.all.values(), key=lambda node: node.name not in retired):
+            is_due = node.name in retired or node.silent_for() >= self._patience
+            if not node.up and is_due and self._can_spare(chosen | {node.name}):
+                chosen |= {node.name}
+        return chosen
 
     async def save_entry(self, generation: int, before: Mark, entry: bytes) -> None:
         """Raises Conflict if a node has another entry after that mark."""
@@ -73,25 +119,41 @@ class LogReplicas:
         trims = [node.control.ask(trim, SAVE_WAIT) for node in self._nodes.up()]
         await asyncio.gather(*trims, return_exceptions=True)
 
-    async def recover(self) -> tuple[Checkpoint, list[bytes]]:
-        """The longest history that the nodes hold, if too few are silent to hide a longer one."""
+    async def recover(self) -> Recovered:
+        """Finds the longest history that the nodes hold. `require_whole` must then approve it."""
         await self._nodes.look_for_restarts()
         reached, heard = self.highest(), await self.dumps()
-        self._require_enough(len(heard))
+        standings = self.standings_of(heard)
         if not any(t.floor or t.checkpoints or t.entries or t.volumes for t in heard.values()):
-            self._require_enough(len(heard), len(self._nodes.all))  # or the site may not be new
-            return Checkpoint(0, 0, b""), []
-        self._require_enough(sum(not dump.is_blank for dump in heard.values()))
-        if reason := self._doubt(heard, replicated=False):
-            raise Unavailable(reason)
+            if silent := [one.name for one in standings if not one.up]:
+                raise Unavailable(
+                    f"{len(heard)} nodes answer with their records, and {len(standings)} must to"
+                    f" show that the site is new: it waits for {list_names(silent)}. {WAY_ON}"
+                )
+            return Recovered(Checkpoint(0, 0, b""), [])
         history = longest_history(list(heard.values()))
-        unheard = len(self._nodes.all) - len(heard)
-        if history.dissent and history.dissent + unheard >= self._nodes.log_quorum:
+        if not history.generation or history.end < max(history.known, reached):
+            gap = f"the nodes' records of the catalog have a gap. {WAY_ON}"
+            raise Unavailable(self.doubt_rebuild(standings, State()) or gap)
+        checkpoint = await self.recall(heard, history)
+        return Recovered(checkpoint, history.entries, standings, history.dissent)
+
+    def require_whole(self, recovered: Recovered, state: State) -> None:
+        """Raises Unavailable unless the state that was replayed has every acknowledged entry."""
+        if reason := self.doubt_rebuild(recovered.standings, state):
+            raise Unavailable(reason)
+        unheard = sum(not one.up for one in recovered.standings)
+        if recovered.dissent and recovered.dissent + unheard >= self._nodes.log_quorum:
             raise Unavailable(f"the nodes' records of the catalog disagree. {WAY_ON}")
-        end = history.start + len(history.entries)
-        if not history.generation or end < max(history.known, reached):
-            raise Unavailable(f"the nodes' records of the catalog have a gap. {WAY_ON}")
-        return await self.recall(heard, history), history.entries
+
+    def standings_of(self, dumps: dict[NodeLink, LogDump]) -> list[ReplicaStanding]:
+        """Only a node that has given its records counts as up."""
+        return [
+            self._standing(node, node in dumps)._replace(
+                blank=node in dumps and dumps[node].is_blank
+            )
+            for node in self._nodes.all.values()
+        ]
 
     def check_owner(self, state: State) -> None:
         """Raises Unavailable if the catalog and a node's disk belong to different lakes."""
@@ -125,33 +187,41 @@ class LogReplicas:
                     return Checkpoint(*name, bytes(reply.body))
         raise Unavailable("no node gave up the catalog's checkpoint")
 
-    def _doubt(self, heard: Container[NodeLink], *, replicated: bool) -> str | None:
-        standings = [self._standing(node, node in heard) for node in self._nodes.all.values()]
-        reason = doubt(standings, self._nodes.log_quorum, replicated=replicated)
-        refused = [node for node in self._nodes.all.values() if node.refusal and node.reported]
-        cause = "".join(f" {node.name} is not used: {node.refusal}." for node in refused[:1])
-        return reason and f"{reason}.{cause} {WAY_ON_WITHOUT}"
-
     def _standing(self, node: NodeLink, heard: bool) -> ReplicaStanding:
         if not (heard and (vitals := node.vitals)):
-            return ReplicaStanding(
-                node.name, up=False, overdue=node.silent_for() >= self._time_limit
-            )
+            overdue = node.silent_for() >= self._patience
+            return ReplicaStanding(node.name, node.domain, up=False, overdue=overdue)
         return ReplicaStanding(
             node.name,
+            node.domain,
             up=True,
             logged=vitals.logged,
             restored=vitals.restored,
             confirmed=vitals.told > 0,
+            serial=vitals.serial,
         )
 
-    def _require_enough(self, heard: int, needed: int | None = None) -> None:
-        needed = needed or self.enough
-        if heard < needed:
-            raise Unavailable(
-                f"{heard} nodes answer with their records, and {needed} must before the"
-                f" catalog can be trusted. {WAY_ON}"
-            )
+    def _with_retirements(
+        self, standings: Sequence[ReplicaStanding], state: State
+    ) -> Sequence[ReplicaStanding]:
+        """Retirement goes by name, so it proves nothing once disks have changed places."""
+        disks, retired = state.tables.disks, state.tables.retired
+        moved = any(disks[one.serial].node != one.name for one in standings if one.serial in disks)
+        if moved or not self._can_spare(retired):
+            return standings
+        return [one._replace(retired=one.name in retired) for one in standings]
+
+    def _can_spare(self, names: Container[str]) -> bool:
+        """Whether the other nodes have a failure domain for each copy that the whole site has."""
+        nodes = self._nodes.all.values()
+        others = [node for node in nodes if node.name not in names]
+        return Quorum.of(self._nodes.log_copies, nodes).is_met_by(others)
+
+    def _members(self) -> list[NodeLink]:
+        """The nodes that may be given entries. If the config has shrunk, all may be needed."""
+        retired = self._view().retired
+        retired = retired if retired and self._can_spare(retired) else frozenset()
+        return [node for node in self._nodes.all.values() if node.name not in retired]
 
     async def _spread(self, call: SaveLog, body: bytes) -> None:
         """Syncs it on `log_copies` nodes, or all that answer, but at least the quorum.
@@ -160,7 +230,7 @@ class LogReplicas:
         """
         await self._nodes.recheck()
         wanted = self._nodes.log_copies
-        candidates = self._nodes.in_turn(call.index // ENTRIES_A_TURN)
+        candidates = self._in_turn(call.index // ENTRIES_A_TURN)
         saved: list[NodeLink] = []
         prompt: list[NodeLink] = []  # asked, and not yet overdue
         running: dict[asyncio.Future[Any], NodeLink] = {}
@@ -185,13 +255,25 @@ class LogReplicas:
                 prompt = [node for node in prompt if done and node in running.values()]
         finally:
             abandon(running)
-        if len(saved) < self._nodes.log_quorum:
-            raise Unavailable(f"only {len(saved)} nodes could sync the change")
+        self._require_quorum(saved)
+
+    def _require_quorum(self, saved: list[NodeLink]) -> None:
+        if not (quorum := self.quorum).is_met_by(saved):
+            others = [node.name for node in self._members() if node not in saved]
+            raise Unavailable(
+                f"only {len(saved)} nodes could sync the change, which needs {quorum.nodes} in"
+                f" {quorum.domains} failure domains: it waits for {list_names(others)}"
+            )
+
+    def _in_turn(self, turn: int) -> list[NodeLink]:
+        nodes = [node for node in self._members() if node.up]
+        start = turn % max(len(nodes), 1)
+        return nodes[start:] + nodes[:start]
 
     def _best_first(self, candidates: list[NodeLink]) -> list[NodeLink]:
         """Nodes of one machine fail or slow down together, and each would cost its own wait."""
         slow = {node.domain for node in self._nodes.all.values() if node.lagging}
-        draining = self._draining()  # about to leave, with whatever only they have logged
+        draining = self._view().draining  # about to leave, with whatever only they have logged
         return sorted(
             (node for node in candidates if node.up),
             key=lambda node: (node.name in draining, node.domain in slow, node.lagging),

@@ -38,8 +38,9 @@ async def rebuild_store(
     store: LogStore, page: Page, log_replicas: LogReplicas, served: Callable[[], Mark]
 ) -> None:
     """Refills a store that is empty or behind the nodes. A new site starts this way too."""
-    checkpoint, entries = await log_replicas.recover()
-    state = await asyncio.to_thread(replay, checkpoint, entries)
+    recovered = await log_replicas.recover()
+    state = await asyncio.to_thread(replay, recovered.checkpoint, recovered.entries)
+    log_replicas.require_whole(recovered, state)
     if not state.has_passed(served()):
         raise Unavailable(
             "the nodes recall less than this gateway has already served."
@@ -50,10 +51,13 @@ async def rebuild_store(
             f"the nodes hold two histories of the catalog, one of them on {', '.join(outside)}:"
             " stop the nodes of the one that is not wanted"
         )
-    if not checkpoint.generation:
+    if not recovered.checkpoint.generation:
         state.tables.format = log_replicas.common_format()
     # Two beyond, to pass an entry that was decided and reached only a silent node.
     state.generation, state.index = new_generation(), state.index + 2
     # The store may still work for another gateway, whose commits since then were not recovered.
-    if await store.restore(page.generation, await snapshot(state), page.committed) and entries:
+    if not await store.restore(page.generation, await snapshot(state), page.committed):
+        # Either a rival has rebuilt it, or those commits could overtake every further attempt.
+        await store.stop_appends(page.generation)
+    elif recovered.entries:
         log.warning("rebuilt the catalog from the nodes, up to entry %d", state.index)

@@ -11,7 +11,7 @@ import logging
 import math
 import zlib
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NoReturn, Protocol
 
 import msgspec
@@ -19,6 +19,7 @@ import msgspec
 from cubelake.catalog import records
 from cubelake.catalog.entries import decode_entry, encode_entry
 from cubelake.catalog.eras import new_era
+from cubelake.catalog.log.belief import ReplicaStanding
 from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.log.rebuilding import rebuild_store, replay, snapshot
 from cubelake.catalog.log.waiting import Waiter, WaitingLine, still_waiting
@@ -184,6 +185,34 @@ class Replica:
         await self.store.save_checkpoint(checkpoint)
         return len(checkpoint.state)
 
+    async def scrub(self) -> None:
+        """Reads all of the store from its disk, and has it rebuilt from the nodes if it is damaged.
+
+        Otherwise damage would show only once the store is needed, as when nodes have been lost.
+        """
+        try:
+            await self.store.scrub()
+            await self._decode_all()
+        except Unavailable as error:
+            await self._note(error)  # The next read of the store rebuilds it, if it must.
+
+    async def _decode_all(self) -> None:
+        """Does with the store's bytes what a starting gateway would, short of applying entries."""
+        checkpoint = await self.store.load_checkpoint()
+        if not checkpoint.generation:
+            return
+        with self._reading_from(checkpoint.generation):
+            await asyncio.to_thread(replay, checkpoint)
+            after, head = checkpoint.index, math.inf
+            while after < head:
+                page = await self.store.read(after)
+                if (page.generation, page.checkpoint) != (checkpoint.generation, checkpoint.index):
+                    return  # It has just been written anew.
+                if not page.is_coherent(after):
+                    raise ValueError("its entries do not match its counts")
+                await asyncio.to_thread(list, map(decode_entry, page.entries))
+                after, head = after + len(page.entries), min(head, page.head)
+
     async def recollect(self, call: Recollect, body: memoryview) -> Reply[Memory]:
         """Gives a rescue this gateway's state, which outlives a store that is lost."""
         if not self.state.generation:
@@ -277,40 +306,74 @@ class Replica:
             await self._commit(state, page.head, page.entries[-1])
 
     async def _catch_up(self) -> Page:
-        """Returns a page whose committed entries are all applied, and which ends with the head."""
+        """Returns a page whose committed entries are all applied, and which ends with the head.
+
+        Each round takes the steps below in order. A step that changes the store or the state,
+        or leaves work to do, begins a new round.
+        """
         while True:
-            replicated = self.store.guards_against_rollback
-            doubt = None if self._trusted else await self.log_replicas.hear(replicated=replicated)
+            # 1. Hear the nodes before reading the store, so that a sound store is not behind them.
+            standings = None if self._trusted else await self.log_replicas.hear()
             state, after, logged = self.state, self.state.index, self.log_replicas.highest()
             page = await self.store.read(after)
-            same = page.generation == state.generation
-            if same and page.head < after:
-                self._refuted = page.generation  # also after others have brought its head here
+            is_same = page.generation == state.generation
+
+            # 2. Rebuild a store that is empty, or has lost entries.
+            if is_same and page.head < after:
+                self._refuted = page.generation  # Remembered, as others may bring its head here.
             if page.head < logged or page.generation in (0, self._refuted):
                 await rebuild_store(self.store, page, self.log_replicas, lambda: self.state.mark())
-            elif not page.is_coherent(after if same else None):
+                continue
+            if not page.is_coherent(after if is_same else None):
                 self._refute(page.generation, "its entries do not match its counts")
-            elif not same or (page.head > after and not page.entries):
+
+            # 3. Start from its checkpoint if it was rebuilt, or has trimmed the next entry.
+            if not is_same or (page.head > after and not page.entries):
                 with self._reading_from(page.generation):
                     await self._load(state)
-            elif doubt and page.head != state.tables.rescued:  # A rescue is the operator's word.
-                raise Unavailable(doubt)
-            else:
-                if page.checkpoint > self.checkpointed:
-                    self.checkpointed = page.checkpoint
-                    self.logged_bytes, self.replay_seconds = 0, 0.0
-                with self._reading_from(page.generation):
-                    self._apply(state, after + 1, page.entries[: max(page.committed - after, 0)])
-                if after + len(page.entries) < page.head or self.state is not state:
-                    continue
-                if not self._trusted:
-                    self._owes_era = True
-                    self.log_replicas.check_owner(state)
-                    await self._finish_pending(page)  # An old copy may predate its commit.
-                self._trusted = True
-                if state.tables.anchored == state.generation:
-                    return page
-                await self._anchor(state, page)
+                continue
+
+            # 4. Apply what is committed. A long log comes in several pages.
+            self._apply_page(state, after, page)
+            if after + len(page.entries) < page.head or self.state is not state:
+                continue
+
+            # 5. Believe the store once the nodes rule out a later entry.
+            if not self._trusted and (
+                standings is None or not await self._believe(page, standings)
+            ):
+                continue
+
+            # 6. Use a new generation only once the nodes have its checkpoint.
+            if state.tables.anchored == state.generation:
+                return page
+            await self._anchor(state, page)
+
+    def _apply_page(self, state: State, after: int, page: Page) -> None:
+        if page.checkpoint > self.checkpointed:
+            self.checkpointed = page.checkpoint
+            self.logged_bytes, self.replay_seconds = 0, 0.0
+        with self._reading_from(page.generation):
+            self._apply(state, after + 1, page.entries[: max(page.committed - after, 0)])
+
+    async def _believe(self, page: Page, standings: Sequence[ReplicaStanding]) -> bool:
+        """Raises Unavailable while there is doubt. Returns False to have the store read again."""
+        state = self.state
+        self._require_no_doubt(state, standings)
+        self.log_replicas.check_owner(state)
+        await self._finish_pending(page)  # An old copy may predate its commit.
+        if self.state is not state or state.index < page.head:
+            return False
+        self._require_no_doubt(state, standings)  # That entry may have taken a retired node back.
+        self._trusted = self._owes_era = True
+        return True
+
+    def _require_no_doubt(self, state: State, standings: Sequence[ReplicaStanding]) -> None:
+        if state.index == state.tables.rescued != 0:
+            return  # A rescue is the operator's word.
+        replicated = self.store.guards_against_rollback
+        if reason := self.log_replicas.doubt(standings, state, replicated=replicated):
+            raise Unavailable(reason)
 
     def _refute(self, generation: int, reason: str) -> NoReturn:
         """Stops trusting the store, so that the next read rebuilds it from the nodes."""

@@ -102,6 +102,10 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.ListGateways():
             added = state.index if tables.gateways else 0
             tables.gateways = {one: tables.gateways.get(one, added) for one in record.identities}
+        case r.Retire():
+            tables.retired = frozenset(record.nodes)
+        case r.NoteClock():
+            tables.clock = record.note
         case r.Anchor():
             tables.anchored = record.generation
         case r.BeginEra():

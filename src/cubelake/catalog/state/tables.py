@@ -12,6 +12,7 @@ from cubelake.catalog.eras import Era
 from cubelake.catalog.records import Restart, StagePart
 from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.state.stream import Stream
+from cubelake.membership.clocks import ClockNote
 from cubelake.membership.register import Enrolled
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
@@ -94,6 +95,8 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     site: str = ""
     disks: dict[str, Enrolled] = {}  # by serial; replaced as a whole when it changes
     gateways: dict[str, int] = {}  # the entry that listed each; 0 for those of the first list
+    retired: frozenset[str] = frozenset()  # nodes that are given no entries of the log
+    clock: ClockNote | None = None
     anchored: int = 0  # the generation last anchored
     eras: list[Era] = []  # the latest
     rescued: int = 0  # the index at which the last rescue began anew

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from cubelake.errors import TooLarge
 
 ENTRY_LIMIT = 4 << 20  # bytes
+STOPPED = 1 << 62  # a head that no entry follows, and that every reader takes for damage
 
 
 def check_entry(entry: bytes) -> None:
@@ -82,6 +83,13 @@ class LogStore(ABC):
 
         With `committed`, only if that is still the last committed entry.
         """
+
+    @abstractmethod
+    async def stop_appends(self, generation: int) -> None:
+        """Set the head to STOPPED if the generation matches, so that only `restore` can follow."""
+
+    async def scrub(self) -> None:  # noqa: B027
+        """Check the store's structure, and have later calls read from its disk and not a cache."""
 
     @abstractmethod
     async def close(self) -> None: ...

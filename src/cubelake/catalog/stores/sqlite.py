@@ -13,7 +13,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import TypeVar
 
-from cubelake.catalog.stores.base import Checkpoint, LogStore, Page, check_entry
+from cubelake.catalog.stores.base import STOPPED, Checkpoint, LogStore, Page, check_entry
 from cubelake.errors import CubelakeError, Unavailable
 from cubelake.runtime import runtime
 
@@ -49,11 +49,13 @@ class SqliteStore(LogStore):
     def __init__(self, path: Path, *, time_limit: float = 4.0) -> None:
         """`time_limit` is how many seconds a call waits for another process's lock."""
         self._path = path
-        self._writer = _Worker(path, "BEGIN IMMEDIATE", time_limit)
+        self._time_limit = time_limit
+        self._writer = _Worker(path, time_limit, writes=True)
         # Unsynced: after a power loss, each gateway first commits any entry that was decided.
-        self._committer = _Worker(path, "BEGIN IMMEDIATE", time_limit, synced=False)
-        self._reader = _Worker(path, "BEGIN", time_limit)
+        self._committer = _Worker(path, time_limit, writes=True, synced=False)
+        self._reader = _Worker(path, time_limit, writes=False)
         self._glance = _Handle(path)  # on the event loop: reads one row and never waits
+        self._uncached: dict[int, int] = {}  # descriptors of the file, by inode: see `_drop_cache`
 
     def glance(self) -> Page | None:
         try:
@@ -129,11 +131,39 @@ class SqliteStore(LogStore):
 
         return await self._write_if_expected(work, self._writer)
 
+    async def stop_appends(self, generation: int) -> None:
+        query = "UPDATE state SET head = ? WHERE generation = ? AND generation != 0"
+        await self._writer.run(lambda db: db.execute(query, (STOPPED, generation)).close())
+
+    async def scrub(self) -> None:
+        """A file that SQLite finds damaged is put aside, as it is by any other call."""
+        await self._writer.run(self._drop_cache)
+        checker = _Worker(self._path, self._time_limit, writes=False)  # It reads the schema anew.
+        try:
+            await checker.run(_check_integrity)
+        finally:
+            await checker.close()
+        await self._forget_pages()
+
     async def close(self) -> None:
         await self._reader.close()
         self._glance.close()
         await self._committer.close()
         await self._writer.close()
+        while self._uncached:
+            os.close(self._uncached.popitem()[1])
+
+    def _drop_cache(self, db: sqlite3.Connection) -> None:
+        """Moves the write-ahead log into the file, and takes the file out of the page cache.
+
+        Closing any descriptor of a file would drop this process's locks on it, so they are kept.
+        """
+        db.execute("COMMIT")  # No checkpoint runs inside a transaction.
+        db.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+        inode = os.stat(self._path).st_ino
+        if inode not in self._uncached:
+            self._uncached[inode] = os.open(self._path, os.O_RDONLY)
+        os.posix_fadvise(self._uncached[inode], 0, 0, os.POSIX_FADV_DONTNEED)
 
     async def _write_if_expected(self, work: Work[bool], worker: "_Worker") -> bool:
         """`work` refuses if the state is not what a reader saw. All then read it from disk again.
@@ -149,11 +179,22 @@ class SqliteStore(LogStore):
 
         if await worker.run(attempt):
             return True
+        await self._forget_pages()
+        return False
+
+    async def _forget_pages(self) -> None:
         await self._reader.run(_forget)
         with contextlib.suppress(sqlite3.Error, OSError):
             if db := self._glance.current():
                 _forget(db)
-        return False
+
+
+def _check_integrity(db: sqlite3.Connection) -> None:
+    (verdict,), *_ = db.execute("PRAGMA integrity_check(1)").fetchall()
+    if verdict != "ok":
+        raise ValueError(verdict)
+    _page(db, _state(db).head)  # Damage can rename a column, and leave a sound database.
+    db.execute("SELECT number, chunk FROM chunks LIMIT 0").fetchall()
 
 
 def _forget(db: sqlite3.Connection) -> None:
@@ -243,6 +284,17 @@ class _Handle:
             self._tried = None
             self.close()
 
+    @contextlib.contextmanager
+    def only_writer(self) -> Iterator[None]:
+        """Keeps other connections from committing, and from the checkpoint that may follow.
+
+        SQLite before 3.51.3 can corrupt the file if a checkpoint overlaps another's commit.
+        It takes no lock of its own on the write-ahead log's file, so that one serves.
+        """
+        with open(f"{self._path}-wal", "rb", buffering=0) as file:
+            runtime().flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            yield
+
     def _inodes(self) -> list[int | None]:
         return [*map(_inode, self._files)]
 
@@ -283,9 +335,9 @@ class _Handle:
 class _Worker:
     """A thread with its own connection, which runs each piece of work as one transaction."""
 
-    def __init__(self, path: Path, begin: str, time_limit: float, *, synced: bool = True) -> None:
+    def __init__(self, path: Path, time_limit: float, *, writes: bool, synced: bool = True) -> None:
         self._path = path
-        self._begin = begin
+        self._writes = writes
         self._time_limit = time_limit
         self._handle = _Handle(path, synced)
         self._thread = runtime().thread_pool(1, "catalog")
@@ -321,8 +373,9 @@ class _Worker:
         # SQLite's own waiting backs off to 100 ms, which starves one gateway behind a busy other.
         while True:
             try:
-                with (db := self._handle.reopen_if_needed()):
-                    db.execute(self._begin)
+                db = self._handle.reopen_if_needed()
+                with self._handle.only_writer() if self._writes else contextlib.nullcontext(), db:
+                    db.execute("BEGIN IMMEDIATE" if self._writes else "BEGIN")
                     done = work(db)
                 self._failing_since = math.inf
                 return done

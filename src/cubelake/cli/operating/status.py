@@ -149,6 +149,12 @@ def _health_lines(seen: SiteStatus) -> Iterator[str]:
         yield f"LOST:    {counted(seen.lost_fields, 'field')}. Send again: {streams}"
     for why in sorted({node.unfit_file_system or "" for node in seen.nodes} - {""}):
         yield f"NOT SAFE: data is on {why}"
+    if seen.clock_jump:
+        jump = f"{abs(seen.clock_jump) / 3600:,.1f} hours {'on' if seen.clock_jump > 0 else 'back'}"
+        yield (
+            f"CLOCKS:  they jumped {jump}, or the site was off. No step expires because of that"
+            " yet. If they are right: `cubelake accept-clocks`"
+        )
     for job in seen.failing_jobs:
         yield f"FAILING: {job.job} on {job.process}: {job.error}"
     yield from (f"{_down(n) + ':':<8} {n.name}: {n.trouble}" for n in seen.nodes if n.trouble)

@@ -11,6 +11,7 @@ from cubelake.errors import BadRequest, Forbidden, NotFound, Unavailable
 from cubelake.gateway.http.common import GATEWAY, authorize, note, read_body, reply
 from cubelake.gateway.operations.access import revocation_name
 from cubelake.gateway.operations.status import project_use
+from cubelake.gateway.upkeep.catalog.timekeeping import accept_clocks
 from cubelake.gateway.upkeep.sealing.orders import seal_now
 from cubelake.protocol.api import Sites
 from cubelake.query import parse_expiry
@@ -37,7 +38,7 @@ class SealOrder(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class TokenOrder(msgspec.Struct, forbid_unknown_fields=True):
-    subject: str
+    subject: Name
     role: str = "read"
     site: str | None = None
     lifetime: str = "30d"
@@ -102,6 +103,13 @@ async def drain(request: web.Request) -> web.Response:
     return reply(order)
 
 
+@routes.post("/v1/admin/accept-clocks")
+async def accept_the_clocks(request: web.Request) -> web.Response:
+    authorize(request, "admin")
+    gateway = request.app[GATEWAY]
+    return reply({"time": await accept_clocks(gateway.catalog, gateway.nodes.clock)})
+
+
 @routes.put("/v1/admin/quotas")
 async def set_quota(request: web.Request) -> web.Response:
     authorize(request, "admin")
@@ -133,7 +141,7 @@ async def issue_token(request: web.Request) -> web.Response:
     if foreign := [name for name in order.projects if not tokens.is_member(admin.sees, name)]:
         raise Forbidden(f"{admin.subject!r} is not a member of {foreign[0][:80]!r}")
     confined = admin.site or order.site  # so that a site's admin can revoke what it issues
-    now = await gateway.access.time_of_issue(order.subject, confined)
+    now = gateway.nodes.now()
     lifetime, secret = parse_expiry(order.lifetime, now) - now, gateway.credentials.secret
     token = tokens.issue(
         secret,
@@ -142,6 +150,7 @@ async def issue_token(request: web.Request) -> web.Response:
         site=confined,
         lifetime=lifetime,
         now=now,
+        issued=await gateway.access.record_issue(order.subject, confined),
         projects=order.projects,
     )
     identity = tokens.verify(secret, token, 0.0)
@@ -158,4 +167,4 @@ async def revoke(request: web.Request) -> web.Response:
         raise BadRequest("give either a token's `id` or a `subject`")
     name = revocation_name(admin.site, order.id, order.subject)
     note(revoked=name)
-    return reply({"unreached": await request.app[GATEWAY].access.revoke(name)})
+    return reply({"unreached": await request.app[GATEWAY].access.revoke(name, order.subject)})

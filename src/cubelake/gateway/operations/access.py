@@ -29,6 +29,14 @@ def revocation_name(scope: str | None, token_id: str | None, subject: str | None
     return name if scope is None else f"site:{scope}/{name}"
 
 
+def last_issue_name(subject: str) -> str:
+    """Under this name, the revocations also hold when the subject's latest token was issued.
+
+    It spreads to the other sites with them, and matches no token.
+    """
+    return f"issued:{subject}"
+
+
 class Access:
     def __init__(
         self,
@@ -48,7 +56,7 @@ class Access:
     def identify(self, token: str) -> Identity:
         identity: Identity = self._signed(token)
         if (now := self._nodes.now()) >= identity.expires:
-            if self._nodes.passed_by_most() is None:  # This gateway's clock may be wrong.
+            if self._nodes.clock.passed_by_most() is None:  # This gateway's clock may be wrong.
                 raise Unavailable("too few nodes answer to tell whether the token has expired")
             self._verify(token, now)
         if not self._catalog.ready:
@@ -64,17 +72,21 @@ class Access:
         revoked = self._catalog.view.revoked
         return len(revoked), math.fsum(revoked.values())
 
-    async def time_of_issue(self, subject: str, site: str | None) -> float:
-        """The time for a new token: by the site's clocks, and never ahead of them."""
+    async def record_issue(self, subject: str, site: str | None) -> float:
+        """Returns the time of issue for a new token, which any later revocation will cover."""
         names = [revocation_name(scope, None, subject) for scope in (None, site)]
-        return await self._after_revocations(names, self._nodes.now())
+        when = await self._after_revocations(names, self._nodes.now())
+        await self._catalog.propose(Revoke({last_issue_name(subject): when}))
+        return when
 
-    async def revoke(self, name: str) -> list[str]:
+    async def revoke(self, name: str, subject: str | None) -> list[str]:
         """Returns the sites that could not be told yet. They are told when they return."""
         nodes = self._nodes
         # Never behind the site's clocks, each of which was read at most a round trip earlier.
         latest = nodes.now() + max((node.round_trip for node in nodes.up()), default=0.0)
-        when = await self._after_revocations([name], latest)
+        # The clocks may have been ahead when one of the subject's tokens was issued.
+        earlier = [name] if subject is None else [name, last_issue_name(subject)]
+        when = await self._after_revocations(earlier, latest)
         await self._catalog.propose(Revoke({name: when}))
         sites = list(self._routes.sites)
         told = await self._tell(sites, {name: when})

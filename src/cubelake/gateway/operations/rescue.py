@@ -122,11 +122,8 @@ async def survey(config: LakeConfig, gateway: str, catalog: Replica, nodes: Node
     forgetful = [
         g.name for g in gateways if g.name not in memories or not memories[g.name].value.ready
     ]
-    restored = [node.name for node in heard if node.vitals and node.vitals.restored]
-    unsure = {*blank, *(restored if len(heard) < len(nodes.all) else [])}
-    proven = (
-        len(heard) - len(unsure) >= catalog.log_replicas.enough and state.index >= history.known
-    )
+    doubt = catalog.log_replicas.doubt_rebuild(catalog.log_replicas.standings_of(heard), state)
+    proven = doubt is None and state.index >= history.known
     inventories = await asyncio.gather(*[n.control.ask(Inventory(), CALL_WAIT) for n in heard])
     findings = Findings(
         state,
@@ -176,6 +173,7 @@ async def install(store: LogStore, findings: Findings, spared_until: float) -> N
     if state.tables.format >= 2:
         state.tables.eras.append(Era(lost_from, new_era()))
     state.tables.rescued = state.index  # A node that returns with lost entries is no stranger.
+    state.tables.retired = frozenset()  # They may be the only nodes that are left.
     if not findings.whole:
         _allow_for_lost_entries(state, findings.held, findings.stripes)
         for name, stream in state.tables.streams.items():

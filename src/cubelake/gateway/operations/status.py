@@ -114,6 +114,7 @@ class Reporter:
             ingest_lag=ingest_lag,
             copies=self._nodes.copies,
             certificate_end=self._certificate_end,
+            clock_jump=note.jump if (note := self._nodes.clock.judged()) else 0.0,
             lost_fields=losses.fields,
             lost_streams=[
                 name for name in losses.streams if not view.closed or view.simulation(name)

@@ -132,7 +132,7 @@ class Janitor:
             await self._forget_removed(view)
         await self._close_orphans(view)
         self.sealer.look()
-        if (now := self._nodes.passed_by_most()) is not None:
+        if (now := self._nodes.clock.surely_passed()) is not None:
             for record in decisions.expiry(view, now, self._settings.abandon_after):
                 await self._catalog.propose(record)
 

@@ -8,7 +8,7 @@ import asyncio
 import itertools
 import os
 
-from cubelake.catalog.stores.base import Checkpoint, LogStore, Page, check_entry
+from cubelake.catalog.stores.base import STOPPED, Checkpoint, LogStore, Page, check_entry
 from cubelake.catalog.stores.etcd import layout
 from cubelake.catalog.stores.etcd.client import EtcdClient
 from cubelake.catalog.stores.etcd.layout import (
@@ -51,11 +51,12 @@ GET_STATE = [get(HEAD), get(COMMITTED), get(CHECKPOINT), get(ORIGIN)]
 
 
 class EtcdStore(LogStore):
-    guards_against_rollback = True  # the supervisors keep old directories from voting
     is_remote = True
 
-    def __init__(self, client: EtcdClient) -> None:
+    def __init__(self, client: EtcdClient, *, is_spread: bool = True) -> None:
+        """`is_spread` says that no one machine has half of the members."""
         self._client = client
+        self.guards_against_rollback = is_spread  # The supervisors keep an old copy from voting.
 
     async def read(self, after: int) -> Page:
         pieces = get(entry_key(after + 1), entry_key(after + 1 + PIECES_A_CALL), PIECES_A_CALL)
@@ -145,7 +146,7 @@ class EtcdStore(LogStore):
         position = POSITION.pack(checkpoint.generation, checkpoint.index)
         state = await self._state()
         while state.page.generation == replaces and committed in (None, state.page.committed):
-            upload, whole = await self._upload(checkpoint, [state.unrestored])
+            upload, whole = await self._upload(checkpoint, [state.unrestored, state.same_commit])
             if whole:
                 changes = [
                     *_switch(checkpoint, upload, None),
@@ -160,7 +161,12 @@ class EtcdStore(LogStore):
             state = await self._state()
             if state.origin == upload:
                 return True
+            await self._discard(upload)
         return False
+
+    async def stop_appends(self, generation: int) -> None:
+        stopped = put_checked(HEAD, POSITION.pack(generation, STOPPED))
+        await self._txn(txn(_behind(HEAD, generation, STOPPED), [stopped]))
 
     async def close(self) -> None:
         await self._client.close()
@@ -211,6 +217,11 @@ class EtcdStore(LogStore):
                 return upload, None
             so_far = [exists(key)]
         return upload, so_far[0]
+
+    async def _discard(self, upload: bytes) -> None:
+        """Deletes an upload whose guards have failed, so that it can never be the checkpoint."""
+        chunks = delete(CHUNKS + upload, prefix_end(CHUNKS + upload))
+        await self._txn(txn([], [chunks, delete(UPLOADS + upload)]))
 
     async def _range(self, start: bytes, end: bytes, revision: int) -> list[Pair]:
         """As of a past revision, which later changes leave readable until it is compacted."""

@@ -1,0 +1,39 @@
+"""Notes the site's time in the catalog, so that a jump of the clocks shows after a restart too."""
+
+import logging
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import NoteClock
+from cubelake.errors import Unavailable
+from cubelake.membership.clocks import ClockNote, SiteClock
+from cubelake.membership.gateways import Gateways
+
+log = logging.getLogger(__name__)
+
+
+async def keep_time(catalog: Replica, clock: SiteClock, gateways: Gateways) -> None:
+    """Until the site has format 3, each gateway keeps its notes in memory."""
+    if not catalog.ready:
+        return
+    note = clock.note_due()
+    if catalog.format < 3:
+        if note:
+            clock.count_from(note)
+        return
+    if catalog.view.clock is None:
+        note = note or clock.judged()
+    if note and gateways.leads():
+        await catalog.propose(NoteClock(note))
+        if note.jump:
+            log.warning(
+                "the site's clocks have jumped by %+.0f s, which is not believed", note.jump
+            )
+
+
+async def accept_clocks(catalog: Replica, clock: SiteClock) -> float:
+    """Takes an operator's word that the clocks are right. Returns the time that they show."""
+    voted = clock.passed_by_most()
+    if voted is None:
+        raise Unavailable("too few of the site's machines answer to tell the time")
+    await catalog.propose(NoteClock(ClockNote(voted)))
+    return voted

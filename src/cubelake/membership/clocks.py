@@ -1,0 +1,106 @@
+"""What time it is at a site whose machines may have wrong clocks. No I/O.
+
+Each machine has one vote, however many processes it runs, so a minority cannot move the time.
+A majority can still be wrong together, and a small site may have no majority to spare. So the
+catalog notes the time every few minutes, and gateways count on from that note by their monotonic
+clocks. This count is the *steady time*. A vote that is far from it is a *jump*, and nothing
+expires because of a jump until it has lasted for `keep_aside`, or an operator accepts it.
+"""
+
+import statistics
+from collections.abc import Callable, Collection
+
+import msgspec
+
+from cubelake.runtime import runtime
+
+JUMP = 3600.0  # A smaller difference is believed at once, so that a short outage delays nothing.
+NOTE_EVERY = 600.0
+
+
+class ClockNote(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """The time that the site believed when this was written."""
+
+    time: float
+    jump: float = 0.0  # how far the vote was ahead of it, if the vote was in doubt
+    since: float = 0.0  # the steady time at which that jump was first seen
+
+
+def judge_vote(last: ClockNote, elapsed: float, voted: float, wait: float) -> ClockNote:
+    """Returns the note for now, given the last one and the seconds since it was written."""
+    steady = last.time + elapsed
+    jump = voted - steady
+    is_same_jump = last.jump != 0 and abs(jump - last.jump) <= JUMP
+    since = last.since if is_same_jump else steady
+    if abs(jump) <= JUMP or steady - since >= wait:
+        return ClockNote(voted)
+    return ClockNote(steady, jump, since)
+
+
+class SiteClock:
+    def __init__(
+        self,
+        readings: Callable[[], Collection[list[float]]],
+        recorded: Callable[[], ClockNote | None],
+        wait: float,
+    ) -> None:
+        """`readings` gives a list for each machine of the site, which is empty if it is silent.
+
+        `recorded` gives the catalog's note, and `wait` is how long a jump is doubted.
+        """
+        self._readings, self._recorded, self._wait = readings, recorded, wait
+        self._last: ClockNote | None = None
+        self._last_seen_at = 0.0  # by the monotonic clock
+
+    def now(self) -> float:
+        """The time for stamps and new expiries. No wrong clock sets it back by more than JUMP."""
+        votes, steady = self._votes()[0], self._steady()
+        early, late = statistics.median_low(votes), statistics.median_high(votes)
+        if steady is None:
+            return late
+        if late < steady - JUMP:
+            return steady
+        # Where half the machines have jumped ahead, the steady time breaks the tie.
+        return early if abs(early - steady) <= JUMP < late - steady else late
+
+    def passed_by_most(self) -> float | None:
+        """A time that a majority of the machines have passed, or None if too few answer."""
+        votes, machines = self._votes()
+        return sorted(votes, reverse=True)[machines // 2] if len(votes) > machines // 2 else None
+
+    def judged(self) -> ClockNote | None:
+        """The note for this moment, or None until there is both a vote and an earlier note."""
+        voted, steady = self.passed_by_most(), self._steady()
+        if voted is None or steady is None or self._last is None:
+            return None
+        return judge_vote(self._last, steady - self._last.time, voted, self._wait)
+
+    def surely_passed(self) -> float | None:
+        """The time by which fields may expire: the vote, but no later than the steady time."""
+        note = self.judged()
+        return None if note is None else note.time + min(note.jump, 0.0)
+
+    def note_due(self) -> ClockNote | None:
+        """Returns a note if the last one is old, or if a jump has begun, changed or ended."""
+        note, last = self.judged(), self._last
+        if note is None or last is None:
+            voted = self.passed_by_most()
+            return None if voted is None else ClockNote(voted)
+        is_due = note.since != last.since or abs(note.time - last.time) > NOTE_EVERY
+        return note if is_due else None
+
+    def count_from(self, note: ClockNote) -> None:
+        self._last, self._last_seen_at = note, runtime().monotonic()
+
+    def _steady(self) -> float | None:
+        """It is never ahead of the true time if the note was not, since the note is in the past."""
+        if (note := self._recorded()) and note != self._last:
+            self.count_from(note)
+        if self._last is None:
+            return None
+        return self._last.time + (runtime().monotonic() - self._last_seen_at)
+
+    def _votes(self) -> tuple[list[float], int]:
+        """Returns a time for each machine that answers, and the number of all machines."""
+        machines = self._readings()
+        return [statistics.median_low(own) for own in machines if own], len(machines)

@@ -1,0 +1,96 @@
+"""A machine with several processes fails as one, and has one clock."""
+
+import shutil
+
+import pytest
+
+from checks.promises.faults.clocks import Clocks
+from cubelake.config import save_config
+from cubelake.errors import Unauthorized
+from tests.lake import Simulation, eventually, is_mended
+
+RUN = Simulation()
+DAY = 86400
+
+
+@pytest.fixture
+def site_on(make_cluster, tmp_path):
+    """Makes a site with a node on each of these machines, and the gateway on the first."""
+
+    def make(*machines):
+        cluster = make_cluster(nodes=len(machines), start=False)
+        site = (config := cluster.config).sites["kestrel"]
+        for node, machine in zip(site.nodes, machines, strict=True):
+            node.domain = str(machine)
+        save_config(config, cluster.config_path)
+        clocks = Clocks(tmp_path / "clocks")
+
+        def boot(machine=None, shift=0):
+            names = [p.name for p in site.processes() if machine in (None, int(site.machine_of(p)))]
+            cluster.kill(*names)
+            clocks.shift(str(machine), shift)
+            cluster.start(*names, env=clocks.environment(str(machine)))
+
+        boot()
+        return cluster, boot
+
+    return make
+
+
+def await_upkeep(lake, day):
+    """Returns once a step that is due has expired, and so would any other by the same time."""
+    lake.ingest(Simulation("0002").steps([day]), expires="1s")
+    live = lake.status()["catalog"]["live_steps"]
+    eventually(lambda: lake.status()["catalog"]["live_steps"] < max(live, 3))
+
+
+def test_one_machine_s_clock_deletes_nothing_and_spares_no_token(site_on):
+    cluster, boot = site_on(1, 1, 2, 3)
+    lake = cluster.connect()
+    lake.ingest(RUN.steps(range(2)))
+    boot(1, 30 * DAY)
+    eventually(lambda: is_mended(lake))
+    status = lake.status()
+    assert [round(node["clock_offset"] / DAY) for node in status["nodes"]] == [30, 30, 0, 0]
+    assert status["clock_jump"] == 0
+    await_upkeep(lake, 0)
+    RUN.check_readable(lake, range(2))
+
+
+def test_nothing_expires_by_a_jump_of_every_clock_until_it_is_accepted(site_on, run_cli):
+    cluster, boot = site_on(1, 1, 1)
+    lake = cluster.connect()
+    lake.ingest(RUN.steps(range(2)))
+    lake.seal()
+    lake.ingest(RUN.steps([2]), expires="6s")
+    boot(shift=30 * DAY)
+    eventually(lambda: round(lake.status()["clock_jump"] / DAY) == 30)
+    assert "CLOCKS:  they jumped 720.0 hours on" in run_cli("status", cluster).stdout
+    token = lake.issue_token("ana", "read")["token"]
+    eventually(lambda: lake.status()["catalog"]["live_steps"] == 2)  # by the steady time
+
+    boot()
+    eventually(lambda: is_mended(lake))
+    assert lake.status()["clock_jump"] == 0
+    RUN.check_readable(lake, range(2))
+    lake.revoke(subject="ana")
+    with pytest.raises(Unauthorized, match="revoked"):
+        lake.with_token(token).status()
+    again = lake.issue_token("ana", "read", lifetime="1h")
+    assert 0 < again["expires"] - lake.with_token(again["token"]).status()["time"] <= 3600
+
+    boot(shift=30 * DAY)
+    run_cli("accept-clocks", cluster)
+    eventually(lambda: lake.status()["catalog"]["live_steps"] == 0)
+    assert lake.status()["clock_jump"] == 0
+
+
+def test_the_catalog_is_rebuilt_after_one_machine_of_three_loses_all_its_disks(site_on):
+    cluster, boot = site_on(1, 1, 2, 3)
+    lake = cluster.connect()
+    lake.ingest(RUN.steps(range(2)))
+    cluster.kill("kestrel-gateway-1", "kestrel-node-1", "kestrel-node-2")
+    for folder in "kestrel-node-1", "kestrel-node-2", "kestrel-catalog":
+        shutil.rmtree(cluster.folder / "data" / folder)
+    boot(1)
+    RUN.check_readable(lake, range(2))
