@@ -21,6 +21,7 @@ from cubelake.gateway.upkeep.sealing import balance
 from cubelake.grib import codes
 from cubelake.grib.isolation import Children
 from cubelake.host import process
+from cubelake.host.pool import ProcessPool
 from cubelake.local import ports
 
 NOT_RUN = {"__main__", "bench", "cli", "demo", "export", "frontends", "inputs", "verify"}
@@ -32,9 +33,10 @@ def put_in_place() -> None:
             importlib.import_module(module.name)
     rebind(datetime.datetime, Datetime)
     rebind(ports.reserve_port, itertools.count(ports.PORTS.start).__next__)
-    rebind(ports.is_listening, network.listeners.__contains__)
+    rebind(ports.is_listening, lambda port, host=None: port in network.listeners)
     process.log_as("simulator")
     rebind(process.log_as, lambda name: None)
+    ProcessPool.start = lambda pool: None  # type: ignore[method-assign, assignment]
     Children.call = _call_in_this_process  # type: ignore[method-assign]
     LakeConfig.fingerprint = _fingerprint  # type: ignore[method-assign]
     balance.LEAST_GAP = 1 << 14  # Or these small disks would never be evened out.

@@ -16,6 +16,8 @@ from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.app import make_app
 from cubelake.gateway.http.listening import listen
 from cubelake.gateway.reading.calls import OpenResult
+from cubelake.grib.naming.headers import start_reader
+from cubelake.grib.values.validation import start_decoder
 from cubelake.host.process import log_as, until_stopped
 from cubelake.security import tls
 from cubelake.transport import Server
@@ -55,6 +57,7 @@ async def serve(
     section = config.locate(name).section
     assert isinstance(section, GatewayConfig)
     address = tls.listen_address(config, section)
+    eccodes_started = [gateway.threads.run(start) for start in (start_reader, start_decoder)]
     await _load_undisturbed(gateway.catalog)
     gateway.start()
     handlers = gateway.routes.handlers
@@ -75,6 +78,8 @@ async def serve(
     await runner.setup()
     assert runner.server
     protocol = behind(gateway.credentials.tls, runner.server, mutual=False)
+    # Clients go to another gateway meanwhile. Here their uploads would wait for these processes.
+    await asyncio.gather(*eccodes_started)
     listeners = await listen(protocol, address, section.port)
     gateway.background.spawn(_freeze_each_catalog(gateway.catalog))
     gc.set_threshold(20_000, 20, 100)

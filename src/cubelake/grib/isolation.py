@@ -5,7 +5,8 @@ from collections.abc import Callable
 from typing import Any, TypeVar
 
 from cubelake.errors import BadGrib, Unavailable
-from cubelake.host.pool import ChildEnded, ProcessPool
+from cubelake.grib.codes import library
+from cubelake.host.pool import ChildEnded, Invocation, ProcessPool
 
 Result = TypeVar("Result")
 CRASHES = [
@@ -14,11 +15,26 @@ CRASHES = [
 
 
 class Children:
-    """Up to `size` processes. With `calls_each`, a further one only after each so many calls."""
+    """Up to `size` processes. With `calls_each`, a further one only after each so many calls.
 
-    def __init__(self, size: int, time_limit: float, calls_each: int = 0) -> None:
+    Before a process takes calls, it has ecCodes load the tables that `keys` need.
+    """
+
+    def __init__(
+        self, size: int, time_limit: float, calls_each: int = 0, keys: tuple[str, ...] = ()
+    ) -> None:
+        setup = Invocation(_load, keys)
         self._time_limit = time_limit
-        self._pool = ProcessPool(size, time_limit=time_limit, calls_each=calls_each, quiet=True)
+        self._pool = ProcessPool(
+            size, time_limit=time_limit, setup=setup, calls_each=calls_each, quiet=True
+        )
+
+    def start(self) -> None:
+        """Blocks until one process is ready, and keeps one ready from then on."""
+        try:
+            self._pool.start()
+        except ChildEnded as ended:
+            raise Unavailable(f"the process that runs ecCodes {ended}") from None
 
     def call(self, function: Callable[..., Result], *arguments: Any) -> Result:
         """Blocks, and is thread-safe. A crash or a hang is the input's fault: BadGrib."""
@@ -35,3 +51,11 @@ class Children:
 
     def close(self) -> None:
         self._pool.close()
+
+
+def _load(*keys: str) -> None:
+    codes = library()
+    handle = codes.codes_grib_new_from_samples("GRIB2")
+    for key in keys:
+        codes.codes_get(handle, key)
+    codes.codes_release(handle)

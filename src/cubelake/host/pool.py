@@ -71,6 +71,12 @@ class ProcessPool:
             os.register_at_fork(after_in_child=self._start_afresh)
         atexit.register(self.close)
 
+    def start(self) -> None:
+        """From now on one child is kept ready. Blocks until it is, or raises ChildEnded."""
+        with self._changed:
+            self._keeps_one = True
+        self.call(int)
+
     def submit(self, function: Function, *arguments: Any) -> PendingCall:
         """Its result is the function's, or raises what that raised, or ChildEnded."""
         job = PendingCall(Invocation(function, arguments))
@@ -95,6 +101,7 @@ class ProcessPool:
 
     def close(self) -> None:
         with self._changed:
+            self._keeps_one = False
             while self._waiting:
                 self._waiting.pop().cancel()
             for child in self._children:
@@ -104,6 +111,7 @@ class ProcessPool:
     def _start_afresh(self) -> None:
         self._changed = threading.Condition()
         self._calls = 0
+        self._keeps_one = False
         self._waiting: deque[PendingCall] = deque()
         self._children: list[_Child] = []
         self._starting: list[_Child] = []
@@ -112,6 +120,7 @@ class ProcessPool:
     def _grow(self) -> None:
         self._changed.notify_all()
         is_short = len(self._waiting) > len(self._idle) + len(self._starting)
+        is_short |= self._keeps_one and not self._children
         is_earned = self._calls >= len(self._children) * self._calls_each
         if is_short and is_earned and len(self._children) < self._size:
             is_extra = self._calls_each and self._children

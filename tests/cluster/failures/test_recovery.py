@@ -177,9 +177,16 @@ def test_new_steps_leave_a_slow_node_and_keep_three_copies(make_cluster, tmp_pat
     assert sum(map(holds, nodes)) == 3 and not holds(slow)
 
 
-def test_a_gateway_that_has_just_started_takes_many_uploads_at_the_first_try(make_cluster):
-    """Its ecCodes processes start with the first of them."""
-    cluster = make_cluster(settings={"silence": 30})
+def test_a_healthy_gateway_takes_many_uploads_without_starting_a_process(make_cluster, tmp_path):
+    """Here no process can start once it is healthy. On busy cores a start takes many seconds."""
+    cluster = make_cluster(settings={"silence": 30}, start=False)
+    too_late = tmp_path / "too-late"
+    (tmp_path / "sitecustomize.py").write_text(
+        f"import os\nif os.path.exists({str(too_late)!r}):\n    os._exit(1)\n"
+    )
+    paths = filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")])
+    cluster.start(*cluster.names(), env={"PYTHONPATH": os.pathsep.join(paths)})
+    too_late.touch()
     lake = cluster.connect(timeouts=IMPATIENT)
     noise = np.random.default_rng(0)
     sent = [make_field("cold", Key(1, n, 167, 0), "regular", "grid_jpeg", noise) for n in range(8)]

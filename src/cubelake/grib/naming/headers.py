@@ -22,7 +22,10 @@ from cubelake.model.field import FieldHeader, GridSpec, Variable
 Value = TypeVar("Value")
 Pairs = tuple[tuple[str, str], ...]  # overrides
 
-_reader = Children(size=4, time_limit=120, calls_each=100)
+_reader = Children(
+    size=4, time_limit=120, calls_each=100, keys=("paramId", "shortName", "name", "units")
+)
+start_reader = _reader.start
 
 
 class _Series(NamedTuple):

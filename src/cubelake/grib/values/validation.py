@@ -23,6 +23,7 @@ _GROUPED = (2, 3, 50001, 50002)  # complex and second-order packing
 _OTHER_END = b"\xc8" * 4  # '7777' with every bit flipped
 
 _decoders = Children(size=4, time_limit=300)
+start_decoder = _decoders.start
 
 
 def validate(message: Buffer) -> None:
