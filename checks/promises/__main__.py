@@ -12,6 +12,7 @@ from checks.promises.census import take_census
 from checks.promises.faults import KINDS
 from checks.promises.judge import History, Verdict, judge
 from checks.promises.local import Plan, check_locally
+from checks.promises.setups import MACHINES, TIMERS, Machines, Setup, Timers
 from checks.promises.workload import run_workload
 from checks.promises.workload.clients import Target
 from checks.promises.workload.sweep import sweep
@@ -39,7 +40,8 @@ def main() -> None:
 @click.option("--setting", "settings", multiple=True, metavar="NAME=VALUE")
 @click.option("--catalog", type=click.Choice(["etcd", "embedded"]), default="etcd")
 @click.option("--nodes", default=4, show_default=True, help="Of each site, at the start.")
-@click.option("--default-timers", is_flag=True, help="Instead of short ones.")
+@click.option("--machines", type=click.Choice(MACHINES), help="By default the seed chooses.")
+@click.option("--timers", type=click.Choice(TIMERS), help="By default the seed chooses.")
 @click.option("--tls", is_flag=True)
 @click.option("--isolate", is_flag=True, help="As root: also full disks and cuts inside a site.")
 def run_command(
@@ -51,7 +53,8 @@ def run_command(
     settings: tuple[str, ...],
     catalog: str,
     nodes: int,
-    default_timers: bool,
+    machines: Machines | None,
+    timers: Timers | None,
     tls: bool,
     isolate: bool,
 ) -> None:
@@ -62,7 +65,8 @@ def run_command(
     changes = dict(setting.partition("=")[::2] for setting in settings)
     shape = {"tls": tls, "catalog": catalog, "nodes": nodes}
     plan = Plan(seed, seconds, analysts, faults or KINDS, isolate, shape, changes)
-    plan.default_timers = default_timers
+    plan.setup = Setup.draw(seed, machines, timers)
+    click.echo(plan.setup)
     _conclude(check_locally(folder, plan))
 
 

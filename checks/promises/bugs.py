@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from checks.promises.faults.blow import Blow
 from checks.promises.judge import Promise
-from checks.promises.local import SHORT_TIMERS
+from checks.promises.setups import SHORT_TIMERS
 from cubelake import query
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import FieldSelection

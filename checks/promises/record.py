@@ -122,6 +122,7 @@ class Write(Call, kw_only=True):
     parts: int = 1
     upload: str | None = None  # an idempotency key. The Python client makes one for each call.
     receipt: list[Saved] = []
+    refused_at: list[float] = []  # when a gateway turned down one of the client's tries
 
 
 class Extend(Call, kw_only=True):

@@ -9,8 +9,9 @@ import signal
 import sys
 import warnings
 from collections import Counter
+from collections.abc import Collection, Iterable
 from pathlib import Path
-from typing import NoReturn
+from typing import Any, NoReturn
 
 import click
 
@@ -27,6 +28,8 @@ LIBRARIES = ("aiohttp.web", "eccodes", "numpy", "prometheus_client", "pyproj")  
 @click.option("--jobs", default=os.cpu_count(), help="Seeds at a time. By default, the cores.")
 @click.option("--seconds", default=200.0, show_default=True, help="Simulated, of load and faults.")
 @click.option("--fault", "faults", multiple=True, help="Only these. By default the seed chooses.")
+@click.option("--machines", help="Processes are `apart` or `shared`. By default the seed chooses.")
+@click.option("--timers", help="`short`, `default-brakes` or `default`. Likewise.")
 @click.option("--bug", help="Take out a fix, by the name of a function in bugs.py.")
 @click.option("--keep", type=click.Path(path_type=Path), help="Copy disks, logs and records here.")
 def main(
@@ -35,6 +38,8 @@ def main(
     jobs: int,
     seconds: float,
     faults: tuple[str, ...],
+    machines: Any,
+    timers: Any,
     bug: str | None,
     keep: Path | None,
 ) -> None:
@@ -49,13 +54,14 @@ def main(
     for library in LIBRARIES:
         importlib.import_module(library)
     install.install()
+    from checks.promises.setups import MACHINES, TIMERS, Setup
     from checks.simulation import bugs, run, stand_ins
     from checks.simulation.faults import KINDS
 
-    if unknown := set(faults).difference(KINDS):
-        raise click.BadParameter(f"no fault is named {min(unknown)}: {', '.join(KINDS)}")
-    if bug and bug not in bugs.BUGS:
-        raise click.BadParameter(f"no bug is named {bug}: {', '.join(bugs.BUGS)}")
+    _require_known("fault", faults, KINDS)
+    _require_known("bug", [bug], bugs.BUGS)
+    _require_known("layout of machines", [machines], MACHINES)
+    _require_known("set of timers", [timers], TIMERS)
     warnings.filterwarnings("ignore", category=UserWarning, module="checks.promises")
     stand_ins.put_in_place()
     if bug:
@@ -64,7 +70,8 @@ def main(
 
     def simulate(seed: int, folder: Path) -> Outcome:
         with contextlib.redirect_stdout(io.StringIO() if seeds > 1 else sys.stdout):
-            return run.simulate(seed, seconds, faults, folder)
+            print(setup := Setup.draw(seed, machines, timers))
+            return run.simulate(seed, seconds, faults, setup, folder)
 
     for number in STOPS:
         signal.signal(number, _stop)
@@ -74,12 +81,20 @@ def main(
             outcomes.append(outcome)
             if seeds > 1:
                 verdict = "; ".join(outcome.broken) or "kept"
-                click.echo(f"seed {outcome.seed}: {outcome.digest} {verdict}")
+                setup = Setup.draw(outcome.seed, machines, timers)
+                click.echo(f"seed {outcome.seed}: {outcome.digest} {verdict} ({setup})")
             if outcome.broken or seeds == 1:
                 click.echo(outcome.report)
     if outcomes:
         click.echo(_totals(outcomes) if seeds > 1 else f"{_speed(outcomes)}\n{outcomes[0].digest}")
     sys.exit(len(outcomes) < seeds or any(outcome.broken for outcome in outcomes))
+
+
+def _require_known(what: str, given: Iterable[str | None], known: Collection[str]) -> None:
+    """Not left to click, since the names can be imported only once the machine is installed."""
+    for name in filter(None, given):
+        if name not in known:
+            raise click.BadParameter(f"no {what} is named {name}: {', '.join(known)}")
 
 
 def _stop(*_: object) -> NoReturn:

@@ -2,6 +2,7 @@
 
 from checks.promises.faults.blow import (
     GATEWAY,
+    MACHINE,
     NODE,
     NODES,
     ONE_OF_EACH,
@@ -25,10 +26,12 @@ def power_cut(blow: Blow) -> None:
 
 SITE_FAULTS += [
     Kind("power-cut", power_cut, [NODE, GATEWAY, ONE_OF_EACH, TWO_NODES]),
+    Kind("power-cut-machine", power_cut, [MACHINE]),
     Kind("power-cut-site", power_cut, [NODES, SITE]),
 ]
 KINDS = [kind.name for kind in SITE_FAULTS + LINK_FAULTS + LAST_FAULTS if kind.catalog != "etcd"]
 DESTROYING = {kind.name for kind in SITE_FAULTS if kind.destroys}
-WRITING_TO_DISKS = DESTROYING | {"swap-disks", "power-cut", "power-cut-site"}
+WRITING_TO_DISKS = DESTROYING | {"swap-disks", "power-cut", "power-cut-machine", "power-cut-site"}
 # After these, a field's bytes may be on a disk without the record that names them.
-STOPPING_WRITES = WRITING_TO_DISKS | {"kill", "kill-two-nodes", "kill-site", "restart", "full-disk"}
+STOPPING_WRITES = WRITING_TO_DISKS | {"restart", "full-disk"}
+STOPPING_WRITES |= {"kill", "kill-two-nodes", "kill-machine", "kill-site"}

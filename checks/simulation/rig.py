@@ -1,16 +1,22 @@
 """What the faults act on: `checks.promises.faults.rig`, with simulated processes and links."""
 
+import asyncio
 import contextlib
 import threading
-from collections.abc import Iterator
+from collections.abc import Coroutine, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from checks.promises.faults.disks import DiskState
 from checks.promises.faults.rig import Rig
+from checks.simulation.machine.loop import Loop
 from checks.simulation.machine.network import network
+from checks.simulation.runtime import give_identity, identity_of
 from checks.simulation.servers import Logs, Servers
 from cubelake.local import LocalCluster
+from cubelake.runtime.system import FileIdentity
+
+T = TypeVar("T")
 
 
 class Links:
@@ -49,7 +55,8 @@ class Cluster(LocalCluster):
 class SimulatedRig(Rig):
     network: Any
 
-    def __init__(self, folder: Path, logs: Logs) -> None:
+    def __init__(self, folder: Path, logs: Logs, *, shares_machines: bool) -> None:
+        self.shares_machines = shares_machines
         self.cluster = Cluster(folder, logs)
         self.cluster.folder.mkdir(parents=True)
         self.servers: Servers = self.cluster.processes
@@ -57,6 +64,7 @@ class SimulatedRig(Rig):
         self._another_lake = Cluster(folder.with_name("another-lake"), logs)
         self._configuring = threading.Lock()
         self._handled: set[Path] = set()  # disks that a fault or an operator may have written to
+        self._identities: dict[Path, dict[Path, FileIdentity]] = {}  # in each disk's last snapshot
 
     def start(self, *names: str) -> None:
         for folder in map(self.cluster.data, names):
@@ -70,6 +78,20 @@ class SimulatedRig(Rig):
     def disk(self, name: str) -> Path:
         self._handled.add(folder := super().disk(name))
         return folder
+
+    def snapshot(self, disk: Path, backup: Path) -> None:
+        super().snapshot(disk, backup)
+        self._identities[disk] = {path: identity_of(path) for path in sorted(disk.rglob("*"))}
+
+    def roll_back(self, backup: Path, disk: Path) -> None:
+        """Here even a file that was changed or replaced since gets its old identity back."""
+        super().roll_back(backup, disk)
+        for path, identity in self._identities[disk].items():
+            give_identity(path, identity)
+
+    def run(self, work: Coroutine[Any, Any, T]) -> T:
+        with asyncio.Runner(loop_factory=Loop) as runner:
+            return runner.run(work)
 
     def set_clock(self, name: str, shift: int) -> None:
         self.servers.set_clock(name, shift)

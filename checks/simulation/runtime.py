@@ -20,6 +20,18 @@ _lockers: dict[int, Process] = {}  # who last locked each descriptor
 _numbers: dict[tuple[int, ...], int] = {}  # for inodes and their times, which differ between runs
 
 
+def identity_of(path: Path) -> FileIdentity:
+    inode, changed = Runtime().file_identity(path)
+    number = _numbers.setdefault((inode,), len(_numbers))
+    return FileIdentity(number, _numbers.setdefault((inode, changed), len(_numbers)))
+
+
+def give_identity(path: Path, identity: FileIdentity) -> None:
+    """Until the file next changes, as a file system's rollback would."""
+    inode, changed = Runtime().file_identity(path)
+    _numbers[inode,], _numbers[inode, changed] = identity
+
+
 class SimulatedRuntime(Runtime):
     random = world.dice
 
@@ -74,9 +86,7 @@ class SimulatedRuntime(Runtime):
         return DiskSpace(disks.SIZE, self._disk.room)
 
     def file_identity(self, path: Path) -> FileIdentity:
-        inode, changed = super().file_identity(path)
-        number = _numbers.setdefault((inode,), len(_numbers))
-        return FileIdentity(number, _numbers.setdefault((inode, changed), len(_numbers)))
+        return identity_of(path)
 
     def open_database(self, path: Path, timeout: float = 5.0) -> sqlite3.Connection:
         database = sqlite3.connect(

@@ -11,6 +11,7 @@ from checks.promises.census import take_census
 from checks.promises.judge import History, Promise, judge
 from checks.promises.judge.gaps import Gap
 from checks.promises.judge.oracle import Oracle
+from checks.promises.judge.progress import judge_progress
 from checks.promises.workload.fields import make_field
 from cubelake.errors import Missing
 
@@ -297,7 +298,7 @@ def test_a_lake_that_refuses_everything_fails():
     ],
 )
 def test_a_site_needs_no_other(kind, targets, excused):
-    fault = r.Fault(kind=kind, targets=targets, start=0, end=50)
+    fault = r.Fault(kind=kind, targets=targets, start=0, end=50, outage=True)
     (found, *_) = findings_in_each_order(fault, part(0, 10, 11))
     assert found == (
         set() if excused else {"a site with no fault of its own does not serve its own clients"}
@@ -337,6 +338,45 @@ def test_only_an_outage_on_the_way_to_its_stream_excuses_a_subscriber(targets, o
     refused = r.Listen(start=30, end=31, error="unavailable", **asked)
     findings = judge(History([run, STREAM, fault, refused])).findings
     assert any("server-sent" in finding.detail for finding in findings) != excused
+
+
+def progress_rules(*entries):
+    sites = ["orca", "lynx", "kestrel"]
+    run = r.Run(seed=0, expver="test", sites=sites, start=0, seconds=600, wall_offset=0)
+    return {finding.rule for finding in judge_progress(History([run, STREAM, *entries]))}
+
+
+REFUSED = {"start": 30, "end": 31, "error": "unavailable"}
+REFUSED_WRITE = r.Write(stream=0, intent="save", sequences=[1], lifetime=9, **REFUSED)
+FULL_WRITE = msgspec.structs.replace(REFUSED_WRITE, error="storage_full")
+REFUSED_LISTEN = r.Listen(stream=0, entry="lynx", **REFUSED)
+REFUSED_FOLLOW = r.Follow(
+    simulation=0, subscriber="s", entry="lynx", name=None, after=None, **REFUSED
+)
+
+
+@pytest.mark.parametrize(
+    ("call", "kind", "targets", "outage", "explained"),
+    [
+        (REFUSED_WRITE, "kill-site", ["orca"], True, True),
+        (REFUSED_WRITE, "kill", ["orca", "orca-node-1"], False, False),
+        (FULL_WRITE, "full-disk", ["orca", "orca-node-1"], False, True),
+        (REFUSED_LISTEN, "cut-link", ["orca", "lynx"], True, True),
+        (REFUSED_LISTEN, "cut-link", ["kestrel", "lynx"], True, False),
+        (REFUSED_LISTEN, "kill-site", ["kestrel"], True, False),
+        (REFUSED_FOLLOW, "cut-link", ["kestrel", "lynx"], True, True),
+        (REFUSED_FOLLOW, "cut-link", ["kestrel", "orca"], True, False),
+    ],
+)
+def test_each_refusal_needs_a_cause(call, kind, targets, outage, explained):
+    rule = "a call is refused, and no fault explains it"
+    fault = r.Fault(kind=kind, targets=targets, start=25, end=50, outage=outage)
+    assert (rule not in progress_rules(call, fault)) == explained
+
+
+def test_a_conflict_with_no_rival_does_not_end_a_stall():
+    refused = msgspec.structs.replace(REFUSED_WRITE, error="conflict")
+    assert "a step cannot be saved" in progress_rules(refused)
 
 
 @pytest.mark.parametrize(

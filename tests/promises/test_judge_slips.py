@@ -145,15 +145,23 @@ def test_a_hung_disk_may_cost_seconds_and_must_be_marked():
     }
 
 
-def test_a_hang_may_delay_only_resends_just_after_its_site_lost_two_other_disks():
-    hung, slow = fault("hung-disk"), write(13, "replayed", took=19)
+def test_a_hang_just_after_two_other_disks_were_lost_excuses_only_prompt_refusals():
+    hung, held_up = fault("hung-disk"), write(13, "replayed", took=19)
+    slow = msgspec.structs.replace(held_up, refused_at=[*range(21, 32)])
     site, rule = hung.targets[0], "a disk that hangs or fails costs more than seconds"
 
     def loss(targets, ago):
         end = hung.start - ago
         return r.Fault(kind="spoil-shards", targets=targets, start=end - 1, end=end)
 
-    assert not rules(loss([site, "b", "c"], 1), hung, slow)
+    third = loss([site, "b", "c"], 1), hung
+    unreachable = gap(FIRST, "unreachable"), gap(SECOND, "unreachable")
+    assert not rules(*third, slow)
+    assert not rules(*third, download(30, [], *unreachable))
+    assert rule in rules(hung, download(30, [], *unreachable))
+    assert rule in rules(*third, download(30, [], *unreachable, end=33))
+    for refusals in ([], [*range(23, 32)], [21, 24, *range(25, 32)]):
+        assert rule in rules(*third, msgspec.structs.replace(slow, refused_at=refusals))
     for other in (loss([site, "b"], 1), loss(["far", "b", "c"], 1), loss([site, "b", "c"], 21)):
         assert rule in rules(other, hung, slow)
     assert rule in rules(loss([*hung.targets, "b"], 1), hung, slow)

@@ -6,12 +6,12 @@ Any change to the servers gives a seed another history, so the workload must mee
 import pytest
 
 from checks.promises.bugs import BUGS, RULES
-from tests.simulation.test_runs import simulate
+from tests.simulation.test_runs import PLAIN, simulate
 
 
 @pytest.mark.parametrize("bug", BUGS)
 def test_one_run_finds_it(bug):
     seconds = 25 if bug == "keep_quiet_about_lost_sites" else 10  # No fault fits into 10 s.
-    _, report = simulate("--seconds", seconds, "--bug", bug, "--fault", "cut-link")
+    _, report = simulate("--seconds", seconds, "--bug", bug, "--fault", "cut-link", *PLAIN)
     promise, rule = RULES[BUGS[bug]]
     assert f"BROKEN, {promise}: {rule} (" in report, report

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[2]
+PLAIN = "--machines", "apart", "--timers", "short"
 
 
 def simulate(*options, hash_seed="1"):
@@ -36,6 +37,6 @@ def test_a_seed_keeps_the_promises_and_repeats_in_another_process():
     [("last_copy_deletion", "rename-nodes", "the last copy of a live field is gone")],
 )
 def test_it_finds_a_bug_whose_fix_is_taken_out(bug, fault, finding):
-    status, report = simulate("--bug", bug, "--fault", fault, "--seconds", 40)
+    status, report = simulate("--bug", bug, "--fault", fault, "--seconds", 40, *PLAIN)
     assert status == 1
     assert finding in report

@@ -10,7 +10,7 @@ from collections.abc import Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from checks.promises.faults.blow import GATEWAYS, Aim, Blow, Kind, NoRecovery
+from checks.promises.faults.blow import GATEWAYS, MACHINE, MEMBER, NODE, Aim, Blow, Kind, NoRecovery
 from checks.promises.faults.kinds import LAST_FAULTS, LINK_FAULTS, SITE_FAULTS
 from checks.promises.faults.rig import Rig
 from checks.promises.health import RECOVERY, await_no_complaint
@@ -18,6 +18,7 @@ from checks.promises.record import Fault, Recorder
 from checks.promises.workload.clients import Clients, Target, expver_of
 
 KINDS = [kind.name for kind in SITE_FAULTS + LINK_FAULTS + LAST_FAULTS]
+SITE_REST = 1.0  # mean seconds between faults of a site, so that they meet its recoveries
 LINK_REST = 8.0  # mean seconds between faults of links, in which sites hear from each other
 FIRST_STREAM = 2400  # of those that faults write, past any of the workload's
 
@@ -28,12 +29,12 @@ class Schedule:
         target = Target(str(rig.cluster.folder))
         self._clients = Clients(target, recorder, expver_of(seed), first_stream=FIRST_STREAM)
 
-    def run(self, seconds: float, rest: float = 1.0) -> None:
-        """Returns with every fault undone. A site rests for about `rest` seconds between two."""
+    def run(self, seconds: float) -> None:
+        """Returns with every fault undone."""
         deadline = time.monotonic() + seconds
         lanes = [*self._rig.cluster.config.sites, None]
         with ThreadPoolExecutor(len(lanes)) as threads:
-            list(threads.map(lambda site: self._run_lane(site, deadline, rest), lanes))
+            list(threads.map(lambda site: self._run_lane(site, deadline), lanes))
 
     def run_last(self) -> None:
         dice = random.Random(f"{self._seed}/faults/last")
@@ -44,21 +45,18 @@ class Schedule:
             except NoRecovery as error:
                 self._recorder.trouble(f"a site did not recover from {kind.name}: {error}")
 
-    def _run_lane(self, site: str | None, deadline: float, rest: float) -> None:
+    def _run_lane(self, site: str | None, deadline: float) -> None:
         """The faults of one site or, with None, of the links."""
         dice = random.Random(f"{self._seed}/faults/{site}")
         last = "the start"
         try:
             for kind in self._shuffled(SITE_FAULTS if site else LINK_FAULTS, dice):
-                time.sleep(dice.uniform(0.5, 1.5) * (rest if site else LINK_REST))
+                time.sleep(dice.uniform(0.5, 1.5) * (SITE_REST if site else LINK_REST))
                 if site:
                     self._await_recovery(site, repaired=kind.destroys)
                 if time.monotonic() > deadline:
                     return
-                began = time.monotonic()
                 last = self._strike(kind, site, dice)
-                if kind.stops_site:
-                    time.sleep(max(0.0, min(time.monotonic() - began, deadline - time.monotonic())))
         except NoRecovery as error:
             self._recorder.trouble(f"{site} did not recover in {RECOVERY:g} s from {last}: {error}")
         except Exception:
@@ -73,16 +71,20 @@ class Schedule:
             if kind.name in self._kinds
             and kind.catalog in (None, "embedded" if embedded else "etcd")
             and (self._rig.network or not kind.needs_isolation)
+            and self._aims(kind)
         ]
         while possible:
             yield from dice.sample(possible, len(possible))
 
     def _strike(self, kind: Kind, site: str | None, dice: random.Random) -> str:
         site = site or dice.choice(list(self._rig.lakes))
-        aim, catalog = dice.choice(kind.aims), None
+        aim, machine, catalog = dice.choice(self._aims(kind)), None, None
+        if aim is MACHINE:
+            machine = self._rig.machine_of(dice.choice(self._rig.cluster.names(site, "node")))
+            aim = self._as_aim(machine, site)
         if "catalog" in aim and (sqlite := self._rig.cluster.config.sites[site].sqlite):
             aim, catalog = aim | GATEWAYS | {"catalog": None}, Path(sqlite).parent
-        victims = self._draw(aim, site, dice)
+        victims = machine or self._draw(aim, site, dice)
         blow = Blow(self._rig, self._clients, random.Random(dice.random()), site, victims, catalog)
         print(f"{time.strftime('%T')} {kind.name} at {site}: {' '.join(victims)}", flush=True)
         start = time.monotonic()
@@ -100,6 +102,14 @@ class Schedule:
                 )
             )
         return f"{kind.name} of {', '.join(blow.victims)}"
+
+    def _aims(self, kind: Kind) -> list[Aim]:
+        return [aim for aim in kind.aims if aim is not MACHINE or self._rig.shares_machines]
+
+    def _as_aim(self, machine: list[str], site: str) -> Aim:
+        """The gateways are all on one machine, and the catalog or a member of it is with them."""
+        has_gateways = self._rig.cluster.names(site, "gateway")[0] in machine
+        return GATEWAYS | MEMBER if has_gateways else NODE
 
     def _draw(self, aim: Aim, site: str, dice: random.Random) -> list[str]:
         victims = []

@@ -23,8 +23,10 @@ NODES: Aim = {"node": None}
 CATALOG: Aim = {"catalog": None}
 GATEWAYS: Aim = {"gateway": None}
 SITE = NODES | CATALOG | GATEWAYS
+MACHINE: Aim = {"machine": 1}  # all its processes, in a run whose processes share machines
 ANY_ONE = [GATEWAY, NODE, MEMBER]
 OTHER_SITES: list[Aim] = [{"site": 1}, {"site": None}]
+LONGEST_HOLD = 30.0  # seconds, so that a run with default timers still has several faults
 
 
 class NoRecovery(Exception):
@@ -57,16 +59,21 @@ class Blow:
         self.rig.cluster.pause(*self.victims)
         time.sleep(0.05)  # for calls that are in the kernel
         for disk in self.disks:
-            disks.copy(disk, self.backup(disk))
+            self.rig.snapshot(disk, self.backup(disk))
         self.rig.cluster.resume(*self.victims)
 
     def restore(self) -> None:
         for disk in self.disks:
             disks.copy(self.backup(disk), disk)
 
+    def roll_back(self) -> None:
+        """As a file system or a hypervisor does it, so that no file looks like a copy."""
+        for disk in self.disks:
+            self.rig.roll_back(self.backup(disk), disk)
+
     def hold(self) -> None:
         """Below or above the times after which a peer counts as down, and repair begins."""
-        longest = self.rig.cluster.config.settings.repair_after + 5
+        longest = min(self.rig.cluster.config.settings.repair_after, LONGEST_HOLD) + 5
         time.sleep(self.dice.choice([0.3, 1.5, 3, 5, longest]) * self.dice.uniform(0.8, 1.2))
 
 

@@ -23,22 +23,22 @@ from checks.promises.workload.writers import KEPT, Writer
 
 STEPS = range(1, 5)
 WAYS_TO_READ: list[tuple[Verb, bool]] = [("extract", True), ("download", True), ("extract", False)]
-SMALL_FILE = 1 << 20  # any that holds those steps
+SMALL_FILE = 3 << 20  # any that holds those steps
 STATUS_LAG = 5.0  # seconds after which the status must show what a request has found
 
 
 def lose_fields(blow: Blow) -> None:
     """Every copy of some fields of one stream. Its owner then sends the stream again."""
-    harmed = _writer(blow)
+    harmed = new_writer(blow)
     own = harmed.stream
-    sound = _writer(blow, generation=own.generation, realization=own.realization + 100)
+    sound = new_writer(blow, generation=own.generation, realization=own.realization + 100)
     for writer in (harmed, sound):
-        _send(writer, STEPS)
+        send(writer, STEPS)
     if blow.dice.random() < 0.5:  # Then it is mostly sealed.
         time.sleep(2 * blow.rig.cluster.config.settings.seal_after)
-    _await(blow, repaired=True)
+    await_site(blow, repaired=True)
     _destroy(blow, harmed)
-    _await(blow, repaired=False)
+    await_site(blow, repaired=False)
 
     selection = whole_stream(harmed.progress, STEPS)
     selection.realizations, selection.site = [own.realization, sound.stream.realization], blow.site
@@ -52,7 +52,7 @@ def lose_fields(blow: Blow) -> None:
         time.sleep(STATUS_LAG)
         with blow.clients.calling(look := Look(after_loss_in=own.id)):
             look.note(blow.clients.lakes[blow.site].status(blow.site))
-    _send(harmed, STEPS)
+    send(harmed, STEPS)
     read_both()
 
 
@@ -68,11 +68,11 @@ def _destroy(blow: Blow, writer: Writer) -> None:
     }
     doomed, began = blow.dice.choice(list(keys)), time.monotonic()
     (cluster.pause if how == "overwrite" else cluster.kill)(*blow.victims)
-    stored = list(_stored(blow))
-    aims = [(path, found) for path, found in stored if found.digest == doomed]
+    held = list(stored(blow))
+    aims = [(path, found) for path, found in held if found.digest == doomed]
     # All of a stripe goes, even while the copies that it has replaced are still there.
     shards = {path for path, _ in aims if path.suffix == SUFFIX}
-    with_stripe = {found.digest for path, found in stored if path in shards}
+    with_stripe = {found.digest for path, found in held if path in shards}
     for path, found in aims:
         if how == "overwrite":
             with path.open("r+b") as file:
@@ -83,12 +83,12 @@ def _destroy(blow: Blow, writer: Writer) -> None:
         else:
             for sibling in sorted(path.parent.glob(f"{path.stem}.*")):
                 sibling.unlink(missing_ok=True)
-    left = {found.digest for _, found in _stored(blow)} - with_stripe
+    left = {found.digest for _, found in stored(blow)} - with_stripe
     blow.clients.recorder.add(Loss(began, [key for d, key in keys.items() if d not in left]))
     (cluster.resume if how == "overwrite" else blow.rig.start)(*blow.victims)
 
 
-def _stored(blow: Blow) -> Iterator[tuple[Path, Found]]:
+def stored(blow: Blow) -> Iterator[tuple[Path, Found]]:
     """A sealed message lies in all of each shard of its stripe."""
     shards = {}
     for path in sorted(path for disk in blow.disks for path in disk.rglob("*")):
@@ -106,32 +106,33 @@ def _stored(blow: Blow) -> Iterator[tuple[Path, Found]]:
 
 def old_site(blow: Blow) -> None:
     """All of it goes back to a snapshot, behind a subscriber that has heard later steps."""
-    writer = _writer(blow)
-    _send(writer, STEPS)
+    writer = new_writer(blow)
+    send(writer, STEPS)
     blow.back_up()
-    _send(writer, range(STEPS.stop, 2 * STEPS.stop))
+    send(writer, range(STEPS.stop, 2 * STEPS.stop))
     blow.rig.cluster.kill(*blow.victims)
     blow.restore()
     blow.clients.recorder.add(Rollback(time.monotonic(), writer.stream.id, head=STEPS[-1]))
     blow.rig.start(*blow.victims)
-    _await(blow, repaired=False)
+    await_site(blow, repaired=False)
     time.sleep(STATUS_LAG)  # for the other sites to dial it
     for listen in (poll, live_once) * 3:
         listen(blow.clients, blow.dice, writer.progress, writer.progress.saved, None)
 
 
-def _writer(blow: Blow, **plan: Any) -> Writer:
+def new_writer(blow: Blow, *, bulky: bool = False, **plan: Any) -> Writer:
     progress = blow.clients.open_stream(blow.site, list(PARAMS), **plan)
+    progress.bulky = bulky
     return Writer(blow.clients, progress, blow.dice, KEPT)
 
 
-def _send(writer: Writer, sequences: range) -> None:
+def send(writer: Writer, sequences: range) -> None:
     for sequence in sequences:
         if complaint := await_no_complaint(partial(writer.save_once, sequence)):
             raise NoRecovery(complaint)
 
 
-def _await(blow: Blow, *, repaired: bool) -> None:
+def await_site(blow: Blow, *, repaired: bool) -> None:
     time.sleep(blow.rig.cluster.config.settings.silence)
     if complaint := await_no_complaint(lambda: blow.rig.complaint(blow.site, repaired=repaired)):
         raise NoRecovery(complaint)

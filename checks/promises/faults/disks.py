@@ -33,6 +33,22 @@ def copy(source: Path, target: Path) -> None:
     shutil.copytree(source, target, copy_function=_copy_sparsely, dirs_exist_ok=True)
 
 
+def write_back(source: Path, target: Path) -> None:
+    """Makes `target` equal to `source` in place. Files keep their inodes, and unchanged ones their
+    change times too.
+    """
+    target.mkdir(exist_ok=True)
+    for path in target.iterdir():
+        if not (source / path.name).exists():
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+    for old in source.iterdir():
+        path = target / old.name
+        if old.is_dir():
+            write_back(old, path)
+        elif not path.exists() or path.read_bytes() != old.read_bytes():
+            _copy_sparsely(str(old), str(path))
+
+
 def _copy_sparsely(source: str, target: str) -> None:
     with open(source, "rb") as old, open(target, "wb") as new:
         while page := old.read(PAGE):

@@ -3,11 +3,12 @@
 import time
 from itertools import product
 
-from checks.promises.faults import disasters, disks, slips
+from checks.promises.faults import disasters, disks, filling, slips
 from checks.promises.faults.blow import (
     ANY_ONE,
     CATALOG,
     GATEWAYS,
+    MACHINE,
     MEMBER,
     NODE,
     NODES,
@@ -25,6 +26,7 @@ from checks.promises.health import await_no_complaint, site_status
 from checks.promises.record import DISK_DEADLINE, Look
 
 MOST_NODES = 6
+HOUR = 3600
 
 
 def kill(blow: Blow) -> None:
@@ -124,13 +126,26 @@ def _ail(blow: Blow, state: DiskState) -> None:
 
 
 def clock_skew(blow: Blow) -> None:
-    name = blow.victims[0]
-    blow.rig.set_clock(name, blow.dice.choice([-30, -3, 3, 30]) * 3600)
+    _set_clock_wrong(blow, blow.dice.choice([-30, -3, 3, 30]) * HOUR)
+
+
+def clock_jump(blow: Blow) -> None:
+    """Past the default expiry, the time for which fields are kept aside, or a token's life."""
+    _set_clock_wrong(blow, blow.dice.choice([-400, -4, 4, 30, 400]) * 24 * HOUR)
+
+
+def _set_clock_wrong(blow: Blow, error: int) -> None:
+    """That of the first victim's machine, which all the processes there read."""
+    sharing = blow.rig.machine_of(blow.victims[0])
+    blow.victims += [name for name in sharing if name not in blow.victims]
+    for name in sharing:
+        blow.rig.set_clock(name, error)
     if blow.dice.random() < 0.3:
         restart(blow)
     time.sleep(2)
     blow.hold()
-    blow.rig.set_clock(name, 0)
+    for name in sharing:
+        blow.rig.set_clock(name, 0)
 
 
 def partition(blow: Blow) -> None:
@@ -208,7 +223,7 @@ def lossy_link(blow: Blow) -> None:
         blow.rig.cluster.links.set(blow.site, other, delay=0.0, loss=0.0)
 
 
-MACHINES = [ONE_OF_EACH, CATALOG | NODE | GATEWAYS]
+MACHINES = [ONE_OF_EACH, CATALOG | NODE | GATEWAYS]  # as they might be, where each is apart
 SITE_FAULTS = [
     Kind("kill", kill, [*ANY_ONE, ONE_OF_EACH, TWO_MEMBERS, GATEWAYS]),
     Kind("pause", pause, [*ANY_ONE, ONE_OF_EACH, TWO_NODES, TWO_MEMBERS, SITE]),
@@ -233,6 +248,11 @@ SITE_FAULTS = [
     Kind("packet-loss", packet_loss, [*ANY_ONE, NODES, CATALOG], needs_isolation=True),
     Kind("hung-disk", hung_disk, [NODE], needs_processes=True),
     Kind("failing-disk", failing_disk, [NODE], destroys=True, needs_processes=True),
+    Kind("kill-machine", kill, [MACHINE]),
+    Kind("pause-machine", pause, [MACHINE]),
+    Kind("cut-off-machine", partition, [MACHINE], needs_isolation=True),
+    Kind("empty-machine", empty_disk, [MACHINE], destroys=True),
+    Kind("clock-jump", clock_jump, ANY_ONE, needs_processes=True, mild=True),
     Kind("rename-nodes", slips.rename_nodes, [NODE, TWO_NODES, NODES]),
     Kind("swap-disks", slips.swap_disks, [TWO_NODES, NODES], stops_site=True),
     Kind(
@@ -268,7 +288,14 @@ SITE_FAULTS = [
         stops_site=True,
     ),
     Kind("old-catalog", old_disk, [CATALOG, CATALOG | GATEWAYS], destroys=True),
-    Kind("old-machine", slips.old_machine, MACHINES, destroys=True, stops_site=True),
+    Kind("old-machine", slips.old_machine, [*MACHINES, MACHINE], destroys=True, stops_site=True),
+    Kind(
+        "snapshot-rollback",
+        slips.snapshot_rollback,
+        [*MACHINES, MACHINE],
+        destroys=True,
+        stops_site=True,
+    ),
     Kind("lose-wal", slips.lose_wal, [CATALOG], destroys=True, catalog="embedded"),
     Kind(
         "replace-catalog-file",
@@ -279,8 +306,12 @@ SITE_FAULTS = [
     ),
     Kind("lose-fields", disasters.lose_fields, [NODES], destroys=True),
 ]
-# They lose what the workload saved, so they come after the sweep and the census.
-LAST_FAULTS = [Kind("old-site", disasters.old_site, [SITE])]
+# These come after the sweep and the census. The workload's own expiries would make room on a full
+# site, and an old site loses what the workload saved.
+LAST_FAULTS = [
+    Kind("fill-site", filling.fill_site, [NODES], mild=True),
+    Kind("old-site", disasters.old_site, [SITE]),
+]
 LINK_FAULTS = [
     Kind("cut-link", cut_link, OTHER_SITES),
     Kind("cut-link-one-way", cut_link_one_way, OTHER_SITES),

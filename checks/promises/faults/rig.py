@@ -6,9 +6,9 @@ import fcntl
 import subprocess
 import sys
 import threading
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Coroutine, Iterator, Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
@@ -18,20 +18,27 @@ from checks.promises.faults.clocks import Clocks
 from checks.promises.faults.network import Network
 from checks.promises.faults.preloads import Preload
 from checks.promises.health import site_complaint
+from checks.promises.setups import share_machines
 from cubelake.catalog.supervisor import GetStatus
-from cubelake.config import MemberConfig, save_config
+from cubelake.config import LakeConfig, MemberConfig, NodeConfig, save_config
 from cubelake.host.files import write_private
 from cubelake.local import LocalCluster
 from cubelake.local.control import call_gateway
+from cubelake.node.calls import Cleanup
 from cubelake.security.certificates import issue_federation
 from cubelake.security.keys import encode_keys, keys_file
-from cubelake.transport import Credentials, Peer
+from cubelake.transport import Call, Credentials, Peer
+
+T = TypeVar("T")
 
 
 class Rig:
     """`isolated` means that this process has network and mount namespaces of its own."""
 
-    def __init__(self, folder: Path, environment: Mapping[str, str], *, isolated: bool) -> None:
+    def __init__(
+        self, folder: Path, environment: Mapping[str, str], *, isolated: bool, shares_machines: bool
+    ) -> None:
+        self.shares_machines = shares_machines
         self.cluster = LocalCluster(folder)
         self.cluster.folder.mkdir(parents=True)
         self.network = Network() if isolated else None
@@ -43,14 +50,14 @@ class Rig:
 
     def make_another_lake(self, fill: Callable[[LocalCluster], None], **shape: Any) -> None:
         """Before `up`. It has this lake's names and ports, as an earlier life of it would."""
-        sites = self.cluster.configure(**shape).config.sites
+        sites = self._configure(**shape).sites
         other = self._another_lake
         config = other.configure(**shape).config
         for name, site in config.sites.items():
             for role in ("gateways", "nodes", "members"):
                 pairs = zip(getattr(sites[name], role), getattr(site, role), strict=True)
                 setattr(site, role, [replace(ours, data=theirs.data) for ours, theirs in pairs])
-        save_config(config, other.config_path)
+        _save(config, other)
         with other.up():
             fill(other)
 
@@ -61,7 +68,7 @@ class Rig:
         return twin if twin.exists() else other.data(other.names(site, "node")[0])
 
     def up(self, **shape: Any) -> None:
-        self.cluster.configure(**shape)
+        self._configure(**shape)
         self.cluster.links.restore({"delay": 0.0})
         self.start(*self.cluster.names())
         self.cluster.wait_ready(*self.cluster.names())
@@ -93,7 +100,7 @@ class Rig:
 
     def add_node(self, site: str) -> str:
         with self._configuring:
-            self.cluster.configure(sites=[site], nodes=len(self.cluster.names(site, "node")) + 1)
+            self._configure(sites=[site], nodes=len(self.cluster.names(site, "node")) + 1)
         name = self.cluster.names(site, "node")[-1]
         self.start(name)
         self.reload(site)
@@ -105,10 +112,48 @@ class Rig:
             config = self.cluster.config
             node = config.locate(name)[2]
             node.name = f"{Path(node.data).name}-{suffix}"
-            if config.tls:
-                issue_federation(config, Path(config.tls.folder))
-            save_config(config, self.cluster.config_path)
+            _save(config, self.cluster)
         return node.name
+
+    def set_capacity(self, site: str, capacity: int | None) -> None:
+        """Of each of its nodes, from their next start."""
+        with self._configuring:
+            config = self.cluster.config
+            for node in config.sites[site].nodes:
+                node.capacity = capacity
+            _save(config, self.cluster)
+
+    def _configure(self, **shape: Any) -> LakeConfig:
+        config = self.cluster.configure(**shape).config
+        if self.shares_machines:
+            share_machines(config)
+            _save(config, self.cluster)
+        return config
+
+    def machine_of(self, name: str) -> list[str]:
+        """The processes on the same machine as this one, which is among them."""
+        config = self.cluster.config
+        site, _, section = config.locate(name)
+        if not self.shares_machines:
+            return [name]
+        names = self.cluster.names(site)
+        return [other for other in names if config.locate(other).section.host == section.host]
+
+    def snapshot(self, disk: Path, backup: Path) -> None:
+        disks.copy(disk, backup)
+
+    def roll_back(self, backup: Path, disk: Path) -> None:
+        disks.write_back(backup, disk)
+
+    def finish_cleanup(self) -> None:
+        """As `cubelake cleanup --go-on --free` does on every node."""
+        config = self.cluster.config
+        for node in (node for site in config.sites.values() for node in site.nodes):
+            with contextlib.suppress(cubelake.CubelakeError):  # The census then shows what is left.
+                self.run(self._ask(node, node.port, Cleanup(go_on=True, free=True)))
+
+    def run(self, work: Coroutine[Any, Any, T]) -> T:
+        return asyncio.run(work)
 
     def reload(self, site: str) -> None:
         for gateway in (config := self.cluster.config).sites[site].gateways:
@@ -147,7 +192,7 @@ class Rig:
 
     def complaint(self, site: str, *, repaired: bool) -> str | None:
         for member in self.cluster.config.sites[site].members:
-            if complaint := asyncio.run(self._member_complaint(member)):
+            if complaint := self.run(self._member_complaint(member)):
                 return f"{member.name}: {complaint}"
         for gateway in (config := self.cluster.config).sites[site].gateways:
             try:
@@ -157,12 +202,23 @@ class Rig:
         return site_complaint(self.lakes[site], repaired=repaired)
 
     async def _member_complaint(self, member: MemberConfig) -> str | None:
-        credentials = Credentials.of(self.cluster.config, member.name)
-        peer = Peer(member.name, member.host, member.control_port, credentials)
         try:
-            status = await peer.ask(GetStatus(), timeout=5)
+            status = await self._ask(member, member.control_port, GetStatus())
         except cubelake.CubelakeError as error:
             return str(error)
+        return None if status.serving and status.audited else str(status)
+
+    async def _ask(self, process: NodeConfig | MemberConfig, port: int, call: Call[T]) -> T:
+        credentials = Credentials.of(self.cluster.config, process.name)
+        peer = Peer(process.name, process.host, port, credentials)
+        try:
+            return await peer.ask(call, timeout=5)
         finally:
             peer.close()
-        return None if status.serving and status.audited else str(status)
+
+
+def _save(config: LakeConfig, cluster: LocalCluster) -> None:
+    """With certificates for its names and addresses."""
+    if config.tls:
+        issue_federation(config, Path(config.tls.folder))
+    save_config(config, cluster.config_path)

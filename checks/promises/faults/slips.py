@@ -4,6 +4,7 @@ The lake may serve from what it is given, or refuse it. Its answers must be righ
 """
 
 import time
+from collections.abc import Callable
 
 from checks.promises.census import contents
 from checks.promises.faults import disks
@@ -90,7 +91,17 @@ def _put_right(blow: Blow) -> None:
 
 
 def old_machine(blow: Blow) -> None:
-    """Back to a snapshot, while the only other node that has the latest steps is slow to start."""
+    """Its disks are copied back from a backup."""
+    _go_back(blow, blow.restore)
+
+
+def snapshot_rollback(blow: Blow) -> None:
+    """Its disks return to a snapshot, which keeps inodes and change times."""
+    _go_back(blow, blow.roll_back)
+
+
+def _go_back(blow: Blow, put_back: Callable[[], None]) -> None:
+    """Meanwhile the only other node that has the latest steps is slow to start."""
     rig = blow.rig
     others = [name for name in rig.cluster.names(blow.site, "node") if name not in blow.victims]
     witness = blow.dice.choice(others)
@@ -100,7 +111,7 @@ def old_machine(blow: Blow) -> None:
     time.sleep(UNNOTICED)
     everyone = rig.cluster.names(blow.site)
     rig.cluster.kill(*everyone)
-    blow.restore()
+    put_back()
     rig.start(*(name for name in everyone if name != witness))
     time.sleep(UNNOTICED)
     blow.hold()

@@ -1,14 +1,19 @@
 """Judges how a lake treats a disk that hangs, fails, or belongs to another lake."""
 
+import math
 from collections.abc import Iterator
+from itertools import pairwise
 
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import History
 from checks.promises.judge.progress import is_served, only_site
+from checks.promises.judge.refusals import BAD_DISKS
 from checks.promises.record import DISK_DEADLINE, Call, Fault, Inspection, Look, Read, Write
 
 LOSSES = ("empty-two-disks", "spoil-shards", "foreign-disk")  # which may strike two disks
 REPAIR_WITHIN = 20.0
+MARKED_WITHIN = 10.0  # seconds from when a disk hangs
+AT_ONCE = 2.0  # seconds, of which the client may pause for one before it tries again
 
 
 def judge_hardware(history: History) -> Iterator[Finding]:
@@ -21,24 +26,8 @@ def judge_hardware(history: History) -> Iterator[Finding]:
             rule = "the status does not mark a node whose disk hangs or fails"
             yield Finding(Promise.PROGRESS, rule, str(look), look.start)
     for fault in history.all(Fault):
-        if fault.kind in ("hung-disk", "failing-disk"):
+        if fault.kind in BAD_DISKS:
             yield from _delays(history, fault)
-
-
-def _resends_to_third_disk(history: History, fault: Fault, call: Call) -> bool:
-    """A step that is sent again is compared with its stored bytes. If it was stored before two
-    other disks were lost, and repair had no time to end, those may need the hung disk.
-    """
-    if fault.kind != "hung-disk" or not isinstance(call, Write) or call.intent == "abort":
-        return False
-    first_sent = min(history.step(call.stream, sequence).sent for sequence in call.sequences)
-    return any(
-        loss.kind in LOSSES
-        and loss.targets[0] == fault.targets[0]
-        and len(set(loss.targets) - set(fault.targets)) == 2
-        and first_sent < loss.end <= fault.start < loss.end + REPAIR_WITHIN
-        for loss in history.all(Fault)
-    )
 
 
 def _delays(history: History, fault: Fault) -> Iterator[Finding]:
@@ -47,8 +36,37 @@ def _delays(history: History, fault: Fault) -> Iterator[Finding]:
         lingers = isinstance(call, Read) and call.first_values
         within = fault.start < call.start < fault.end
         if within and only_site(history, call) == fault.targets[0] and not lingers:
+            served = is_served(history, call)
             early = call.start < fault.start + DISK_DEADLINE
-            late = call.end - call.start > DISK_DEADLINE or not (early or is_served(history, call))
-            if late and not _resends_to_third_disk(history, fault, call):
+            if call.end - call.start <= DISK_DEADLINE and (early or served):
+                continue
+            if not (_needs_third_disk(history, fault, call) and _is_prompt(fault, call, served)):
                 rule = "a disk that hangs or fails costs more than seconds"
                 yield Finding(Promise.PROGRESS, rule, f"{fault.targets}: {call}", call.start)
+
+
+def _needs_third_disk(history: History, fault: Fault, call: Call) -> bool:
+    """It needs bytes that were stored before two other disks were lost, and repair had no time to
+    end. A step that is sent again needs them too, to be compared with.
+    """
+    if isinstance(call, Write) and call.intent != "abort":
+        steps = [history.step(call.stream, sequence) for sequence in call.sequences]
+    else:
+        steps = list(history.asked(call.selection).values()) if isinstance(call, Read) else []
+    first_sent = min((step.sent for step in steps), default=math.inf)
+    return fault.kind == "hung-disk" and any(
+        loss.kind in LOSSES
+        and loss.targets[0] == fault.targets[0]
+        and len(set(loss.targets) - set(fault.targets)) == 2
+        and first_sent < loss.end <= fault.start < loss.end + REPAIR_WITHIN
+        for loss in history.all(Fault)
+    )
+
+
+def _is_prompt(fault: Fault, call: Call, served: bool) -> bool:
+    """Once the disk is marked, each try is refused at once. The client may try for longer."""
+    refusals = call.refused_at if isinstance(call, Write) else []
+    tries = list(pairwise([call.start, *refusals, call.end]))
+    if served and (last := tries.pop())[1] - last[0] > DISK_DEADLINE:
+        return False
+    return all(end <= max(fault.start + MARKED_WITHIN, start + AT_ONCE) for start, end in tries)

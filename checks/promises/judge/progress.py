@@ -4,9 +4,10 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from checks.promises.judge.findings import Finding, Promise
-from checks.promises.judge.gaps import Gap
 from checks.promises.judge.history import AFTERSHOCK, History
+from checks.promises.judge.refusals import FILLING, had_to_be_refused, has_a_cause, silent_sites
 from checks.promises.judge.rivals import REFUSALS
+from checks.promises.judge.writes import rivals_of
 from checks.promises.record import (
     LARGE_GENERATION,
     Call,
@@ -33,36 +34,49 @@ def judge_progress(history: History) -> Iterator[Finding]:
     if not history.all(Healed):
         yield Finding(Promise.PROGRESS, "the record has no sweep", "")
 
+    for call in history.calls():
+        for rule in _breaches(history, call):
+            yield Finding(Promise.PROGRESS, rule, str(call), call.start)
+    yield from _shares(history)
+    yield from _stalls(history)
+
+
+def _breaches(history: History, call: Call) -> Iterator[str]:
+    served = is_served(history, call)
+    if call.error and not _is_excused(history, call):
+        yield f"an unexpected {call.error} error"
+    elif not served and _needs_only_a_sound_site(history, call):
+        yield "a site with no fault of its own does not serve its own clients"
+    elif not served and not silent_sites(call) and not has_a_cause(history, call):
+        yield "a call is refused, and no fault explains it"
+    if silent_sites(call) and not has_a_cause(history, call):
+        yield "a site is called unreachable though no fault is near"
+    if call.end - call.start > LONGEST_WAIT:
+        yield "a call takes too long"
+
+
+def _shares(history: History) -> Iterator[Finding]:
     outcomes: dict[str, list[bool]] = defaultdict(list)
     forbidden: Counter[str] = Counter()
     for call in history.calls():
         outcomes[sort := sort_of(history, call)].append(is_served(history, call))
-        forbidden[sort] += not outcomes[sort][-1] and _had_to_be_refused(history, call)
-        if _blames_a_sound_site(history, call):
-            rule = "a site is called unreachable though no fault is near"
-            yield Finding(Promise.PROGRESS, rule, str(call), call.start)
-        if call.error and not _is_excused(history, call):
-            rule = f"an unexpected {call.error} error"
-            yield Finding(Promise.PROGRESS, rule, str(call), call.start)
-        if not is_served(history, call) and _needs_only_a_sound_site(history, call):
-            rule = "a site with no fault of its own does not serve its own clients"
-            yield Finding(Promise.PROGRESS, rule, str(call), call.start)
-        if call.end - call.start > LONGEST_WAIT:
-            yield Finding(Promise.PROGRESS, "a call takes too long", str(call), call.start)
+        forbidden[sort] += not outcomes[sort][-1] and had_to_be_refused(history, call)
     needed = {"Listen", "extract", "download", "keys", *(f"Write {s}" for s in history.run.sites)}
-    for sort in needed | set(outcomes):
+    for sort in sorted(needed | set(outcomes)):
         served = outcomes[sort]
         never = sort in needed and not any(served)
         if never or sum(served) + forbidden[sort] < LEAST_SHARE * len(served):
             detail = f"{sum(served)} of {len(served)}, {forbidden[sort]} rightly refused: {sort}"
             yield Finding(Promise.PROGRESS, "too few calls are served", detail)
 
+
+def _stalls(history: History) -> Iterator[Finding]:
     stop = history.run.start + history.run.seconds
-    refused = {  # and never sent again. Other rules say whether that was right.
+    refused = {  # for a rival's bytes, and never sent again. Other rules say if that was right.
         history.step(write.stream, sequence): write.end
         for write in history.all(Write)
         for sequence in write.sequences
-        if write.intent == "save" and write.error == "conflict"
+        if write.intent == "save" and write.error == "conflict" and rivals_of(history, write)
     }
     for step in history.steps.values():
         if min(step.visible, refused.get(step, stop), stop) - step.sent > LONGEST_WAIT:
@@ -93,7 +107,7 @@ def is_served(history: History, call: Call) -> bool:
     ):
         return True
     if isinstance(call, Follow) and call.error == "unavailable":  # It must wait for a silent site.
-        return bool(call.events) or not history.is_undisturbed(call, AFTERSHOCK)
+        return bool(call.events) or has_a_cause(history, call)
     if isinstance(call, Summary) and call.periods:
         return True
     if isinstance(call, Read) and not call.fields:
@@ -101,39 +115,6 @@ def is_served(history: History, call: Call) -> bool:
             missing.reason != "unreachable" for missing in call.missing
         )
     return call.error in (None, "conflict")
-
-
-def _silent_sites(read: Read) -> set[str]:
-    gaps = map(Gap.of, read.missing)
-    return {site for gap in gaps if gap.reason == "unreachable" for site in gap.sites if site}
-
-
-def _had_to_be_refused(history: History, call: Call) -> bool:
-    """Its site was down or full, or each site that it calls unreachable was so."""
-    faults = history.faults_near(call, 0)
-    if isinstance(call, Write):
-        site, full = history.streams[call.stream].site, call.error == "storage_full"
-        own = (fault for fault in faults if fault.may_be_inside(site))
-        return any(fault.kind == "full-disk" if full else fault.outage for fault in own)
-    if not isinstance(call, Read | Listen) or not (sites := _needed_in_vain(history, call)):
-        return False
-    return all(any(f.outage and f.may_part(call.entry, site) for f in faults) for site in sites)
-
-
-def _needed_in_vain(history: History, call: Read | Listen) -> set[str]:
-    if isinstance(call, Read):
-        return _silent_sites(call)
-    return {history.streams[call.stream].site} if call.error == "unavailable" else set()
-
-
-def _blames_a_sound_site(history: History, call: Call) -> bool:
-    """The lake's start counts as a fault, since its sites may not have met yet."""
-    if not isinstance(call, Read) or call.start < history.run.start + AFTERSHOCK:
-        return False
-    return any(
-        not any(fault.may_part(call.entry, site) for fault in history.faults_near(call, AFTERSHOCK))
-        for site in _silent_sites(call)
-    )
 
 
 def _needs_only_a_sound_site(history: History, call: Call) -> bool:
@@ -165,7 +146,7 @@ def _is_excused(history: History, call: Call) -> bool:
         return True
     if call.error == "storage_full":
         return any(
-            fault.kind in ("full-disk", "outside") and fault.start < call.end < fault.end + 30
+            fault.kind in (*FILLING, "outside") and fault.start < call.end < fault.end + 30
             for fault in history.all(Fault)
         )
     return call.error in ("unavailable", "overloaded") and not call.final

@@ -32,7 +32,7 @@ def judge_writes(history: History) -> Iterator[Finding]:
 
 
 def _receipt_breaches(history: History, write: Write) -> Iterator[tuple[Promise, str]]:
-    if write.error == "conflict" and write.intent != "conflict" and not _rivals(history, write):
+    if write.error == "conflict" and write.intent != "conflict" and not rivals_of(history, write):
         yield Promise.SAVED, "a step that conflicts with nothing is refused"
     if write.error or write.intent == "abort":
         return
@@ -67,7 +67,7 @@ def _receipt_breaches(history: History, write: Write) -> Iterator[tuple[Promise,
             yield from _expiry_breaches(history, write, sequence, saved)
 
 
-def _rivals(history: History, write: Write) -> list[Step]:
+def rivals_of(history: History, write: Write) -> list[Step]:
     """Other sites' steps with other bytes for one of its keys, unless they are known to be gone."""
     stream = history.streams[write.stream]
     keys = (key for sequence in write.sequences for key in stream.keys(sequence))
@@ -87,7 +87,7 @@ def _passes_a_rival(history: History, write: Write) -> bool:
         step.visible < write.start
         and not step.may_have_expired(write.end)
         and not any(fault.may_part(site, step.stream.site) for fault in faults)
-        for step in _rivals(history, write)
+        for step in rivals_of(history, write)
     )
 
 

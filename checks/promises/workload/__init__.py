@@ -7,10 +7,7 @@ import time
 import traceback
 from collections.abc import Callable
 from functools import partial
-from multiprocessing.synchronize import Event
 from pathlib import Path
-
-from msgspec.structs import replace
 
 from checks.promises.record import Recorder, Run
 from checks.promises.workload import (
@@ -45,12 +42,10 @@ def run_workload(
     large_fields: bool = True,
     formats: bool = True,
     slowness: float = 1.0,
-    under_way: Event | None = None,
 ) -> None:
     """Runs that share a lake need different seeds, since the seed becomes their `expver`.
 
     `formats` are the readers that need a gateway's workers. `slowness` stretches every pause.
-    `under_way` is set once readers begin, and the `seconds` then count from there.
     """
     clients = Clients(target, Recorder(folder, "workload"), expver_of(seed))
     run = Run(
@@ -61,8 +56,7 @@ def run_workload(
         seconds=seconds,
         wall_offset=time.time() - time.monotonic(),
     )
-    if not under_way:
-        clients.recorder.add(run)
+    clients.recorder.add(run)
 
     writing: dict[str, Role] = {"bulky": simulations.simulate_bulky, "twice": rivals.write_twice}
     writing["retrying"] = simulations.retry_late
@@ -102,10 +96,6 @@ def run_workload(
     # To name a key that no stored field has is an error, so readers wait for the first steps.
     while time.monotonic() < deadline and not _each_site_holds_a_step(clients):
         time.sleep(0.05)
-    if under_way:
-        deadline = time.monotonic() + seconds
-        clients.recorder.add(replace(run, seconds=deadline - run.start))
-        under_way.set()
     if clients.streams:
         threads += [
             _start(clients, seed, *named, slowness * READ_PACE) for named in reading.items()

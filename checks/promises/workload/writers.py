@@ -1,13 +1,15 @@
 """Simulations that write streams, with the mishaps that real ones have."""
 
 import contextlib
+import copy
 import random
 import tempfile
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal, TypeVar
 from urllib.parse import urlencode
 
 import msgspec
@@ -16,12 +18,15 @@ import numpy as np
 from checks.promises.record import Extend, Key, Message, Saved, Write, day_of
 from checks.promises.workload import fields
 from checks.promises.workload.clients import Clients, Progress
+from cubelake import Unavailable
+from cubelake.client import Lake
 from cubelake.protocol.api import IDEMPOTENCY_KEY, Receipt
 
 KEPT = 2 * 3600  # outlasts the run, but not a clock that is hours fast
 LONGEST_BRIEF = 12  # seconds; every lifetime other than KEPT is at most this
 RETRY_PAUSE = 0.3
 POST_WAIT = 20.0  # for one gateway, over bare HTTP
+T = TypeVar("T")
 
 
 class _Abort(Exception):
@@ -80,7 +85,9 @@ class Writer:
                 return response.read()
 
         with self.clients.calling(call):
-            answer = self.clients.at_any_gateway(self.dice, self.stream.site, attempt)
+            answer = self.clients.at_any_gateway(
+                self.dice, self.stream.site, _noting(call, attempt)
+            )
             call.receipt = _steps(msgspec.json.decode(answer, type=Receipt))
         return call
 
@@ -169,7 +176,9 @@ class Writer:
     def _send_step(self, call: Write, messages: list[bytes], name: str | None) -> None:
         part, of = (call.part, call.parts) if call.parts > 1 else (None, None)
         with self.clients.calling(call):
-            with self.lake.step(stream=name, expires=_expiry(call), part=part, of=of) as step:
+            with self._lake_for(call).step(
+                stream=name, expires=_expiry(call), part=part, of=of
+            ) as step:
                 for message in messages:
                     step.put(message)
             assert step.receipt
@@ -182,10 +191,19 @@ class Writer:
                 Path(folder, f"{number}.grib2").write_bytes(b"".join(messages[number::2]))
             with self.clients.calling(call):
                 call.receipt = _steps(
-                    self.lake.ingest(folder, None, _expiry(call), self._given_name)
+                    self._lake_for(call).ingest(folder, None, _expiry(call), self._given_name)
                 )
                 self.progress.name = call.receipt[0].name
         return call
+
+    def _lake_for(self, call: Write) -> Lake:
+        """The client tries again without a word, so this copy of it notes each refusal."""
+        lake, try_gateways = copy.copy(self.lake), self.lake._gateways.call
+        lake._gateways = copy.copy(lake._gateways)
+        vars(lake._gateways)["call"] = lambda attempt, **options: try_gateways(
+            _noting(call, attempt), **options
+        )
+        return lake
 
     def _write(self, intent: Literal["save", "abort", "conflict"], sequences: list[int]) -> Write:
         return Write(
@@ -207,6 +225,17 @@ class Writer:
         grib = fields.make_field(self.clients.expver, key, grid or usual, packing, self._noise)
         self.clients.recorder.add(Message(stream=self.stream.id, key=key, decoy=decoy, grib=grib))
         return grib
+
+
+def _noting(call: Write, attempt: Callable[[Any], T]) -> Callable[[Any], T]:
+    def attempt_and_note(gateway: Any) -> T:
+        try:
+            return attempt(gateway)
+        except Unavailable:
+            call.refused_at.append(time.monotonic())
+            raise
+
+    return attempt_and_note
 
 
 def _expiry(call: Write) -> str | datetime:

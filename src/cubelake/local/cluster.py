@@ -270,7 +270,7 @@ class LocalCluster:
         if self.processes.is_paused(name):
             return True
         if not isinstance(section, GatewayConfig):
-            return is_listening(section.port)
+            return is_listening(section.port, section.host)
         try:
             call_gateway(config, section, "GET", "/v1/health", timeout=2)
         except CubelakeError:

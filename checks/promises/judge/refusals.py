@@ -1,0 +1,66 @@
+"""Each refusal needs a cause: a fault near it, in a place that the call depends on."""
+
+from collections.abc import Iterator
+
+from checks.promises.judge.gaps import Gap
+from checks.promises.judge.history import AFTERSHOCK, History
+from checks.promises.record import Call, Fault, Fetch, Listen, Read, Write
+
+FILLING = ("full-disk", "fill-site")
+BAD_DISKS = ("hung-disk", "failing-disk")  # hardware.py says which calls these may cost
+
+
+def has_a_cause(history: History, call: Call) -> bool:
+    faults = history.faults_near(call, AFTERSHOCK)
+    if any(not fault.targets for fault in faults):  # Nothing is known of a remote lake's faults.
+        return True
+    if isinstance(call, Write):
+        site = history.streams[call.stream].site
+        bad_disk = any(f.kind in BAD_DISKS and f.may_be_inside(site) for f in faults)
+        return _stops_write(history, call, faults) or (bad_disk and call.error != "storage_full")
+    return _parts_it_from_its_sites(history, call, faults)
+
+
+def had_to_be_refused(history: History, call: Call) -> bool:
+    """While it ran, its site was down or full, or the sites that it needed were out of reach."""
+    faults = history.faults_near(call, 0)
+    if isinstance(call, Write):
+        return _stops_write(history, call, faults)
+    outages = [fault for fault in faults if fault.outage]
+    return bool(_needed_in_vain(history, call)) and _parts_it_from_its_sites(history, call, outages)
+
+
+def silent_sites(call: Call) -> set[str]:
+    """Those that an answer calls unreachable. An `as_of` repeats what its first answer said."""
+    if isinstance(call, Fetch) and call.as_of:
+        return set()
+    gaps = map(Gap.of, call.missing) if isinstance(call, Read | Fetch) else ()
+    return {site for gap in gaps if gap.reason == "unreachable" for site in gap.sites if site}
+
+
+def _stops_write(history: History, write: Write, faults: list[Fault]) -> bool:
+    site = history.streams[write.stream].site
+    return any(
+        fault.kind in FILLING if write.error == "storage_full" else fault.outage
+        for fault in faults
+        if fault.may_be_inside(site)
+    )
+
+
+def _needed_in_vain(history: History, call: Call) -> set[str]:
+    """The sites that it is known to have needed."""
+    if isinstance(call, Listen) and call.error == "unavailable":
+        return {history.streams[call.stream].site}
+    return silent_sites(call)
+
+
+def _parts_it_from_its_sites(history: History, call: Call, faults: list[Fault]) -> bool:
+    """From each site that it is known to have needed, or else from any."""
+
+    def parted_from(site: str) -> Iterator[bool]:
+        entries = [entry] if (entry := getattr(call, "entry", None)) else history.run.sites
+        return (fault.may_part(one, site) for fault in faults for one in entries)
+
+    if needed := _needed_in_vain(history, call):
+        return all(any(parted_from(site)) for site in needed)
+    return any(any(parted_from(site)) for site in history.run.sites)

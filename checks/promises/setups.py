@@ -1,0 +1,68 @@
+"""How a run's lake is set up: which processes share a machine, and which timers they use."""
+
+import random
+from dataclasses import dataclass
+from itertools import chain, count
+from typing import Any, Literal, Self, get_args
+
+from cubelake.config import LakeConfig
+
+Machines = Literal["apart", "shared"]
+Timers = Literal["short", "default-brakes", "default"]
+MACHINES, TIMERS = get_args(Machines), get_args(Timers)
+
+SETTINGS = {
+    "threads": 2,
+    # Streams of the larger fields then have several lanes, and several volumes in each.
+    "volume_bytes": 2 << 20,
+    "lane_step_bytes": 128 << 10,
+}
+# So that repair, scrubbing and clean-up all happen many times in a run.
+SHORT_TIMERS = {
+    "heartbeat": 0.25,
+    "silence": 2.0,
+    "site_deadline": 4.0,
+    "request_deadline": 30.0,
+    "abandon_after": 15.0,
+    "scrub_pause": 2.0,
+    "scrub_rate": 200e6,
+    "seal_after": 2.0,
+}
+# By default these three hold repair and clean-up back. Without them, only the rule for deleting
+# protects the data.
+NO_BRAKES = {"repair_after": 4.0, "keep_aside": 5.0, "cleanup_share": 1.0}
+
+
+@dataclass(frozen=True)
+class Setup:
+    machines: Machines = "apart"
+    timers: Timers = "short"
+
+    @classmethod
+    def draw(cls, seed: int, machines: Machines | None, timers: Timers | None) -> Self:
+        """The seed chooses whatever is None."""
+        dice = random.Random(f"{seed}/setup")
+        drawn_machines = dice.choice(MACHINES[:1])  # until clocks are counted by machine
+        (drawn_timers,) = dice.choices(TIMERS, weights=[3, 2, 1])
+        return cls(machines or drawn_machines, timers or drawn_timers)
+
+    def settings(self) -> dict[str, Any]:
+        if self.timers == "default":
+            return dict(SETTINGS)
+        return SETTINGS | SHORT_TIMERS | (NO_BRAKES if self.timers == "short" else {})
+
+    def __str__(self) -> str:
+        return f"--machines {self.machines} --timers {self.timers}"
+
+
+def share_machines(config: LakeConfig) -> None:
+    """Gives each process the address of its machine, as `federation init` would.
+
+    The first machine has the gateways, two nodes and the embedded catalog or an etcd member, so it
+    has most of the site's processes. The fifth node shares the second machine.
+    """
+    for site in config.sites.values():
+        for node, machine in zip(site.nodes, chain([1, 1, 2, 3, 2], count(4)), strict=False):
+            node.host = node.domain = f"127.0.0.{machine}"
+        for machine, member in enumerate(site.members, start=1):
+            member.host = f"127.0.0.{machine}"
