@@ -17,7 +17,7 @@ class DiskHealth:
     domain: str  # of failure
     up: bool = True
     writable: bool = True  # up, and it has not just failed a write
-    lagging: bool = False  # it takes writes, but far more slowly than others
+    lag: float = 0.0  # seconds that a recent write took, if far more than on other disks
     draining: bool = False
     overdue: bool = False  # silent for `repair_after`
     free: int = 0  # bytes

@@ -63,10 +63,10 @@ def choose_disks(
         raise StorageFull(f"{policy.site} is full: only {len(roomy)} of its nodes have disk space")
     replica_set = _replica_set(policy, after, roomy, writing) if after else []
 
-    def rank(disk: DiskHealth) -> tuple[bool, bool, int, float]:
+    def rank(disk: DiskHealth) -> tuple[bool, float, int, float]:
         seniority = replica_set.index(disk.name) if disk.name in replica_set else len(replica_set)
         load = (writing[disk.name] + random()) / disk.free
-        return disk.draining, disk.lagging, seniority, load
+        return disk.draining, disk.lag, seniority, load
 
     roomy.sort(key=rank)
     for candidates in ([disk for disk in roomy if not disk.draining], roomy):
@@ -94,8 +94,8 @@ def choose_replacements(
         if disk.free > size and disk.name not in holders and not disk.draining
     ]
 
-    def rank(disk: DiskHealth) -> tuple[bool, bool, float]:
-        return disk.lagging, disk.replaces.isdisjoint(lost), rendezvous(disk, neighbours, lost)
+    def rank(disk: DiskHealth) -> tuple[float, bool, float]:
+        return disk.lag, disk.replaces.isdisjoint(lost), rendezvous(disk, neighbours, lost)
 
     beside = [health.disks[name] for name in staying if name in health.disks]
     return [disk.name for disk in spread(sorted(candidates, key=rank), beside, wanted)]

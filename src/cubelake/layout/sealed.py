@@ -172,7 +172,7 @@ def _takers(health: SiteHealth, size: int) -> list[DiskHealth]:
 
 def _fit(disks: list[DiskHealth]) -> set[str]:
     least_room = LEAST_ROOM * statistics.median([disk.room for disk in disks] or [0])
-    return {disk.name for disk in disks if disk.room >= least_room and not disk.lagging}
+    return {disk.name for disk in disks if disk.room >= least_room and not disk.lag}
 
 
 def _domains(health: SiteHealth) -> dict[str, str]:

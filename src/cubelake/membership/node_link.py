@@ -56,7 +56,7 @@ class NodeLink(Link):
         self.reading = 0.0  # the cost of reads in flight
         self.clock_lead = -math.inf  # of its time of day over this process's monotonic clock
         self._beat = beat
-        self._shunned_until = self._lagging_until = 0.0
+        self._shunned_until = self._lagging_until = self._lag = 0.0
         self._log_slowness = Decaying(FORGIVE_IN)
 
     async def beat(self, timeout: float) -> None:
@@ -123,9 +123,9 @@ class NodeLink(Link):
         return self.up and runtime().monotonic() > self._shunned_until
 
     @property
-    def lagging(self) -> bool:
-        """It takes writes, but so slowly that any other node would do better."""
-        return runtime().monotonic() < self._lagging_until
+    def lag(self) -> float:
+        """The seconds that its slowest recent write took, if that lagged. Otherwise 0."""
+        return self._lag if runtime().monotonic() < self._lagging_until else 0.0
 
     async def race(self, write: Awaitable[T], finishes: list[float]) -> T:
         """`finishes` is shared by the writes of one thing's copies."""
@@ -135,12 +135,17 @@ class NodeLink(Link):
             finishes.append(runtime().monotonic() - began)
         except Unavailable:
             if self.up and runtime().monotonic() - began > self._settings.silence:  # It timed out.
-                self._lagging_until = runtime().monotonic() + AVOID_FOR
+                self._note_lag(runtime().monotonic() - began)
             raise
         finally:  # also if another node has taken its place
             if finishes and runtime().monotonic() - began >= lag_limit(finishes[0]):
-                self._lagging_until = runtime().monotonic() + AVOID_FOR
+                self._note_lag(runtime().monotonic() - began)
         return result
+
+    def _note_lag(self, seconds: float) -> None:
+        """A short lag does not prolong the mark of a long one."""
+        if seconds >= self.lag:
+            self._lag, self._lagging_until = seconds, runtime().monotonic() + AVOID_FOR
 
     def slowness(self) -> float:
         """How many times longer than expected its reads have taken lately; at least 1."""

@@ -153,7 +153,7 @@ class Nodes:
                 node.domain,
                 up=node.up,
                 writable=node.writable,
-                lagging=node.lagging,
+                lag=node.lag,
                 draining=node.name in draining,
                 overdue=node.silent_for() >= repair_after,
                 free=node.free + (node.vitals.for_repair if node.vitals else 0),

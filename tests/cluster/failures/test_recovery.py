@@ -151,17 +151,8 @@ def test_a_lost_site_is_refused_or_marked(make_cluster):
     assert [site.reachable for site in lake.ls().sites] == [True, False]
 
 
-def test_new_steps_leave_a_slow_node_and_keep_three_copies(make_cluster, tmp_path):
-    """There are just enough others, so a hiccup of a busy machine must not count as slowness."""
-    cluster = make_cluster(nodes=4, settings=COPIES | {"silence": 30}, start=False)
-    (tmp_path / "sitecustomize.py").write_text(
-        "import sys\n"
-        "if 'serve' in sys.orig_argv:\n"
-        "    from cubelake.membership import node_link\n"
-        "    node_link.LAG_SECONDS = 3.0\n"
-    )
-    paths = filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")])
-    cluster.start(*cluster.names(), env={"PYTHONPATH": os.pathsep.join(paths)})
+def test_new_steps_leave_a_slow_node_and_keep_three_copies(make_cluster):
+    cluster = make_cluster(nodes=4, settings=COPIES | {"silence": 30})
     lake = cluster.connect()
     lake.ingest(RUN.steps([0]))
     nodes = cluster.names(role="node")
@@ -174,7 +165,7 @@ def test_new_steps_leave_a_slow_node_and_keep_three_copies(make_cluster, tmp_pat
     def holds(node):
         return any(RUN.field(2) in path.read_bytes() for path in volume_files(cluster, node))
 
-    assert sum(map(holds, nodes)) == 3 and not holds(slow)
+    assert [node for node in nodes if not holds(node)] == [slow]
 
 
 def test_a_healthy_gateway_takes_many_uploads_without_starting_a_process(make_cluster, tmp_path):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from cubelake.errors import Unavailable
 from cubelake.gateway.upkeep.decisions import growth
+from cubelake.gateway.writing.placing.volumes import quickest
 from cubelake.layout import ReplicatedLayout
 from cubelake.layout.placement import Predecessor
 from cubelake.model.slices import VOLUME as IN_VOLUME
@@ -91,7 +92,7 @@ def test_only_the_node_in_trouble_leaves_a_home(trouble):
         case "shunned":
             node.shun()
         case "lagging":
-            node._lagging_until = float("inf")
+            node._note_lag(1.0)
         case "draining":
             site.state.tables.draining.add("n2")
         case "fuller":
@@ -101,6 +102,17 @@ def test_only_the_node_in_trouble_leaves_a_home(trouble):
                 site.open(["n2", f"n{other}", f"n{other + 1}"])
     *kept, added = next_after(site, home)
     assert kept == ["n1", "n3"] and added not in home
+
+
+def test_of_two_marked_nodes_of_four_the_slower_is_avoided():
+    site, home = PaperSite(4), ["n0", "n1", "n2"]
+    slow, hiccuping = site.nodes.all["n0"], site.nodes.all["n1"]
+    slow._note_lag(8.0)
+    for node in (slow, hiccuping):
+        node._note_lag(0.3)
+    assert sorted(next_after(site, home)) == ["n1", "n2", "n3"]
+    assert quickest(set(site.nodes.up()), 3) == set(site.nodes.up()) - {slow}
+    assert quickest(set(site.nodes.up()), 2) == set(site.nodes.up()) - {slow, hiccuping}
 
 
 def test_repair_spreads_over_the_site_but_keeps_neighbours_together():

@@ -272,11 +272,11 @@ class LogReplicas:
 
     def _best_first(self, candidates: list[NodeLink]) -> list[NodeLink]:
         """Nodes of one machine fail or slow down together, and each would cost its own wait."""
-        slow = {node.domain for node in self._nodes.all.values() if node.lagging}
+        slow = {node.domain for node in self._nodes.all.values() if node.lag}
         draining = self._view().draining  # about to leave, with whatever only they have logged
         return sorted(
             (node for node in candidates if node.up),
-            key=lambda node: (node.name in draining, node.domain in slow, node.lagging),
+            key=lambda node: (node.name in draining, node.domain in slow, node.lag),
         )
 
 

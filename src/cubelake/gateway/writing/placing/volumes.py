@@ -105,9 +105,8 @@ class Standard:
         self._copies = min(copies, len(writable))
         self._allowed = {node for node in writable if node.free}
         kept = {node for node in self._allowed if node.name not in draining}
-        prompt = {node for node in kept if not node.lagging}
-        if len({node.domain for node in prompt}) >= copies:
-            self._allowed = prompt
+        if quick := quickest(kept, copies):
+            self._allowed = quick
         elif len(writable) - len(draining) >= copies:
             self._allowed = kept
 
@@ -121,6 +120,16 @@ class Standard:
                 or len(volume.nodes) < self._copies
                 or not self._allowed.issuperset(volume.nodes)
             )
+
+
+def quickest(nodes: set[NodeLink], domains: int) -> set[NodeLink]:
+    """Leaves out those that lag, the slowest first, for as long as so many domains remain."""
+    lags = {node: node.lag for node in nodes}
+    for most in sorted(set(lags.values())):
+        quick = {node for node in nodes if lags[node] <= most}
+        if len({node.domain for node in quick}) >= domains:
+            return quick
+    return set()
 
 
 class Volumes:
