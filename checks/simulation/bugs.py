@@ -1,4 +1,4 @@
-"""Bugs that the simulator must find: the lake once had the first four."""
+"""Bugs that the simulator must find: the lake once had those in `_OLD`."""
 
 # mypy: disable-error-code="assignment, method-assign, attr-defined, misc"
 
@@ -22,6 +22,7 @@ from cubelake.node.shards.file import Shard, header_of
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.files import write_at
 from cubelake.node.storage.label import DiskLabel
+from cubelake.node.storage.room import Reserves, Room
 
 
 def _never_seal() -> None:
@@ -87,7 +88,18 @@ def dropped_shard_repairs() -> None:
     StripeRepairer._repair = mostly
 
 
-_OLD = dropped_repairs, overlapping_repairs, rollback, last_copy_deletion
+def no_room_to_reseal() -> None:
+    """Ingest may take the last byte, so a stripe with expired fields is never sealed again."""
+    Reserves.divide = lambda reserves, used, free, largest: Room(free, 0, 0, 0)
+
+
+_OLD = (
+    dropped_repairs,
+    overlapping_repairs,
+    rollback,
+    last_copy_deletion,
+    no_room_to_reseal,
+)
 BUGS: dict[str, Callable[[], None]] = {
     bug.__name__: bug for bug in (*_OLD, unsynced_shards, dropped_shard_repairs)
 } | bugs.BUGS

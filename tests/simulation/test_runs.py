@@ -33,10 +33,14 @@ def test_a_seed_keeps_the_promises_and_repeats_in_another_process():
 
 
 @pytest.mark.parametrize(
-    ("bug", "fault", "finding"),
-    [("last_copy_deletion", "rename-nodes", "the last copy of a live field is gone")],
+    ("bug", "fault", "seconds", "machines", "finding"),
+    [
+        ("last_copy_deletion", "rename-nodes", 40, "apart", "last copy of a live field is gone"),
+        ("no_room_to_reseal", "fill-site", 2, "apart", "a site did not recover from fill-site"),
+    ],
 )
-def test_it_finds_a_bug_whose_fix_is_taken_out(bug, fault, finding):
-    status, report = simulate("--bug", bug, "--fault", fault, "--seconds", 40, *PLAIN)
+def test_it_finds_a_bug_whose_fix_is_taken_out(bug, fault, seconds, machines, finding):
+    setup = "--machines", machines, "--timers", "short"
+    status, report = simulate("--bug", bug, "--fault", fault, "--seconds", seconds, *setup)
     assert status == 1
     assert finding in report

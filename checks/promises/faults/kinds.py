@@ -1,6 +1,10 @@
 """Each kind of fault. A call causes it, holds it for a few seconds, and undoes it."""
 
+import contextlib
+import threading
 import time
+from collections.abc import Iterator
+from dataclasses import replace
 from itertools import product
 
 from checks.promises.faults import disasters, disks, filling, slips
@@ -23,7 +27,7 @@ from checks.promises.faults.blow import (
 )
 from checks.promises.faults.disks import DiskState
 from checks.promises.health import await_no_complaint, site_status
-from checks.promises.record import DISK_DEADLINE, Look
+from checks.promises.record import DISK_DEADLINE, Fault, Look
 
 MOST_NODES = 6
 HOUR = 3600
@@ -114,6 +118,40 @@ def failing_disk(blow: Blow) -> None:
     """Every call gets EIO. Its node may exit, and is restarted once the disk is mended."""
     _ail(blow, DiskState.FAILING)
     restart(blow)
+
+
+def hung_third_disk(blow: Blow) -> None:
+    """Just as two others are emptied, so that a step that is sent again needs the hung one.
+
+    The judge is told of it as of those two faults.
+    """
+    third, *lost = blow.victims
+    writer = disasters.new_writer(blow)
+    disasters.send(writer, disasters.STEPS)
+    time.sleep(blow.dice.choice([0, 2]) * blow.rig.cluster.config.settings.seal_after)
+    disasters.await_site(blow, repaired=True)
+    with _recorded(blow, "empty-two-disks", lost):
+        blow.rig.cluster.kill(*lost)
+        for name in lost:
+            disks.wipe(blow.rig.disk(name))
+        blow.rig.start(*lost)
+
+    def resend() -> None:
+        time.sleep(blow.dice.uniform(0.1, 5))
+        writer.save_once(1)
+
+    resending = threading.Thread(target=resend)
+    with _recorded(blow, "hung-disk", [third]):
+        resending.start()
+        _ail(replace(blow, victims=[third]), DiskState.HUNG)
+    resending.join()
+
+
+@contextlib.contextmanager
+def _recorded(blow: Blow, kind: str, victims: list[str]) -> Iterator[None]:
+    start, targets = time.monotonic(), [blow.site, *victims]
+    yield
+    blow.clients.recorder.add(Fault(kind=kind, targets=targets, start=start, end=time.monotonic()))
 
 
 def _ail(blow: Blow, state: DiskState) -> None:
@@ -247,6 +285,7 @@ SITE_FAULTS = [
     Kind("one-way-partition", one_way_partition, [*ANY_ONE, ONE_OF_EACH], needs_isolation=True),
     Kind("packet-loss", packet_loss, [*ANY_ONE, NODES, CATALOG], needs_isolation=True),
     Kind("hung-disk", hung_disk, [NODE], needs_processes=True),
+    Kind("hung-third-disk", hung_third_disk, [{"node": 3}], destroys=True, needs_processes=True),
     Kind("failing-disk", failing_disk, [NODE], destroys=True, needs_processes=True),
     Kind("kill-machine", kill, [MACHINE]),
     Kind("pause-machine", pause, [MACHINE]),
