@@ -5,7 +5,7 @@ import time
 from checks.promises.faults import disks
 from checks.promises.faults.blow import Blow, NoRecovery
 from checks.promises.faults.disasters import await_site, new_writer, send, stored
-from checks.promises.health import await_no_complaint, site_status
+from checks.promises.health import RECOVERY, await_no_complaint, site_status
 from checks.promises.record import digest
 from checks.promises.workload.readers import read, whole_stream
 from checks.promises.workload.writers import KEPT, Writer
@@ -36,11 +36,15 @@ def fill_site(blow: Blow) -> None:
         await_site(blow, repaired=True)
     time.sleep(max(0.0, expiry - time.monotonic()))
 
+    # What a failed try of an upload has left goes aside, by default for days.
+    keeps_aside = rig.cluster.config.settings.keep_aside > RECOVERY
+
     def complain() -> str | None:
-        left = brief.intersection(found.digest for _, found in stored(blow))
+        paths = {path for path, found in stored(blow) if found.digest in brief}
+        left = sorted(str(path) for path in paths if not (keeps_aside and "aside" in path.parts))
         if left:
             time.sleep(2)  # Each look reads every disk.
-        return f"a full site keeps {len(left)} expired fields on its disks" if left else None
+        return f"a full site keeps expired fields in {left}" if left else None
 
     if complaint := await_no_complaint(complain):
         raise NoRecovery(complaint)
