@@ -3,12 +3,13 @@
 import shutil
 import subprocess
 import sys
+import zlib
 
 import pytest
 
 from cubelake.catalog.log.belief import Quorum, ReplicaStanding, doubt
 from cubelake.errors import Conflict, Unavailable
-from cubelake.node.journal import ENTRY, Journal
+from cubelake.node.journal import BALLAST_BYTES, ENTRY, Journal
 
 NODES = {
     "running": {"up": True, "logged": 9, "confirmed": True},
@@ -176,3 +177,13 @@ os._exit(0)
         journal = Journal(tmp_path)
         assert (journal.highest, journal.restored) == ((1, True) if put_back else (2, False))
         journal._database.close()
+
+
+@pytest.mark.parametrize(
+    "left", [None, b"short", bytes(BALLAST_BYTES)], ids=["none", "cut", "zeros"]
+)
+def test_the_ballast_takes_its_room_on_a_file_system_that_compresses(tmp_path, left):
+    if left:
+        (tmp_path / "ballast").write_bytes(left)
+    Journal(tmp_path).trim(1)
+    assert len(zlib.compress((tmp_path / "ballast").read_bytes(), 1)) >= BALLAST_BYTES

@@ -2,18 +2,21 @@
 
 import asyncio
 import contextlib
+import copy
 import sqlite3
+import time
 
 import pytest
 
 from cubelake.catalog.log.log_replicas import Recovered
-from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import Drain
+from cubelake.catalog.log.replica import FRESH_FOR, Replica
+from cubelake.catalog.records import Drain, Retire
 from cubelake.catalog.stores import sqlite
 from cubelake.catalog.stores.base import Checkpoint
 from cubelake.catalog.stores.sqlite import SqliteStore
 from cubelake.errors import Conflict, Unavailable
 from cubelake.host.process import Background
+from cubelake.runtime import Runtime
 
 
 class LogReplicas:
@@ -55,9 +58,9 @@ class LogReplicas:
 
 
 @contextlib.asynccontextmanager
-async def gateway(path, log_replicas):
+async def gateway(path, log_replicas, wait=30):
     store, background = SqliteStore(path), Background()
-    replica = Replica(store, log_replicas, 30)
+    replica = Replica(store, log_replicas, wait)
     replica.start(background)
     try:
         yield replica
@@ -167,19 +170,19 @@ def test_an_index_is_not_given_out_twice_before_a_heartbeat_tells_of_the_first(t
     asyncio.run(main())
 
 
-@pytest.mark.parametrize(
-    "damage",
-    [
-        "ALTER TABLE state RENAME COLUMN checkpoint TO checkpoinu",
-        "UPDATE entries SET entry = x'0278' || substr(entry, 9)",
-        "UPDATE chunks SET chunk = substr(chunk, 2)",
-        "UPDATE state SET head = head + 64",
-        "UPDATE state SET head = head + 1, shown = shown + 1",
-        "UPDATE state SET checkpoint = checkpoint + 2",
-        "UPDATE state SET shown = 'x'",
-        "DELETE FROM state",
-    ],
-)
+DAMAGE = [
+    "ALTER TABLE state RENAME COLUMN checkpoint TO checkpoinu",
+    "UPDATE entries SET entry = x'0278' || substr(entry, 9)",
+    "UPDATE chunks SET chunk = substr(chunk, 2)",
+    "UPDATE state SET head = head + 64",
+    "UPDATE state SET head = head + 1, shown = shown + 1",
+    "UPDATE state SET checkpoint = checkpoint + 2",
+    "UPDATE state SET shown = 'x'",
+    "DELETE FROM state",
+]
+
+
+@pytest.mark.parametrize("damage", DAMAGE)
 def test_a_damaged_store_is_rebuilt_from_the_nodes(tmp_path, damage):
     async def main():
         path, log_replicas = tmp_path / "catalog", LogReplicas()
@@ -247,5 +250,140 @@ def test_a_rebuild_loses_nothing_that_another_gateway_commits_meanwhile(tmp_path
             doubter._refuted = generation = doubter.state.generation  # Only it met the damage.
             assert (await doubter.sync()).draining == {"a", "b"}
             assert doubter.state.generation != generation
+
+    asyncio.run(main())
+
+
+def test_a_rebuild_does_not_starve_while_another_gateway_keeps_committing(tmp_path):
+    async def main():
+        path, log_replicas, attempts = tmp_path / "catalog", LogReplicas(), []
+        async with gateway(path, log_replicas) as doubter, gateway(path, log_replicas) as other:
+            await other.propose(Drain("a", True))
+            await doubter.sync()
+            rival = copy.copy(log_replicas)
+
+            async def always_overtaken():
+                recovered = await log_replicas.recover()
+                attempts.append(name := f"n{len(attempts)}")
+                assert len(attempts) < 10
+                with contextlib.suppress(Unavailable):  # It then helps with the rebuild.
+                    await other.propose(Drain(name, True))
+                return recovered
+
+            rival.recover, doubter.log_replicas = always_overtaken, rival
+            doubter._refuted = generation = doubter.state.generation
+            assert (await doubter.sync()).draining >= {"a", "n0"}
+            assert doubter.state.generation != generation and len(attempts) == 2
+
+    asyncio.run(main())
+
+
+def flip_a_bit_in(table):
+    """In the file itself, under the connections that have its pages in memory."""
+
+    def flip(path):
+        with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
+            database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+            query = "SELECT rootpage FROM sqlite_master WHERE name = ?"
+            ((page,),) = database.execute(query, (table,)).fetchall()
+        with path.open("r+b") as file:
+            file.seek((page - 1) * 4096)
+            file.write(b"\x0c")  # for the 0x0d that begins a table's page
+
+    return flip
+
+
+@pytest.mark.parametrize("damage", [*DAMAGE, flip_a_bit_in("chunks"), flip_a_bit_in("entries")])
+def test_a_scrub_mends_the_store_while_the_nodes_still_can(tmp_path, damage):
+    async def main():
+        path, log_replicas = tmp_path / "catalog", LogReplicas()
+        async with gateway(path, log_replicas) as replica:
+            await replica.propose(Drain("a", True))
+            generation = replica.state.generation
+            await replica.scrub()
+            await replica.propose(Drain("b", True))
+            assert replica.state.generation == generation
+            damage(path) if callable(damage) else set_back(path, damage)
+            await replica.scrub()
+            await replica.sync()
+        log_replicas.recover = None  # They are lost.
+        async with gateway(path, log_replicas, wait=5) as replica:
+            assert (await replica.sync()).draining == {"a", "b"}
+
+    asyncio.run(main())
+
+
+def test_nodes_are_told_only_an_index_that_is_trusted_and_fresh(tmp_path, monkeypatch):
+    async def main():
+        async with gateway(tmp_path / "catalog", LogReplicas()) as replica:
+            await replica.propose(Drain("a", True))
+            await replica.sync()
+            now = time.monotonic()
+            monkeypatch.setattr(Runtime, "monotonic", lambda _: now)
+            await replica.sync()
+            assert replica.fresh_index == replica.state.index > 0
+            now += FRESH_FOR + 0.01
+            assert replica.fresh_index == 0
+            await replica.sync()
+            with pytest.raises(Unavailable):
+                replica._refute(replica.state.generation, "a node knows more")
+            assert replica.fresh_index == 0
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("store_is_set_back", [False, True])
+def test_a_read_sees_what_another_gateway_has_just_committed(tmp_path, store_is_set_back):
+    """Either the store or the nodes may be the only ones to show it."""
+
+    async def main():
+        path, log_replicas = tmp_path / "catalog", LogReplicas()
+        async with gateway(path, log_replicas) as writer, gateway(path, log_replicas) as reader:
+            await reader.sync()
+            heard = log_replicas.highest()
+            await writer.propose(Drain("a", True))
+            if store_is_set_back:
+                set_back(
+                    path,
+                    "DELETE FROM entries WHERE number = (SELECT head FROM state)",
+                    "UPDATE state SET head = head - 1, shown = shown - 1",
+                )
+            else:
+                log_replicas.highest = lambda: heard
+            assert (await reader.current()).draining == {"a"}
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("trimmed", [False, True])
+def test_a_lagging_gateway_loads_a_checkpoint_only_if_entries_are_gone(tmp_path, trimmed):
+    async def main():
+        path, log_replicas = tmp_path / "catalog", LogReplicas()
+        async with gateway(path, log_replicas) as first, gateway(path, log_replicas) as lagging:
+            await lagging.sync()
+            before = lagging.state
+            for name in "ab":
+                await first.propose(Drain(name, True))
+                if trimmed:
+                    await first.checkpoint()
+            assert (await lagging.sync()).draining == {"a", "b"}
+            assert (lagging.state is not before) == trimmed
+
+    asyncio.run(main())
+
+
+def test_a_node_that_the_last_entry_takes_back_is_awaited(tmp_path):
+    """The store is a copy from just before that entry was marked as committed."""
+
+    async def main():
+        path, log_replicas = tmp_path / "catalog", LogReplicas(format=3)
+        async with gateway(path, log_replicas) as replica:
+            await replica.propose(Retire(["d"]))
+            await replica.propose(Retire([]))
+        set_back(path, "UPDATE state SET shown = shown - 1")
+        log_replicas.doubt = lambda _, state, **__: None if state.tables.retired else "awaits d"
+        async with gateway(path, log_replicas, wait=2) as replica:
+            with pytest.raises(Unavailable, match="awaits d"):
+                await replica.sync()
 
     asyncio.run(main())

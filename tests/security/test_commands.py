@@ -10,7 +10,8 @@ def test_federation_init_reports_what_it_made(run_cli, tmp_path):
     hosts = tmp_path / "hosts.yaml"
     hosts.write_text("sites: {orca: {gateways: [a.test], nodes: [a.test, b.test, c.test]}}")
     first, again = (run_cli("federation", "init", hosts, tmp_path / "out") for _ in range(2))
-    assert "machines: 3, processes: 4, new certificates: 4" in first.stdout
+    assert "machines: 3, processes: 7, new certificates: 7" in first.stdout
+    assert "orca keeps its catalog in etcd, so install etcd on" in first.stdout
     assert "new certificates: 0" in again.stdout
 
 

@@ -215,3 +215,30 @@ def test_a_unit_leaves_the_mode_of_an_existing_folder_alone(tmp_path):
         assert folder.stat().st_mode & 0o777 == mode
         folder.chmod(0o750)
     assert "OOMPolicy=continue\n" in unit
+
+
+def catalog_hosts(folder, **site):
+    (folder / "hosts.yaml").write_bytes(msgspec.yaml.encode({"sites": {"orca": site}}))
+    made = init_federation(read_description(folder / "hosts.yaml"), folder / "out")
+    assert bool(made.config.sites["orca"].sqlite) != bool(made.config.sites["orca"].members)
+    return "".join(member.host for member in made.config.sites["orca"].members)
+
+
+@pytest.mark.parametrize(
+    ("site", "members"),
+    [
+        ({"nodes": list("aaabbbccc")}, "abc"),
+        ({"nodes": list("bbc")}, "bca"),
+        ({"nodes": list("aab")}, ""),
+        ({"nodes": list("abc"), "catalog": []}, ""),
+        ({"nodes": [{"host": h, "domain": d} for h, d in zip("abcd", "xxyz", strict=True)]}, "acd"),
+    ],
+)
+def test_a_new_site_of_three_machines_gets_etcd(tmp_path, site, members):
+    assert catalog_hosts(tmp_path, gateways=["a"], **site) == members
+
+
+@pytest.mark.parametrize(("first", "members"), [("aab", ""), ("abc", "abc")])
+def test_a_site_keeps_the_catalog_that_it_has(tmp_path, first, members):
+    catalog_hosts(tmp_path, gateways=["a"], nodes=list(first))
+    assert catalog_hosts(tmp_path, gateways=["a"], nodes=list("edba")) == members

@@ -9,7 +9,7 @@ import msgspec
 from cubelake.config import GatewayConfig, LakeConfig, Settings
 from cubelake.flow.hedging import HedgeBudget
 from cubelake.host.process import Background
-from cubelake.membership.link import Link
+from cubelake.membership.link import Link, look_for_restarts
 from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.protocol.status import Losses
 from cubelake.runtime import runtime
@@ -152,6 +152,12 @@ class Gateways:
         """The least busy first."""
         serving = [link for link in self.by_site[site] if link.serving][:PARTNERS]
         return sorted(serving, key=lambda link: link.requests)
+
+    async def look_for_starts(self, site: str) -> None:
+        """Asks again the gateways that were not listening, or not ready, at the last heartbeat."""
+        idle = [link for link in self.by_site[site] if not link.serving]
+        starting = [link.check() for link in idle if link.up]
+        await asyncio.gather(look_for_restarts(idle), *starting)
 
     def siblings_agree(self) -> bool:
         return all(link.agrees_on(self.fingerprint) for link in self.siblings)

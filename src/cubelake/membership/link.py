@@ -37,16 +37,26 @@ class Link:
         try:
             await self.beat(self._settings.silence)
         except Unavailable as error:
-            self.trouble = str(error)
-            # A late timer means that this process was stalled, which says nothing of the peer.
-            if runtime().monotonic() - began < 1.5 * self._settings.silence:
+            if not self._was_stalled(began):
                 self.close()
+            self.trouble = str(error)
         else:
             self.up, self.heard, self.trouble = True, runtime().monotonic(), None
             self.round_trip = self.heard - began
             for peer in self._others:
                 peer.warm()
         self.tried.set()
+
+    def _was_stalled(self, began: float) -> bool:
+        """Whether a heartbeat may have failed because this process did not run for a while.
+
+        Its timer then fires before the reply is read, or it goes out on a connection that the peer
+        has meanwhile closed. That says nothing of the peer, which gets one more heartbeat.
+        """
+        silence, heartbeat = self._settings.silence, self._settings.heartbeat
+        took, rested = runtime().monotonic() - began, began - self.heard
+        is_late = took > silence + heartbeat / 2 or rested > heartbeat + silence
+        return took >= 1.5 * silence or (is_late and self.up and self.trouble is None)
 
     @property
     def refused(self) -> bool:

@@ -203,6 +203,21 @@ async def test_a_restore_undoes_no_commit_that_it_did_not_know_of(stores):
 
 
 @asynchronous
+async def test_a_stopped_generation_takes_only_a_restore(stores):
+    async with stores as (store, rival, *_):
+        await store.stop_appends(0)
+        await fill(store, 3)
+        await store.stop_appends(6)
+        assert await rival.append(7, 4, b"another generation was meant")
+        await store.stop_appends(7)
+        assert await refused(rival.append(7, 5, b"late"))
+        page = await rival.read(4)
+        assert not page.is_coherent(4)
+        assert await store.restore(7, Checkpoint(8, 6, b"new"), page.committed)
+        assert await rival.append(8, 7, b"next")
+
+
+@asynchronous
 async def test_a_closed_store_is_unavailable(stores):
     async with stores as (store, *_):
         await store.read(0)

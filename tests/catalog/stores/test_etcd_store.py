@@ -103,6 +103,30 @@ async def test_every_transaction_may_run_twice(module_site):
 
 
 @asynchronous
+async def test_a_restore_that_a_commit_overtakes_leaves_no_upload(module_site):
+    async with closing(module_site.client()) as client:
+        store = EtcdStore(client)
+        generation = await restart_log(module_site, store)
+        upload = store._upload
+
+        async def overtaken(*arguments):
+            done = await upload(*arguments)
+            assert await store.append(generation, 1, b"one") and await store.commit(generation, 1)
+            return done
+
+        async def keys():
+            span = {"key": layout.CHUNKS, "range_end": prefix_end(layout.UPLOADS)}
+            found = (await client.call("kv/range", span, RangeReply)).kvs
+            return [
+                pair.key for pair in found if pair.key.startswith((layout.CHUNKS, layout.UPLOADS))
+            ]
+
+        before, store._upload = await keys(), overtaken
+        assert not await store.restore(generation, Checkpoint(generation + 1, 2, b"x" * 600_000), 0)
+        assert await keys() == before
+
+
+@asynchronous
 async def test_abandoned_uploads_are_removed_and_space_comes_back(module_site):
     async with closing(module_site.client()) as client:
         store = EtcdStore(client)

@@ -101,3 +101,20 @@ async def test_nothing_is_committed_while_damage_would_hide_that(tmp_path):
             database.execute("UPDATE state SET shown = 64")
         assert not await store.commit(1, 1)
         assert not (await store.read(0)).is_coherent(0)
+
+
+@asynchronous
+async def test_no_commit_overlaps_another_writer_s_checkpoint(tmp_path):
+    """A checkpoint follows a commit, when SQLite's own lock has already been released."""
+    path = tmp_path / "catalog"
+    async with (
+        closing(SqliteStore(path)) as first,
+        closing(SqliteStore(path, time_limit=0)) as other,
+    ):
+        await begin(first)
+        generation = (await other.read(0)).generation
+        with first._writer._handle.only_writer():
+            assert (await other.read(0)).head == 0
+            with pytest.raises(Unavailable):
+                await other.append(generation, 1, b"one")
+        assert await other.append(generation, 1, b"one")

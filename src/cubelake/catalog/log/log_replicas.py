@@ -198,6 +198,7 @@ class LogReplicas:
             logged=vitals.logged,
             restored=vitals.restored,
             confirmed=vitals.told > 0,
+            blank=not vitals.logged,
             serial=vitals.serial,
         )
 

@@ -25,7 +25,6 @@ def init(hosts: Path, folder: Path) -> None:
         sites:
           kestrel:
             gateways: [k1.example.org]
-            catalog: [k1.example.org, k2.example.org, k3.example.org]
             nodes: [k1.example.org, k2.example.org, {host: k3.example.org, data: /mnt/lake}]
     """
     from cubelake.security.federation import init_federation, read_description
@@ -40,6 +39,12 @@ def init(hosts: Path, folder: Path) -> None:
         f"Keep {folder} private: it holds the authority's key and an admin token."
         f" Analysts need only {folder / 'tls' / 'ca.pem'} and a token of their own."
     )
+    for name, site in made.config.sites.items():
+        if site.members:
+            hosts_text = ", ".join(member.host for member in site.members)
+            click.echo(f"{name} keeps its catalog in etcd, so install etcd on {hosts_text}.")
+        else:
+            click.echo(f"{name} keeps its catalog in a file on {site.gateways[0].host}.")
 
 
 @click.group()

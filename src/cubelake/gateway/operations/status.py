@@ -1,6 +1,7 @@
 """The site's health, for operators."""
 
 import asyncio
+import contextlib
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.supervisor.coordinator import statuses
@@ -61,7 +62,9 @@ class Reporter:
         ]
 
     async def status(self, janitor: Janitor, ingest_lag: float, reader: Identity) -> SiteStatus:
-        available, members = await asyncio.gather(self._catalog_answers(), self._members())
+        available, members, _ = await asyncio.gather(
+            self._catalog_answers(), self._members(), self._refresh_links()
+        )
         view, now, last_step = self._catalog.view, self._nodes.now(), self._catalog.last_step
         view = view.narrowed(reader.sees)
         manages = reader.role == "admin" and reader.site in (None, self._gateways.site)
@@ -165,6 +168,18 @@ class Reporter:
         except (Unavailable, TimeoutError):
             return False
         return True
+
+    async def _refresh_links(self) -> None:
+        """A gateway that has started since the last heartbeat must not be shown as down."""
+        gateways = self._gateways
+        sites = [
+            s
+            for s in gateways.by_site
+            if s == gateways.site or len(gateways.partners(s)) < PARTNERS
+        ]
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(CATALOG_WAIT):
+                await asyncio.gather(*map(gateways.look_for_starts, sites))
 
     async def _members(self) -> list[MemberStatus]:
         answers = await statuses(self._supervisors)

@@ -31,7 +31,8 @@ Hosts = Annotated[list[Word | Host], Meta(min_length=1)]
 class SiteHosts(Section):
     gateways: Hosts
     nodes: Hosts
-    catalog: list[Word | Host] = []  # etcd members; without them the catalog is a SQLite file
+    # etcd's members. An empty list means a SQLite file, and if it is left out they are chosen.
+    catalog: list[Word | Host] | None = None
     copies: Annotated[int, Meta(ge=1)] = 3
 
 

@@ -3,6 +3,7 @@
 import itertools
 from collections import Counter, defaultdict
 from pathlib import PurePath
+from typing import NamedTuple
 
 from cubelake.config import (
     FORMAT_VERSION,
@@ -17,6 +18,13 @@ from cubelake.errors import BadRequest
 from cubelake.security.federation.description import Description, Host, SiteHosts
 
 Process = GatewayConfig | NodeConfig | MemberConfig
+ETCD_MEMBERS = 3
+
+
+class _Machine(NamedTuple):
+    host: str
+    bind: str | None
+    domain: str
 
 
 def lay_out(description: Description, earlier: LakeConfig | None) -> LakeConfig:
@@ -38,9 +46,7 @@ def lay_out(description: Description, earlier: LakeConfig | None) -> LakeConfig:
 class _Planner:
     def __init__(self, description: Description, earlier: LakeConfig | None) -> None:
         self._description = description
-        self._earlier_nodes = (
-            {n: site.nodes for n, site in earlier.sites.items()} if earlier else {}
-        )
+        self._earlier = earlier.sites if earlier else {}
         self._kept: dict[tuple[str, str], dict[str, int]] = {}
         self._taken: defaultdict[str, set[int]] = defaultdict(set)
         for process in earlier.processes() if earlier else ():
@@ -52,13 +58,20 @@ class _Planner:
         gateways = self._place(GatewayConfig, name, "gateway", site.gateways)
         if len(site.nodes) < site.copies:
             raise BadRequest(f"{name} has {len(site.nodes)} nodes for {site.copies} copies")
-        if not site.catalog and len({gateway.host for gateway in gateways}) > 1:
+        nodes = self._place(NodeConfig, name, "node", site.nodes)
+        if site.catalog is not None:
+            members = self._place(MemberConfig, name, "catalog", site.catalog)
+        elif name in self._earlier:  # Members cannot move without a pause of the site.
+            members = self._earlier[name].members
+        else:
+            members = self._place(MemberConfig, name, "catalog", _catalog_hosts(gateways, nodes))
+        if not members and len({gateway.host for gateway in gateways}) > 1:
             raise BadRequest(f"{name} has gateways on several hosts, so it needs `catalog` hosts")
         return SiteConfig(
             gateways=gateways,
-            nodes=self._place(NodeConfig, name, "node", site.nodes),
-            members=self._place(MemberConfig, name, "catalog", site.catalog),
-            sqlite=None if site.catalog else f"{self._description.data}/{name}-catalog.sqlite",
+            nodes=nodes,
+            members=members,
+            sqlite=None if members else f"{self._description.data}/{name}-catalog.sqlite",
             copies=site.copies,
         )
 
@@ -82,7 +95,7 @@ class _Planner:
 
     def _folders_to_keep(self, site: str, wishes: list[tuple[str, Host]]) -> dict[str, str]:
         """By default a folder is named after its node, but it stays when the node is renamed."""
-        earlier = self._earlier_nodes.get(site, [])
+        earlier = self._earlier[site].nodes if site in self._earlier else []
         folders: dict[str, str] = {}
         for host in dict.fromkeys(wish.host for _, wish in wishes):
             here = {name: wish for name, wish in wishes if wish.host == host}
@@ -114,6 +127,24 @@ class _Planner:
         port = next(p for p in itertools.count(self._description.first_port) if p not in taken)
         taken.add(port)
         return port
+
+
+def _catalog_hosts(gateways: list[GatewayConfig], nodes: list[NodeConfig]) -> list[str | Host]:
+    """Chooses three hosts, in different failure domains if it can, or none if there are fewer."""
+    machines: dict[str, _Machine] = {}
+    for node in nodes:
+        machines.setdefault(node.host, _Machine(node.host, node.bind, node.domain or node.host))
+    for gateway in gateways:
+        machines.setdefault(gateway.host, _Machine(gateway.host, gateway.bind, gateway.host))
+    if len(machines) < ETCD_MEMBERS:
+        return []
+    taken: Counter[str] = Counter()
+    rank = {}
+    for machine in machines.values():
+        rank[machine] = taken[machine.domain]  # The first of each domain comes before any second.
+        taken[machine.domain] += 1
+    chosen = sorted(rank, key=rank.__getitem__)[:ETCD_MEMBERS]
+    return [Host(host=machine.host, bind=machine.bind) for machine in chosen]
 
 
 def _named(prefix: str, entries: list[str | Host]) -> list[tuple[str, Host]]:
