@@ -11,6 +11,7 @@ const NONE = "(none)";
 const FIRST = ["levtype", "resolution", "levelist", "number"]; // Each choice narrows those after it.
 const ONE_AT_A_TIME = ["levtype", "resolution"];
 const NEVER_CHOSEN = ["gridspec", "startoffset", "endoffset"];
+const ALONG_A_SERIES = ["gridspec", "timespan"]; // No one of their values need have every step.
 const JOINABLE = ["experiment", "expver"];
 const EACH_STEP = "each step";
 
@@ -36,7 +37,7 @@ function narrow(products, simulationKeys, isSpelled) {
   // Every combination of one product is stored, so listing its values asks for no more than `all`.
   const [first] = products;
   if (isSpelled && products.every((each) => JSON.stringify(each) === JSON.stringify(first))) {
-    for (const name of Object.keys(first)) asked[name] = asked[name] === ALL ? first[name].join("/") : asked[name];
+    for (const name of Object.keys(first).filter((own) => asked[own] === ALL && !ALONG_A_SERIES.includes(own))) asked[name] = first[name].join("/");
   }
   return { asked, offers };
 }
@@ -86,7 +87,6 @@ function chooseSimulations(simulations) {
  * While a site is silent, only a request that lists every value can be known to be complete: `isSpelled`.
  */
 export function follow(simulations, place, isSpelled) {
-  $("choices").hidden = !simulations.length;
   if (!simulations.length) return {};
   const { keys, differing } = chooseSimulations(simulations);
   const parameters = chooseParameter(simulations);
@@ -101,7 +101,8 @@ export function follow(simulations, place, isSpelled) {
   if (!place) return {};
   const param = unique(parameters.map(({ name }) => name)).length > 1 ? parameters[0].param : parameters[0].name;
   const listed = isStored && unique(parameters.map(({ times }) => JSON.stringify(times))).length === 1 && parameters[0].times;
-  const times = dated ? { ...listed, valid } : Object.fromEntries(parameters[0].axes.map((axis) => [axis, ALL]));
+  const beyondTheRun = Object.entries(listed || {}).filter(([name]) => !(name in keys));
+  const times = dated ? { ...Object.fromEntries(beyondTheRun), valid } : Object.fromEntries(parameters[0].axes.map((axis) => [axis, ALL]));
   const reduce = reduction(show, place);
   const request = { ...keys, param, ...asked, match: "exact", ...times, ...(reduce && { reduce }), feature: place.feature };
   return { job: { query: { request, partial: state.partial }, simulations, place, show } };

@@ -20,10 +20,11 @@ let isTokenNew = false; // It was just typed, and nothing has been seen with it.
 
 function update() {
   const { chosen, lost } = catalog.current();
+  if (lost || chosen.length) $("choices").hidden = Boolean(lost);
   const place = state.place ? outline.current() : {};
   const { job, problem = lost ?? place.problem } = choices.follow(chosen, place.outline, sites.silent().length > 0);
   if (job) answer.follow(job, sites.silent());
-  else if (problem || !state.place) answer.giveUp(problem);
+  else if (problem || !state.place || !state.simulations.length) answer.giveUp(problem);
   else answer.wait();
 }
 

@@ -71,7 +71,9 @@ export function mark(geometry, { framed = false } = {}) {
   marks.addFeature(feature);
   if (!framed) return;
   const [left, south, right, north] = feature.getGeometry().getExtent();
-  const [west, east] = geometry.type === "MultiPoint" ? bandOf(geometry.coordinates) : [left, right];
+  const vertices = geometry.coordinates.flat({ MultiPolygon: 2, MultiLineString: 1 }[geometry.type] ?? 0);
+  const isInOnePiece = geometry.type !== "MultiPoint" && geometry.coordinates.length === 1;
+  const [west, east] = isInOnePiece ? [left, right] : bandOf(vertices);
   const margin = left === right && south === north ? 12 : 1;
   map.updateSize();
   view.fit([west - margin, south - margin / 2, east + margin, north + margin / 2], { padding: [24, 24, 24, 24] });
