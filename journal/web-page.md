@@ -70,4 +70,4 @@ it, called anything that was not found expired, and offered all fifteen choices 
 - Listing GFS's periods, as members are listed, made each length due at every step. They stay `all`, so while a site is silent
   that rain is still refused, as is any series with a gap.
 
-The page's own scripts grew from 57 kB to 73 kB, in 25 files where there had been 13.
+The page's own scripts grew from 59 kB to 73 kB, in 23 files where there had been 15.

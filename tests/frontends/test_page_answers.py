@@ -152,6 +152,7 @@ def test_the_next_user_finds_nothing_of_the_last(browser, cluster, ending):  # n
         choose_only(page, expver)
         type_place(page, "Lima")
         expect(page.locator("#title")).to_contain_text("pressure")
+        link = page.url
         if ending == "revoked":
             admin.revoke(id=first["id"])
         else:
@@ -164,6 +165,8 @@ def test_the_next_user_finds_nothing_of_the_last(browser, cluster, ending):  # n
         kept = page.evaluate("JSON.stringify([history.state, Object.keys(sessionStorage)])")
         left = page.locator("main").text_content() + page.url + typed + kept
         assert not re.search(rf"{expver}\b|1977", left) and "Lima" not in typed + page.url
+        page.goto(link)
+        expect(page.locator("#notice")).to_contain_text("Not found: there is no simulation named")
 
 
 def test_each_value_is_read_out_with_its_own_period(page):
@@ -218,6 +221,7 @@ def test_a_typed_day_of_totals_is_the_day_on_which_they_fell(page, cluster):
     expect(page.locator("#fields")).to_have_text("2")
     page.get_by_label("Show").select_option("daily totals")
     [total] = values(page)
+    expect(page.locator("#title")).to_contain_text(" per day)")
     assert float(total) == pytest.approx(values_at(halves[at : at + 2], *PLACE).sum(), rel=1e-5)
 
 
