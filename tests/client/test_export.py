@@ -177,7 +177,7 @@ def test_series_profiles_and_maps_are_drawn(partial, tmp_path):
     for result, expected in [
         (partial, "PARTIAL"),
         (result_of(levels, feature=STATIONS), "level"),
-        (result_of(levels, feature=box), "longitude"),
+        (result_of(levels, feature=box), "°E"),
         (changing_grid(), "gridspec=h8"),
     ]:
         assert expected in result.plot(tmp_path / "out.svg").read_text()

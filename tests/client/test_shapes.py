@@ -1,6 +1,8 @@
 """Shapes in other reference systems and GIS formats, as GDAL writes them."""
 
+import contextlib
 import json
+import sqlite3
 
 import geopandas
 import numpy as np
@@ -245,3 +247,71 @@ def test_an_edge_that_could_go_either_way_is_refused(feature, way_on):
 )
 def test_wide_areas_that_leave_no_doubt_are_taken_as_written(feature, columns):
     assert cells(feature) == 2 * columns
+
+
+@pytest.mark.parametrize(("system", "cause"), [(-1, "undefined Cartesian"), (7, "does not define")])
+def test_a_geopackage_in_an_undefined_system_is_not_taken_for_degrees(tmp_path, system, cause):
+    TOWNS.to_file(path := tmp_path / "plot.gpkg")
+
+    def assign(system):
+        with contextlib.closing(sqlite3.connect(path)) as database, database:
+            database.execute("UPDATE gpkg_geometry_columns SET srs_id = ?", (system,))
+
+    assign(system)
+    with pytest.raises(BadRequest, match=cause):
+        parsed(path)
+    assign(0)  # which the standard reserves for degrees
+    assert parsed(path).coordinates.tolist() == [[50.19, 11.79], [51.76, 19.46]]
+
+
+@pytest.mark.parametrize("system", [3031, 3995])
+@pytest.mark.parametrize("seed", range(12))
+def test_a_ring_in_degrees_around_a_pole_encloses_it(system, seed):
+    rng = np.random.default_rng(seed)
+    basin = shapely.Point(rng.uniform(-5e5, 5e5, 2) * (seed > 1)).buffer(2e6, quad_segs=500)
+    lake = shapely.Point(rng.uniform(-4e5, 4e5, 2)).buffer(8e5, quad_segs=500)
+    rings = [basin.exterior, lake.exterior][: 1 + seed % 2]
+    to_degrees = pyproj.Transformer.from_crs(system, 4326, always_xy=True).transform
+    drawn = [np.array(to_degrees(*ring.xy)).T[:: rng.choice([1, -1])] for ring in rings]
+    west = rng.choice([-180, 0, -60])  # where the file's longitudes start again
+    for ring in drawn:
+        ring[:, 0] = (ring[:, 0] - west) % 360 + west
+    feature = parsed({"type": "Polygon", "coordinates": [ring.tolist() for ring in drawn]})
+    north, east = np.arange(60.5, 90) - 150 * (system == 3031), np.arange(360.0)
+    places = shapely.points(*to_degrees(*np.meshgrid(east, north), direction="INVERSE"))
+    area = shapely.Polygon(rings[0], rings[1:])
+    clear = shapely.distance(area.boundary, places) > 500
+    assert np.array_equal(covers(feature, north, east)[clear], area.contains(places)[clear])
+
+
+def test_a_ring_that_may_or_may_not_enclose_a_pole_is_refused():
+    def polygon(*ring):
+        return {"type": "polygon", "shape": list(ring)}
+
+    with pytest.raises(BadRequest, match="may or may not enclose the pole"):
+        parsed(polygon([-75, -135], [-80, -45], [-70, 45], [-78, 135]))
+    along = [[70, east] for east in range(-180, 181, 10)]
+    assert cells(polygon(*along)) == 21 * 360
+    assert cells(polygon([60, -180], *along, [60, 180])) == 11 * 360
+
+
+@pytest.mark.parametrize(
+    ("table", "names", "ids"),
+    [
+        ({"id": ["007", "8"], "city": ["Ulm", "Ulm"]}, "city", "id"),
+        ({"Name": ["a", "b"], "country_id": [1, 2], "PolicyNo": [5, 6]}, "Name", "PolicyNo"),
+        ({"town": ["Ulm", "Ulm"], "value": [1.5, 2.5], "asset": ["x", "y"]}, "town", "asset"),
+        ({"asset": ["x", "y"], "town": ["Ulm", "Hof"]}, "town", "asset"),
+        ({"zip_code": [1, 2], "name": ["a", "b"], "staff": [3, 4]}, "name", None),
+        ({"value": [1.5, 2.5], "asset_id": [31, 32]}, "asset_id", None),
+    ],
+)
+def test_points_keep_their_ids_in_every_kind_of_file(tmp_path, table, names, ids):
+    frame = geopandas.GeoDataFrame(table, geometry=TOWNS.geometry)
+    files = [tmp_path / f"assets.{suffix}" for suffix in ("gpkg", "shp", "geojson", "csv")]
+    for path in files[:-1]:
+        frame.to_file(path)
+    frame.drop(columns="geometry").assign(lat=1, lon=2).to_csv(files[-1], index=False)
+    for points in map(parsed, [frame, *files]):
+        assert points.names == list(map(str, table[names]))
+        assert points.ids == (ids and list(map(str, table[ids])))

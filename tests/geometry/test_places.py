@@ -75,3 +75,10 @@ def test_halving_the_cells_quarters_the_error():
         blended = (to_vectors(*centres)[corners, 0] * weights).sum(axis=1)
         errors.append(np.abs(blended - to_vectors(latitude, longitude)[:, 0]).mean())
     assert errors[0] / errors[1] == pytest.approx(4, rel=0.1)
+
+
+def test_interpolation_crosses_the_short_gap_that_closes_an_uneven_circle():
+    grid = grids.get(latlon(-70, 70, 0, 357, 7).spec)
+    places = FoundCells(np.arange(1), np.array([70.0]), np.array([359.0]))
+    _, corners, weights = stencil_of(grid, places, "linear")
+    assert np.bincount(corners[0], weights[0])[[51, 0]] == pytest.approx([1 / 3, 2 / 3])

@@ -7,27 +7,25 @@ from typing import Any
 
 import matplotlib
 import numpy as np
-import shapely
 from matplotlib.axes import Axes
-from matplotlib.collections import Collection, LineCollection, PolyCollection
 from matplotlib.dates import AutoDateLocator, ConciseDateFormatter
 from matplotlib.figure import Figure
-from scipy.spatial import Voronoi, cKDTree
 
 from cubelake.client.export.labels import by_quantity, varying_keys
+from cubelake.client.export.maps import Spots, draw_cells, draw_points
+from cubelake.client.export.periods import period_bounds
+from cubelake.client.export.places import patch_of
 from cubelake.client.resources.files import drafting
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.ordering import natural
 from cubelake.client.results.series import Series
 from cubelake.errors import BadRequest
-from cubelake.geometry import Polygons, is_points
-from cubelake.model.arrays import Floats
+from cubelake.geometry import is_points
 
 SUFFIXES = (".png", ".svg", ".pdf")
 MAX_PANELS = 12
 MAX_LINES = 60  # in a panel
 MAX_LEGEND = 12
-MAX_TILED_CELLS = 30_000  # more are smaller than the dots that stand for them
 STYLE: Any = {
     "text.parse_math": False,  # a station's name is text, dollar signs included
     "axes.spines.top": False,
@@ -54,7 +52,7 @@ def plot(result: Extraction, path: Path) -> Path:
         if notes:
             lines = [line for note in notes for line in textwrap.wrap(note, 110)]
             figure.suptitle("\n".join(lines), color="firebrick", fontsize="small")
-        figure.savefig(draft, dpi=130)
+        figure.savefig(draft, dpi=130, bbox_inches="tight")
     return path
 
 
@@ -78,7 +76,7 @@ def _draw(figure: Figure, result: Extraction, series: list[Series]) -> list[str]
         count, notes = len(series), []
         panels = _panels(figure, min(count, MAX_PANELS), 2 if count < 5 else 3, 7, 5)
         for axes, each in zip(panels, series, strict=False):
-            _map(axes, each, result, keys, at_points)
+            _map(axes, each, result, keys)
     return notes + [f"Showing {MAX_PANELS} of {count:,} panels."] * (count > MAX_PANELS)
 
 
@@ -104,7 +102,8 @@ def _quantity(series: Series) -> str:
 
 def _long_name(series: Series) -> str:
     name = series.variable.long_name or series.name
-    return f"{name}, {series.reduced.words}" if series.reduced else name
+    words = series.reduced.words if series.reduced else ""
+    return name if words in name else f"{name}, {words}"
 
 
 def _label(series: Series, keys: list[str]) -> list[str]:
@@ -170,82 +169,25 @@ def _profiles(axes: Axes, variable: list[Series], stations: list[str] | None) ->
 
 
 def _title(series: Series, keys: list[str]) -> str:
-    first, last = np.datetime_as_string(series.times[[0, -1]], "m").tolist()
-    when = first if len(series) == 1 else f"mean of {len(series):,} steps, {first} to {last}"
+    bounds = period_bounds(series) if series.reduced else None
+    ends = series.times[[0, -1]] if bounds is None else bounds[[0, -1], [0, 1]]
+    when = " to ".join(dict.fromkeys(np.datetime_as_string(ends, "m").tolist()))
+    if len(series) > 1:
+        when = f"mean of {len(series):,} {'steps' if bounds is None else 'periods'}, {when}"
     what = ", ".join([_long_name(series), *_label(series, keys)])
     return f"{textwrap.fill(what, 64)}\n{when.replace('T', ' ')}"
 
 
-def _map(axes: Axes, series: Series, result: Extraction, keys: list[str], at_points: bool) -> None:
+def _map(axes: Axes, series: Series, result: Extraction, keys: list[str]) -> None:
     total, count = np.zeros((2, len(series.latitude)))
     for _, block in series.blocks():
         total += np.nansum(block, axis=0)
         count += (~np.isnan(block)).sum(axis=0)
     mean = np.divide(total, count, out=np.full_like(total, np.nan), where=count > 0)
-    latitude, longitude = series.latitude, _unwrapped(series.longitude)
-    squeeze = max(0.25, math.cos(math.radians((latitude.min() + latitude.max()) / 2)))
-    colours = matplotlib.colormaps["viridis"].with_extremes(bad="lightgrey")
-    if at_points or not 1 < len(mean) <= MAX_TILED_CELLS:
-        size = max(1.0, min(60.0, 60_000 / len(mean)))
-        drawn: Collection = axes.scatter(
-            longitude, latitude, size, mean, cmap=colours, linewidths=0, plotnonfinite=True
-        )
+    if patch := patch_of(series):
+        drawn = draw_cells(axes, patch, mean, result.feature)
     else:
-        tiles = _tiles(longitude, latitude, squeeze)
-        drawn = PolyCollection(tiles, array=mean, cmap=colours, edgecolors="face", linewidths=0.2)
-        axes.add_collection(drawn)
-    drawn.set_rasterized(len(mean) > 2000)
-    if isinstance(result.feature, Polygons):
-        axes.add_collection(_outline(result.feature, (longitude.min() + longitude.max()) / 2))
-    if result.stations and len(mean) <= 30:
-        for name, x, y in zip(result.stations, longitude, latitude, strict=True):
-            axes.annotate(name, (x, y), (5, 5), textcoords="offset points", fontsize="small")
-    axes.autoscale_view()
-    axes.set_aspect(1 / squeeze, adjustable="datalim")
-    axes.set(title=_title(series, keys), xlabel="longitude", ylabel="latitude")
-    axes.figure.colorbar(drawn, ax=axes, label=_quantity(series), shrink=0.85)
-
-
-def _unwrapped(longitude: Floats) -> Floats:
-    """Cut the circle at its widest gap, so that an area across a meridian stays whole."""
-    ordered = np.unique(longitude % 360)
-    gaps = np.diff(ordered, append=ordered[0] + 360)
-    west = ordered[(gaps.argmax() + 1) % len(ordered)] if gaps.max() > 20 else -180.0
-    west -= 360 * (west >= 180)
-    return west + (longitude - west + 1e-9) % 360
-
-
-def _tiles(longitude: Floats, latitude: Floats, squeeze: float) -> list[Floats]:
-    """Around each centre, the ground nearest to it, out to about one cell's width."""
-    centres = np.column_stack([longitude * squeeze, latitude])
-    reach = _reach(centres)
-    far = centres.mean(axis=0) + 2000 * np.array([[-1, -1], [-1, 1], [1, 1], [1, -1]])
-    diagram = Voronoi(np.concatenate([centres, far]))
-    regions = [diagram.regions[region] for region in diagram.point_region[: len(centres)]]
-    owners = np.repeat(np.arange(len(regions)), list(map(len, regions)))
-    corners = shapely.multipoints(diagram.vertices[np.concatenate(regions)], indices=owners)
-    limits = shapely.box(*(centres - reach).T, *(centres + reach).T)
-    tiles = shapely.intersection(shapely.convex_hull(corners), limits)
-    return [shapely.get_coordinates(tile) / [squeeze, 1] for tile in tiles]
-
-
-def _reach(centres: Floats) -> Floats:
-    """Half-widths that close the gaps along and between rows, which widen towards the poles."""
-
-    def nearest(points: Floats) -> Floats:
-        return cKDTree(points).query(points, k=2)[0][:, 1]
-
-    usual = max(float(np.median(nearest(centres))), 1e-6)
-    along = nearest(centres * [1, 1e6])  # only a cell of the same row is near
-    between = np.median(np.diff(np.unique(centres[:, 1]), prepend=centres[:, 1].min()))
-    width = np.where(along < 5 * usual, np.maximum(0.55 * along, 0.75 * usual), 0.75 * usual)
-    return np.column_stack([width, np.full(len(width), max(0.8 * between, 0.75 * usual))])
-
-
-def _outline(feature: Polygons, middle: float) -> LineCollection:
-    ends = np.cumsum(np.frombuffer(feature.ring_lengths, np.int32))
-    rings = []
-    for ring in np.split(feature.coordinates[:, ::-1], ends[:-1]):
-        turns = round((middle - ring[:, 0].mean()) / 360)
-        rings.append(np.concatenate([ring, ring[:1]]) + np.array([360 * turns, 0]))
-    return LineCollection(rings, colors="black", linewidths=0.6)
+        drawn = draw_points(axes, Spots(series.latitude, series.longitude, result.stations), mean)
+    axes.set_title(_title(series, keys))
+    bar = axes.inset_axes((1.03, 0, 0.03, 1))  # It is as tall as the map, whatever its shape.
+    axes.figure.colorbar(drawn, bar, label=_quantity(series))

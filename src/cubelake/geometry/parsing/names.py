@@ -78,7 +78,8 @@ def id_column(
     ids = [at for at, words in others.items() if any(map(_ID.search, words))]
     serials = [at for at, words in others.items() if _SERIAL.intersection(words)]
     # Tables tend to start with their key, whatever it is called.
-    first = [0] if 0 in others and _fit(others[0]) == Fit.NONE else []
+    start = int(bool(titles) and bool(_ROW_NUMBERS.intersection(words_of(titles[0]))))
+    first = [start] if start in others and _fit(others[start]) == Fit.NONE else []
     found = next(filter(is_key, [*ids, *serials]), next(iter(ids), None))
     if found is None and named is not None:
         found = next(filter(is_key, first if is_key(named) else others), None)
