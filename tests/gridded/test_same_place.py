@@ -254,5 +254,7 @@ def test_a_map_fills_its_area_and_has_coasts(lake, tmp_path):
         assert np.abs(pixels.filled(0) - smooth(north[:, None], east)).max() < 1
     coasts = np.vstack(axes.collections[0].get_segments())
     assert np.hypot(*(coasts - [-5.6, 36.0]).T).min() < 0.1  # Gibraltar
-    warm = lake.extract(request("reduced", area="global"), reduce={"time": "count", "above": 290})
+    warm = lake.extract(
+        request("reduced", area="global"), reduce={"time": "count", "period": "all", "above": 290}
+    )
     assert warm.plot(tmp_path / "a.svg").read_text().count(warm.series()[0].reduced.words) == 1
