@@ -109,6 +109,20 @@ def test_the_longitudes_of_a_view_go_round(lake):
     assert view.sel(pairs, method="nearest").sel(city="Sydney") == stored[62, 76]
 
 
+def test_between_two_rows_a_view_takes_the_one_that_is_nearer_on_the_sphere(lake):
+    points = [[north, east] for north in (45, 44.998, -44.998) for east in (10, 10.1, -73.1)]
+    at_points = {"type": "position", "points": points}
+    [expected] = lake.extract(request("regular"), feature=at_points).series()
+    assert expected.latitude[3:6].tolist() == [44, 44, 46]
+    view = lake.open_dataset(request("regular"))["2t"]
+    assert np.array_equal(from_view(view, points)[:, 0], expected.latitude)
+    north, east = (xr.DataArray(own, dims="point") for own in np.transpose(points))
+    pairs = view.sel(longitude=east, latitude=north, method="nearest")
+    assert np.array_equal(pairs, expected.values)
+    view.sel(longitude=-73.1, method="nearest")  # It has no say in the next selection.
+    assert view.sel(latitude=44.998, method="nearest").latitude == 44
+
+
 def test_a_view_mixes_with_other_datasets(lake):
     view = lake.open_dataset(request("regular"))["2t"]
     part = lake.extract(request("regular", area="50/0/40/20")).to_xarray()["2t"]

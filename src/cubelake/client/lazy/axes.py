@@ -4,7 +4,10 @@ xarray's own index takes a longitude for a plain number, so that the nearest to 
 0 to 358 is 0. It also finds a nearest row or column for a place that is far outside the view.
 """
 
+import threading
+import weakref
 from collections.abc import Hashable, Mapping
+from functools import cached_property
 from typing import Any, Self
 
 import numpy as np
@@ -21,6 +24,7 @@ from cubelake.model.arrays import Floats, Ints
 from cubelake.model.field import GridSpec
 
 _SINGLE_PRECISION = 3e-5  # degrees
+_selecting = threading.local()
 
 
 class _AlignsAsPandasIndex(type):
@@ -73,26 +77,32 @@ class AxisIndex(PandasIndex, metaclass=_AlignsAsPandasIndex):
             return super().sel(labels, method, tolerance)
         if method not in (None, "nearest"):
             return super().sel({name: _like(label, self._turned(asked))}, method, tolerance)
-        wanted = asked.astype(float).ravel()
-        by_cell = method == "nearest" and tolerance is None
+        if method == "nearest" and tolerance is None:
+            return _Columns(self, name, label) if self.is_longitude else _Rows(self, name, label)
         slack = tolerance or _SINGLE_PRECISION * (asked.dtype == np.float32)
-        found = self._within(self._centres(wanted) if by_cell else wanted, SAME_PLACE + slack)
-        OutsideView.check(found >= 0, **{str(name): wanted})
-        return IndexSelResult({self.dim: _like(label, found.reshape(asked.shape))})
+        return IndexSelResult(self.indexers(name, label, _degrees(label), slack))
 
-    def _centres(self, degrees: Floats) -> Floats:
-        """Of the grid's row or column that each is in, or NaN off the grid."""
+    def indexers(self, name: Hashable, label: Any, centres: Floats, slack: float = 0) -> dict:
+        """Selects the rows or columns at these centres, which stand for the label's values."""
+        found = self._within(centres, SAME_PLACE + slack)
+        OutsideView.check(found >= 0, **{str(name): _degrees(label)})
+        return {self.dim: _like(label, found.reshape(np.shape(label)))}
+
+    def centres(self, latitude: Floats | None, longitude: Floats | None) -> Floats:
+        """Of the row or column that each point's cell is in, or NaN off the grid.
+
+        A coordinate that is left out is taken from one of the grid's own rows or columns.
+        """
         assert self.spec
         grid = grids.get(self.spec)
         rectangle = grid.rectangle()
         assert rectangle
-        real = np.isfinite(degrees) if self.is_longitude else np.abs(degrees) <= 90
-        degrees = np.where(real, degrees, 0)
-        if self.is_longitude:
-            widest_row = rectangle.y[np.abs(rectangle.y).argmin()]
-            cells, outside = grid.nearest(np.full(len(degrees), widest_row), degrees)
-        else:
-            cells, outside = grid.nearest(degrees, np.full(len(degrees), rectangle.x[0]))
+        north, east = np.broadcast_arrays(
+            rectangle.y[np.abs(rectangle.y).argmin()] if latitude is None else latitude,
+            rectangle.x[0] if longitude is None else longitude,
+        )
+        real = (np.abs(north) <= 90) & np.isfinite(east)
+        cells, outside = grid.nearest(np.where(real, north, 0), np.where(real, east, 0))
         on_grid = real if outside is None else real & ~outside
         return np.where(on_grid, cells.longitude if self.is_longitude else cells.latitude, np.nan)
 
@@ -131,6 +141,49 @@ class AxisIndex(PandasIndex, metaclass=_AlignsAsPandasIndex):
             result.variables.update(index.create_variables())
             result.variables[name].attrs = EAST | {"axis": "X"}
         return result
+
+
+class _Columns(IndexSelResult):
+    """The columns of some longitudes. It lives only until its call of `sel` returns."""
+
+    def __init__(self, index: AxisIndex, name: Hashable, label: Any) -> None:
+        super().__init__(index.indexers(name, label, index.centres(None, _degrees(label))))
+        self.label = label
+        _selecting.columns = weakref.ref(self)
+
+
+class _Rows(IndexSelResult):
+    """The rows of some latitudes, which are worked out when xarray has asked all its indexes.
+
+    On a sphere, which of two rows is nearer depends on the longitude too. xarray gives an index
+    only its own label, so the longitudes are taken from the _Columns of the same call.
+    """
+
+    def __init__(self, index: AxisIndex, name: Hashable, label: Any) -> None:
+        super().__init__({})
+        del self.dim_indexers
+        self._index, self._name, self._label = index, name, label
+
+    @cached_property
+    def dim_indexers(self) -> dict:  # type: ignore[override]
+        columns = _selecting.columns() if hasattr(_selecting, "columns") else None
+        longitude = None
+        if columns and _are_pairs(self._label, columns.label):
+            longitude = _degrees(columns.label)
+        centres = self._index.centres(_degrees(self._label), longitude)
+        return self._index.indexers(self._name, self._label, centres)
+
+
+def _are_pairs(latitude: Any, longitude: Any) -> bool:
+    """Whether each latitude goes with one longitude, and not with several."""
+    if not np.ndim(longitude):
+        return True
+    dimensions = getattr(latitude, "dims", "rows"), getattr(longitude, "dims", "columns")
+    return dimensions[0] == dimensions[1] and np.shape(latitude) == np.shape(longitude)
+
+
+def _degrees(label: Any) -> Floats:
+    return np.asarray(label, float).ravel()
 
 
 def _like(label: Any, values: np.ndarray) -> Any:

@@ -17,6 +17,7 @@ from cubelake.flow.tasks import all_of
 from cubelake.gateway.coordinator.answer import RESTARTS, Answer
 from cubelake.gateway.coordinator.judging import WHOLE, Evidence, Ruling
 from cubelake.gateway.coordinator.site_stream import Outlet
+from cubelake.gateway.coordinator.strays import lacks_fields
 from cubelake.gateway.coordinator.window import FIRST_WINDOW
 from cubelake.gateway.reading.calls import Brief, Guess
 from cubelake.gateway.reading.masks import Collector, pack_ranges
@@ -168,7 +169,7 @@ def _basis(request: query.Request, results: list[SiteResult], ruling: Ruling) ->
     assert request.reduce and request.feature
     bare = [msgspec.structs.replace(own, cells={}, alternatives={}) for own in results]
     points = is_points(request.feature) and not request.interpolation
-    facts = ruling.omitted, ruling.sightings, bool(ruling.missing)
+    facts = ruling.omitted, ruling.sightings, lacks_fields(ruling.missing)
     return Basis(request.reduce, points, bare, *facts)
 
 

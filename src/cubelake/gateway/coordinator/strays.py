@@ -27,3 +27,8 @@ def stray_points(
         for grid in sorted(delivering & numbers.keys())
         for number in numbers[grid]
     ]
+
+
+def lacks_fields(missing: list[Missing]) -> bool:
+    """Whether more is missing than points off a grid, which leave the other points whole."""
+    return any(entry.reason != UNCOVERED or "point" not in entry.key for entry in missing)
