@@ -2,10 +2,11 @@
 
 import itertools
 import shutil
+from pathlib import Path
 
 import pytest
 
-from cubelake.errors import StorageFull
+from cubelake.errors import StorageFull, Unavailable
 from cubelake.node.calls import SEALING_ROOM
 from cubelake.node.storage.room import Reserves
 from tests.lake import Simulation, eventually, is_mended
@@ -48,6 +49,27 @@ def test_a_full_site_frees_what_has_expired_and_repairs(make_cluster):
     eventually(lambda: sum(used(lake)) < 0.55 * full)
     lake.ingest(RUN.steps(range(1000, 1010)))
     RUN.check_readable(lake, saved[::3])
+
+
+def test_a_failed_job_leaves_no_scratch_file_open(make_cluster):
+    """It has no name and counts as no field, yet takes its room of the file system."""
+    cluster = make_cluster(nodes=4)
+    lake = cluster.connect()
+    for name in cluster.names(role="node"):
+        (cluster.data(name) / "v1/drafts").touch()  # No shard can be written.
+    lake.ingest(RUN.steps(range(8)))
+    with pytest.raises(Unavailable, match="cannot seal"):
+        lake.seal()
+
+    def nameless_bytes():
+        pids = map(cluster.pid, cluster.names(role="node"))
+        files = [fd for pid in pids for fd in Path(f"/proc/{pid}/fd").iterdir()]
+        try:
+            return sum(fd.stat().st_size for fd in files if "(deleted)" in str(fd.readlink()))
+        except FileNotFoundError:
+            return nameless_bytes()
+
+    eventually(lambda: nameless_bytes() == 0, 10)
 
 
 @pytest.mark.parametrize("size", [1 << 20, 1 << 30, 145 << 40])

@@ -200,7 +200,7 @@ def test_runs_merge_into_one_stripe_and_expired_ones_leave_it(make_cluster):
     cluster.expire_brief_steps()
     eventually(lambda: lake.status()["catalog"]["live_steps"] == 4)
     lake.seal()
-    eventually(lambda: stored(cluster) < 0.65 * full)  # once the stripes that it replaced have gone
+    assert stored(cluster) < 0.65 * full
     check_all(lake, days=days[4:])
 
 

@@ -107,6 +107,8 @@ class Janitor:
         self._unseen_entry = 0
         self._open: set[int] = set()  # volumes, at the last look
         self._unchecked: set[int] = set()  # volumes that have closed since
+        self._seal_order = 0  # the latest
+        self._expired_at_order: set[int] = set()  # volumes that the sealer has yet to hear of
         self._lake = ""
         self._was_idle, self._next_rebalance = False, 0.0
         self._checkpointer = Checkpointer(catalog, nodes)
@@ -139,7 +141,13 @@ class Janitor:
     def hurry_sealing(self, before: int) -> SealProgress | None:
         if not (self._on_duty and self._view is self._catalog.view):
             return None
-        progress = self.sealer.hurry(before)
+        progress, reclaims = self.sealer.hurry(before), self.reclaimer.worklist
+        if before > self._seal_order:
+            shrunk = self._catalog.view.shrunk_since(self._unseen_entry)
+            self._seal_order, self._expired_at_order = before, reclaims.queued().union(shrunk)
+            reclaims.add(shrunk)
+        progress.waiting += len(self._expired_at_order)  # Their stripes may be due again.
+        self._expired_at_order &= reclaims.queued()
         progress.waiting += len(self._unasked & self._nodes.answering(self._unasked).keys())
         progress.waiting += len(self._asking)  # Their disks may have copies that are replaced.
         return progress

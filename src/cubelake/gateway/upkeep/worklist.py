@@ -70,6 +70,10 @@ class Worklist:
         """Leaving the sweep aside."""
         return any(number in numbers for numbers in (*self._waiting, self._running, self._resting))
 
+    def queued(self) -> set[int]:
+        """Those that wait for a worker."""
+        return {*self._urgent, *self._routine}
+
     def add(self, numbers: Iterable[int], *, urgent: bool = False) -> None:
         (self._urgent if urgent else self._routine).update(dict.fromkeys(numbers))
         self._start()

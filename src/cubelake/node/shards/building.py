@@ -6,6 +6,7 @@ import os
 import sys
 import tempfile
 from collections.abc import Callable, Iterator
+from concurrent.futures import Executor, Future
 from typing import IO, Any, TypeVar
 
 import numpy as np
@@ -65,18 +66,15 @@ class Builder:
         scratch = int(SCRATCH_A_BYTE * call.bytes)
         if scratch > self._disk.spare():
             raise StorageFull("the node has no room to seal in")
-        job = _Job(self._disk, self._peers, self._put_own, call, self._run, self._piece_scale)
+        job = _Job(self._disk, self._peers, self._put_own, call, self.pool, self._piece_scale)
         try:
             return await job.run()
         finally:
-            job.abandoned = True
-
-    def _run(self, work: Callable[..., T], *arguments: Any) -> asyncio.Future[T]:
-        return asyncio.get_running_loop().run_in_executor(self.pool, work, *arguments)
+            job.end()
 
 
 class _Job:
-    """Its files have no names, and close with the last thread that uses them."""
+    """Its scratch files have no names, and are freed once it has ended and no thread uses them."""
 
     def __init__(
         self,
@@ -84,11 +82,13 @@ class _Job:
         peers: Peers,
         put_own: Handler,
         call: BuildStripe,
-        run: Callable[..., asyncio.Future[Any]],
+        pool: Executor,
         piece_scale: int,
     ) -> None:
         self.abandoned, self._put_own, self._piece_scale = False, put_own, piece_scale
-        self._disk, self._peers, self._call, self._run = disk, peers, call, run
+        self._disk, self._peers, self._call, self._pool = disk, peers, call, pool
+        self._work: list[Future[Any]] = []  # that may still be running
+        self._scratch: list[IO[bytes]] = []
         self._entries: list[Ints] = []  # at their addresses in the stripe
         self._fds: list[Ints] = []
         self._own: list[tuple[VolumeCopy, Ints]] = []
@@ -128,6 +128,24 @@ class _Job:
         self._disk.counters["sealed_bytes"] += info.bytes
         return info
 
+    def end(self) -> None:
+        self.abandoned = True
+        if running := next((work for work in self._work if not work.done()), None):
+            running.add_done_callback(lambda _: self.end())
+        else:
+            self._pool.submit(self._free_scratch)
+
+    def _free_scratch(self) -> None:
+        """A traceback may keep other descriptors open until the next garbage collection."""
+        for scratch in self._scratch:
+            with scratch:
+                scratch.truncate(0)
+
+    def _run(self, work: Callable[..., T], *arguments: Any) -> asyncio.Future[T]:
+        self._work = [one for one in self._work if not one.done()]
+        self._work.append(future := self._pool.submit(work, *arguments))
+        return asyncio.wrap_future(future)
+
     async def _seal(self) -> tuple[sealed.Built, int, int]:
         """With its fields, and their bytes of GRIB."""
         for slot, member in enumerate(self._call.members):
@@ -158,8 +176,9 @@ class _Job:
 
     def _open_scratch(self) -> None:
         with writing():
-            self._fetched_file = tempfile.TemporaryFile(dir=self._disk.root)  # noqa: SIM115
-            self._body_file = tempfile.TemporaryFile(dir=self._disk.root)  # noqa: SIM115
+            for _ in range(2):
+                self._scratch.append(tempfile.TemporaryFile(dir=self._disk.root))  # noqa: SIM115
+        self._fetched_file, self._body_file = self._scratch
 
     async def _collect(self, slot: int, member: StripeMember) -> None:
         """From this disk where it can. The rest is fetched into a scratch file."""
