@@ -99,6 +99,7 @@ class SiteCollector:
             ("live_bytes", "Of GRIB", status.live_bytes),
             ("unsealed_bytes", "Of GRIB, in volumes that are still copies", status.unsealed_bytes),
             ("unsealed_share", "Of the live bytes", status.unsealed_share),
+            ("clock_jump_seconds", "Of most clocks, while it is not believed", status.clock_jump),
             ("failing_jobs", "Background jobs that are failing", len(status.failing_jobs)),
             ("repairs_waiting", "Volumes to check or repair", status.repairs_waiting),
             ("repairs_sweeping", "Of those, only in a routine sweep", status.repairs_sweeping),
