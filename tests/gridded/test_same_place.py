@@ -137,9 +137,10 @@ def test_a_view_mixes_with_other_datasets(lake):
     assert np.array_equal(both.sel(lat=-40, **south), cells.sel(latitude=-40, **south))
 
 
-@pytest.mark.parametrize("more", [{}, {"interpolation": "linear"}, {"reduce": "overall-max"}])
-def test_a_partial_answer_lists_a_point_that_is_off_the_grid(lake, assets, more):
-    asked = request("lambert") | more
+@pytest.mark.parametrize("blend", [{}, {"interpolation": "linear"}])
+@pytest.mark.parametrize("reduce", [{}, {"reduce": "overall-max"}])
+def test_a_partial_answer_lists_a_point_that_is_off_the_grid(lake, assets, blend, reduce):
+    asked = request("lambert") | blend | reduce
     with pytest.raises(BadRequest, match=r"point 'P-2' .* outside the regional grid .* partial"):
         lake.extract(asked, feature=assets)
     result = lake.extract(asked, partial=True, feature=assets)
