@@ -42,7 +42,7 @@ class Setup:
     def draw(cls, seed: int, machines: Machines | None, timers: Timers | None) -> Self:
         """The seed chooses whatever is None."""
         dice = random.Random(f"{seed}/setup")
-        drawn_machines = dice.choice(MACHINES[:1])  # until clocks are counted by machine
+        drawn_machines = dice.choice(MACHINES)
         (drawn_timers,) = dice.choices(TIMERS, weights=[3, 2, 1])
         return cls(machines or drawn_machines, timers or drawn_timers)
 

@@ -2,6 +2,7 @@
 
 # mypy: disable-error-code="assignment, method-assign, attr-defined, misc"
 
+import math
 from collections.abc import Callable
 from typing import Any
 
@@ -11,10 +12,12 @@ from checks.promises import bugs
 from checks.simulation.machine.install import rebind
 from checks.simulation.machine.scheduler import current
 from cubelake.catalog.log import belief
+from cubelake.config import SiteConfig
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.sealing.sealer import Sealer
 from cubelake.gateway.upkeep.strays import Strays
+from cubelake.membership import clocks
 from cubelake.membership.link import Link
 from cubelake.node.calls import ShardInfo
 from cubelake.node.copies.repairing import CopyRepairer
@@ -93,12 +96,25 @@ def no_room_to_reseal() -> None:
     Reserves.divide = lambda reserves, used, free, largest: Room(free, 0, 0, 0)
 
 
+def clocks_vote_by_process() -> None:
+    """A machine with many processes outvotes the others, and a jump is believed at once."""
+    SiteConfig.machine_of = lambda site, process: process.name
+    clocks.JUMP = math.inf
+
+
+def snapshots_are_believed() -> None:
+    """A journal that keeps its inodes vouches for the catalog that went back with it."""
+    rebind(belief.doubt_after_restart, lambda waiting: None)
+
+
 _OLD = (
     dropped_repairs,
     overlapping_repairs,
     rollback,
     last_copy_deletion,
     no_room_to_reseal,
+    clocks_vote_by_process,
+    snapshots_are_believed,
 )
 BUGS: dict[str, Callable[[], None]] = {
     bug.__name__: bug for bug in (*_OLD, unsynced_shards, dropped_shard_repairs)

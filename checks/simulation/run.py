@@ -80,8 +80,7 @@ def _operate(
 ) -> Watch:
     dice = random.Random(f"{seed}/plan")
     # With few kinds, one meets another often. With all, any can follow any.
-    usual = [kind for kind in KINDS if kind != "snapshot-rollback"]  # unfixed
-    kinds = kinds or dice.sample(usual, dice.choice([6, 12, len(usual)]))
+    kinds = kinds or dice.sample(KINDS, dice.choice([6, 12, len(KINDS)]))
     # A slow repair is still under way when the next fault comes.
     settings = setup.settings() | {"repair_rate": dice.choice([200e6, 1e6, 150e3])}
     shape = {"catalog": "embedded", "nodes": dice.choice([4, 4, 5]), "settings": settings}

@@ -37,6 +37,8 @@ def test_a_seed_keeps_the_promises_and_repeats_in_another_process():
     [
         ("last_copy_deletion", "rename-nodes", 40, "apart", "last copy of a live field is gone"),
         ("no_room_to_reseal", "fill-site", 2, "apart", "a site did not recover from fill-site"),
+        ("clocks_vote_by_process", "clock-jump", 30, "shared", "a step expires early"),
+        ("snapshots_are_believed", "snapshot-rollback", 20, "apart", "acknowledged step is lost"),
     ],
 )
 def test_it_finds_a_bug_whose_fix_is_taken_out(bug, fault, seconds, machines, finding):

@@ -85,6 +85,7 @@ class Schedule:
         if "catalog" in aim and (sqlite := self._rig.cluster.config.sites[site].sqlite):
             aim, catalog = aim | GATEWAYS | {"catalog": None}, Path(sqlite).parent
         victims = machine or self._draw(aim, site, dice)
+        outage = kind.is_outage(aim) or (not kind.mild and self._leaves_one_machine(site, victims))
         blow = Blow(self._rig, self._clients, random.Random(dice.random()), site, victims, catalog)
         print(f"{time.strftime('%T')} {kind.name} at {site}: {' '.join(victims)}", flush=True)
         start = time.monotonic()
@@ -98,7 +99,7 @@ class Schedule:
                     targets=targets,
                     start=start,
                     end=end,
-                    outage=kind.is_outage(aim),
+                    outage=outage,
                 )
             )
         return f"{kind.name} of {', '.join(blow.victims)}"
@@ -110,6 +111,11 @@ class Schedule:
         """The gateways are all on one machine, and the catalog or a member of it is with them."""
         has_gateways = self._rig.cluster.names(site, "gateway")[0] in machine
         return GATEWAYS | MEMBER if has_gateways else NODE
+
+    def _leaves_one_machine(self, site: str, victims: list[str]) -> bool:
+        """A change must be on the nodes of two."""
+        left = set(self._rig.cluster.names(site, "node")).difference(victims)
+        return len({self._rig.machine_of(name)[0] for name in left}) < 2
 
     def _draw(self, aim: Aim, site: str, dice: random.Random) -> list[str]:
         victims = []
