@@ -127,6 +127,16 @@ def test_an_extension_counts_only_if_acknowledged(rules):
     assert not rules(extension(error="unavailable"), late)
 
 
+def test_an_extension_fails_if_and_only_if_a_step_has_expired(rules):
+    def extension(at, **outcome):
+        return r.Extend(start=at, end=at + 1, stream=0, sequences=[1], lifetime=5, **outcome)
+
+    gone, failed = download(120, gap="expired"), {"error": "incomplete", "expired": 1}
+    assert not rules(gone, extension(130, **failed))
+    assert rules(extension(20, **failed)) == {"an extension calls a live step expired"}
+    assert rules(gone, extension(130, expires=135)) == {"a step expires early"}
+
+
 def test_a_slow_reader_keeps_its_snapshot_unless_a_fault_restarts_it(rules):
     slow = download(100, gap="expired", first_values=101, end=120)
     assert rules(slow) == {"a step expires early"}

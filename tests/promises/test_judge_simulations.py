@@ -65,6 +65,16 @@ def test_a_replaced_step_is_left_out_only_if_its_site_may_have_been_silent():
         assert "is never announced" in rules_broken_by(lacking, cut)[0]
 
 
+def test_a_replacing_step_comes_late_only_if_its_site_may_have_been_silent():
+    changes = [("step", "kestrel", 1), ("restart", "orca", 1), ("step", "kestrel", 2)]
+    heard = "step 1 kestrel, withdrawn 1 kestrel, step 2 kestrel, backfill 1 orca"
+    cut = Fault(kind="cut-link", targets=["orca", "lynx"], start=0.0, end=9.0)
+    assert not rules_broken_by(heard, cut, changes=changes)
+    elsewhere = Fault(kind="cut-link", targets=["kestrel", "lynx"], start=0.0, end=9.0)
+    broken = rules_broken_by(heard, elsewhere, changes=changes)
+    assert broken == ["a simulation's steps are announced out of order"]
+
+
 def test_a_site_may_save_a_day_again_that_was_left_out():
     changes = [("step", "kestrel", 1), ("step", "orca", 2), ("restart", "kestrel", 1)]
     changes.append(("step", "orca", 2))

@@ -14,7 +14,7 @@ from checks.promises.record import Change, Follow, Told
 
 class _Step(NamedTuple):
     change: Change
-    near_a_fault: bool  # when it was heard
+    silent: list[str]  # the sites that a fault may have parted from the subscriber when it heard
 
 
 @dataclass
@@ -83,7 +83,7 @@ def _breaches(
             if hides:
                 standing.pop(event.day, None)
             else:
-                standing.setdefault(event.day, _Step(change, bool(faults)))
+                standing.setdefault(event.day, _Step(change, silent))
         if life.final and not life.error:
             for day in due.keys() - standing.keys():
                 _pass_over(due[day], None, passed, reading)
@@ -140,5 +140,5 @@ def _was_overtaken(timeline: Timeline, change: Change, ahead: list[_Step]) -> bo
     earlier = (v for v in timeline.versions if v.change.number < change.number)
     hiders = [v.hidden_by for v in earlier if v.day == change.days[0] and v.hidden_by]
     return bool(hiders and ahead) and all(
-        step.change.number > change.number and step.near_a_fault for step in ahead
+        step.change.number > change.number and change.site in step.silent for step in ahead
     )
