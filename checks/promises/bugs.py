@@ -1,17 +1,14 @@
-"""A bug against each promise, for the simulator to plant, and the rules that must catch it."""
+"""A bug against each promise, for the tests to plant, and the rules that must catch it."""
 
 # mypy: disable-error-code="assignment, method-assign, return-value"
 
 import contextvars
-import time
 from collections.abc import Callable
 from typing import Any
 
 from msgspec.structs import replace
 
-from checks.promises.faults.blow import Blow
 from checks.promises.judge import Promise
-from checks.promises.setups import SHORT_TIMERS
 from cubelake import query
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import FieldSelection
@@ -32,7 +29,6 @@ def expire_kept_steps_early() -> None:
 
 def read_a_stale_catalog() -> None:
     """A request trusts what its gateway last heard, and does not ask the catalog."""
-    SHORT_TIMERS.update(heartbeat=2.0, silence=8.0)  # so that it hears seldom
     reading = contextvars.ContextVar("reading", default=False)
     open_share, current = SiteReads._open, Replica.current
 
@@ -58,7 +54,6 @@ def repeat_an_event() -> None:
 
 def keep_quiet_about_lost_sites() -> None:
     """The keys of a site that does not answer are not listed."""
-    Blow.hold = lambda blow: time.sleep(12)  # Requests would outwait a short cut.
     judge = query.judge
 
     def judge_leniently(*arguments: Any, **options: Any) -> Any:

@@ -8,7 +8,7 @@ from typing import Any, Literal, Self, get_args
 from cubelake.config import LakeConfig
 
 Machines = Literal["apart", "shared"]
-Timers = Literal["short", "default-brakes", "default"]
+Timers = Literal["short", "unsealed", "default-brakes", "default"]
 MACHINES, TIMERS = get_args(Machines), get_args(Timers)
 
 SETTINGS = {
@@ -43,13 +43,17 @@ class Setup:
         """The seed chooses whatever is None."""
         dice = random.Random(f"{seed}/setup")
         drawn_machines = dice.choice(MACHINES)
-        (drawn_timers,) = dice.choices(TIMERS, weights=[3, 2, 1])
+        (drawn_timers,) = dice.choices(TIMERS, weights=[4, 1, 3, 2])
         return cls(machines or drawn_machines, timers or drawn_timers)
 
     def settings(self) -> dict[str, Any]:
-        if self.timers == "default":
-            return dict(SETTINGS)
-        return SETTINGS | SHORT_TIMERS | (NO_BRAKES if self.timers == "short" else {})
+        changes: dict[Timers, dict[str, Any]] = {
+            "short": SHORT_TIMERS | NO_BRAKES,
+            "unsealed": SHORT_TIMERS | NO_BRAKES | {"sealing": False},  # Copies then meet faults.
+            "default-brakes": SHORT_TIMERS,
+            "default": {},
+        }
+        return SETTINGS | changes[self.timers]
 
     def __str__(self) -> str:
         return f"--machines {self.machines} --timers {self.timers}"

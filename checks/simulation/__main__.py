@@ -29,7 +29,7 @@ LIBRARIES = ("aiohttp.web", "eccodes", "numpy", "prometheus_client", "pyproj")  
 @click.option("--seconds", default=200.0, show_default=True, help="Simulated, of load and faults.")
 @click.option("--fault", "faults", multiple=True, help="Only these. By default the seed chooses.")
 @click.option("--machines", help="Processes are `apart` or `shared`. By default the seed chooses.")
-@click.option("--timers", help="`short`, `default-brakes` or `default`. Likewise.")
+@click.option("--timers", help="`short`, `unsealed`, `default-brakes` or `default`. Likewise.")
 @click.option("--bug", help="Take out a fix, by the name of a function in bugs.py.")
 @click.option("--keep", type=click.Path(path_type=Path), help="Copy disks, logs and records here.")
 def main(

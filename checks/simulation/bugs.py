@@ -98,7 +98,7 @@ def no_room_to_reseal() -> None:
 
 def clocks_vote_by_process() -> None:
     """A machine with many processes outvotes the others, and a jump is believed at once."""
-    SiteConfig.machine_of = lambda site, process: process.name
+    SiteConfig.machine_of = lambda site, process: process.name if process in site.nodes else ""
     clocks.JUMP = math.inf
 
 

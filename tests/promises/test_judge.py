@@ -209,6 +209,36 @@ def test_a_month_that_lacks_steps_is_marked(rules, sent):
     assert not rules(*next_day, whole)
 
 
+@pytest.mark.parametrize(("cut_at", "may_be_unknown"), [(13, True), (25, False)])
+def test_a_lone_day_is_whole_if_a_silent_site_was_heard_to_hold_the_next(
+    rules, sent, cut_at, may_be_unknown
+):
+    far = msgspec.structs.replace(STREAM, id=1, site="lynx", first_day=1)
+    entries = [far, r.Fault(kind="cut-link", targets=["orca", "lynx"], start=cut_at, end=50)]
+    entries += [msgspec.structs.replace(message(key), stream=1) for key in far.keys(1)]
+    receipt = [r.Saved("far", 1, "saved", 1, 111)]
+    entries += [msgspec.structs.replace(write(11, "saved"), stream=1, receipt=receipt)]
+    point = {"type": "timeseries", "points": [[10, 20]]}
+    cuts = Oracle().digests([m.grib for m in sent[:2]], point)
+
+    def summary(whole):
+        return r.Summary(
+            start=30,
+            end=31,
+            verb="extract",
+            entry="orca",
+            selection=r.Selection(1, [1], [167, 151], [0, 1]),
+            request={"feature": point, "reduce": "daily-max"},
+            allow_partial=True,
+            marked_partial=True,
+            missing=[Missing({"date": "20000102", "param": "151/167"}, "unreachable", 2, "lynx")],
+            periods=[r.Period(k.param, 0, 1, whole, c) for k, c in zip(KEYS, cuts, strict=True)],
+        )
+
+    assert not rules(*entries, summary(True))
+    assert (not rules(*entries, summary(False))) == may_be_unknown
+
+
 def test_a_token_works_until_it_is_revoked(rules):
     def knock(at, **outcome):
         return r.Knock(start=at, end=at + 1, subject="ana", gateway="", **outcome)

@@ -26,7 +26,8 @@ def fill_site(blow: Blow) -> None:
     runs = [new_writer(blow, bulky=True) for _ in range(RUNS)]
     brief = {digest(message) for run in runs for message in _send_mostly_brief_steps(run)}
     expiry = time.monotonic() + LIFETIME
-    lake.seal(blow.site)
+    if rig.cluster.config.settings.sealing:
+        lake.seal(blow.site)
     filler = new_writer(blow, bulky=True)
     refused = _send_until_full(filler)
     if blow.dice.random() < 0.5:  # Repair must find room too.

@@ -11,9 +11,11 @@ from msgspec.structs import replace
 
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.gaps import Gap
-from checks.promises.judge.history import History
+from checks.promises.judge.history import History, Step
 from checks.promises.judge.oracle import Floats
-from checks.promises.record import FIRST_DATE, Key, Period, Summary, digest_values
+from checks.promises.record import FIRST_DATE, Fault, Key, Period, Summary, digest_values
+
+SUMMARY_LAG = 6.0  # seconds without a fault, in which sites meet again and exchange summaries
 
 
 def judge_periods(history: History) -> Iterator[Finding]:
@@ -30,16 +32,37 @@ def judge_periods(history: History) -> Iterator[Finding]:
 
 
 def _cadence_is_known(history: History, summary: Summary) -> list[bool]:
-    """One step alone shows none, so its day is not whole. A second may or may not have counted."""
-    if len(summary.selection.days or ()) != 1:
-        days = {key.day for key in _reachable(history, summary)}
-        return [False, True] if len(days) == 1 else [True]
-    series = history.asked(replace(summary.selection, days=None))
-    asked = {step.stream.id for step in history.asked(summary.selection).values()}
-    others = [step for key, step in series.items() if [key.day] != summary.selection.days]
-    if any(step.stream.id in asked and step.visible < summary.start for step in others):
+    """One step alone shows none, so its day is not whole.
+
+    Both verdicts pass only if the record cannot tell whether the gateway knew of a second step.
+    """
+    days = {key.day for key in _reachable(history, summary)}
+    if len(summary.selection.days or ()) == 1:
+        days = set(summary.selection.days or ())
+    if len(days) != 1:
         return [True]
+    series = history.asked(replace(summary.selection, days=None))
+    others = [step for key, step in series.items() if key.day not in days]
+    answering = {history.step_of[key].stream.id for key in _reachable(history, summary)}
+    asked = {step.stream.id for step in history.asked(summary.selection).values()}
+    for step in others:
+        if step.stream.id in answering and step.visible < summary.start:
+            return [True]
+        if step.stream.id in asked and _was_heard_of(history, step, summary):
+            return [True]
     return [False, True] if any(step.sent < summary.end for step in others) else [False]
+
+
+def _was_heard_of(history: History, step: Step, summary: Summary) -> bool:
+    """The entry site has since had time to fetch a summary of the step's site, and to keep it."""
+    site, faults = step.stream.site, history.all(Fault)
+    faults = [f for f in faults if f.start < summary.end and f.may_part(summary.entry, site)]
+    since = max([step.visible] + [f.end for f in faults if f.may_be_inside(summary.entry)])
+    return any(
+        since <= at < summary.start - SUMMARY_LAG
+        and not any(f.start < at + SUMMARY_LAG and at < f.end for f in faults)
+        for at in [since, *(fault.end for fault in faults)]
+    )
 
 
 def _breaches(

@@ -1,4 +1,4 @@
-"""On a server's PYTHONPATH, plants the bug that $PLANTED_BUG names. The product has no hooks."""
+"""On a server's PYTHONPATH, plants the bugs that $PLANTED_BUGS names. The product has no hooks."""
 
 import os
 import sys
@@ -46,4 +46,9 @@ def keep_remains_of_deleted_files():
 
 
 if "serve" in sys.orig_argv:
-    globals()[os.environ["PLANTED_BUG"]]()
+    for name in os.environ["PLANTED_BUGS"].split():
+        if name not in globals():
+            from checks.promises.bugs import BUGS
+
+            globals().update(BUGS)
+        globals()[name]()
