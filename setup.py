@@ -22,6 +22,8 @@ class BuildKernel(build_ext):
         # A client does without the kernel. In a checkout, a failed build is an error.
         for extension in self.extensions:
             extension.optional = not self.inplace
+            if not self.inplace:  # Debugging symbols are four fifths of its size.
+                extension.extra_compile_args.append("-g0")
         super().run()
 
 
