@@ -32,9 +32,14 @@ def sweep(target: Target, folder: Path) -> None:
     cursors = _recall(clients, entries)
     clients.recorder.add(record.Healed(at=time.monotonic()))
     expired = time.monotonic() + LONGEST_BRIEF + EXPIRY_LAG
-    for site, lake in clients.lakes.items():
+
+    def await_repair(site: str) -> None:
+        lake = clients.lakes[site]
         if complaint := await_no_complaint(partial(site_complaint, lake, repaired=True)):
             clients.recorder.trouble(f"{site}, {RECOVERY:g} s after the last fault: {complaint}")
+
+    with ThreadPoolExecutor(len(clients.lakes)) as threads:
+        list(threads.map(await_repair, clients.lakes))
     time.sleep(max(0.0, expired - time.monotonic()))
 
     dice = random.Random(run.seed)
