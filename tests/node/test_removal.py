@@ -27,6 +27,7 @@ MAY_DESTROY = {
     "node/copies/volume.py": "punches holes for removal.py",
     "node/storage/disk.py": "moves in a finished shard, and what removal.py kept aside",
     "node/shards/store.py": "drafts of shards, which nothing depends on",
+    "node/shards/building.py": "a job's own scratch files, which have no names",
     "node/journal.py": "a damaged copy of the catalog's log, and ballast",
     "catalog/supervisor/directory.py": "etcd's folder, which the other members or nodes rebuild",
     "catalog/stores/sqlite.py": "a damaged embedded catalog, which is renamed and kept",

@@ -7,7 +7,7 @@ calls few nodes. Sets move, a disk at a time, so that disks fill evenly and no t
 import math
 import statistics
 from collections import Counter
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import NamedTuple, Protocol, TypeVar
 
 import xxhash
@@ -56,10 +56,16 @@ def choose_disks(
 ) -> list[str]:
     """For a new volume. `writing` counts each disk's volumes that are being written."""
     up, copies = health.up(), policy.copies
-    if len(up) < policy.least_copies:
-        raise Unavailable(f"{len(up)} nodes of {policy.site} answer, too few to save a step")
+    least_domains = min(policy.least_copies, _count_domains(health.disks.values()))
+
+    def suffice(disks: list[DiskHealth]) -> bool:
+        return len(disks) >= policy.least_copies and _count_domains(disks) >= least_domains
+
+    if not suffice(up):
+        where = ", all in one failure domain" if len(up) >= policy.least_copies else ""
+        raise Unavailable(f"{len(up)} nodes of {policy.site} answer{where}, too few to save a step")
     roomy = [disk for disk in up if disk.for_ingest > size]
-    if len(roomy) < min(copies, len(up)):
+    if len(roomy) < min(copies, len(up)) or not suffice(roomy):
         raise StorageFull(f"{policy.site} is full: only {len(roomy)} of its nodes have disk space")
     replica_set = _replica_set(policy, after, roomy, writing) if after else []
 
@@ -71,9 +77,9 @@ def choose_disks(
     roomy.sort(key=rank)
     for candidates in ([disk for disk in roomy if not disk.draining], roomy):
         chosen = spread([disk for disk in candidates if disk.writable], [], copies)
-        if len(chosen) == copies:
+        if len(chosen) == copies and suffice(chosen):
             break
-    if len(chosen) < policy.least_copies:
+    if not suffice(chosen):
         chosen = spread(roomy, [], copies)
     return [disk.name for disk in chosen]
 
@@ -135,6 +141,10 @@ def _replica_set(
         and writing[disk.name] <= 1 + MOST_CROWDING * writes_a_byte * disk.free
     }
     return [name for name in (after.disks[1:] if moves_on else after.disks) if name in fit]
+
+
+def _count_domains(disks: Iterable[DiskHealth]) -> int:
+    return len({disk.domain for disk in disks})
 
 
 def _dice(*seed: object) -> float:

@@ -1,14 +1,20 @@
 """The faults that the other files aim at copies, aimed at shards."""
 
+import asyncio
 import os
 import shutil
 
 import pytest
 
 import cubelake
+from cubelake.catalog.records import Expire
+from cubelake.node.calls import FillShard, InspectShard, Inventory
+from cubelake.transport import Peer
 from tests.cluster.failures.test_disk_identity import nodes_of, put_in, rename_nodes, rotate
 from tests.cluster.failures.test_loss import reasons
-from tests.lake import BOX, Simulation, copy_disk, eventually, is_mended
+from tests.cluster.failures.test_unlucky_timing import gateway_here, until
+from tests.cluster.upkeep.test_upkeep import mended
+from tests.lake import BOX, Simulation, copy_disk, counter, eventually, is_mended
 from tests.operations.test_changing_nodes import holders, remove_from_config
 
 ON_DEMAND = {"seal_after": 3600}
@@ -84,6 +90,29 @@ def test_unnoticed_damage_is_no_replay_and_only_the_same_bytes_restore_it(make_c
     assert len(lake.download(RUN.request(DAYS)).messages()) == 2 * len(DAYS)
     eventually(lambda: is_mended(lake) and not lake.status()["lost_fields"])
     RUN.check_readable(lake, DAYS)
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_status_shows_lost_fields_while_their_repair_waits_its_turn(make_cluster, is_sealed):
+    """At this rate, the first repair that a node makes holds up its next for hours."""
+    cluster = make_cluster(settings=ON_DEMAND | {"repair_rate": 1, "scrub_pause": 0.5})
+    lake = cluster.connect()
+    for run in (RUN, OTHER):
+        lake.ingest(run.steps(DAYS))
+    if is_sealed:
+        lake.seal()
+    first, second = zip(
+        *(sorted(cluster.data(n).glob("v1/volumes/*.[sd]*")) for n in (ONE, TWO, THREE)),
+        strict=True,
+    )
+    zero_the_middle(first[0])
+    eventually(lambda: counter(lake, ONE, "repaired_bytes"))
+    for path in second:
+        zero_the_middle(path)
+    both = RUN.request(DAYS) | {"expver": "0001/0002"}
+    lost = 4 * len(DAYS) - len(lake.download(both, partial=True).messages())
+    assert lost
+    eventually(lambda: lake.status()["lost_fields"] == lost, 20)
 
 
 def test_fields_on_silent_nodes_withhold_no_others_and_are_not_called_lost(make_cluster):
@@ -221,3 +250,64 @@ def test_a_large_clean_up_of_shards_stops_until_an_operator_lets_it_go_on(make_c
     assert len(shards(cluster, away)) == before - 16
     run_cli("cleanup", cluster.config_path, away, "--go-on")
     eventually(lambda: not shards(cluster, away))
+
+
+def test_a_node_that_is_given_up_beside_damage_returns_empty_and_is_filled(make_cluster):
+    cluster = make_cluster(nodes=5, settings=ON_DEMAND | {"scrub_pause": 0.5, "repair_after": 1})
+    lake = seal(cluster, RUN)
+    cluster.kill(ONE)
+    shutil.rmtree(cluster.data(ONE))
+    zero_the_middle(*shards(cluster, TWO))
+    RUN.check_readable(lake, DAYS)
+    eventually(lambda: ONE not in holders(lake) and is_mended(lake))
+    cluster.start(ONE)
+    eventually(lambda: ONE in holders(lake) and len(shards(cluster)) == 5 and is_mended(lake))
+    cluster.kill(THREE, FOUR)
+    assert len(lake.download(RUN.request(DAYS)).messages()) == 12
+
+
+def test_dead_bytes_of_a_stripe_that_the_last_janitor_did_not_free_are_freed(
+    make_cluster, monkeypatch
+):
+    cluster = make_cluster(nodes=4, settings=ON_DEMAND)
+    lake = cluster.connect()
+    lake.ingest(RUN.steps(range(8)), expires="1h")
+    lake.ingest(RUN.steps([8]), expires="9h")
+    lake.ingest(OTHER.steps([0]), expires="1h")
+    lake.seal()
+    before = max(path.stat().st_size for path in shards(cluster, ONE))
+
+    async def expire_unnoticed():
+        async with gateway_here(cluster) as gateway:
+            monkeypatch.setattr(gateway._janitor.reclaimer, "add", lambda number: None)
+            monkeypatch.setattr(gateway._janitor.reclaimer.worklist, "add", lambda *_, **__: None)
+            await gateway.catalog.propose(Expire(gateway.nodes.now() + 7200))
+            await gateway.catalog.checkpoint()  # so that no replay shows the expiry
+
+    asyncio.run(expire_unnoticed())
+    assert len(shards(cluster, ONE)) == 2
+    cluster.start(GATEWAY)
+    eventually(lambda: nodes_of(lake)[ONE]["used_bytes"] < before / 3)
+    eventually(lambda: len(shards(cluster, ONE)) == 1)
+    RUN.check_readable(lake, [8])
+
+
+def test_a_take_over_looks_at_no_settled_stripe(make_cluster, monkeypatch):
+    cluster, asked, ask = make_cluster(nodes=4, settings=ON_DEMAND), [], Peer.ask
+    seal(cluster, RUN, OTHER)
+
+    async def record(peer, call, timeout=None):
+        asked.append(call)
+        return await ask(peer, call, timeout)
+
+    async def main():
+        async with gateway_here(cluster) as gateway:
+            await mended(gateway)
+            await gateway.catalog.checkpoint()  # A replayed change gets a second look.
+        monkeypatch.setattr(Peer, "ask", record)
+        async with gateway_here(cluster) as gateway:
+            await until(lambda: asked.count(Inventory(unsettled=True)) == 4)
+            await mended(gateway)
+
+    asyncio.run(main())
+    assert not [c for c in asked if isinstance(c, InspectShard | FillShard) or c == Inventory()]

@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from cubelake.errors import Unavailable
+from cubelake.errors import StorageFull, Unavailable
 from cubelake.gateway.upkeep.decisions import growth
 from cubelake.gateway.writing.placing.volumes import quickest
 from cubelake.layout import ReplicatedLayout
@@ -79,6 +79,19 @@ def test_a_home_stays_in_three_domains():
     site = PaperSite(12, domains=3)
     for number in write(site, 1, 200)[0]:
         assert len({node.domain for node in site.nodes.holding(site.holders(number))}) == 3
+
+
+@pytest.mark.parametrize(("trouble", "error"), [("down", Unavailable), ("full", StorageFull)])
+def test_no_step_is_saved_in_one_domain_of_several(trouble, error):
+    site = PaperSite(9, domains=3)
+    others = [node for node in site.nodes.all.values() if node.domain != "rack0"]
+    for node in others:
+        node.shun()
+    assert len({node.domain for node in site.choose(1).values()}) > 1
+    for node in others:
+        node.up, node.vitals.free = trouble != "down", 0
+    with pytest.raises(error):
+        site.choose(1)
 
 
 @pytest.mark.parametrize("trouble", ["down", "shunned", "lagging", "draining", "fuller", "busy"])

@@ -121,6 +121,7 @@ class Janitor:
             self.repairer.stripes.moves.clear()
             self.repairer.short.clear()
             self.repairer.losses.clear()
+            self.repairer.survey.clear()
             self.repairer.worklist.clear()
             self.reclaimer.worklist.clear()
             self.strays.worklist.clear()
@@ -129,6 +130,7 @@ class Janitor:
         if view is not self._view:
             self._take_over(view)
         await self._watch_nodes(view)
+        self.repairer.survey.look()
         await self._watch_volumes(view)
         if self._gateways.siblings_agree():
             await self._forget_removed(view)

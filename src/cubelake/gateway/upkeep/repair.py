@@ -18,6 +18,7 @@ from cubelake.gateway.upkeep.losses import LossRecord
 from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.strays import Strays
+from cubelake.gateway.upkeep.survey import LossSurvey
 from cubelake.gateway.upkeep.worklist import Worklist
 from cubelake.host.process import Background
 from cubelake.layout import ReplicatedLayout, SealedLayout
@@ -46,13 +47,14 @@ class Repairer:
         review: Callable[..., None],
     ) -> None:
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
-        self._locator = locator
+        self._locator, self._reader = locator, reader
         self._reclaimer = reclaimer
         self._strays = strays
         self.losses = LossRecord()
         self.stripes = StripeRepairer(catalog, nodes, locator, reader, strays, self.losses, review)
         workers = WORKERS_A_NODE * len(section.nodes)
         self.worklist = Worklist(self._repair, workers, background)
+        self.survey = LossSurvey(nodes, locator, background, self._count_lost)
         self.short: OrderedDict[int, None] = OrderedDict()  # volumes that may want a disk
         # A later commit may name fields that a holder took, and lost, before the repair.
         self.repaired_while_open: set[int] = set()
@@ -75,6 +77,16 @@ class Repairer:
                 log.info("copying volume %d to %s", number, ", ".join(added))
             await self._catalog.propose(record)
         return await self._fill(number)
+
+    async def _count_lost(self, number: int) -> None:
+        """Repair then has the last word, in case it has mended something meanwhile."""
+        layout = self._locator.layout_of(number)
+        if isinstance(layout, SealedLayout):
+            await self.stripes.count_lost(number)
+        elif layout:
+            lost = await self._reader.count_lost(number)
+            self.losses.note(number, [lost] * len(layout.disks), all_asked=True)
+        self.worklist.add([number])
 
     async def _fill(self, number: int) -> bool:
         layout, health, nodes = (

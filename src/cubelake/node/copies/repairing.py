@@ -117,6 +117,7 @@ class CopyRepairer:
         self._credentials = credentials
         self._settings = settings
         self._turn = asyncio.Lock()  # One fetch at a time makes the rate the node's.
+        self._checking_turn = asyncio.Lock()  # Apart, so that no repair waits behind a check.
         self._filling: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
 
     async def fill(self, call: Fill) -> int:
@@ -158,7 +159,7 @@ class CopyRepairer:
             if not await asyncio.to_thread(volume.table_matches_disk):
                 await asyncio.to_thread(volume.write_table_again)
             for batch in batches(held):
-                async with self._turn:
+                async with self._checking_turn:
                     await asyncio.to_thread(read_verified, self._disk, volume, batch)
                     await asyncio.sleep(table.sizes(batch).sum() / self._settings.repair_rate)
         damaged = np.isin(address_keys(held), list(self._disk.damage.get(call.volume, ())))

@@ -27,13 +27,14 @@ READ_BACK_BLOCKS = 512  # in one turn of a thread
 class ShardRepairer:
     def __init__(self, disk: Disk, store: ShardStore, peers: Peers, settings: Settings) -> None:
         self._disk, self._store, self._peers = disk, store, peers
-        self._batches, self._rate = asyncio.Semaphore(BATCHES_AT_ONCE), Rate(settings.repair_rate)
+        # Apart, so that no repair waits behind a check.
+        self._repairing, self._checking = _Pace(settings.repair_rate), _Pace(settings.repair_rate)
         self._filling: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
 
     async def inspect(self, call: InspectShard) -> ShardReport:
         if call.reread and (shard := await asyncio.to_thread(self._store.get, call.stripe)):
             for batch in _all_blocks(shard.info):
-                async with self._turn(_size(shard.info, batch)):
+                async with self._checking.turn(_size(shard.info, batch)):
                     await asyncio.to_thread(self._store.check, shard, batch)
         return await asyncio.to_thread(self._store.report, call.stripe)
 
@@ -111,14 +112,20 @@ class ShardRepairer:
             shard.mend(blocks[got.sound], b"".join(parts))
 
     async def _get(self, group: StripeGroup, info: ShardInfo, blocks: Ints) -> Got:
-        async with self._turn(_size(info, blocks)):
+        async with self._repairing.turn(_size(info, blocks)):
             got = await group.get(info.index, file.block_ranges(info, blocks))
         self._disk.counters["repaired_bytes"] += len(got.data)
         return got
 
+
+class _Pace:
+    """The rate, and the memory, are the node's, however many stripes it has been given."""
+
+    def __init__(self, bytes_a_second: float) -> None:
+        self._batches, self._rate = asyncio.Semaphore(BATCHES_AT_ONCE), Rate(bytes_a_second)
+
     @contextlib.asynccontextmanager
-    async def _turn(self, size: int) -> AsyncIterator[None]:
-        """The rate, and the memory, are the node's, however many stripes it has been given."""
+    async def turn(self, size: int) -> AsyncIterator[None]:
         async with self._batches:
             await self._rate.wait_for(size)
             yield

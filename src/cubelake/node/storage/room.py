@@ -30,9 +30,9 @@ class Reserves(NamedTuple):
     @classmethod
     def of(cls, config: LakeConfig, site: str) -> "Reserves":
         """A site with a spare failure domain keeps room to take over any one domain's data."""
-        nodes = config.sites[site].nodes
-        domains = len({node.domain or node.name for node in nodes})
-        domains = len(nodes) if domains == 1 else domains
+        section = config.sites[site]
+        domains = len(set(map(section.domain_of, section.nodes)))
+        domains = len(section.nodes) if domains == 1 else domains
         return cls(config.settings.volume_bytes, 1 / domains if domains >= SPARE_FROM else 0.0)
 
     def divide(self, used: int, free: int, largest_stripe: int) -> Room:

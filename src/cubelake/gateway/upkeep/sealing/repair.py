@@ -133,11 +133,9 @@ class StripeRepairer:
         self, number: int, layout: SealedLayout, faults: list[int | None], *, enough: bool
     ) -> None:
         """Only reading its fields tells which of them lost blocks took with them."""
-        volume = self._catalog.view.volumes.get(number)
         self._losses.note_faulty(number, sum(count != 0 for count in faults))
-        inside = [n for n in (volume.stripe.volumes if volume and volume.stripe else ()) if n]
         if enough and not any(faults):
-            for member in inside if self._counted.pop(number, None) else ():
+            for member in self._members(number) if self._counted.pop(number, None) else ():
                 self._losses.note_lost(member, number, 0)
             return
         all_asked = all(node.up for node in self._nodes.holding(layout.disks))
@@ -146,10 +144,19 @@ class StripeRepairer:
             and self._locator.knows_all(layout)
             and self._counted.get(number) != (faults, enough)
         ):
-            for member in inside:
+            for member in self._members(number):
                 await self._strays.adopt_copies(member)
-                self._losses.note_lost(member, number, await self._reader.count_lost(member))
+            await self.count_lost(number)
             self._counted[number] = faults, enough
+
+    async def count_lost(self, number: int) -> None:
+        for member in self._members(number):
+            self._losses.note_lost(member, number, await self._reader.count_lost(member))
+            self._counted.setdefault(number, True)
+
+    def _members(self, number: int) -> list[int]:
+        volume = self._catalog.view.volumes.get(number)
+        return [n for n in (volume.stripe.volumes if volume and volume.stripe else ()) if n]
 
 
 def _best_source(index: int, found: dict[str, int], reports: dict[str, ShardReport]) -> str | None:
