@@ -8,7 +8,7 @@ import numpy as np
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
 from cubelake.protocol.answer import SeriesRows, SiteResult
-from cubelake.query import Cadence, Timing, VariableIndex, judge, parse_request
+from cubelake.query import Schedule, Timing, VariableIndex, judge, parse_request
 
 SIMULATION = {"class": "d1", "dataset": "climate-dt", "activity": "baseline", "experiment": "hist"}
 SIMULATION |= {
@@ -35,7 +35,7 @@ def report(name, work, repeats):
 
 def share_of(site, variables, moments):
     series = [SeriesRows(v, "run", 0, 1, 0, 0) for v in variables]
-    return SiteResult(site, series, [moments.pack(), b""], [Cadence.of(moments).pack()])
+    return SiteResult(site, series, [moments.pack(), b""], [Schedule.of(moments).pack()])
 
 
 def index_of(variables):
@@ -86,8 +86,12 @@ def main():
     report("judge a million random gaps", lambda: judge(ages, holed, {}), 3)
     listed = judge(ages, holed, {}).missing
     print(f"  {sum(m.count for m in listed):,} keys in {len(listed)} entries")
-    held = Cadence.of(days).pack()
-    report("add a step to a cadence", lambda: Cadence.unpack(held).merge(Cadence.of(days[:1])), 500)
+    held = Schedule.of(days).pack()
+    report(
+        "add a step to a schedule",
+        lambda: Schedule.unpack(held).with_steps(Schedule.of(days[:1])),
+        500,
+    )
 
 
 if __name__ == "__main__":

@@ -115,14 +115,18 @@ def test_times_are_spelled_out_for_a_silent_site_only_if_they_hold_every_step(ma
     lake = cluster.connect("kestrel")
     for expver in ("0011", "0012"):
         lake.ingest([analysis(hour, expver=expver) for hour in range(0, 600, 120)])
+    forecast = {"class": "od", "type": "fc"}
+    lake.ingest([analysis(hour, **forecast, step=step) for hour in (0, 12) for step in (0, 6)])
     lake.simulations()
-    lake.ingest(analysis(492, expver="0012"))  # too little news for its cadence to be told again
+    lake.ingest(analysis(492, expver="0012"))  # so that no cross product holds its times
     cluster.kill(*cluster.names(site="orca"))
     eventually(lambda: lake.simulations().partial)
     [regular], [irregular] = (in_detail(lake, own).parameters for own in ("0011", "0012"))
     assert regular.times == {"date": "20200101/to/20200121/by/5", "time": "0000", "step": "0"}
     assert regular.periods == ["month", "season", "year"]
     assert irregular.times == {}
+    [noon] = in_detail(lake, "class=od time=1200").parameters
+    assert noon.times == {"date": "20200101", "time": "1200", "step": "0/6"}
     window = {"expver": "0011", "valid": "2020-01-02/to/2020-01-21T00:00", "match": "exact"}
     request = in_detail(lake, "0011").keys | {"param": "2t", "levtype": "sfc"} | window
     request |= {name: values[0] for name, values in regular.keys[0].items()}

@@ -369,3 +369,10 @@ def test_a_place_comes_back_as_the_lake_fills_it(http):
     assert max(x for x, _ in across) - min(x for x, _ in across) == 20
     assert len(place([[0, 0], [9, 9], [9, 0], [0, 9]])) == 2  # a bow tie
     assert place([[0, 0], [9, 9], [0, 0]]) == []
+
+
+def test_one_length_of_period_is_complete(page):
+    choose_only(page, "kwbc")
+    page.get_by_label("period").select_option("6h")
+    assert values(page) == shown(*map(rain, ["0-6", "6-12", "12-18", "18-24"]))
+    expect(page.locator("#notice")).to_be_hidden()

@@ -2,17 +2,18 @@
 
 from dataclasses import dataclass, field
 from datetime import datetime, timedelta
+from functools import reduce
 
 import msgspec
 import numpy as np
 
 from cubelake.model.field import Variable
 from cubelake.model.moments import EPOCH, Moments
-from cubelake.protocol.answer import Context, SeriesRows, SiteResult
+from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.protocol.api import Sighting
-from cubelake.query import Cadence, Request, VariableIndex, judge, parse_request
+from cubelake.query import Request, Schedule, VariableIndex, judge, parse_request
 from cubelake.query.joins import joined
-from cubelake.query.parse.schedules import read_schedule, schedule_of
+from cubelake.query.parse.schedules import declarations_for, read_schedule
 
 NAMES = {"167": "2t", "130": "t", "228": "tp", "228228": "tp", "151": "msl"}
 
@@ -51,11 +52,14 @@ class Site:
     index: VariableIndex = field(default_factory=VariableIndex)
     held: list = field(default_factory=list)
 
-    def add(self, variable, live, expired=(), schedule=None):
+    def add(self, variable, live, expired=(), schedule=None, in_turn=False):
+        """As one upload, or `in_turn` as one for each step."""
         self.index.add(len(self.held), variable)
-        cadence = Cadence.of(as_moments([*live, *expired]))
+        uploads = [[step] for step in [*expired, *live]] if in_turn else [[*live, *expired]]
+        shown = (Schedule.of(as_moments(upload)) for upload in uploads)
+        cadence = reduce(Schedule.with_steps, shown, Schedule())
         if schedule:
-            cadence = cadence.declaring(schedule_of(read_schedule(schedule), variable))
+            cadence = cadence.declaring(declarations_for(read_schedule(schedule), variable, 1))
         self.held.append((variable, as_moments(live), as_moments(expired), cadence.pack()))
 
     def site_result(self, request):
@@ -68,11 +72,11 @@ class Site:
                 moments = moments[(moments.base >= low) & (moments.base <= high)]
                 mask = request.mask(request.timing(variable), moments)
                 site_result.timelines.append((moments if mask is None else moments[mask]).pack())
+            site_result.timelines.append(live[np.array([0, -1])].pack() if len(live) else b"")
             variable, *origin = joined(request, variable)
             site_result.series.append(
-                SeriesRows(variable, f"s{number}", at, at + 1, at // 2, 0, at // 2, *origin)
+                SeriesRows(variable, f"s{number}", at, at + 1, at // 3, 0, -1, *origin, at + 2)
             )
-            site_result.contexts.append(Context(live.pack() + expired.pack(), b""))
             site_result.cadences.append(cadence)
         return site_result
 
@@ -84,11 +88,21 @@ class Lake:
     def __init__(self):
         self.sites = {name: Site(name) for name in ("kestrel", "orca", "lynx")}
 
-    def add(self, variable, live, expired=(), site="kestrel", schedule=None):
-        self.sites[site].add(variable, live, expired, schedule)
+    def add(self, variable, live, expired=(), site="kestrel", **options):
+        self.sites[site].add(variable, live, expired, **options)
         return self
 
-    def ask(self, raw, down=(), *, heard=True, listing=False):
+    def declare(self, text):
+        """For every variable, and after whatever was declared before."""
+        for site in self.sites.values():
+            for at, (variable, live, expired, packed) in enumerate(site.held):
+                before = Schedule.unpack(packed)
+                later = before.declared.last_issued + 1
+                after = before.declaring(declarations_for(read_schedule(text), variable, later))
+                site.held[at] = variable, live, expired, after.pack()
+        return self
+
+    def ask(self, raw, down=(), *, heard=True, listing=False, whole=False):
         """The keys delivered, and the verdict."""
         packed = msgspec.msgpack.encode(parse_request(raw))
         request = msgspec.msgpack.decode(packed, type=Request)
@@ -96,7 +110,7 @@ class Lake:
             n: site.site_result(request) for n, site in self.sites.items() if n not in down
         }
         silent = {name: self.sites[name].sightings() if heard else [] for name in down}
-        verdict = judge(request, list(site_results.values()), silent, listing=listing)
+        verdict = judge(request, list(site_results.values()), silent, listing=listing, whole=whole)
         omitted = {(o.site, o.series): o.rows for o in verdict.omitted}
         keys = []
         for name, site_result in site_results.items():

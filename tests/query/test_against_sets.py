@@ -11,7 +11,8 @@ import pytest
 
 from cubelake.errors import BadRequest
 from cubelake.model.moments import EPOCH
-from tests.query.lake import Lake, variable
+from cubelake.query import Schedule
+from tests.query.lake import Lake, as_moments, variable
 
 SITES = ("kestrel", "orca", "lynx")
 START = datetime(2020, 2, 25)
@@ -72,6 +73,10 @@ def random_lake(random):
         lake.add(held, moments[cut:], moments[:cut], site)
         live[site] |= {who + when for when in times[cut:]}
         expired[site] |= {who + when for when in times[:cut]}
+    held = [(site, at, *own) for site in lake.sites.values() for at, own in enumerate(site.held)]
+    for site, at, one, readable, gone, _ in held:  # The model knows one schedule a variable.
+        steps = {m for _, _, other, a, b, _ in held if other == one for m in a.pairs() + b.pairs()}
+        site.held[at] = one, readable, gone, Schedule.of(as_moments(steps)).pack()
     return lake, live, expired
 
 
@@ -94,6 +99,24 @@ def matches(asked, key):
     return all(asked[n] == "all" or value in asked[n] for n, value in zip(NAMES, key, strict=True))
 
 
+def stride_of(values):
+    return reduce(gcd, [value - min(values) for value in values])
+
+
+def scheduled(keys):
+    """Every key of one variable's even spacing. Runs at one time of day are equally long."""
+    who, first = min(keys)[:2], min(keys)[2:4]
+    days = stride_of([key[2] for key in keys]) or 1
+    hours = stride_of([24 * key[2] + key[3] for key in keys]) or 24
+    hours = hours if 24 % hours and hours % 24 else gcd(hours, 24)
+    return {
+        (*who, day, hour, step)
+        for day, hour in product(range(first[0], 12, days), range(24))
+        if (24 * (day - first[0]) + hour - first[1]) % hours == 0
+        for step in {key[4] for key in keys}
+    }
+
+
 def flatten(key):
     return tuple(read(name, key[name]) for name in NAMES)
 
@@ -113,24 +136,30 @@ def test_missing_keys_are_exactly_those_asked_and_not_delivered(seed):
         def cell(key, asked=asked):
             return tuple("all" if asked[n] == "all" else v for n, v in zip(NAMES, key, strict=True))
 
-        due, strangers = set(), set()
+        due, strangers, holes = set(), set(), set()
         for who in product(asked["model"], asked["param"]):
+            own = {key for key in known if key[:2] == who}
             dates = asked["date"]
             if isinstance(dates, range):
-                held = sorted({key[2] for key in known if key[:2] == who})
-                if not held:
+                if not own:
                     strangers.add(who)
                     continue
-                stride = reduce(gcd, [day - held[0] for day in held]) or 1
-                usual = 2 * sum(day + stride in held for day in held) >= len(held) - 1
-                stride = stride if usual and held[-1] - held[0] >= 4 * stride else 1
+                held = sorted({key[2] for key in own})
+                stride = stride_of(held) or 1
+                usual = 2 * sum(day + stride in held for day in held[:8]) >= len(held[:9]) - 1
+                span = max(own)[2] - min(own)[2] + (max(own)[3] - min(own)[3]) / 24
+                stride = stride if usual and span >= 4 * stride else 1
                 dates = [day for day in dates if (day - held[0]) % stride == 0]
             axes = [["all"] if v == "all" else v for v in (dates, asked["time"], asked["step"])]
             due |= {who + when for when in product(*axes)}
-        unmet = due - set(map(cell, delivered))
-        expected = {(key, "expired") for key in gone if cell(key) in unmet}
+            readable = {key for site in up for key in live[site] if key[:2] == who}
+            if readable and "all" in asked.values():
+                inside = {key for key in scheduled(own) if min(readable) < key < max(readable)}
+                holes |= {key for key in inside - delivered if matches(asked, key)}
+        unmet = due - set(map(cell, delivered | holes))
+        expected = {(key, "expired") for key in gone if cell(key) in unmet or key in holes}
         expected |= {(key, "unreachable") for key, _ in expected if down}
-        lacking = unmet - set(map(cell, gone))
+        lacking = (unmet - set(map(cell, gone))) | (holes - gone)
         expected |= {(key, "unreachable" if down else "absent") for key in lacking}
 
         keys, verdict = lake.ask(raw, down)

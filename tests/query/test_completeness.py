@@ -1,7 +1,6 @@
-"""What is due is declared, or shown by siblings and a settled cadence. Else nothing is whole."""
+"""What is due comes from the schedule, and from the other members and levels."""
 
 from itertools import product
-from random import Random
 
 import pytest
 from msgspec.structs import replace
@@ -41,7 +40,7 @@ def test_a_member_is_held_to_the_levels_of_its_siblings(members, levels, held):
     assert missing(ensemble(), raw) == []
     lake = ensemble({(2, 500): held})
     assert missing(lake, raw, "number", "levelist", "date") == [("2", "500", "20000110")]
-    assert "declare a schedule" in lake.ask(raw)[1].hints[-1]
+    assert "other members and levels" in lake.ask(raw)[1].hints[0]
 
 
 def test_a_member_is_held_to_the_times_of_its_siblings():
@@ -67,13 +66,6 @@ def test_a_level_or_member_that_begins_later_spoils_nothing_before():
     lake = ensemble().add(variable(number=1, levelist=700), every("2000-03-01", 5))
     lake.add(variable(number=4, levelist=500), every("2000-03-01", 5))
     assert missing(lake, "number=all, levelist=250/to/850, date=20000101/to/20000131") == []
-
-
-def test_steps_thin_out_only_with_those_of_the_other_parameters():
-    lake = Lake().add(variable(RUNS), forecast("2000-01-01", [0, 6, 12, 18, 24, 36, 48]))
-    lake.add(variable(RUNS, param=151), forecast("2000-01-01", range(0, 49, 6)))
-    lake.add(variable(RUNS, param=228), forecast("2000-01-01", range(0, 49, 12)))
-    assert missing(lake, "param=all, step=0/to/48", "param", "step") == [("167", "30/42")]
 
 
 YEARLY = [(seconds(f"{year}-01-01"), 0) for year in range(2000, 2012)]
@@ -104,65 +96,6 @@ def test_periods_that_fill_their_stride_need_no_repeating():
     assert missing(januaries, "year=2000, month=1/to/12", "month") == [("2/to/12/by/1",)]
     ends = Lake().add(variable(RUNS), forecast("2000-01-01", [0, 240]))
     assert missing(ends, "step=0/to/240", "step") == [("24/to/216/by/24",)]
-
-
-@pytest.mark.parametrize("site", ["kestrel", "orca"])
-@pytest.mark.parametrize(("before", "after"), [(24, 6), (6, 24), (3, 1), (24, 168), (168, 24)])
-def test_a_cadence_may_change_along_a_run(before, after, site):
-    first = every("2000-01-01", 70 * 24 // before, hours=before)
-    second = every("2000-03-11", 70 * 24 // after, hours=after)
-    lake = Lake().add(variable(), first).add(variable(), second, site=site)
-    for dates in ("20000101/to/20000131", "20000401/to/20000430", "20000101/to/20000512"):
-        for time in (HOURS, "time=all", "time=0"):
-            assert missing(lake, f"date={dates}, {time}") == []
-    assert missing(lake, "valid=2000-02-01/to/2000-04-01") == []
-    assert missing(lake, "date=20000501/to/20000601, time=all")
-    holed = Lake().add(variable(), first[:5] + first[6:]).add(variable(), second, site=site)
-    assert missing(holed, f"date=20000101/to/20000301, {HOURS}")
-
-
-def test_a_time_that_is_listed_is_due_whatever_the_cadence():
-    lake = Lake().add(variable(), JANUARY + every("2000-02-01", 40, hours=6))
-    assert missing(lake, "date=20000101/to/20000102, time=0/6", "time") == [("0600",)]
-    assert missing(lake, "date=20000101/to/20000110") == []
-    with pytest.raises(BadRequest, match="leaves out time"):
-        lake.ask("date=20000101/to/20000202")
-
-
-def test_a_spell_of_fewer_fields_is_a_gap():
-    def thinned(days):
-        hourly = every("2000-01-01", 90 * 4, hours=6)
-        gone = set(every("2000-02-01", days * 4, hours=6)) - set(every("2000-02-01", days))
-        return Lake().add(variable(), sorted(set(hourly) - gone))
-
-    for days in 10, 14, 31:
-        assert missing(thinned(days), f"date=20000202/to/20000208, {HOURS}")
-    assert not missing(thinned(40), f"date=20000202/to/20000208, {HOURS}")
-    assert missing(thinned(29), f"date=20000101/to/20000330, {HOURS}")
-
-
-@pytest.mark.parametrize("seed", range(40))
-def test_later_output_never_spoils_an_answer(seed):
-    random, times, start = Random(seed), [], seconds("2000-01-01")
-    asked = []
-    for _ in range(4):
-        stride = 3600 * random.choice([1, 3, 6, 12, 24, 48])
-        times += [(start + n * stride, 0) for n in range(random.choice([6, 20, 100, 400]))]
-        start = times[-1][0] + random.choice([stride, stride, 86400, 3 * stride])
-        lake = Lake().add(variable(), times)
-        assert [raw for raw in asked if missing(lake, raw)] == []
-        for _ in range(10):
-            ends = [variable().key_at(*pair) for pair in sorted(random.sample(times, 2))]
-            raw = "valid=" + "/to/".join(f"{key['date']}T{key['time']}" for key in ends)
-            asked += [] if missing(lake, raw) else [raw]
-    assert asked
-
-
-def test_later_runs_with_more_steps_spoil_nothing():
-    early = [pair for day in (1, 2) for pair in forecast(f"2000-01-0{day}", range(0, 25, 6))]
-    lake = Lake().add(variable(RUNS), early + forecast("2000-01-03", range(49)))
-    assert missing(lake, "date=20000101/20000102, step=0/to/24") == []
-    assert missing(lake, "date=20000102/20000103, step=0/to/24", "date") == [("20000102",)]
 
 
 @pytest.mark.parametrize(
@@ -206,6 +139,7 @@ def test_a_schedule_names_members_that_no_site_has_yet():
         ("hours=6", "none of the keys"),
         ("date=20000101/to/20001231", "nothing says when"),
         ("every=6h, time=0/12", "not both"),
+        ("irregular, step=0/6", "no `time` or `step`"),
     ],
 )
 def test_a_bad_schedule_is_refused(schedule, cause):

@@ -5,8 +5,7 @@ from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
 from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.protocol.delivery import deliveries
-from cubelake.query import Verdict, parse_request
-from cubelake.query.completeness.cadence import Cadence
+from cubelake.query import Schedule, Verdict, parse_request
 from cubelake.query.completeness.gaps import Gap, with_gaps
 
 
@@ -40,7 +39,7 @@ def test_what_one_site_cannot_read_is_also_unreachable_at_a_silent_one():
     site_result = SiteResult(
         "orca", [SeriesRows(Variable(key, ("date",)), "a", 1, 0, 0, 0)], [b"", days]
     )
-    site_result.rows, site_result.cadences = {"g": 2}, [Cadence.of(Moments.unpack(days)).pack()]
+    site_result.rows, site_result.cadences = {"g": 2}, [Schedule.of(Moments.unpack(days)).pack()]
     gaps = {"orca": [Gap("g", np.array([1, 1]).tobytes(), "unreachable")]}
     request = parse_request({"param": "167", "date": "19700101/19700102"})
     ruling = rule(

@@ -84,7 +84,8 @@ def test_overlapping_runs_are_held_to_each_other_but_not_past_the_ends():
     assert outcome(growing, "2000-01-06") == (0, {"absent": 1})
     holed = Lake().add(variable(RUNS), moments[:4] + moments[5:])
     assert outcome(holed, "2000-01-03") == (2, {"absent": 1})
-    assert outcome(holed, "2000-01-03", ", date=all, time=all, step=all") == (2, {})
+    assert outcome(holed, "2000-01-03", ", date=all, time=all, step=all") == (2, {"absent": 1})
+    assert outcome(holed, "2000-01-04", ", date=all, time=all, step=all") == (2, {})
     newest_holed = Lake().add(variable(RUNS), moments[:7] + moments[8:])
     assert outcome(newest_holed, "2000-01-04") == (1, {"absent": 1})
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.records import MoveCursor, NoteRivals, Owner, Restart
-from cubelake.catalog.rules import filling, forgetting
+from cubelake.catalog.rules import filling, forgetting, scheduling
 from cubelake.catalog.simulations import changes, cursors, hiding, numbering, projects, recording
 from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.simulations.changes import Change, WholeLog
@@ -371,14 +371,16 @@ class View(StorageView):
         for group in groups.values():
             if not (streams := tuple(s for s in group[0].streams if self.may_see(s.source))):
                 continue
-            if self.as_of is not None:
+            sees_all = len(streams) == len(group[0].streams)
+            if self.as_of is not None and any(s.changed > self.as_of for s in streams):
                 streams = tuple(then for s in streams if (then := s.as_of(self.as_of)).last)
-            elif len(streams) == len(group[0].streams):
+            elif sees_all:
                 narrowed += group
                 continue
             numbers = [match.number for match in group]
             held = {n for s in streams for own in s.alike(numbers) if _has_any(s, own) for n in own}
-            cadences = hiding.cadences(sorted(held), streams)
+            recorded = {number: known.cadence for number, known, _ in group if number in held}
+            cadences = scheduling.as_it_was(recorded, streams, sees_all)
             narrowed += [
                 Match(number, replace(known, cadence=cadences[number]), streams)
                 for number, known, _ in group

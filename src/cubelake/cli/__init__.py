@@ -22,6 +22,7 @@ COMMANDS = {
     "subscribe": "data.subscribe:subscribe",
     "extend": "data.ingest:extend",
     "withdraw": "data.ingest:withdraw",
+    "declare": "data.declare:declare",
     "publish": "data.projects:publish",
     "quota": "data.projects:quota",
     "seal": "operating.seal:seal",

@@ -37,6 +37,7 @@ def connect(
         if not (folder / "lake.yaml").is_file():
             raise BadRequest(f"{address} is neither an http(s):// URL nor a local cluster's folder")
         config = load_config(folder / "lake.yaml")
+        address = str(folder.resolve())
         if not token and os.access(folder / "token", os.R_OK):
             token = (folder / "token").read_text()
         if not authority and config.tls:
@@ -44,5 +45,5 @@ def connect(
         gateways = Endpoints(given_or_set(token), authority, timeouts)
         gateways.adopt(config.urls())
         gateways.entry = next(iter(config.sites))
-    gateways.entry = gateways.site_named(site)
+    gateways.entry, gateways.address = gateways.site_named(site), address
     return Lake(gateways, memory_limit)

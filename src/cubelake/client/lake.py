@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from cubelake.client.inputs.requests import RequestLike, encode_query
+from cubelake.client.inputs.requests import RequestLike, encode_query, schedule_text
 from cubelake.client.net.gateways import Endpoints, Recipe, target
 from cubelake.client.net.tokens import checked_token
 from cubelake.client.progress import Progress, reporting
@@ -29,6 +29,8 @@ from cubelake.client.write.step import Step
 from cubelake.host.extras import naming_extras
 from cubelake.protocol.api import (
     Cost,
+    Declaration,
+    Declared,
     Extended,
     Extension,
     Listing,
@@ -184,10 +186,14 @@ class Lake:
         partial: bool = False,
         *,
         as_of: str | None = None,
+        whole: bool = False,
     ) -> Keys:
-        """Every stored key that matches. A key left out of the selector matches anything."""
+        """Every stored key that matches. A key left out of the selector matches anything.
+
+        With `whole`, a hole between a series' first and last live step counts as missing.
+        """
         query = encode_query(selector or {}, partial, as_of=as_of)
-        return self._gateways.read_frames("/v1/keys", query, Keys)
+        return self._gateways.read_frames(target("/v1/keys", whole=whole or None), query, Keys)
 
     def simulations(self, search: str | None = None, *, name: str | None = None) -> Simulations:
         """What exists, where, and until when. `search` takes words, and key=value.
@@ -305,6 +311,16 @@ class Lake:
         """Take steps, or all of a named simulation, out of answers. Snapshots still read them."""
         withdrawal = Withdrawal(self._as_name(selector) or jsonable(selector), reason)
         return self._gateways.json(Withdrawn, "POST", "/v1/withdrawals", withdrawal, self.site)
+
+    def declare(self, simulation: str | Mapping[str, Any], schedule: Any) -> Declared:
+        """Say when a stored simulation, given by its name or a selector, was meant to write.
+
+        `schedule` is as for `ingest`, and replaces what was inferred or declared for its dates.
+        With "irregular", nothing is due. It holds at every site.
+        """
+        named = self._as_name(simulation) or jsonable(simulation)
+        order = Declaration(named, schedule_text(schedule))
+        return self._gateways.json(Declared, "POST", "/v1/schedules", order, self.site)
 
     def publish(self, simulation: str | Mapping[str, Any]) -> Published:
         """Let every reader see a project's simulation, by its name or a selector, for good."""

@@ -25,6 +25,7 @@ from cubelake.gateway.reading.site_reads import SiteReads
 from cubelake.gateway.simulations.amending import Amender
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.simulations.reconciling import Reconciler
+from cubelake.gateway.simulations.schedules import Declarer
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.storage import open_storage
 from cubelake.gateway.upkeep.catalog.enrolment import enrol_disks
@@ -88,6 +89,7 @@ class Gateway:
         self.spreader = spreader = Spreader(catalog, nodes, gateways, asker)
         comparer = Comparer(catalog, gateways, routes, reader, settings)
         self.amender = Amender(catalog, nodes, routes)
+        self.declarer = Declarer(catalog, nodes, routes, spreader)
         volumes = Volumes(catalog, nodes, gateways, settings)
         restorer = Restorer(catalog, nodes, locator, volumes)
         committer = Committer(catalog, nodes, reader, comparer, restorer)
@@ -122,7 +124,7 @@ class Gateway:
             SealNow: self._seal_now,
         }
         answering = siblings, reads, self._logs, comparer, spreader, self.amender, self.access
-        for part in *answering, Summarizer(catalog):
+        for part in *answering, self.declarer, Summarizer(catalog):
             routes.handlers |= part.handlers
 
     def start(self) -> None:

@@ -10,7 +10,6 @@ A reduced answer has a Basis, and Partials for values. A later Basis replaces al
 import functools
 import struct
 from collections.abc import Callable
-from typing import NamedTuple
 
 import msgspec
 
@@ -63,16 +62,10 @@ class SeriesRows(msgspec.Struct, array_like=True, omit_defaults=True):
     expired: int  # in SiteResult.timelines: the moments asked for that have expired
     cadence: int  # in SiteResult.cadences
     row: int  # the first
-    context: int = -1  # in SiteResult.contexts
+    unused: int = -1  # keeps the places that the later fields have in format 2
     precedence: int = 0  # under `join`: of two series that hold a time, the lower is taken
     own_keys: dict[str, str] | None = None  # under `join`: the stored values that it replaced
-
-
-class Context(NamedTuple):
-    """Packed moments, in any order, at and around the times asked. Expired ones count."""
-
-    own: bytes  # of a variable, in all its streams
-    others: bytes  # of those streams, where the variable lacks some
+    ends: int = 0  # in SiteResult.timelines: its first and last live step at the site, or 0
 
 
 class Reach(msgspec.Struct, array_like=True):
@@ -91,8 +84,7 @@ class SiteResult(msgspec.Struct, tag="share"):
     site: str
     series: list[SeriesRows] = []
     timelines: list[bytes] = []  # Moments.pack()
-    cadences: list[bytes] = []  # Cadence.pack(), of all that the series ever held
-    contexts: list[Context] = []
+    cadences: list[bytes] = []  # Schedule.pack()
     holes: list[Sighting] = []  # members or levels that are not stored, though siblings are
     rows: dict[str, int] = {}  # of each grid's matrix, by gridspec
     cells: dict[str, Cells] = {}  # by gridspec; empty unless values follow

@@ -1,5 +1,7 @@
 """The JSON bodies of the HTTP API. Times are seconds since 1970, UTC."""
 
+import re
+import shlex
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -8,7 +10,14 @@ from cubelake.errors import Missing
 from cubelake.model.field import Variable
 
 IDEMPOTENCY_KEY = "Idempotency-Key"  # a header that is the same in every attempt at an upload
+DECLARE_COMMAND = "cubelake declare"
 EventKind = Literal["step", "backfill", "withdrawn"]
+
+
+def with_address(message: str, lake: str) -> str:
+    """Makes the commands that a refusal offers name the lake by that folder or URL."""
+    command = rf"^(  {DECLARE_COMMAND}) ('[^']*'|\S+)"
+    return re.sub(command, lambda it: f"{it[1]} {shlex.quote(lake)}", message, flags=re.MULTILINE)
 
 
 class Query(msgspec.Struct, forbid_unknown_fields=True):
@@ -48,6 +57,15 @@ class StepReceipt(msgspec.Struct):
     expires: float | None = None  # the expiry in force
 
 
+class RunSchedule(msgspec.Struct):
+    """When some parameters of a simulation are due. `schedule` is worded as `declare` takes it."""
+
+    simulation: str
+    params: list[str]
+    schedule: str
+    declared: bool  # by a writer, for any of its dates. Otherwise it was inferred from the steps.
+
+
 class Receipt(msgspec.Struct):
     site: str
     steps: list[StepReceipt] = []
@@ -55,6 +73,7 @@ class Receipt(msgspec.Struct):
     fields: int = 0
     bytes: int = 0
     lighter_gateway: str | None = None  # a URL for this writer's next steps
+    schedules: list[RunSchedule] = []  # as this site has recorded them
 
 
 class Extension(msgspec.Struct, forbid_unknown_fields=True):
@@ -88,6 +107,18 @@ class Withdrawn(msgspec.Struct):
     steps: int
     simulations: list[str]
     sites: list[str]
+
+
+class Declaration(msgspec.Struct, forbid_unknown_fields=True):
+    """Say when a stored simulation was meant to write, in place of what was inferred."""
+
+    simulation: str | dict[str, Any]  # its name or a selector
+    schedule: str | dict[str, Any] | list[Any]
+
+
+class Declared(msgspec.Struct):
+    schedules: list[RunSchedule]  # as they now stand
+    waiting: list[str]  # the sites that could not be reached, and will learn of it later
 
 
 class Publication(msgspec.Struct, forbid_unknown_fields=True):

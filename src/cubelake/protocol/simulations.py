@@ -5,6 +5,8 @@
 
 import msgspec
 
+from cubelake.protocol.api import RunSchedule
+
 
 class Holding(msgspec.Struct):
     """What one site has of a simulation."""
@@ -56,6 +58,7 @@ class Simulation(msgspec.Struct, omit_defaults=True):
     params: list[str]  # by name
     parameters: list[Parameter] = []  # only where one simulation was asked for
     found: dict[str, list[str]] = {}  # the keys of the variables that a search singles out
+    schedules: list[RunSchedule] = []
 
 
 class SiteState(msgspec.Struct):

@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.simulations import attempts
+from cubelake.simulations import attempts, schedules
 from cubelake.simulations.attempts import Claims, claims_in
 
 Versions = dict[str, float]  # a stamp for each site
@@ -56,7 +56,7 @@ class RunRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     run: RunName
     sites: frozenset[str] = frozenset()  # that have saved steps of it
     published: frozenset[str] = frozenset()  # names under which everyone may read it
-    schedule: bytes = b""  # as declared
+    schedule: bytes = b""  # as declared: see schedules.py
     claims: bytes = b""  # see attempts.py
     withdrawals: dict[str, tuple[Withdrawal, ...]] = {}  # by the site that took the order
     seen: Versions = {}
@@ -85,7 +85,7 @@ def merge(one: RunRecord, other: RunRecord) -> RunRecord:
         one.run,
         one.sites | other.sites,
         one.published | other.published,
-        max(one.schedule, other.schedule),
+        schedules.merge(one.schedule, other.schedule),
         claims,
         withdrawals,
         _latest(one.seen, other.seen),

@@ -1,14 +1,16 @@
-"""What is due, on a running federation: siblings, changes of cadence, and joins."""
+"""What is due, on a running federation: schedules, members and levels, and joins."""
 
+import shlex
 from datetime import datetime, timedelta
 
 import numpy as np
 import pytest
+import requests
 
 import cubelake
 from cubelake.grib.synthetic import climate_field
 from tests import gribs
-from tests.lake import Simulation
+from tests.lake import Simulation, eventually
 
 POINT = {"type": "position", "points": [[30, 10]]}
 
@@ -49,27 +51,129 @@ def test_siblings_count_though_the_request_does_not_name_them(lake):
     ]
 
 
-def test_each_month_is_judged_by_its_own_cadence(lake):
+def test_denser_output_spoils_nothing_and_sparser_output_must_be_declared(lake, run_cli):
     case = {"case": "cadences", "type": "an"}
-    every_time = case | {"time": "0000/to/2300"}
-    lake.ingest([field(when) for when in times("2001-01-01", 59, 24)], "orca", set=case)
-    before = lake.extract(
-        case | {"date": "20010101/to/20010131"}, feature=POINT, reduce="monthly-mean"
-    )
-    later = times("2001-03-01", 124, 6) + times("2001-04-01", 30, 24)
+    january = case | {"date": "20010101/to/20010131"}
+    receipt = lake.ingest([field(when) for when in times("2001-01-01", 59, 24)], "orca", set=case)
+    assert [(one.schedule, one.declared) for one in receipt.schedules] == [("every=1d", False)]
+    before = lake.extract(january, feature=POINT, reduce="monthly-mean")
+    later = times("2001-03-01", 124, 6) + times("2001-04-01", 70, 24)
     lake.ingest([field(when) for when in later], "lynx", set=case)
-    after = lake.extract(
-        case | {"date": "20010101/to/20010131"}, feature=POINT, reduce="monthly-mean"
-    )
+    after = lake.extract(january, feature=POINT, reduce="monthly-mean")
     assert after.series()[0].values == before.series()[0].values
-    request = every_time | {"date": "20010101/to/20010430"}
-    with pytest.raises(cubelake.Incomplete, match=r"declare a schedule(?s:.*)date=20010401"):
-        lake.extract(request, feature=POINT)  # One month of fewer hours may be a loss.
-    lake.ingest([field(when) for when in times("2001-05-01", 5, 24)], "lynx", set=case)
+
+    request = case | {"date": "20010101/to/20010531", "time": "all"}
+    with pytest.raises(cubelake.Incomplete, match="date=20010401/to/20010531") as refusal:
+        lake.extract(request, feature=POINT, reduce="monthly-mean")
+    [command] = [line for line in str(refusal.value).splitlines() if "cubelake declare" in line]
+    assert "every=1d" in run_cli(*shlex.split(command)[1:]).stdout
     [means] = lake.extract(request, feature=POINT, reduce="monthly-mean").series()
-    assert means.steps.tolist() == [31, 28, 124, 30]
-    with pytest.raises(cubelake.Incomplete, match="20010301/to/20010331"):
-        lake.extract(request | {"time": "0000"}, feature=POINT, reduce="monthly-mean")
+    assert means.steps.tolist() == [31, 28, 124, 30, 31]
+
+
+def test_a_hole_is_missing_under_all_through_every_interface(shared_cluster, lake, run_cli):
+    run, everything = Simulation("hole"), {"expver": "hole", "param": "all", "date": "all"}
+    lake.ingest(run.steps(range(4)), "orca")
+    lake.ingest(run.steps(range(4, 8)), "lynx")
+    whole = lake.extract(everything, feature=POINT).snapshot
+    lake.withdraw({"expver": "hole", "date": "19900101/19900108"}, "the ends")
+    assert len(lake.extract(everything, feature=POINT)) == 12
+    lake.withdraw({"expver": "hole", "date": "19900104"}, "a slip")
+    partial = lake.extract(everything, True, feature=POINT)
+    assert [(m.reason, m.key["date"], m.count) for m in partial.missing] == [
+        ("withdrawn", "19900104", 2)
+    ]
+    lake.ingest(run.steps([8, 10]), "lynx")
+    assert len(lake.extract(everything, feature=POINT, as_of=whole)) == 16
+    assert missing(lake, everything, "date", as_of=partial.snapshot) == [("19900104",)]
+    for as_of in None, partial.snapshot:
+        with pytest.raises(cubelake.Incomplete, match=r"withdrawn.*19900104"):
+            lake.open_dataset({"expver": "hole"}, feature=POINT, as_of=as_of)
+    assert lake.open_dataset({"expver": "hole"}, partial=True).attrs["partial"] == "true"
+    assert len(list(lake.keys({"expver": "hole"}))) == 14
+
+    [listed] = lake.simulations("expver=hole").simulations
+    url, token = lake.sites["kestrel"][0], (shared_cluster.folder / "token").read_text()
+    headers = {"Authorization": f"Bearer {token}"}
+    collections = requests.get(f"{url}/edr/collections", headers=headers).json()["collections"]
+    [name] = [one["id"] for one in collections if "hole" in one["keywords"]]
+    edr = f"{url}/edr/collections/{name}/position?coords=POINT(10 30)"
+    refused = requests.get(edr, headers=headers)
+    assert refused.status_code == 409 and f"cubelake declare {url} " in refused.text
+
+    order = {"simulation": listed.name, "schedule": "irregular"}
+    declared = requests.post(f"{url}/v1/schedules", json=order, headers=headers).json()
+    assert [one["schedule"] for one in declared["schedules"]] == ["irregular"]
+    assert requests.get(edr, headers=headers).ok
+    assert lake.open_dataset({"expver": "hole"}, feature=POINT).sizes["time"] == 7
+    assert "irregular (declared)" in run_cli("ls", shared_cluster, "expver=hole").stdout
+
+
+def test_a_declaration_holds_for_later_variables_and_sites(lake):
+    run = Simulation("latr")
+    lake.ingest(run.steps([0], ["2t"]), "orca")
+    assert lake.declare({"expver": "latr"}, "1d").waiting == []
+    [schedule] = lake.ingest(run.steps([2, 4], ["msl"]), "lynx").schedules
+    assert (schedule.params, schedule.schedule, schedule.declared) == (["msl"], "every=1d", True)
+    request = {"expver": "latr", "param": "msl", "date": "all", "site": "lynx"}
+    assert missing(lake, request, "date") == [("19900104",)]
+
+
+def test_a_job_that_repeats_its_schedule_does_not_undo_a_correction(lake):
+    run, request = Simulation("rept"), {"expver": "rept", "param": "2t", "date": "all"}
+    lake.ingest(run.steps([0, 1, 3]), schedule="1d")
+    lake.declare({"expver": "rept"}, "date=19900103, irregular")
+    lake.ingest(run.steps([5]), schedule="1d")
+    assert missing(lake, request, "date") == [("19900105",)]
+
+
+def test_a_run_that_is_rerun_whole_may_have_another_schedule(lake):
+    request = {"expver": "anew", "param": "2t", "date": "all"}
+    lake.ingest(Simulation("anew").steps(range(9)))
+    old = lake.extract(request, feature=POINT).snapshot
+    receipt = lake.ingest(Simulation("anew", seed=1).steps(range(0, 9, 2)), supersede=True)
+    assert [one.schedule for one in receipt.schedules] == ["every=2d"]
+    assert len(lake.extract(request, feature=POINT)) == 5
+    assert len(lake.extract(request, feature=POINT, as_of=old)) == 9
+
+
+def test_a_declaration_that_cannot_be_meant_is_refused(lake):
+    lake.ingest(Simulation("refu").steps([0, 1]), project="secret")
+    for selector, schedule, error, cause in [
+        (
+            {"expver": "refu", "date": "19900101"},
+            "1d",
+            cubelake.BadRequest,
+            "dates in the schedule",
+        ),
+        ({"expver": "refu"}, "param=tp, every=1d", cubelake.BadRequest, "fits none"),
+        ({"expver": "refu"}, "soon", cubelake.BadRequest, "schedule"),
+        ({"expver": "none"}, "1d", cubelake.NotFound, "no simulation"),
+    ]:
+        with pytest.raises(error, match=cause):
+            lake.declare(selector, schedule)
+    outsider, reader = (
+        lake.with_token(lake.issue_token("al", role, "kestrel")["token"])
+        for role in ("write", "read")
+    )
+    with pytest.raises(cubelake.NotFound):
+        outsider.declare({"expver": "refu"}, "irregular")
+    lake.publish({"expver": "refu"})
+    for other in outsider, reader:
+        with pytest.raises(cubelake.Forbidden):
+            other.declare({"expver": "refu"}, "irregular")
+
+
+def test_a_site_that_is_down_learns_of_a_declaration_later(make_cluster):
+    cluster, run = make_cluster(sites=("kestrel", "orca"), nodes=1, copies=1), Simulation()
+    lake = cluster.connect("kestrel")
+    lake.ingest(run.steps([0]), "kestrel")
+    lake.ingest(run.steps([1, 2, 4]), "orca")
+    cluster.stop("orca-gateway-1")
+    assert lake.declare({"expver": run.expver}, "irregular").waiting == ["orca"]
+    cluster.up()
+    request = {"expver": run.expver, "param": "2t", "date": "all", "site": "orca"}
+    eventually(lambda: not missing(lake, request))
 
 
 def test_a_schedule_decides_what_is_due_from_the_first_step_on(lake):

@@ -110,6 +110,9 @@ def probes(collection, job):
         ("POST", "/v1/withdrawals"): bodies(
             "/v1/withdrawals", [{"selector": one, "reason": "x"} for one in (NAME, *selectors[:3])]
         ),
+        ("POST", "/v1/schedules"): bodies(
+            "/v1/schedules", [{"simulation": one, "schedule": "1d"} for one in (NAME, *selectors)]
+        ),
         ("POST", "/v1/publications"): bodies(
             "/v1/publications", [{"simulation": one} for one in (NAME, *selectors)]
         ),

@@ -1,20 +1,15 @@
 """How each record changes the state. Deterministic: every gateway must come to the same result."""
 
-import functools
-
-from msgspec.structs import replace
-
 from cubelake.catalog import records as r
 from cubelake.catalog.entries import decode_entry
 from cubelake.catalog.eras import ERAS_KEPT, Era
-from cubelake.catalog.rules import commits, revising, stripes, volumes
+from cubelake.catalog.rules import commits, revising, scheduling, stripes, volumes
 from cubelake.catalog.rules.forgetting import forget
 from cubelake.catalog.simulations import cursors, elsewhere, hiding, numbering, projects, recording
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Known
 from cubelake.errors import CubelakeError
-from cubelake.query import Cadence
-from cubelake.query.completeness.schedule import Schedule
+from cubelake.query.schedules.declared import Declarations
 
 
 class HalfApplied(CubelakeError):
@@ -81,7 +76,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.Define():
             _define(state, record)
         case r.Declare():
-            _declare(state, record)
+            scheduling.declare(state, record.variables, Declarations.unpack(record.schedule))
         case r.Expire():
             commits.expire(state, record.now)
         case r.Forget():
@@ -114,6 +109,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
             if tables.format < 2:
                 revising.begin(tables)
                 numbering.begin(state)
+            if tables.format < 3 <= record.format:
+                scheduling.migrate(state)
             tables.format = max(tables.format, record.format)
             cursors.drop_useless(tables)
     return True
@@ -129,13 +126,3 @@ def _define(state: State, record: r.Define) -> None:
             state.index_variable(variable)
         else:
             revising.redescribe(state, number, variable)
-
-
-def _declare(state: State, record: r.Declare) -> None:
-    schedule, variables = Schedule.unpack(record.schedule), state.tables.variables
-    declared = functools.cache(lambda cadence: Cadence.unpack(cadence).declaring(schedule).pack())
-    for number in record.variables:
-        variables[number] = replace(variables[number], cadence=declared(variables[number].cadence))
-    state.note_reshaped(record.variables)
-    for stream in {s.name: s for n in record.variables for s in state.streams_of[n][-1:]}.values():
-        state.note_change(stream)  # Other sites hear of a page only with a stream.

@@ -8,17 +8,16 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog import records as r
-from cubelake.catalog.rules import filling, revising
+from cubelake.catalog.rules import filling, revising, scheduling
 from cubelake.catalog.rules.forgetting import forgotten_steps
 from cubelake.catalog.rules.volumes import close
 from cubelake.catalog.simulations import hiding, numbering, projects, stamps
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import SAVING, Stream
-from cubelake.catalog.state.tables import Known, Staged, Tables
+from cubelake.catalog.state.tables import Staged, Tables
 from cubelake.model.field import UNDATED_AXES, UNDATED_KEY
 from cubelake.model.moments import Moment, Moments
-from cubelake.query import Cadence
 
 UPLOADS_KEPT = 10_000
 
@@ -102,8 +101,7 @@ def commit(state: State, record: r.Commit) -> bool:
         _unstage(state, step, begun)
     for restart in record.restarts:
         hiding.apply_restart(state, restart)
-    for append in record.appends:
-        _append(state, append)
+    newcomers = {append.stream: _append(state, append) for append in record.appends}
     _fill_volumes(state, record)
     if tables.format >= 2:
         _log_steps(state, record)
@@ -111,6 +109,7 @@ def commit(state: State, record: r.Commit) -> bool:
         for append in record.appends:
             simulation = tables.streams[append.stream].simulation
             projects.give(state, simulation, ownership.of_stream(append.stream))
+            scheduling.adopt(state, tables.streams[append.stream], newcomers[append.stream])
     if record.at and record.appends:
         size = sum(record.sizes.values())
         filling.note_intake(tables, record.at, record.appends[0].expires[0], size)
@@ -179,7 +178,8 @@ def _extents(append: r.Append) -> Iterator[tuple[int, int, int, int]]:
     return zip(rows["variable"].tolist(), first, length, spacing, strict=True)
 
 
-def _append(state: State, append: r.Append) -> None:
+def _append(state: State, append: r.Append) -> list[int]:
+    """Returns the variables that are new to the stream."""
     if append.stream not in state.tables.streams:
         state.tables.streams[append.stream] = new = Stream(intern(append.stream))
         if state.tables.format >= 2:
@@ -194,21 +194,20 @@ def _append(state: State, append: r.Append) -> None:
         _introduce(state, stream, newcomers)
     if newcomers or stream.last.bit_length() > append.after.bit_length():
         state.note_reshaped(stream.roster.variables)
-    _widen_cadences(state.tables.variables, append, moments)
+    _note_schedules(state, stream, append)
+    return newcomers
 
 
-def _widen_cadences(variables: list[Known], append: r.Append, moments: Moments) -> None:
-    summaries: dict[tuple[object, ...], tuple[Moment, bytes]] = {}
+def _note_schedules(state: State, stream: Stream, append: r.Append) -> None:
+    steps_of: defaultdict[int, list[tuple[int, int, int]]] = defaultdict(list)
     for number, first, length, spacing in _extents(append):
-        known = variables[number]
-        alike = (known.latest, known.cadence, first, length, spacing)  # true of most in a step
-        if alike not in summaries:
-            start = first - append.after - 1
-            own = moments[start : start + length * spacing : spacing]
-            cadence = Cadence.unpack(known.cadence).merge(Cadence.of(own))
-            latest = int(own.base[-1]), int(own.lead[-1])
-            summaries[alike] = max(known.latest or latest, latest), cadence.pack()
-        variables[number] = Known(known.variable, *summaries[alike])
+        steps_of[number].append((first, length, spacing))
+    together: defaultdict[tuple[tuple[int, int, int], ...], list[int]] = defaultdict(list)
+    for number, extents in steps_of.items():
+        together[tuple(extents)].append(number)
+    for own, numbers in together.items():
+        steps = [np.arange(first, first + length * gap, gap) for first, length, gap in own]
+        scheduling.note_steps(state, stream, numbers, np.sort(np.concatenate(steps)))
 
 
 def _introduce(state: State, stream: Stream, newcomers: list[int]) -> None:

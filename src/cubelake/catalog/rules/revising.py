@@ -4,12 +4,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.records import Relabel
+from cubelake.catalog.rules import scheduling
 from cubelake.catalog.rules.relabelling import relabel
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known, Tables
 from cubelake.model.field import Variable
-from cubelake.query import Cadence
 
 
 def begin(tables: Tables) -> None:
@@ -76,10 +76,7 @@ def _hold(state: State, stream: Stream, number: int, sequences: np.ndarray, is_n
         state.add_streams((stream,), [number])
         key = known.variable.key
         stream.key = {name: value for name, value in stream.key.items() if key.get(name) == value}
-    latest = stream.moment(int(sequences[-1]))
-    cadence = Cadence.unpack(known.cadence).merge(Cadence.of(stream.moments(sequences)))
-    latest = max(known.latest or latest, latest)
-    state.tables.variables[number] = replace(known, latest=latest, cadence=cadence.pack())
+    scheduling.note_steps(state, stream, [number], sequences)
 
 
 def _let_go(state: State, stream: Stream, number: int) -> None:

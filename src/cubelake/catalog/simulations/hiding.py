@@ -5,13 +5,13 @@ Neither frees anything. Earlier snapshots read the fields until they expire.
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
 from typing import Literal
 
 import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.records import FieldSelection, Restart, Withdraw
+from cubelake.catalog.rules import scheduling
 from cubelake.catalog.simulations import numbering, stamps
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Hiding, Ranges, Stream, ranges_of, sequences_in
@@ -20,7 +20,6 @@ from cubelake.grib.naming.streams import run_name, simulation_name
 from cubelake.model.arrays import Ints, distinct, without
 from cubelake.model.field import GRID_FILE_KEY, Variable, key_text
 from cubelake.model.moments import Moment, Moments, time_key
-from cubelake.query import Cadence
 
 MEMBER_KEY = "number"
 
@@ -73,6 +72,9 @@ def apply_restart(state: State, restart: Restart) -> bool:
     reason = f"restarted at {restart.site} from {key_text(time_key(axes, *restart.start))}"
     logged = _last_changes(state, restart)
     replaced = _hide(state, selections, "superseded", reason)
+    if not later:
+        touched = sorted({number for one in selections for number in one.variables or ()})
+        scheduling.note_restart(state, touched, restart.start, end_of(restart.run)[0])
     restart = replace(restart, entry=restart.entry or state.index)
     state.tables.restarts.append(restarted := Restarted(restart, state.index, replaced, logged))
     state.restarts_of[restart.name].append(restarted)
@@ -87,20 +89,6 @@ def apply_withdrawal(state: State, record: Withdraw) -> None:
     _hide(state, selections, "withdrawn", record.reason)
     for name, last in before.items():
         stamps.stamp(state, name, last, record.at)
-
-
-def cadences(variables: Iterable[int], streams: Iterable[Stream]) -> dict[int, bytes]:
-    """Each variable's cadence in these streams, leaving out steps that were superseded."""
-    found = dict.fromkeys(variables, Cadence())
-    for stream in streams:
-        current = stream.without_withdrawals()
-        for alike in current.alike(found):
-            steps = current.steps_of(alike[0], stream.all_steps())
-            own = Cadence.of(stream.moments(current.unhidden(alike[0], steps)))
-            merged = {before: before.merge(own) for before in {found[n] for n in alike}}
-            found |= {number: merged[found[number]] for number in alike}
-    packed = {cadence: cadence.pack() for cadence in set(found.values())}
-    return {number: packed[cadence] for number, cadence in found.items()}
 
 
 def _last_changes(state: State, restart: Restart) -> dict[str, int]:
@@ -122,7 +110,6 @@ def _hide(
 ) -> Moment | None:
     """Hides the fields and logs that. Returns the latest step that lost a field."""
     hidden: defaultdict[str, list[tuple[Stream, Ints]]] = defaultdict(list)
-    touched: set[int] = set()
     by_stream: defaultdict[str, list[FieldSelection]] = defaultdict(list)
     for selection in selections:
         by_stream[selection.stream].append(selection)
@@ -133,12 +120,9 @@ def _hide(
             stream.hidings += hidings
             steps = distinct(np.concatenate([sequences_in(one.steps) for one in hidings]))
             hidden[stream.simulation].append((stream, steps))
-            touched.update(stream.roster.variables.tolist())
             state.note_change(stream)
     for name, steps_by_stream in hidden.items():
         numbering.log_hidden(state, name, steps_by_stream)
-    if kind == "superseded":
-        _retake_cadences(state, sorted(touched))
     ends = (stream.moment(int(steps[-1])) for own in hidden.values() for stream, steps in own)
     return max(ends, default=None)
 
@@ -169,10 +153,3 @@ def _hidings(stream: Stream, selections: list[FieldSelection], blank: Hiding) ->
     rest = [(without(own, whole), chosen) for own, chosen in partial]
     kinds = [(whole, None), *rest]
     return tuple(replace(blank, steps=ranges_of(s), variables=v) for s, v in kinds if len(s))
-
-
-def _retake_cadences(state: State, variables: list[int]) -> None:
-    """Works the cadences out afresh, since a run may begin again with another frequency."""
-    for number, cadence in cadences(variables, state.streams_holding(variables)).items():
-        state.tables.variables[number] = replace(state.tables.variables[number], cadence=cadence)
-    state.note_reshaped(variables)

@@ -1,6 +1,7 @@
 """How a simulation's record changes at this site, and what that does to the site's fields."""
 
 from cubelake.catalog.records import AddFacts
+from cubelake.catalog.rules import scheduling
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Tables
 from cubelake.simulations.record import RunName, RunRecord, is_news, merge, stamped
@@ -20,4 +21,6 @@ def learn(state: State, news: RunRecord) -> None:
     """Merges news into the site's copy of a record. Every change of a record comes through here."""
     before = record_of(state.tables, news.run)
     if is_news(before, news):
-        state.put_record(news.run, merge(before, news))
+        state.put_record(news.run, after := merge(before, news))
+        if after.schedule != before.schedule:
+            scheduling.learn(state, news.run, after.schedule, before.schedule)

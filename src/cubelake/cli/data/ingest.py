@@ -9,6 +9,7 @@ import click
 import msgspec
 
 from cubelake.cli.access import access_options, open_lake
+from cubelake.cli.data.declare import schedule_lines
 from cubelake.cli.display import counted, printable, size_text, time_text
 from cubelake.cli.options import assignments, holder, json_option, read_request
 from cubelake.protocol.api import Receipt, StepReceipt
@@ -90,6 +91,8 @@ def describe_receipt(receipt: Receipt) -> str:
     by_stream = sorted(receipt.steps, key=lambda step: step.stream)
     for stream, steps in groupby(by_stream, lambda step: step.stream):
         lines.append(f"  {stream}: {_describe_steps(list(steps))}")
+    for name in dict.fromkeys(one.simulation for one in receipt.schedules):
+        lines += [f"  {name}: {line}" for line in schedule_lines(receipt.schedules, name)]
     for name in receipt.side_streams:
         lines.append(f"Used the side stream {name}, which subscribers follow by that name.")
     return "\n".join(lines)

@@ -10,6 +10,7 @@ import msgspec
 from rich.text import Text
 
 from cubelake.cli.access import lake_options, open_lake
+from cubelake.cli.data.declare import schedule_lines
 from cubelake.cli.display import counted, print_table, printable, size_text, time_text, warn_missing
 from cubelake.cli.options import json_option, partial_option, request_text
 from cubelake.errors import Incomplete, NotFound
@@ -125,6 +126,7 @@ def _print_listing(listed: Simulations) -> None:
 
 def _row(simulation: Simulation) -> list[str | Text]:
     names = [simulation.name, f"param={_some(simulation.params)}"]
+    names += schedule_lines(simulation.schedules, simulation.name)
     sites = []
     for held in simulation.sites:
         where = held.site if held.reachable else f"{held.site} (UNREACHABLE)"

@@ -43,7 +43,7 @@ class LazyView:
         if "reduce" in asked:
             raise BadRequest("a lazy view has stored fields; `extract` takes `reduce`")
         self._cut = {name: asked.pop(name) for name in _OF_THE_GROUND if name in asked}
-        listing = lake.keys(Query(asked, partial))
+        listing = lake.keys(Query(asked, partial), whole=True)
         self._ledger, self._partial = listing.ledger, partial
         self._strays: dict[str, list[Missing]] = {}  # the points that are off each grid
         always = {name: asked[name] for name in _OF_EVERY_READ if name in asked}

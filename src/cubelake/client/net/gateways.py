@@ -18,15 +18,22 @@ import msgspec
 
 from cubelake.client.net.connection import Endpoint, Timeouts
 from cubelake.client.net.exchange import Exchange
-from cubelake.errors import BadRequest, CubelakeError, Unavailable
-from cubelake.protocol.api import IDEMPOTENCY_KEY, Sites
+from cubelake.errors import BadRequest, CubelakeError, Incomplete, Unavailable
+from cubelake.protocol.api import IDEMPOTENCY_KEY, Sites, with_address
 from cubelake.protocol.messages import BULK_PROTOCOL
 
 T = TypeVar("T")
 RECHECK_EVERY = 1.0  # seconds between health checks of a gateway that failed
 LONGEST_PAUSE = 1.0  # between rounds of tries
 LONGEST_REST = 600.0
-RELAYED_ROUTES = ("/v1/events", "/v1/cursors", "/v1/expiry", "/v1/withdrawals", "/v1/publications")
+RELAYED_ROUTES = (
+    "/v1/events",
+    "/v1/cursors",
+    "/v1/expiry",
+    "/v1/withdrawals",
+    "/v1/publications",
+    "/v1/schedules",
+)
 
 
 @contextlib.contextmanager
@@ -120,6 +127,7 @@ class Endpoints:
         self._turns = itertools.count(random.SystemRandom().randrange(1 << 20))
         self.sites: dict[str, list[Endpoint]] = {}
         self.entry = ""
+        self.address = ""  # the folder or URL that the user opened the lake by
 
     def recipe(self) -> Recipe:
         token = self._authorization["Authorization"].removeprefix("Bearer ")
@@ -198,7 +206,12 @@ class Endpoints:
                 exchange.read_rest()
                 return answer
 
-        return self.call(attempt)
+        try:
+            return self.call(attempt)
+        except Incomplete as error:
+            if self.address:
+                error.args = (with_address(str(error), self.address),)
+            raise
 
     def call(
         self,

@@ -17,7 +17,7 @@ from cubelake.client.write.survey import survey
 from cubelake.client.write.upload import OutgoingUpload
 from cubelake.errors import BadGrib
 from cubelake.model.arrays import Buffer
-from cubelake.protocol.api import Receipt
+from cubelake.protocol.api import Receipt, RunSchedule
 
 BATCH_BYTES = 64 << 20
 BATCH_FIELDS = 2000
@@ -74,6 +74,17 @@ def batches(steps: Steps) -> Iterator[list[Kept]]:
     yield batch
 
 
+def _latest(schedules: list[RunSchedule]) -> list[RunSchedule]:
+    """Each parameter's schedule as of the last batch that had it."""
+    latest = {(one.simulation, param): one for one in schedules for param in one.params}
+    params: dict[tuple[str, str, bool], list[str]] = {}
+    for (name, param), one in sorted(latest.items()):
+        params.setdefault((name, one.schedule, one.declared), []).append(param)
+    return [
+        RunSchedule(name, own, text, declared) for (name, text, declared), own in params.items()
+    ]
+
+
 class _Sending:
     """A stream's batches go one after another; streams go side by side."""
 
@@ -107,6 +118,7 @@ class _Sending:
             list(dict.fromkeys(name for receipt in receipts for name in receipt.side_streams)),
             sum(receipt.fields for receipt in receipts),
             sum(receipt.bytes for receipt in receipts),
+            schedules=_latest([schedule for receipt in receipts for schedule in receipt.schedules]),
         )
 
     def _send_stream(self, name: str) -> list[Receipt]:

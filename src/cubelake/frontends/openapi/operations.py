@@ -14,6 +14,7 @@ from cubelake.gateway.http.operations import (
     SealOrder,
     TokenOrder,
 )
+from cubelake.gateway.http.reads import KeysQuery
 from cubelake.gateway.http.simulations import SimulationsQuery
 from cubelake.gateway.http.writes import AtSite, IngestQuery, PermitQuery
 from cubelake.protocol import api
@@ -62,7 +63,7 @@ class Operation:
     formats: tuple[str, ...] = ()  # that `?format=` takes besides frames
 
 
-def _reading(id: str, summary: str, request: dict[str, Any]) -> Operation:
+def _reading(id: str, summary: str, request: dict[str, Any], query: Any = None) -> Operation:
     path = f"/v1/{id}"
     formats = FORMATS.get(path, ())
     media = (CONTENT_TYPE, *(MEDIA[form][0] for form in formats))
@@ -73,6 +74,7 @@ def _reading(id: str, summary: str, request: dict[str, Any]) -> Operation:
         "read",
         summary,
         body=api.Query,
+        query=query,
         media=media,
         example={"request": request},
         formats=formats,
@@ -86,7 +88,7 @@ _SERIES = _FIELDS | {"feature": {"type": "timeseries", "points": [[48.86, 2.35]]
 OPERATIONS = [
     _reading("extract", "Cut a feature out of every field that a request names", _SERIES),
     _reading("download", "Get whole GRIB messages", _FIELDS),
-    _reading("keys", "List the stored keys that match a selector", {"model": "icon"}),
+    _reading("keys", "List the stored keys that match a selector", {"model": "icon"}, KeysQuery),
     Operation("cost", "POST", "/v1/cost", "read",
               "Tell what a request would move, without reading values", api.Cost, api.Query,
               example={"request": _SERIES}),
@@ -126,6 +128,9 @@ OPERATIONS = [
     Operation("withdraw", "POST", "/v1/withdrawals", "write",
               "Take steps out of answers", api.Withdrawn, api.Withdrawal,
               example={"selector": {"expver": "0002", "date": "20300107"}, "reason": "a slip"}),
+    Operation("declare", "POST", "/v1/schedules", "write",
+              "Correct a stored simulation's schedule", api.Declared, api.Declaration,
+              example={"simulation": {"expver": "0002"}, "schedule": "6h"}),
     Operation("publish", "POST", "/v1/publications", "write",
               "Let every reader see a project's simulation", api.Published, api.Publication),
     Operation("setQuota", "PUT", "/v1/admin/quotas", "admin",

@@ -28,7 +28,7 @@ from cubelake.model.field import key_text
 from cubelake.model.moments import Moments
 from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.answer import End
-from cubelake.protocol.api import Cost, SiteCost
+from cubelake.protocol.api import Cost, SiteCost, with_address
 from cubelake.protocol.delivery import Delivery, deliveries
 from cubelake.protocol.snapshot import NOT_HEARD
 from cubelake.query.completeness.gaps import LOST, UNREACHABLE
@@ -226,6 +226,7 @@ class Answer:
             {name: list(stream.gaps) for name, stream in streams.items()},
             {name: stream.opened.history for name, stream in streams.items()},
             self._order.projects,
+            self._order.whole,
         )
 
     async def _settle(self) -> None:
@@ -237,7 +238,8 @@ class Answer:
                 continue
             ruling = await self._rule(evidence)
             if ruling.missing and not self._order.partial:
-                raise query.incomplete(ruling.missing, ruling.hints)
+                hints = [with_address(hint, self._routes.url) for hint in ruling.hints]
+                raise query.incomplete(ruling.missing, hints)
             if self._order.want in ("values", "messages"):
                 await all_of([self._compare(twin, evidence) for twin in ruling.twins])
             self._ruling, self._ruled_on = ruling, evidence

@@ -35,6 +35,7 @@ class Evidence(msgspec.Struct, frozen=True):
     gaps: dict[str, list[Gap]]  # by site
     histories: dict[str, ResultHistory] = {}  # by site
     projects: Projects = ()
+    whole: bool = False  # a listing must have no holes
 
 
 @dataclass(frozen=True, slots=True)
@@ -52,13 +53,15 @@ WHOLE = Ruling()
 def rule(evidence: Evidence, sighted: dict[str, list[Sighting]], heard: dict[str, float]) -> Ruling:
     """A pure function. `sighted` is what each silent site held when it was last `heard`."""
     request, results = evidence.request, evidence.site_results
-    first = query.judge(request, results, sighted, listing=evidence.listing)
+    first = query.judge(request, results, sighted, listing=evidence.listing, whole=evidence.whole)
     verdict = with_gaps(first, results, evidence.gaps, sighted)
     hints = verdict.hints + _off_grid(verdict, results)
     sightings = [each for own in sighted.values() for each in own]
 
     def again(narrowed: list[SiteResult]) -> list[Missing]:
-        return query.judge(request, narrowed, sighted, listing=evidence.listing).missing
+        return query.judge(
+            request, narrowed, sighted, listing=evidence.listing, whole=evidence.whole
+        ).missing
 
     histories = evidence.histories
     missing = with_reasons(
@@ -98,12 +101,12 @@ class Judge:
 
     def last_whole(self, request: query.Request, projects: Projects) -> bytes | None:
         """The encoded SiteResults, without cells, of the last whole answer for these keys."""
-        whole = self._whole.get(_key(request, projects, listing=False))
+        whole = self._whole.get(_key(request, projects))
         return whole.said if whole else None
 
     async def rule(self, evidence: Evidence) -> Ruling:
         lapsed = any(history.lapsed for history in evidence.histories.values())
-        key = _key(evidence.request, evidence.projects, listing=evidence.listing)
+        key = _key(evidence.request, evidence.projects, evidence.listing, evidence.whole)
         said = b"" if evidence.silent or lapsed or any(evidence.gaps.values()) else _said(evidence)
         whole = _Whole(said, len(key) + len(said))
         if self._whole.get(key) == whole:
@@ -125,8 +128,10 @@ class Judge:
         return ruling
 
 
-def _key(request: query.Request, projects: Projects, *, listing: bool) -> bytes:
-    return msgspec.msgpack.encode((selection_key(request), projects, listing))
+def _key(
+    request: query.Request, projects: Projects, listing: bool = False, whole: bool = False
+) -> bytes:
+    return msgspec.msgpack.encode((selection_key(request), projects, listing, whole))
 
 
 def _said(evidence: Evidence) -> bytes:

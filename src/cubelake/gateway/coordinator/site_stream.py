@@ -60,6 +60,7 @@ class SiteOrder:
     projects: Projects = ()
     newest_tiles: int = FIRST_TILES
     guess: Guess | None = None
+    whole: bool = False  # a listing of keys must have no holes
 
     @property
     def may_be_large(self) -> bool:

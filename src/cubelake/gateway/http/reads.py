@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import re
 
+import msgspec
 from aiohttp import web
 
 from cubelake.errors import BadRequest, CubelakeError, Unavailable
@@ -17,6 +18,7 @@ from cubelake.gateway.http.common import (
     note,
     note_failure,
     read_body,
+    read_query,
     reply,
 )
 from cubelake.gateway.http.outlet import ResponseOutlet
@@ -35,6 +37,10 @@ SLOW_TO_PARSE = re.compile("by|interval|crs", re.IGNORECASE)
 LARGE_BODY_BYTES = 2 << 20  # larger ones take turns, which bounds the memory that they decode to
 FRAMES = {"Content-Type": CONTENT_TYPE}
 NO_TURN = contextlib.nullcontext()
+
+
+class KeysQuery(msgspec.Struct):
+    whole: bool = False  # whether holes in a series count as missing
 
 
 @routes.post("/v1/extract")
@@ -95,7 +101,9 @@ async def _read_order(request: web.Request, reader: Identity, want: Want) -> Sit
             " same program will work. Other programs can ask for format=json, csv or netcdf"
         )
     partial = query.partial or want == "cost"
-    return SiteOrder(parsed, want, reader.subject, partial, reader.sees, _newest_tiles(request))
+    whole = want == "keys" and read_query(request, KeysQuery).whole
+    tiles = _newest_tiles(request)
+    return SiteOrder(parsed, want, reader.subject, partial, reader.sees, tiles, whole=whole)
 
 
 def _newest_tiles(request: web.Request) -> int:

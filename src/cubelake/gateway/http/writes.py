@@ -22,7 +22,7 @@ from cubelake.gateway.http.common import (
 )
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.writing.fields import Files, Terms
-from cubelake.protocol.api import IDEMPOTENCY_KEY, Extension, Publication, Withdrawal
+from cubelake.protocol.api import IDEMPOTENCY_KEY, Declaration, Extension, Publication, Withdrawal
 from cubelake.protocol.deposits import LARGEST
 from cubelake.query import parse_request
 from cubelake.security import tokens
@@ -105,6 +105,16 @@ async def withdraw(request: web.Request) -> web.Response:
     order = await read_body(request, Withdrawal)
     amender = request.app[GATEWAY].amender
     return reply(await amender.withdraw(_named(order.selector, writer), order.reason, permit))
+
+
+@routes.post("/v1/schedules")
+async def declare(request: web.Request) -> web.Response:
+    writer = authorize(request, "write")
+    permit = functools.partial(tokens.require, writer, "write")
+    order = await read_body(request, Declaration)
+    steps, schedule = _named(order.simulation, writer), order.schedule
+    text = schedule if isinstance(schedule, str) else msgspec.json.encode(schedule).decode()
+    return reply(await request.app[GATEWAY].declarer.declare(steps, text, permit))
 
 
 @routes.post("/v1/publications")

@@ -18,7 +18,7 @@ from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import GRID_FILE_KEY, SOFT_KEYS, Variable
 from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.protocol.api import Sighting
-from cubelake.query.completeness.cadence import Cadence
+from cubelake.query import Schedule
 from cubelake.query.parse.spelling import DAY, EPOCH_DAY, parse_step, parse_time
 
 
@@ -30,11 +30,17 @@ class VariableGroup:
     by_run: bool
     dating: Dating
     variables: tuple[Variable, ...]
-    cadences: frozenset[bytes]
+    cadences: tuple[bytes, ...]  # each variable's packed schedule
 
     @functools.cached_property
-    def cadence(self) -> Cadence:
-        return functools.reduce(Cadence.merge, map(Cadence.unpack, self.cadences))
+    def schedule(self) -> Schedule:
+        return Schedule.merged(frozenset(self.cadences))
+
+    @functools.cached_property
+    def records(self) -> list[tuple[Variable, bytes]]:
+        """Each distinct schedule of each parameter, with one of the variables that have it."""
+        pairs = zip(self.variables, self.cadences, strict=True)
+        return list({(v.key["param"], v.key.get("levtype"), s): (v, s) for v, s in pairs}.values())
 
     @functools.cached_property
     def keys(self) -> list[dict[str, str]]:
@@ -136,7 +142,7 @@ def _groups(packed: PackedSightings) -> list[VariableGroup]:
             alike.setdefault((*kind, variable.axes), []).append(sighting)
     return [
         VariableGroup(
-            *kind[:3], tuple(one.variable for one in own), frozenset(one.cadence for one in own)
+            *kind[:3], tuple(one.variable for one in own), tuple(one.cadence for one in own)
         )
         for kind, own in alike.items()
     ]

@@ -1,15 +1,16 @@
 """What the rhythm of a parameter's fields lets a request spell out and ask for. No I/O."""
 
-import functools
-
 import numpy as np
 
 from cubelake.gateway.listing.parts import GroupSteps, VariableGroup
 from cubelake.model.moments import DAY
 from cubelake.protocol.simulations import Parameter
-from cubelake.query.completeness.cadence import LONGEST_MONTH, SHORTEST_MONTH, Cadence
 from cubelake.query.completeness.compact import spell_product
-from cubelake.query.selection import day_column
+from cubelake.query.completeness.timetable import ANY, Timetable, days_between
+from cubelake.query.match.table import Stock
+from cubelake.query.match.timelines import Timelines
+from cubelake.query.schedules.schedule import LONGEST_MONTH, SHORTEST_MONTH
+from cubelake.query.selection import Axis, column
 
 # The shortest that each calendar period can be.
 _PERIODS = {"day": DAY, "month": SHORTEST_MONTH, "season": 90 * DAY, "year": 365 * DAY}
@@ -18,18 +19,21 @@ _PERIODS = {"day": DAY, "month": SHORTEST_MONTH, "season": 90 * DAY, "year": 365
 def time_keys(parts: list[GroupSteps], axes: tuple[str, ...], steps: float) -> dict[str, str]:
     """Lists of values that spell out the stored times, or nothing if those are irregular.
 
-    A summary's cadence may be out of date, so it must also account for the number of `steps`.
+    A summary's schedule may be out of date, so it must also account for the number of `steps`.
     """
-    cadence = functools.reduce(Cadence.merge, (part.group.cadence for part in parts))
+    records = {record for part in parts for record in part.group.cadences}
+    stocks = [Stock("", b"", b"", record) for record in records]
+    series = Timetable(axes, parts[0].group.dating, stocks, Timelines())
     bases, leads = zip(*(corner for part in parts for corner in part.corners), strict=True)
-    days = cadence.due("date", min(bases) // DAY, max(bases) // DAY, axes)
-    values = {"date": days, "time": cadence.times}
-    values["step"] = np.unique(cadence.due("step", min(leads), max(leads), axes))
-    values |= {name: np.unique(day_column(name, days)) for name in ("year", "month")}
-    runs = np.add.outer(days * DAY, cadence.times)
-    if np.count_nonzero((runs >= min(bases)) & (runs <= max(bases))) * len(values["step"]) != steps:
+    asked = Axis(spans=((min(leads), max(leads)),))
+    due = series.named(days_between(min(bases), max(bases)), ANY, asked)
+    due = due[(due.base >= min(bases)) & (due.base <= max(bases))]
+    runs = np.add.outer(np.unique(due.base // DAY) * DAY, np.unique(due.base % DAY))
+    inside = np.count_nonzero((runs >= min(bases)) & (runs <= max(bases)))
+    if not len(due) == inside * len(np.unique(due.lead)) == steps:
         return {}
-    boxes = spell_product({axis: values[axis] for axis in axes})
+    values = {axis: np.unique(column(axis, due)) for axis in axes}
+    boxes = spell_product(values)
     return boxes[0].key if len(boxes) == 1 else {}
 
 
@@ -57,11 +61,9 @@ def _fills(group: VariableGroup, span: int) -> bool:
 
 def _spacing(group: VariableGroup) -> int:
     """The least time from one field to the next, and 0 while there is one."""
-    cadence = group.cadence
-    if group.dating.calendar_month:
-        return SHORTEST_MONTH  # Each month of a seasonal forecast is a variable of its own.
-    runs = 0 if group.by_run else cadence.stride
-    if cadence.is_monthly(group.variables[0].axes) and len(cadence.times) == 1:
-        runs = cadence.month_stride * SHORTEST_MONTH
-    least = min(filter(None, [runs, *np.diff(cadence.leads).tolist()]), default=0)
+    *_, (_, _, [rule, *_]) = group.schedule.all_rules(group.variables[0].axes, group.dating)
+    runs = 0 if group.by_run else group.schedule.stride
+    if rule.months and len(rule.times) == 1:
+        runs = rule.months * SHORTEST_MONTH
+    least = min(filter(None, [runs, *np.diff(rule.steps.listed).tolist()]), default=0)
     return min(least, SHORTEST_MONTH) if least <= LONGEST_MONTH else least

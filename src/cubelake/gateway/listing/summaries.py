@@ -12,6 +12,7 @@ from cubelake.model.field import Variable
 from cubelake.model.measures import offered_statistics
 from cubelake.protocol.simulations import Holding, Parameter, Simulation
 from cubelake.query.parse.spelling import parse_number
+from cubelake.query.schedules.wording import describe
 
 K = TypeVar("K", bound=Hashable)
 T = TypeVar("T")
@@ -62,6 +63,7 @@ def summarize(
         params=sorted(names.values()),
         parameters=_parameters(parts, names, fixed, spell=bool(silent)) if in_detail else [],
         found=variables_found(parts, search),
+        schedules=describe(parts[0].simulation, (own for one in groups for own in one.records)),
     )
 
 

@@ -42,6 +42,11 @@ class Routes:
     def sites(self) -> Collection[str]:
         return self._gateways.config.sites
 
+    @property
+    def url(self) -> str:
+        """One by which clients reach this site."""
+        return self._gateways.config.urls()[self.here][0]
+
     def check_site(self, name: str) -> str:
         if name not in self.sites:
             raise BadRequest(f"unknown site {name!r}: choose from {', '.join(self.sites)}")

@@ -14,7 +14,7 @@ from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.writing import deposits
 from cubelake.gateway.writing.balance import Intake
 from cubelake.gateway.writing.committing.commit import Committer
-from cubelake.gateway.writing.committing.declaring import declare
+from cubelake.gateway.writing.committing.declaring import declare, schedules_of
 from cubelake.gateway.writing.committing.grid_files import accept_grid_files, admit_grid_files
 from cubelake.gateway.writing.committing.owners import find_owners
 from cubelake.gateway.writing.committing.parts import Parts
@@ -76,7 +76,8 @@ class Ingest:
         self._check(terms)
         receipt = None
         if declared := [] if schedule is None else read_schedule(schedule):
-            await self._catalog.require_format(2, "A schedule")
+            is_irregular = any(one.output.irregular for one in declared)
+            await self._catalog.require_format(3 if is_irregular else 2, "That schedule")
         if terms.supersede or (terms.part is not None and not terms.running):
             await self._catalog.require_format(2, "`supersede`, or sending files in parts,")
         if terms.project is not None:
@@ -101,7 +102,8 @@ class Ingest:
                 await accept_grid_files(self._catalog, fields, terms)
             await self._catalog.until_visible()  # A replay proposes nothing.
             if declared:
-                await declare(self._catalog, declared, sorted({one.variable for one in fields}))
+                await declare(self._catalog, self._nodes, declared, fields)
+            receipt.schedules = schedules_of(self._catalog.view, fields)
             if terms.running:
                 receipt.lighter_gateway = self.intake.lighter(
                     receipt.bytes, self.intake.total - brought, self._intakes_elsewhere()

@@ -1,43 +1,30 @@
-"""One series against the times asked: what is due, and which of that was not delivered.
+"""One series against the times asked: what is due, less what was delivered.
 
-The times due are a cross product, with one dimension for each time axis. A dimension that
-says `all` drops out: any one value of it will do.
+A time axis is closed if the request lists its values or gives ranges, and open under `all`. Two
+kinds of field are due. Those that the closed axes name are due wherever they lie, and any value
+of an open axis will do for them. Those of the schedule are due between the first and the last
+live step.
 """
 
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
-from math import prod
-from operator import itemgetter
 
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.model.arrays import Flags, Ints
-from cubelake.model.dating import Dating
-from cubelake.model.moments import Moments
-from cubelake.query.completeness.changes import due_steps, in_a_pause, leads_so_far
+from cubelake.model.arrays import Ints, distinct
+from cubelake.model.moments import DAY, Moments
 from cubelake.query.completeness.compact import TimeBox, boxes, spell_product
-from cubelake.query.completeness.excuses import DueTimes, excused
-from cubelake.query.completeness.history import History
-from cubelake.query.completeness.schedule import Expected
+from cubelake.query.completeness.timetable import ANY, Timetable, days_between
 from cubelake.query.completeness.valid_times import ValidTimes
-from cubelake.query.limits import MAX_MOMENTS, check_limit
-from cubelake.query.match.candidates import VariableStock
-from cubelake.query.match.table import Stock
-from cubelake.query.match.timelines import Timelines, among
-from cubelake.query.parse.spelling import DAY, shorten
-from cubelake.query.selection import (
-    ALL,
-    Axis,
-    column,
-    day_column,
-    days_of_years,
-    distinct,
-    first_days,
-    months_of,
-)
+from cubelake.query.match.timelines import among, united
+from cubelake.query.parse.spelling import shorten
+from cubelake.query.request import Request, Timing
+from cubelake.query.schedules.rules import axis_of
+from cubelake.query.selection import ALL, Axis, column, day_column, days_of_years, first_days
 from cubelake.query.window import Window, time_text
 
-_STOCK = itemgetter(*range(len(Stock._fields)))
+NOTHING = Moments.of([])
 
 
 @dataclass(slots=True)
@@ -45,245 +32,201 @@ class Coverage:
     delivers: bool
     lacking: list[TimeBox] = field(default_factory=list)  # neither delivered nor expired
     expired: list[TimeBox] = field(default_factory=list)
-    spelled: bool = True  # nothing stored elsewhere could have added to the times due
+    spelled: bool = True  # whether nothing stored elsewhere could have added to the times due
+    holes: Moments = NOTHING  # of both kinds, those between its first and last live step
 
 
-class Coverages:
-    """Of many series against the same times. Those written together are worked out once."""
-
-    def __init__(
-        self, asked: dict[str, Axis], timelines: Timelines, window: Window | None = None
-    ) -> None:
-        self._asked, self._timelines, self._window = asked, timelines, window
-        self._known: dict[object, Coverage] = {}
-
-    def of(
-        self,
-        axes: tuple[str, ...],
-        dating: Dating,
-        holdings: list[VariableStock],
-        siblings: tuple[bytes, ...],
-        others: tuple[bytes, ...],
-    ) -> Coverage:
-        stocks = tuple(map(Stock._make, map(_STOCK, holdings)))
-        facts = axes, dating, stocks, siblings, others
-        if facts not in self._known:
-            history = History(axes, dating, stocks, self._timelines, siblings, others)
-            if self._window:
-                self._known[facts] = _cover_window(self._asked, self._window, history)
-            else:
-                self._known[facts] = _cover(self._asked, history)
-        return self._known[facts]
-
-
-def _cover_window(asked: dict[str, Axis], window: Window, history: History) -> Coverage:
-    valid = ValidTimes(asked, window, history)
-    if axes := valid.axes():
-        coverage = _cover(axes, history, valid)
-    else:
-        coverage = Coverage(len(history.delivered) > 0)
-        if len(history.expired) and not coverage.delivers:
-            columns = {name: column(name, history.expired) for name in history.axes}
-            coverage.expired = _spell(columns, history)
-    coverage.spelled = valid.spelled
-    if instants := valid.lacking_instants():
-        given = {name: axis.text(name) for name, axis in asked.items() if not axis.every}
-        coverage.lacking.append(
-            TimeBox(given | {"valid": "/".join(map(time_text, instants))}, None)
-        )
-    return coverage
-
-
-def _cover(asked: dict[str, Axis], history: History, valid: ValidTimes | None = None) -> Coverage:
+def cover(request: Request, timing: Timing, series: Timetable, *, only_holes: bool) -> Coverage:
     """Raises BadRequest if a time axis was left out and has several values."""
-    coverage = Coverage(len(history.delivered) > 0)
-    dimensions = {
-        name: _due(name, asked, history, coverage) for name in _dimensions(asked, history.axes)
-    }
-    due = {name: values for name, values in dimensions.items() if values is not None}
-    check_limit(prod(map(len, due.values())), MAX_MOMENTS, "times for each variable")
-    expected = history.expected(*_days(asked, history)) if history.cadence.schedule else None
-    lacking = _lacking(due, asked, history, expected, valid)
-    # Besides the cross product, single times are due by the schedule or by siblings.
-    further = _further(asked, history, expected, valid)
-    if len(further) and len(lacking):
-        places, inside = _locate(due, further)
-        if len(due) == len(dimensions):
-            lacking[places if inside is None else places[inside]] = True
-        listed = lacking.take(places, mode="clip")
-        further = further[~listed if inside is None else ~(inside & listed)]
-    if lacking.any():
-        _report(coverage, lacking, due, list(dimensions), history, valid)
-    if coverage.lacking and (unfixed := {name: ALL for name in dimensions if name not in due}):
-        if "date" in unfixed and "month" in asked:
-            unfixed["month"] = asked["month"].text("month")
-        coverage.lacking = [TimeBox(box.key | unfixed, None) for box in coverage.lacking]
-    if len(further):
-        coverage.lacking += _spell({name: column(name, further) for name in dimensions}, history)
-    return coverage
+    asked = _Asked(request, timing, series)
+    if only_holes:
+        return asked.report(asked.holes())
+    if request.valid:
+        return asked.cover_window(request.valid)
+    if "date" in series.axes and "year" in asked.closed and "date" not in asked.closed:
+        first, last = days_of_years(asked.closed["year"])
+        asked.close_left_out(name for name in series.axes if name != "date")
+        return asked.cover_window(Window(((first * DAY, (last + 1) * DAY - 1),)))
+    return asked.cover_axes()
 
 
-def _lacking(
-    due: dict[str, Ints],
-    asked: dict[str, Axis],
-    history: History,
-    expected: Expected | None,
-    valid: ValidTimes | None,
-) -> Flags:
-    """For the flattened cross product."""
-    shape = tuple(map(len, due.values()))
-    lacking = np.ones(prod(shape), bool)
-    if len(lacking):
-        places, inside = _locate(due, history.delivered)
-        lacking[places if inside is None else places[inside]] = False
-    if valid and lacking.any():
-        valid.excuse_not_asked(lacking.reshape(shape), due)
-    if due and len(places := np.flatnonzero(lacking)):
-        cells = DueTimes(_columns(due, lacking), asked, len(places))
-        lacking[places[excused(cells, history, expected)]] = False
-    return lacking
+class _Asked:
+    def __init__(self, request: Request, timing: Timing, series: Timetable) -> None:
+        self._request, self._timing, self._series = request, timing, series
+        self.closed = {
+            name: axis
+            for name, axis in request.axes.items()
+            if not axis.every and (name in series.axes or name not in ("time", "step"))
+        }
+        self._dimensions = series.axes  # by which missing keys are spelled
+        if "year" in series.axes and "date" in self.closed:
+            self._dimensions = ("date", *(n for n in series.axes if n in ("time", "step")))
 
+    def close_left_out(self, names: Iterable[str]) -> list[str]:
+        """Gives those of the axes that were left out their one value, and returns their names."""
+        left_out = [name for name in names if name not in self._request.axes]
+        for name in left_out:
+            if only := self._only_value(name):
+                self.closed[name] = only
+        return left_out
 
-def _further(
-    asked: dict[str, Axis], history: History, expected: Expected | None, valid: ValidTimes | None
-) -> Moments:
-    moments = history.of_siblings if expected is None else expected.moments
-    if not len(moments):
-        return moments
-    wanted = ~among(moments, history.stored)
-    if not {name for name, axis in asked.items() if not axis.every} & {"date", "year"}:
-        wanted &= (moments.base >= history.cadence.first) & (moments.base <= history.cadence.last)
-    for name, axis in (valid.given if valid else asked).items():
-        if name in history.axes or name not in ("time", "step"):
-            wanted &= axis.contains(column(name, moments))
-    return moments[wanted & valid.wants(moments) if valid else wanted]
-
-
-def _report(
-    coverage: Coverage,
-    lacking: Flags,
-    due: dict[str, Ints],
-    dimensions: list[str],
-    history: History,
-    valid: ValidTimes | None,
-) -> None:
-    places, inside = _locate(due, history.expired)
-    gone = lacking[places] if inside is None else inside & lacking[np.where(inside, places, 0)]
-    if gone.any():
-        moments = history.expired[gone]
-        coverage.expired = _spell({name: column(name, moments) for name in dimensions}, history)
-        lacking[places[gone]] = False
-    if valid:
-        valid.excuse_beyond_ends(lacking, due)
-    if lacking.all() and ("date" not in due or "date" in history.axes):
-        coverage.lacking = spell_product(due)
-    elif lacking.any():
-        coverage.lacking = _spell(_columns(due, lacking), history)
-
-
-def _columns(due: dict[str, Ints], flags: Flags) -> dict[str, Ints]:
-    at = np.nonzero(flags.reshape(tuple(map(len, due.values()))))
-    return {name: values[i] for (name, values), i in zip(due.items(), at, strict=True)}
-
-
-def _days(asked: dict[str, Axis], history: History) -> tuple[int, int]:
-    if (dates := asked.get("date")) and not dates.every:
-        return dates.bounds
-    if (years := asked.get("year")) and not years.every:
-        return days_of_years(years)
-    return history.cadence.first // DAY, history.cadence.last // DAY
-
-
-def _dimensions(asked: dict[str, Axis], axes: tuple[str, ...]) -> tuple[str, ...]:
-    if "year" in axes and "date" in asked:
-        return ("date", *(name for name in axes if name in ("time", "step")))
-    return axes
-
-
-def _due(name: str, asked: dict[str, Axis], history: History, coverage: Coverage) -> Ints | None:
-    """The values due on one dimension, ascending; None if any will do."""
-    axis = asked.get(name)
-    filters = {k: asked[k] for k in ("year", "month") if k in asked} if name == "date" else {}
-    if filters and (axis is None or axis.every):
-        years = filters.get("year", Axis())
-        axis = years if years.every else Axis(spans=(days_of_years(years),))
-    if axis is None or axis.every:
-        coverage.spelled = False
-        return None if axis else _only_value(name, history)
-    values = axis.listed if axis.progressions else None
-    if axis.spans:
-        pieces = [
-            due_steps(history, *span)
-            if name == "step"
-            else history.cadence.due(name, *span, history.axes)
-            for span in axis.spans
-        ]
-        # A cadence is only known to be whole if it could not be finer.
-        if sum(map(len, pieces)) < sum(high - low + 1 for low, high in axis.spans):
-            monthly = name == "date" and "month" in history.axes
-            coverage.spelled &= monthly and history.cadence.month_stride <= 1
-        pieces += [] if values is None else [values]
-        values = pieces[0] if len(pieces) == 1 else distinct(np.concatenate(pieces))
-    assert values is not None
-    for key, wanted in filters.items():
-        values = values[wanted.contains(day_column(key, values))]
-    return values
-
-
-def _only_value(name: str, history: History) -> Ints | None:
-    """The one value of an axis that was left out; None if that is not known."""
-    if name in ("time", "step"):
-        stored = history.held.times if name == "time" else history.held.leads
-        stored = _at_the_times_asked(name, stored, history) if len(stored) > 1 else stored
-    else:
-        stored = distinct(column(name, history.delivered))
-    if len(stored) > 1:
-        choices = shorten(spell_product({name: stored})[0].key[name], 200)
-        raise BadRequest(
-            f"the request leaves out {name}, which has several values: {choices}."
-            f" Choose among them, or say {name}=all"
-        )
-    if len(stored):
-        return stored
-    cadence = history.cadence
-    if name in ("time", "step"):
-        stored = cadence.times if name == "time" else cadence.leads
-    elif cadence.day_stride == 0:
-        stored = day_column(name, np.array([cadence.first // DAY]))
-    return stored if len(stored) == 1 else None
-
-
-def _at_the_times_asked(name: str, ever: Ints, history: History) -> Ints:
-    """The times of day or steps that a series had then, if it has others only at other dates."""
-    if name == "step":
-        return leads_so_far(history)
-    bases = distinct(history.stored.base)
-    others = np.add.outer(bases // DAY * DAY, ever).ravel()
-    is_settled = len(bases) and (np.isin(others, bases) | in_a_pause(history, others)).all()
-    return distinct(bases % DAY) if is_settled else ever
-
-
-def _locate(due: dict[str, Ints], moments: Moments) -> tuple[Ints, Flags | None]:
-    """Each moment's place in the flattened product, and whether it has one (None: all do)."""
-    places = np.zeros(len(moments), np.int64)
-    inside = np.ones(len(moments), bool)
-    for name, values in due.items():
-        wanted, count = column(name, moments), len(values)
-        if values[-1] - values[0] == count - 1:
-            at = wanted - values[0]
-            inside &= at.view(np.uint64) < count
+    def cover_axes(self) -> Coverage:
+        series = self._series
+        left_out = self.close_left_out(self._dimensions)
+        dates, times, steps = self._axes()
+        fixed = [name for name in self._dimensions if name in self.closed]
+        if (times.spans or steps.spans) and not all(r.day_stride for r in series.rules(dates)):
+            # Irregular output has no times that a range could stand for.
+            fixed = [n for n in fixed if n not in ("time", "step") or not self.closed[n].spans]
+        if len(fixed) == len(self._dimensions):
+            coverage = self.report(series.undelivered(self._masked(series.named(*self._axes()))))
         else:
-            at = np.minimum(np.searchsorted(values, wanted), count - 1)
-            inside &= values[at] == wanted
-        if count > 1:
-            places = places * count + at
-    return places, None if inside.all() else inside
+            coverage = self._cover_open(fixed)
+        coverage.spelled = not left_out and self._is_spelled(self._dimensions, dates)
+        return coverage
+
+    def cover_window(self, window: Window) -> Coverage:
+        series, valid = self._series, ValidTimes(self._request, self.closed, window, self._series)
+        if not (axes := valid.axes()):
+            coverage = self.report(self.holes() if len(series.delivered) else series.expired)
+        else:
+            lacking = series.undelivered(self._masked(valid.within(series.named(*axes))))
+            coverage = self.report(valid.without_stand_ins(lacking))
+            hours = [name for name in series.axes if name in ("time", "step")]
+            coverage.spelled = valid.is_daily and self._is_spelled(hours, axes[0])
+        coverage.spelled = valid.spelled or (coverage.spelled and bool(axes))
+        if instants := valid.lacking_instants():
+            given = {name: axis.text(name) for name, axis in self.closed.items()}
+            key = given | {"valid": "/".join(map(time_text, instants))}
+            coverage.lacking.append(TimeBox(key, None))
+        return coverage
+
+    def holes(self) -> Moments:
+        """The scheduled times between its first and last live step that were not delivered."""
+        series = self._series
+        if not series.ends:
+            return NOTHING
+        dates, times, steps = self._axes()
+        low, high = dates.bounds
+        low, high = max(low, series.ends[0][0] // DAY), min(high, series.ends[1][0] // DAY)
+        if low > high:
+            return NOTHING
+        due = self._masked(series.scheduled(Axis(spans=((low, high),)), times, steps))
+        lacking = series.undelivered(due)
+        return lacking[series.are_within_ends(lacking)]
+
+    def report(self, lacking: Moments) -> Coverage:
+        series = self._series
+        coverage = Coverage(len(series.delivered) > 0)
+        if len(lacking):
+            is_gone = among(lacking, series.expired)
+            coverage.expired = self._spell(lacking[is_gone], self._dimensions)
+            coverage.lacking = self._spell(lacking[~is_gone], self._dimensions)
+            coverage.holes = lacking[series.are_within_ends(lacking)]
+        return coverage
+
+    def _cover_open(self, fixed: list[str]) -> Coverage:
+        series = self._series
+        exact = united([self.holes(), self._declared_beyond_ends()])
+        unmet = NOTHING if len(series.delivered) else Moments.of([(0, 0)])
+        if fixed:
+            unmet = _projected(self._masked(series.named(*self._axes())), fixed)
+        known = (_projected(moments, fixed) for moments in (series.delivered, exact))
+        unmet = united([unmet[~among(unmet, next(known)) & ~among(unmet, next(known))]], sort=True)
+        gone = _projected(series.expired, fixed)
+        coverage = self.report(united([exact, series.expired[among(gone, unmet)]]))
+        if len(unmet := unmet[~among(unmet, gone)]):
+            rest = {name: ALL for name in self._dimensions if name not in fixed}
+            if "date" in rest and "month" in self.closed:
+                rest["month"] = self.closed["month"].text("month")
+            coverage.lacking += [TimeBox(box.key | rest, None) for box in self._spell(unmet, fixed)]
+        return coverage
+
+    def _declared_beyond_ends(self) -> Moments:
+        """What a writer declared and has yet to write, on the days asked or in a run begun."""
+        series, schedule = self._series, self._series.schedule
+        if not schedule.declared:
+            return NOTHING
+        due = series.undelivered(self._masked(series.scheduled(*self._axes(), declared=True)))
+        is_due = ~among(due, series.expired)
+        if not self.closed.keys() & {"date", "year"}:
+            first, last = (end[0] for end in series.ends or [(0, 0), (-1, 0)])
+            is_due &= (first <= due.base) & (due.base <= last)
+        return due[is_due]
+
+    def _axes(self) -> tuple[Axis, Axis, Axis]:
+        """The dates, times and steps asked. Open dates are those of all that was ever saved."""
+        closed, series, schedule = self.closed, self._series, self._series.schedule
+        dates = closed.get("date")
+        if dates is None and "year" in closed and "date" not in series.axes:
+            dates = Axis(spans=(days_of_years(closed["year"]),))
+        dates = dates or days_between(schedule.first, max(schedule.first, schedule.last))
+        if "date" not in closed and "date" not in series.axes:
+            dates = Axis(axis_of(self._listed_months(dates)).progressions, dates.spans)
+        return dates, closed.get("time", ANY), closed.get("step", ANY)
+
+    def _listed_months(self, dates: Axis) -> Ints:
+        """The first days of the years or months that are listed, for a series that has no dates."""
+        if "month" not in self._series.axes:
+            return first_days((self.closed.get("year", ANY).listed - 1970) * 12)
+        first, last = day_column("year", np.array(dates.bounds)).tolist()
+        months = np.add.outer(np.arange(first, last + 1) * 12, self.closed.get("month", ANY).listed)
+        return first_days(months.ravel() - 1970 * 12 - 1)
+
+    def _masked(self, moments: Moments) -> Moments:
+        mask = self._request.mask(self._timing, moments)
+        return moments if mask is None else moments[mask]
+
+    def _only_value(self, name: str) -> Axis | None:
+        """The one value of an axis that was left out, or None if that is not known."""
+        series = self._series
+        values = distinct(column(name, series.delivered))
+        if name in ("time", "step"):
+            rules = [rule for rule in series.rules(self._axes()[0]) if rule.day_stride]
+            own = [rule.times if name == "time" else rule.steps.listed for rule in rules]
+            values = distinct(np.concatenate([values, *own]))
+        elif not (len(values) or series.schedule.day_stride):
+            values = day_column(name, np.array([series.schedule.first // DAY]))
+        if len(values) > 1:
+            choices = shorten(spell_product({name: values})[0].key[name], 200)
+            raise BadRequest(
+                f"the request leaves out {name}, which has several values: {choices}."
+                f" Choose among them, or say {name}=all"
+            )
+        return axis_of(values) if len(values) else None
+
+    def _is_spelled(self, names: Sequence[str], dates: Axis) -> bool:
+        """A range spells its values out only if no finer schedule is possible."""
+        if not all(name in self.closed for name in names):
+            return False
+        if any(self.closed[name].spans for name in names if name in ("time", "step")):
+            return False
+        if not dates.spans:
+            return True
+        axes = self._series.axes
+        finest = 1, 0 if "date" in axes else 1 if "month" in axes else 12
+        rules = self._series.rules(dates)
+        if any(rule.dates and rule.dates.progressions for rule in rules):
+            return False
+        return all((rule.day_stride, rule.months) == finest for rule in rules)
+
+    def _spell(self, moments: Moments, names: Sequence[str]) -> list[TimeBox]:
+        if not len(moments):
+            return []
+        if "date" in names and "year" in self._series.axes:
+            own = [name for name in self._series.axes if name in ("year", "month")]
+            if (_projected(moments, own).base == moments.base // DAY * DAY).all():
+                names = [*own, *(name for name in names if name != "date")]
+        return boxes({name: column(name, moments) for name in names})
 
 
-def _spell(columns: dict[str, Ints], history: History) -> list[TimeBox]:
-    days = columns.get("date")
-    if days is not None and "year" in history.axes and (first_days(months_of(days)) == days).all():
-        rest = {name: values for name, values in columns.items() if name != "date"}
-        own = [name for name in ("year", "month") if name in history.axes]
-        columns = {name: day_column(name, days) for name in own} | rest
-    return boxes(columns)
+def _projected(moments: Moments, kept: Sequence[str]) -> Moments:
+    """The moments with every axis but those `kept` set to its origin."""
+    zeros = np.zeros(len(moments), np.int64)
+    days = moments.base // DAY
+    if "date" not in kept:
+        years = day_column("year", days) - 1970 if "year" in kept else zeros
+        months = day_column("month", days) - 1 if "month" in kept else zeros
+        days = first_days(years * 12 + months) if {"year", "month"} & {*kept} else zeros
+    base = days * DAY + (moments.base % DAY if "time" in kept else zeros)
+    return Moments(base, moments.lead if "step" in kept else zeros)

@@ -1,67 +1,54 @@
-"""How many instants a period must have to be whole, by the same rules as any range."""
-
-from math import gcd
+"""How many instants a period must have to be whole, by its series' schedule."""
 
 import numpy as np
 
-from cubelake.model.arrays import Ints, aranges, distinct
+from cubelake.model.arrays import Ints, distinct, without
 from cubelake.model.moments import DAY, Moments
-from cubelake.query.completeness.changes import due_steps, in_a_pause, leads_so_far
-from cubelake.query.completeness.history import History
-from cubelake.query.limits import MAX_MOMENTS
+from cubelake.query.completeness.timetable import ANY, Timetable, days_between
+from cubelake.query.schedules.rules import axis_of
+from cubelake.query.selection import Axis
 
 UNKNOWN = -1
 
 
-def instants_due(history: History, moments: Moments, starts: Ints, stops: Ints) -> Ints:
-    """For each period, in terms of base + lead. `moments` are those delivered, in that order."""
-    counts = _inferred(history, moments, starts, stops)
-    # One instant says nothing of how often a month or a year was to be sampled.
-    counts[(counts == 1) & (stops - starts > DAY)] = UNKNOWN
-    if not history.cadence.schedule:
-        return counts
-    leads, is_one_run = moments.lead, not np.ptp(moments.base) and len(history.cadence.leads) > 1
+def instants_due(series: Timetable, moments: Moments, starts: Ints, stops: Ints) -> Ints:
+    """For each period of base + lead: the delivered `moments`, and those due that are lacking.
+
+    So a period is whole where this is the number delivered.
+    """
+    delivered, leads = np.sort(moments.base + moments.lead), series.schedule.lead_bounds
+    first, last = int(starts[0]), int(stops[-1]) - 1
+    is_one_run = leads[0] < leads[1] and not np.ptp(moments.base)
     if is_one_run:
         run = int(moments.base[0])
-        expected = history.expected(run // DAY, run // DAY)
-        due = run + expected.moments.lead[expected.moments.base == run]
-        if not (expected.gives_steps[0] and len(due)):
-            return counts
-        # A period that the run begins or ends in is cut, as it would be without a schedule.
-        first, last = np.diff(due)[[0, -1]] if len(due) > 1 else (0, 0)
-        inside = (starts > due[0] - first) & (stops <= due[-1] + last)
-        return np.where(inside, _count(due, starts, stops), UNKNOWN)
-    if np.ptp(leads):
-        return counts
-    firsts, lasts = (starts - leads[0]) // DAY, (stops - 1 - leads[0]) // DAY
-    expected = history.expected(int(firsts[0]), int(lasts[-1]))
-    undeclared = np.cumsum(np.append(0, ~expected.gives_bases))
-    declared = undeclared[lasts + 1 - expected.low] == undeclared[firsts - expected.low]
-    return np.where(
-        declared, _count(distinct(expected.moments.base) + leads[0], starts, stops), counts
-    )
-
-
-def _inferred(history: History, moments: Moments, starts: Ints, stops: Ints) -> Ints:
-    cadence, bases, leads = history.cadence, moments.base, moments.lead
-    if len(leads_so_far(history)) > 1 and not np.ptp(bases):  # one forecast
-        steps = due_steps(history, int(starts[0] - bases[0]), int(stops[-1] - bases[0]))
-        return _count(bases[0] + steps, starts, stops)
-    if not cadence.stride:
+        dates, times = axis_of(np.array([run // DAY])), axis_of(np.array([run % DAY]))
+        steps = Axis(spans=((first - run, last - run),))
+    else:
+        dates = days_between(first - int(moments.lead.max()), last - int(moments.lead.min()))
+        times, steps = ANY, ANY if np.ptp(moments.lead) else axis_of(moments.lead[:1])
+    rules = series.rules(dates)
+    is_declared = all(rule.declares_steps if is_one_run else rule.declares_bases for rule in rules)
+    if not any(rule.day_stride for rule in rules):
+        return _count(delivered, starts, stops)
+    if not (is_one_run or is_declared or series.interval):
         return np.full(len(starts), UNKNOWN)
-    if not np.ptp(leads) and cadence.is_monthly(history.axes):
-        low, high = int(starts[0] - leads[0]) // DAY - 1, int(stops[-1] - leads[0]) // DAY
-        days = cadence.due("date", low, high, history.axes)
-        return _count(np.add.outer(days * DAY, cadence.times).ravel() + leads[0], starts, stops)
-    between_leads = int(np.gcd.reduce(np.diff(leads_so_far(history)))) if np.ptp(leads) else 0
-    stride, anchor = gcd(cadence.stride, between_leads), bases[0] + leads[0]
-    firsts = -((anchor - starts) // stride)
-    counts = -((anchor - stops) // stride) - firsts
-    short = np.flatnonzero(_count(bases + leads, starts, stops) < counts)
-    if len(short) and not np.ptp(leads) and counts[short].sum() <= MAX_MOMENTS:
-        paused = in_a_pause(history, bases[0] + stride * aranges(firsts[short], counts[short]))
-        counts[short] -= np.add.reduceat(paused, counts[short].cumsum() - counts[short], dtype=int)
+    due = series.named(dates, times, steps)
+    lacking = without(due.base + due.lead, delivered)
+    counts = _count(delivered, starts, stops) + _count(lacking, starts, stops)
+    if is_one_run and is_declared:
+        counts[
+            _are_cut(distinct(np.concatenate([r.steps.listed for r in rules])) + run, starts, stops)
+        ] = UNKNOWN
+    elif not any(rule.declares_bases for rule in rules):
+        # One instant says nothing of how often a month or a year was to be sampled.
+        counts[(counts == 1) & (stops - starts > DAY)] = UNKNOWN
     return counts
+
+
+def _are_cut(due: Ints, starts: Ints, stops: Ints) -> np.ndarray:
+    """Whether a run with these instants begins or ends within each period."""
+    first, last = np.diff(due)[[0, -1]] if len(due) > 1 else (0, 0)
+    return (starts <= due[0] - first) | (stops > due[-1] + last)
 
 
 def _count(times: Ints, starts: Ints, stops: Ints) -> Ints:

@@ -1,16 +1,18 @@
 """The one judge of an answer: what is missing from it, and what must be left out of it.
 
 Every combination of asked values needs one variable, and that variable needs every time due.
-`candidates` sorts the variables into cases, `choice` picks among them, `siblings` says which
+`candidates` sorts the variables into cases, `choice` picks among them, `members` says which
 members and levels are due, and `coverage` checks their times.
 """
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import chain, product
 from math import prod
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.errors import Missing
 from cubelake.model.arrays import Ints
@@ -18,11 +20,13 @@ from cubelake.model.dating import DATING_KEYS, RUN_KEYS, dating_of
 from cubelake.model.field import SOFT_KEYS
 from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.api import Sighting
+from cubelake.query.completeness.advice import MOST_COMMANDS, commands, declaration_for
 from cubelake.query.completeness.compact import key_products, merge_missing
-from cubelake.query.completeness.coverage import Coverages
-from cubelake.query.completeness.siblings import SiblingSeries, holes
+from cubelake.query.completeness.coverage import Coverage, cover
+from cubelake.query.completeness.members import Families, holes
+from cubelake.query.completeness.timetable import Timetable
 from cubelake.query.joins import as_joined, unjoined
-from cubelake.query.match.candidates import Candidate, RowCodes, Terms
+from cubelake.query.match.candidates import Candidate, RowCodes, Terms, VariableStock
 from cubelake.query.match.choice import (
     choose,
     delivers,
@@ -34,9 +38,10 @@ from cubelake.query.match.choice import (
 )
 from cubelake.query.match.explain import INFERRED, ambiguity, check_keys_known, near_misses
 from cubelake.query.match.rows import RowLedger, Twin
-from cubelake.query.match.table import SeriesTable
+from cubelake.query.match.table import SeriesTable, Stock
 from cubelake.query.match.timelines import Timelines
 from cubelake.query.request import Request, StepPart
+from cubelake.query.schedules.declared import LEVEL_KEY
 from cubelake.query.selection import ALL, Axis, KeyValues
 
 
@@ -54,10 +59,12 @@ def judge(
     unreachable: Mapping[str, list[Sighting]],
     *,
     listing: bool = False,
+    whole: bool = False,
 ) -> Verdict:
     """Raises BadRequest for an unknown key, or a left-out key with several values.
 
     With `listing`, left-out keys mean `all`, and only a silent site makes anything missing.
+    A listing that is to be `whole` must also have no hole in any series.
     """
     if not unreachable:
         check_keys_known(request, results)
@@ -68,23 +75,26 @@ def judge(
     if not listing and (more := holes(request, table, timelines)):
         table = SeriesTable(results, sighted, lacking + more)
     sorting, ledger = RowCodes(request, table), RowLedger(table, timelines)
-    siblings = SiblingSeries(request, sorting, timelines)
+    families = Families(request, sorting, timelines)
     missing, inferred = [] if listing else unjoined(asked, results, sorted(unreachable)), False
+    declarations: list[tuple[dict[str, str], str]] = []
     for part in request.parts:
         judged = _PartJudge(
-            request, part, sorting, siblings, sorted(unreachable), timelines, ledger
+            request, part, sorting, families, sorted(unreachable), timelines, ledger
         )
         if listing:
-            judged.keep_everything()
+            judged.keep_everything(whole)
         else:
             judged.decide(asked.selector(part))
         missing += judged.missing
         inferred |= judged.inferred
+        declarations += judged.declarations
         if listing or not judged.spelled:
             # A silent site may have begun any stream since it was last heard.
             missing += [Missing(asked.selector(part), "unreachable", None, s) for s in unreachable]
     absent = any(entry.reason == "absent" for entry in missing)
     hints = near_misses(asked, results) + [INFERRED] * inferred if absent else []
+    hints += commands(declarations) if absent else []
     return Verdict(merge_missing(missing), ledger.omissions(), ledger.twins, hints)
 
 
@@ -96,16 +106,20 @@ class _PartJudge:
         request: Request,
         part: StepPart,
         sorting: RowCodes,
-        siblings: SiblingSeries,
+        families: Families,
         silent: list[str],
         timelines: Timelines,
         ledger: RowLedger,
     ) -> None:
         self.request, self.part, self.silent = request, part, silent
-        self.sorting, self.siblings, self.table = sorting, siblings, sorting.table
+        self.sorting, self.families, self.table = sorting, families, sorting.table
         self.timelines, self.ledger = timelines, ledger
         self.axes = request.axes_of(part)
-        self.coverages = Coverages(self.axes, timelines, request.valid)
+        self.coverages: dict[object, tuple[Coverage, str | None]] = {}
+        self.declarations: list[tuple[dict[str, str], str]] = []  # that would close holes
+        dated = DATING_KEYS + RUN_KEYS * request.by_valid_time
+        datings = self.table.alike(dated, self.table.attribute("step_type").codes)
+        self.traits = datings, families.stocks.codes
         self.missing: list[Missing] = []
         self.inferred = False  # whether something is missing that the request did not spell out
         # Whether the keys asked for are the same whatever the silent sites hold.
@@ -114,17 +128,17 @@ class _PartJudge:
         of_part = [is_of_part(span, part) for span in spans.values]
         self.rows = np.flatnonzero(sorting.wanted & np.array(of_part, bool)[spans.codes])
 
-    def keep_everything(self) -> None:
-        for case in self.sorting.cases(self.rows):
+    def keep_everything(self, whole: bool) -> None:
+        for case in self.sorting.cases(self.rows, *self.traits):
             for candidate in self._rivals(case):
-                self.ledger.keep(settle_precedence(candidate.holdings, self.timelines), case)
+                holdings = settle_precedence(candidate.holdings, self.timelines)
+                self.ledger.keep(holdings, case)
+                if whole:
+                    self._report_gaps(candidate, holdings, case, only_holes=True)
 
     def decide(self, selector: dict[str, str]) -> None:
         answered: set[Terms] = set()
-        idle, siblings = self.siblings.idle(self.rows), self.siblings
-        dated = DATING_KEYS + RUN_KEYS * bool(self.request.valid)
-        datings = self.table.alike(dated, self.table.attribute("step_type").codes)
-        traits = datings, siblings.times.codes, siblings.others.codes
+        idle, traits = self.families.idle(self.rows), self.traits
         for case in self.sorting.cases(self.rows[~idle[self.rows]], *traits):
             if self._decide_case(case):
                 answered.update(self.sorting.combinations(case[:, 0]))
@@ -138,7 +152,8 @@ class _PartJudge:
         for case in self.sorting.cases(rows, explains, *traits) if len(rows) else ():
             for candidate in self._rivals(case):
                 telling = explains[case[0, 0]] and has_expired(candidate)
-                if (telling or self._sighted(candidate)) and self._account_for(candidate, case):
+                only_holes = not (telling or self._sighted(candidate))
+                if self._account_for(candidate, case, only_holes=only_holes):
                     answered.update(self.sorting.combinations(case[:, 0]))
         self._report_unanswered(answered, selector)
 
@@ -168,18 +183,42 @@ class _PartJudge:
             return []
         low, high = self.request.base_bounds()
         seen = [h for h in candidate.holdings if h.silent]
-        spans = [(h.site, self.timelines.cadence((h.cadence,))) for h in seen]
+        spans = [(h.site, self.timelines.schedule((h.cadence,))) for h in seen]
         return sorted({site for site, held in spans if held.first <= high and held.last >= low})
 
-    def _account_for(self, candidate: Candidate, case: Ints) -> bool:
+    def _account_for(self, candidate: Candidate, case: Ints, *, only_holes: bool = False) -> bool:
         holdings = settle_precedence(candidate.holdings, self.timelines)
         if len(holdings) > 1 and len({h.soft for h in holdings}) > 1:
             holdings = settle_soft_keys(holdings, self.request, self.part, self.timelines)
         self.ledger.keep(holdings, case)
-        row, variable = case[0, candidate.place], candidate.variable
-        kin = (own.values[own.codes[row]] for own in (self.siblings.times, self.siblings.others))
-        coverage = self.coverages.of(variable.axes, dating_of(variable), holdings, *kin)
-        if not (coverage.spelled and candidate.layout.spelled):
+        return self._report_gaps(candidate, holdings, case, only_holes=only_holes)
+
+    def _cover(
+        self, candidate: Candidate, holdings: list[VariableStock], row: int, only_holes: bool
+    ) -> tuple[Coverage, str | None]:
+        """With the schedule that would close its holes. Series that are alike share both."""
+        variable, (codes, families) = candidate.variable, self.families.stocks
+        stocks = tuple(Stock._make(holding[: len(Stock._fields)]) for holding in holdings)
+        dating, timing = dating_of(variable), self.request.timing(variable)
+        facts = timing, dating, stocks, codes[row], only_holes
+        if facts not in self.coverages:
+            series = Timetable(variable.axes, dating, stocks, self.timelines, families[codes[row]])
+            asked = replace(self.request, axes=self.axes)
+            covered = partial(cover, asked, timing, only_holes=only_holes)
+            coverage, declaration = covered(series), None
+            has_room = len({text for _, text in self.declarations}) < MOST_COMMANDS
+            if len(coverage.holes) and coverage.lacking and has_room and not self.silent:
+                declaration = declaration_for(series, variable, coverage.holes, covered)
+            self.coverages[facts] = coverage, declaration
+        return self.coverages[facts]
+
+    def _report_gaps(
+        self, candidate: Candidate, holdings: list[VariableStock], case: Ints, *, only_holes: bool
+    ) -> bool:
+        """Whether anything was delivered or reported missing."""
+        rows = case[:, candidate.place]
+        coverage, declaration = self._cover(candidate, holdings, rows[0], only_holes)
+        if not (only_holes or (coverage.spelled and candidate.layout.spelled)):
             self.spelled = False
         if not (coverage.lacking or coverage.expired):
             return coverage.delivers
@@ -187,7 +226,10 @@ class _PartJudge:
         self.inferred |= bool(coverage.lacking and open_ended)
         # Any silent site may have continued the series, or still hold what expired at another.
         sites = list(dict.fromkeys([*self._sighted(candidate), *self.silent]))
-        for key, count in self._keys(candidate, case[:, candidate.place]):
+        for key, count in self._keys(candidate, rows):
+            if declaration:
+                run = {k: v for k, v in key.items() if k not in (*SOFT_KEYS, "number", LEVEL_KEY)}
+                self.declarations.append((dict.fromkeys(self.request.join, ALL) | run, declaration))
             for box in coverage.expired:
                 self.missing.append(Missing(key | box.key, "expired", box.times(count)))
             for box in chain(coverage.lacking, coverage.expired if sites else ()):

@@ -13,7 +13,6 @@ import numpy as np
 
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.field import SOFT_KEYS, Variable
-from cubelake.protocol.answer import Context
 from cubelake.query.match.table import Column, SeriesTable, combine, encode, first_rows, like_groups
 from cubelake.query.parse.spelling import canonical_key, fold
 from cubelake.query.request import Request
@@ -28,7 +27,7 @@ class VariableStock(NamedTuple):
     timeline: bytes
     expired: bytes
     cadence: bytes
-    context: Context | None
+    ends: bytes
     precedence: int
     silent: bool
     place: int  # in its group

@@ -3,6 +3,7 @@
 from operator import attrgetter
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.model.arrays import Flags
 from cubelake.model.field import FROM_START, SOFT_KEYS
@@ -12,6 +13,7 @@ from cubelake.query.match.rows import series_rows
 from cubelake.query.match.timelines import Timelines, among
 from cubelake.query.parse.spelling import fold, parse_duration
 from cubelake.query.request import Request, StepPart
+from cubelake.query.schedules.steps import pack_set
 
 _TIMELINE = attrgetter("timeline")
 
@@ -53,6 +55,10 @@ def narrow(holding: VariableStock, part: StepPart, timelines: Timelines) -> Vari
         return mask if lead is None else mask & (leads == lead)
 
     expired = timelines.moments(holding.expired)[wanted(holding.expired)].pack()
+    if lead is not None:  # A total from the start has this length at that one step.
+        schedule = timelines.schedule((holding.cadence,))
+        alone = replace(schedule, packed_leads=pack_set(np.array([lead])), earlier=())
+        holding = holding._replace(cadence=alone.pack(), ends=b"")
     return _only_rows(holding._replace(expired=expired), wanted(holding.timeline), timelines)
 
 

@@ -23,9 +23,8 @@ _OTHER_KEYS = {*TIME_AXES, *KEY_ALIASES}
 _OTHER_KEYS |= {"valid", "match", "join", "feature", "area", "site", "source", "reduce", "format"}
 _OTHER_KEYS |= {"as_of", "grid", "interpolation"}
 INFERRED = (
-    "What `all` and ranges without `by` stand for comes from each series' schedule, cadence and"
-    " siblings. If these were never to be written, list the values or give `by`, or have the writer"
-    " declare a schedule."
+    "What `all` and ranges without `by` stand for comes from each run's schedule, which"
+    " `cubelake ls` shows, and from its other members and levels."
 )
 _MOST_SHOWN = 8
 _NETCDF_NAME = re.compile(r"(t|d|r|sh|u|v|si|fg)(2|10|100|200)m?")  # as cfgrib spells 2t and 10u
@@ -103,11 +102,12 @@ def incomplete(missing: list[Missing], hints: Sequence[str] = ()) -> Incomplete:
     cause = f"{amount} asked for cannot be delivered."
     if all(entry.reason == INCOMPLETE for entry in missing):
         cause = "some periods lack steps: the request cuts them, or the stored series does."
-    lines = [" ".join([cause, *hints])]
+    lines = [" ".join([cause, *(hint for hint in hints if "\n" not in hint)])]
     for entry in missing[:_MOST_SHOWN]:
         key = {name: shorten(value, 120) for name, value in entry.key.items()}
         lines.append(f"  {replace(entry, key=key)}")
     if len(missing) > _MOST_SHOWN:
         lines.append(f"  and {len(missing) - _MOST_SHOWN:,} more entries")
+    lines += [hint for hint in hints if "\n" in hint]  # These end with a command.
     lines.append("Ask for a partial answer (partial=True, --partial) to get the rest.")
     return Incomplete("\n".join(lines), missing=missing)

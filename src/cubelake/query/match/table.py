@@ -8,12 +8,12 @@ from typing import Generic, NamedTuple, TypeVar
 import numpy as np
 
 from cubelake.model.arrays import Ints, ramps
-from cubelake.protocol.answer import Context, SeriesRows, SiteResult
+from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.protocol.api import Sighting
 from cubelake.query.parse.spelling import canonical_key
 
 T = TypeVar("T", bound=Hashable)
-_STOCK = attrgetter("timeline", "expired", "cadence", "context", "precedence")
+_STOCK = attrgetter("timeline", "expired", "cadence", "ends", "precedence")
 
 
 class Column(NamedTuple, Generic[T]):
@@ -27,13 +27,13 @@ class Column(NamedTuple, Generic[T]):
 
 
 class Stock(NamedTuple):
-    """What one stream has of the times asked. A silent site's has a cadence and nothing else."""
+    """What one stream has of the times asked. A silent site's has a schedule and nothing else."""
 
     site: str
     timeline: bytes
     expired: bytes
     cadence: bytes
-    context: Context | None = None
+    ends: bytes = b""  # its first and last live step at the site, whatever the times asked
     precedence: int = 0
     silent: bool = False
 
@@ -90,10 +90,8 @@ class SeriesTable:
 
 def stock_of(result: SiteResult, series: SeriesRows) -> Stock:
     timelines = result.timelines[series.timeline], result.timelines[series.expired]
-    context = result.contexts[series.context] if series.context >= 0 else None
-    return Stock(
-        result.site, *timelines, result.cadences[series.cadence], context, series.precedence
-    )
+    ends = result.timelines[series.ends] if series.ends else b""
+    return Stock(result.site, *timelines, result.cadences[series.cadence], ends, series.precedence)
 
 
 def encode(items: Iterable[T]) -> Column[T]:

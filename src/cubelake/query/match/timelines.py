@@ -1,13 +1,12 @@
 """Set operations on the packed timelines of one answer, each worked out once."""
 
-from functools import reduce
 from itertools import pairwise
 
 import numpy as np
 
 from cubelake.model.arrays import Flags, Ints, ramps
 from cubelake.model.moments import Moments
-from cubelake.query.completeness.cadence import Cadence
+from cubelake.query.schedules.schedule import Schedule
 
 # For timelines a < b: the rows of b that a was first to hold, and where a holds them.
 Overlap = tuple[int, Ints, int, Ints]
@@ -20,41 +19,23 @@ class Timelines:
         self._moments = {b"": Moments(np.zeros(0, np.int64), np.zeros(0, np.int64))}
         self._overlaps: dict[tuple[bytes, ...], list[Overlap]] = {}
         self._unions: dict[tuple[bytes, ...], Moments] = {}
-        self._cadences: dict[tuple[bytes, ...], Cadence] = {(): Cadence()}
+        self._schedules: dict[tuple[bytes, ...], Schedule] = {}
 
     def moments(self, packed: bytes) -> Moments:
         if packed not in self._moments:
             self._moments[packed] = Moments.unpack(packed)
         return self._moments[packed]
 
-    def cadence(self, packed: tuple[bytes, ...]) -> Cadence:
-        if packed not in self._cadences:
-            self._cadences[packed] = reduce(Cadence.merge, map(Cadence.unpack, set(packed)))
-        return self._cadences[packed]
+    def schedule(self, packed: tuple[bytes, ...]) -> Schedule:
+        if packed not in self._schedules:
+            self._schedules[packed] = Schedule.merged(frozenset(packed))
+        return self._schedules[packed]
 
     def union(self, packed: tuple[bytes, ...]) -> Moments:
         """Ascending and distinct."""
         if packed not in self._unions:
-            self._unions[packed] = self._unite(packed)
+            self._unions[packed] = united([self.moments(p) for p in set(packed)])
         return self._unions[packed]
-
-    def _unite(self, packed: tuple[bytes, ...]) -> Moments:
-        parts = sorted((self.moments(p) for p in set(packed) if p), key=_start)
-        if len(parts) < 2:
-            return parts[0] if parts else self.moments(b"")
-        joined = _concatenate(parts)
-        if _follow_each_other(parts):
-            return joined
-        order, fresh = _sort(joined)
-        return joined[order[fresh]]
-
-    def scattered(self, packed: tuple[bytes, ...]) -> Moments:
-        """As `union`, of timelines that are in no order themselves."""
-        joined = self.moments(b"".join(sorted(set(packed))))
-        if len(joined) < 2:
-            return joined
-        order, fresh = _sort(joined)
-        return joined[order[fresh]]
 
     def overlaps(self, packed: tuple[bytes, ...]) -> list[Overlap]:
         if packed not in self._overlaps:
@@ -81,12 +62,29 @@ class Timelines:
         return found
 
 
+def united(parts: list[Moments], *, sort: bool = False) -> Moments:
+    """Ascending and distinct. Each part must be so already, unless it is told to `sort` them."""
+    parts = sorted(filter(len, parts), key=_start)
+    if not parts:
+        return Moments.of([])
+    joined = _concatenate(parts) if len(parts) > 1 else parts[0]
+    if _follow_each_other(parts) and not sort:
+        return joined
+    order, fresh = _sort(joined)
+    return joined[order[fresh]]
+
+
 def among(moments: Moments, others: Moments) -> Flags:
     if not (len(moments) and len(others)):
         return np.zeros(len(moments), bool)
     if np.array_equal(moments.base, others.base) and np.array_equal(moments.lead, others.lead):
         return np.ones(len(moments), bool)
     if not (moments.lead.any() or others.lead.any()):
+        if (others.base[1:] >= others.base[:-1]).all():
+            return (
+                others.base.take(others.base.searchsorted(moments.base), mode="clip")
+                == moments.base
+            )
         return np.isin(moments.base, others.base)
     # As complex numbers they are exact, and something that NumPy can sort.
     return np.isin(moments.base + 1j * moments.lead, others.base + 1j * others.lead)

@@ -8,8 +8,6 @@ from msgspec.structs import replace
 
 from cubelake.errors import BadRequest
 from cubelake.model.field import Variable
-from cubelake.query.completeness.schedule import Output, Schedule
-from cubelake.query.completeness.siblings import SIBLING_KEYS
 from cubelake.query.limits import MAX_MOMENTS, check_limit
 from cubelake.query.parse.lists import read_axis, read_terms, read_values
 from cubelake.query.parse.native import plain_value
@@ -22,21 +20,24 @@ from cubelake.query.parse.spelling import (
     shorten,
 )
 from cubelake.query.parse.text import read_structure, read_text
+from cubelake.query.schedules.declared import SIBLING_KEYS, Declarations, Output
+from cubelake.query.schedules.rules import IRREGULAR
 from cubelake.query.selection import Axis, KeyValues
 
 MOST_OUTPUTS, LONGEST_TEXT = 32, 4096
 _AXES, _FILTERS = ("date", "time", "step"), ("param", "levtype")
 _KEYS = ("every", *_AXES, *SIBLING_KEYS, *_FILTERS)
 _INTERVAL = re.compile(r"[0-9.]+ ?[a-z]+")
+_BARE_IRREGULAR = re.compile(rf"(^|,)\s*{IRREGULAR}\s*(,|$)", re.IGNORECASE)
 _IN_MONTHS = re.compile(r"([0-9]{1,4})(mo|y)")
 
 
-class Declared(NamedTuple):
+class SchedulePart(NamedTuple):
     filters: dict[str, KeyValues]
     output: Output
 
 
-def read_schedule(raw: Any) -> list[Declared]:
+def read_schedule(raw: Any) -> list[SchedulePart]:
     """From `6h`, a mapping or MARS text, or several: as a list, or as text with `;` between."""
     if isinstance(raw, str):
         check_limit(len(raw), LONGEST_TEXT, "characters in a schedule")
@@ -50,12 +51,20 @@ def read_schedule(raw: Any) -> list[Declared]:
         raise BadRequest(f"in the schedule, {error}") from None
 
 
-def schedule_of(declared: list[Declared], variable: Variable) -> Schedule:
-    def applies(name: str, values: KeyValues) -> bool:
+def fits(keys: dict[str, KeyValues], variable: Variable) -> bool:
+    """Whether the variable has one of the values of each key. A parameter may go by its name."""
+
+    def has(name: str, values: KeyValues) -> bool:
         words = variable.key.get(name, ""), variable.short_name * (name == "param")
         return any(values.terms_met(fold(name, word)) for word in words if word)
 
-    outputs = [o for filters, o in declared if all(applies(*pair) for pair in filters.items())]
+    return all(has(*pair) for pair in keys.items())
+
+
+def declarations_for(parts: list[SchedulePart], variable: Variable, issued: float) -> Declarations:
+    """The parts that apply to the variable, as far as it has their axes."""
+    outputs = [output for filters, output in parts if fits(filters, variable)]
+    outputs = [replace(own, issued=issued) for own in outputs]
     if "step" not in variable.axes:
         outputs = [replace(own, step=None) for own in outputs]
     if "time" not in variable.axes:  # A run's monthly means are not written every six hours.
@@ -63,34 +72,41 @@ def schedule_of(declared: list[Declared], variable: Variable) -> Schedule:
             replace(own, time=None, seconds=own.seconds * (own.seconds % DAY == 0))
             for own in outputs
         ]
-    return Schedule((tuple(outputs),) if outputs else ())
+    return Declarations((tuple(outputs),) if outputs else ())
 
 
 def _pairs(raw: Any) -> dict[str, Any]:
+    if isinstance(raw, str):
+        raw = _BARE_IRREGULAR.sub(rf"\1every={IRREGULAR}\2", raw)
     if isinstance(raw, str) and _INTERVAL.fullmatch(raw.strip().lower()):
         return {"every": raw}
     if not (raw and isinstance(raw, str | Mapping)):
-        raise BadRequest("give an interval (6h), or keys (time=0/12, step=0/to/240/by/6)")
+        raise BadRequest(
+            "give an interval (6h), irregular, or keys (time=0/12, step=0/to/240/by/6)"
+        )
     pairs = read_text(raw) if isinstance(raw, str) else raw.items()
     return {canonical_key(str(name)): value for name, value in pairs}
 
 
-def _declared(given: dict[str, Any]) -> Declared:
+def _declared(given: dict[str, Any]) -> SchedulePart:
     if unknown := [name for name in given if name not in _KEYS]:
         raise BadRequest(f"{shorten(unknown[0])} is none of the keys {', '.join(_KEYS)}")
     axes = {name: _axis(name, given[name]) for name in _AXES if name in given}
-    seconds, months = _interval(given["every"]) if "every" in given else (0, 0)
-    if (seconds or months) and "time" in axes and axes["time"].listed_count > 1:
+    seconds, months, irregular = _interval(given["every"]) if "every" in given else (0, 0, False)
+    if seconds % DAY and "time" in axes and axes["time"].listed_count > 1:
         raise BadRequest("give `every` or several times, not both")
+    if irregular and axes.keys() & {"time", "step"}:
+        raise BadRequest("irregular output has no `time` or `step` that is due")
     values = {name: read_values(name, given[name]) for name in SIBLING_KEYS if name in given}
     for name, own in values.items():
         if own.spans or own.every:
             raise bad_value(name, given[name], "list the values, or give `by`")
     listed = tuple((name, own.listed) for name, own in values.items())
-    output = Output(axes.get("date"), axes.get("time"), axes.get("step"), seconds, months, listed)
+    date, time, step = map(axes.get, _AXES)
+    output = Output(date, time, step, seconds, months, listed, irregular)
     if not (output.gives_bases or output.step or listed):
         raise BadRequest("nothing says when or what is written: add `every`, `time` or `step`")
-    return Declared({k: read_values(k, given[k]) for k in _FILTERS if k in given}, output)
+    return SchedulePart({k: read_values(k, given[k]) for k in _FILTERS if k in given}, output)
 
 
 def _axis(name: str, value: Any) -> Axis:
@@ -101,12 +117,14 @@ def _axis(name: str, value: Any) -> Axis:
     return axis
 
 
-def _interval(value: Any) -> tuple[int, int]:
-    """In seconds, or in months."""
+def _interval(value: Any) -> tuple[int, int, bool]:
+    """In seconds or in months, and whether there is none."""
     text = "".join(map(str, value if isinstance(value, list) else [value])).replace(" ", "").lower()
     match = _IN_MONTHS.fullmatch(text)
     months = int(match[1]) * (12 if match[2] == "y" else 1) if match else 0
     seconds = parse_duration(text) or 0
-    if not (months or seconds):
-        raise bad_value("every", value, "write an interval, as 30m, 6h, 7d, 1mo or 1y")
-    return seconds, months
+    if not (months or seconds or text == IRREGULAR):
+        raise bad_value(
+            "every", value, "write an interval, as 30m, 6h, 7d, 1mo or 1y, or irregular"
+        )
+    return seconds, months, text == IRREGULAR

@@ -264,7 +264,7 @@ def _lengths(
 
 
 def _stride(times: Times) -> int:
-    return int(np.diff(times.begin).min()) if len(times) > 1 else times.history.cadence.stride or 1
+    return int(np.diff(times.begin).min()) if len(times) > 1 else times.history.interval or 1
 
 
 def _factors(stage: Stage, times: Times, lengths: Ints, takes: Ints, sizes: Ints) -> Factors:

@@ -14,7 +14,7 @@ from cubelake.model.meaning import Meaning, meaning_of
 from cubelake.model.moments import Moments
 from cubelake.protocol.answer import Basis
 from cubelake.protocol.delivery import Delivery, deliveries
-from cubelake.query.completeness.history import History
+from cubelake.query.completeness.timetable import Timetable
 from cubelake.query.match.table import Stock, stock_of
 from cubelake.query.match.timelines import Timelines
 from cubelake.reductions.aggregator import Factors
@@ -32,7 +32,7 @@ class Times:
     end: Ints  # an instant ends where it begins
     steps: Ints  # the inputs that the last stage over time joined
     whole: Flags
-    history: History
+    history: Timetable
     utc_offset: int | None = None  # set once the rows are calendar periods, in this local time
     unit: Unit | None = None  # of those periods
     cause: str | None = None  # of rows that are not whole, if it is not a lack of steps
@@ -150,7 +150,7 @@ def _times(parts: list[Delivery], datings: list[Dating], stocks: set[Stock]) -> 
         columns.append((part.moments.base, part.moments.lead, *period))
     base, lead, begin, end = map(np.concatenate, zip(*columns, strict=True))
     axes = parts[0].series.variable.axes
-    history = History(axes, datings[0], list(stocks), Timelines())
+    history = Timetable(axes, datings[0], list(stocks), Timelines())
     ones = np.ones(len(base), np.int64)
     return Times(Moments(base, lead), begin, end, ones, ones.astype(bool), history)
 

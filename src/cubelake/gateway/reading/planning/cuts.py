@@ -110,7 +110,7 @@ class Cutter:
         if not clipped.rows:
             return Cut(b"", 0, 0, 0)
         if clipped.rows == stream.last and (whole := self._whole.get((stream.name, timing))):
-            return Cut(clipped.slices, clipped.rows, self._timeline(whole), 0)
+            return Cut(clipped.slices, clipped.rows, self.place_of(whole), 0)
         if (stream.name, clipped.steps, timing) not in self._choices:
             check_size(clipped.rows, self._most_fields)
             self._choices[stream.name, clipped.steps, timing] = self._choose(
@@ -133,12 +133,13 @@ class Cutter:
         moments = stream.moments(sequences)
         asked, live = self._request.mask(timing, moments), stream.are_live(sequences)
         if asked is None and live.all():
-            return Choice(None, self._timeline(moments.pack()), 0)
+            return Choice(None, self.place_of(moments.pack()), 0)
         taken = np.flatnonzero(live if asked is None else live & asked)
         expired = moments[~live if asked is None else asked & ~live]
-        return Choice(taken, self._timeline(moments[taken].pack()), self._timeline(expired.pack()))
+        return Choice(taken, self.place_of(moments[taken].pack()), self.place_of(expired.pack()))
 
-    def _timeline(self, packed: bytes) -> int:
+    def place_of(self, packed: bytes) -> int:
+        """The place of these moments in `timelines`, to which they are added if they are new."""
         if packed not in self._places:
             self._places[packed] = len(self.timelines)
             self.timelines.append(packed)

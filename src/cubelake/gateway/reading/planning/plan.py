@@ -15,8 +15,8 @@ from cubelake.catalog.state.roster import Roster
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known
 from cubelake.catalog.view import Match, View, is_asked
-from cubelake.gateway.reading.planning.contexts import Contexts
 from cubelake.gateway.reading.planning.cuts import Cutter, check_size
+from cubelake.gateway.reading.planning.ends import live_ends
 from cubelake.gateway.reading.planning.history import Historian, PlannedHistory
 from cubelake.host.process import Pacer
 from cubelake.model.arrays import Ints
@@ -25,8 +25,8 @@ from cubelake.model.field import UNDATED_KEY
 from cubelake.model.slices import COLUMN, COUNT, POSITION, ROW, VOLUME, table_of
 from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.protocol.api import Sighting
-from cubelake.query import Cadence, Request, Timing
-from cubelake.query.completeness.siblings import holes_beside, with_siblings
+from cubelake.query import Request, Schedule, Timing
+from cubelake.query.completeness.members import holes_beside, with_siblings
 from cubelake.query.joins import joined
 
 BYTES_A_TURN = 400_000  # of slices and extents
@@ -47,7 +47,6 @@ class Narrowed(NamedTuple):
 
     any_name: str | None
     streams: list[Stream]  # that reach into its times
-    nearby: list[Stream]  # and those just before and after
     rosters: list[Roster]  # of those
 
 
@@ -69,7 +68,6 @@ class Planner:
         self.variables = [match.number for match in siblings or matches]
         self._bounds = _base_bounds(request, (match.known for match in matches))
         self._cutter = Cutter(request, self._bounds, most_fields)
-        self._contexts = Contexts(self._bounds)
         self._candidates: dict[int, Narrowed] = {}
         self._takers: defaultdict[str, list[Taker]] = defaultdict(list)  # by grid, in row order
         self._cadences: dict[bytes, int] = {}
@@ -78,6 +76,7 @@ class Planner:
         self._default_names: set[str] = set()
         self._site_result.alternatives = view.alternatives(request)
         self._matches = [(n, known, self._narrow(streams)) for n, known, streams in matches]
+        self._ends = _live_ends(request, matches)
         self._site_result.holes = _holes(request, matches, siblings) if siblings else []
         near = [stream for own in self._candidates.values() for stream in own.streams]
         past = PlannedHistory(sorted(self._default_names), self._bounds)
@@ -100,7 +99,6 @@ class Planner:
         result = self._site_result
         for number, known, narrowed in self._matches:
             yield from self._add_variable(number, known, narrowed)
-        result.contexts = list(self._contexts.found)
         result.timelines, result.cadences = self._cutter.timelines, list(self._cadences)
         self._plan.past = self._historian.finish()
         for grid, takers in self._takers.items():
@@ -112,12 +110,12 @@ class Planner:
             self._plan.slices[grid] = np.concatenate(parts)
 
     def _add_variable(self, number: int, known: Known, narrowed: Narrowed) -> Iterator[None]:
-        result, (any_name, streams, nearby, rosters) = self._site_result, narrowed
+        result, (any_name, streams, rosters) = self._site_result, narrowed
         variable, precedence, own_keys = known.variable, 0, None
         if self._request.join:
             variable, precedence, own_keys = joined(self._request, variable)
         seats = {roster: seat for roster in rosters if (seat := roster.seat(number))}
-        rest = self._contexts.number(seats, nearby), precedence, own_keys
+        rest = -1, precedence, own_keys, self._cutter.place_of(self._ends.get(number, b""))
         cadence = self._cadences.setdefault(known.cadence, len(self._cadences))
         grid, announced = variable.key["gridspec"], len(result.series)
         if self._request.by_valid_time or not (timing := self._timings.get(variable.axes)):
@@ -145,7 +143,7 @@ class Planner:
             yield
         check_size(self._fields, self._most_fields)
         if any_name and len(result.series) == announced:
-            # Nothing in the asked times, but its cadence says which keys are missing.
+            # Nothing in the asked times, but its schedule says which keys are missing.
             result.series.append(SeriesRows(variable, any_name, 0, 0, cadence, 0, *rest))
             result.rows.setdefault(grid, 0)
 
@@ -155,14 +153,23 @@ class Planner:
             self._default_names.update(name for s in streams for name in s.default_names)
             request, (low, high) = self._request, self._bounds
             allowed = [s for s in streams if is_asked(request, s)] if request.streams else streams
-            first, last = self._contexts.bounds
-            nearby = [copy.copy(s) for s in allowed if s.begins[0] <= last and first <= s.ends[0]]
-            near = [s for s in nearby if s.begins[0] <= high and low <= s.ends[0]]
-            rosters = list(dict.fromkeys(stream.roster for stream in nearby))
+            near = [copy.copy(s) for s in allowed if s.begins[0] <= high and low <= s.ends[0]]
+            rosters = list(dict.fromkeys(stream.roster for stream in near))
             self._candidates[id(streams)] = Narrowed(
-                allowed[0].source if allowed else None, near, nearby, rosters
+                allowed[0].source if allowed else None, near, rosters
             )
         return self._candidates[id(streams)]
+
+
+def _live_ends(request: Request, matches: list[Match]) -> dict[int, bytes]:
+    alike: dict[int, list[Match]] = {}
+    for match in matches:
+        alike.setdefault(id(match.streams), []).append(match)
+    ends: dict[int, bytes] = {}
+    for own in alike.values():
+        allowed = [stream for stream in own[0].streams if is_asked(request, stream)]
+        ends |= live_ends(allowed, [match.number for match in own])
+    return ends
 
 
 def _holes(request: Request, matches: list[Match], others: list[Match]) -> list[Sighting]:
@@ -179,7 +186,8 @@ def _base_bounds(request: Request, knowns: Iterable[Known]) -> tuple[int, int]:
         return low, high
     kinds = dict.fromkeys((dating_of(known.variable), known.cadence) for known in knowns)
     spans = [
-        whole.base_spans(dating, Cadence.unpack(cadence).leads)[0] for dating, cadence in kinds
+        whole.base_spans(dating, Schedule.unpack(cadence).lead_bounds)[0]
+        for dating, cadence in kinds
     ]
     firsts, lasts = zip(*spans or [(low, high)], strict=True)
     return max(low, min(firsts)), min(high, max(lasts))

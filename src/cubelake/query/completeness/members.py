@@ -1,6 +1,6 @@
-"""Members and levels are held to their siblings: what one has, the others are due to have.
+"""Which members and levels are due: each member of a parameter has every level of the others.
 
-A family is the series that differ in nothing but member and level.
+A family is the series that differ in nothing but member and level. They share one schedule.
 """
 
 from collections.abc import Iterator
@@ -14,39 +14,31 @@ from msgspec.structs import replace
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.protocol.api import Sighting
-from cubelake.query.completeness.cadence import NEARBY
-from cubelake.query.completeness.changes import FIRST_REPEATS
 from cubelake.query.match.candidates import RowCodes
-from cubelake.query.match.table import Column, SeriesTable, combine, encode, like_groups
+from cubelake.query.match.table import Column, SeriesTable, Stock, combine, encode, like_groups
 from cubelake.query.match.timelines import Timelines
 from cubelake.query.parse.spelling import DAY
 from cubelake.query.request import Request
+from cubelake.query.schedules.declared import LEVEL_KEY, MEMBER_KEYS, SIBLING_KEYS
+from cubelake.query.schedules.schedule import LONGEST_MONTH
+from cubelake.query.schedules.steps import REPEATS
 from cubelake.query.selection import KeyValues
 
-MEMBER_KEYS, LEVEL_KEY = ("number", "realization"), "levelist"
-SIBLING_KEYS = (*MEMBER_KEYS, LEVEL_KEY)
-_SIMULATION_KEYS = (
-    *("class", "centre", "generator", "origin", "model", "experiment", "expver"),
-    *("stream", "type", "system", "method", "hdate", *MEMBER_KEYS),
-)
 _NEVER = 2**62
 
 
-class SiblingSeries:
+class Families:
     """Each array has a value for each row of the table."""
 
     def __init__(self, request: Request, sorting: RowCodes, timelines: Timelines) -> None:
         self._sorting, self._timelines, table = sorting, timelines, sorting.table
         lines = encode(stock.timeline for stock in table.stocks.values)
         self._lines = Column(lines.codes[table.stocks.codes], lines.values)
-        # What a row's family delivers, and what all the parameters of its simulation do.
-        self.times = self.others = Column(np.zeros(table.size, np.int64), [tuple[bytes, ...]()])
-        pairs = combine(table.size, sorting.candidates, self._lines.codes).max(initial=-1) + 1
-        all_agree = pairs == (sorting.candidates.max(initial=-1) + 1) * len(lines.values)
-        if request.infers_times and not all_agree:
-            self.others = self._delivered_by(table.alike(_SIMULATION_KEYS))
-            if any(len(table.column(name).values) > 1 for name in SIBLING_KEYS):
-                self.times = self._delivered_by(self._families)
+        # The distinct stocks of each row's family. They matter only where a family has several.
+        self.stocks = Column(np.zeros(table.size, np.int64), [tuple[Stock, ...]()])
+        has_siblings = any(len(table.column(name).values) > 1 for name in SIBLING_KEYS)
+        if request.infers_times and has_siblings and len(table.stocks.values) > 1:
+            self.stocks = self._stocks_by_family()
 
     @cached_property
     def _families(self) -> Ints:
@@ -73,7 +65,7 @@ class SiblingSeries:
         One that begins a few fields after the others has a gap. Only levels under `all` may end.
         """
         stocks, timelines = self._sorting.table.stocks, self._timelines
-        held = [timelines.cadence((stock.cadence,)) for stock in stocks.values]
+        held = [timelines.schedule((stock.cadence,)) for stock in stocks.values]
         begins, ends, strides = np.array([(c.first, c.last, c.stride) for c in held])[
             stocks.codes
         ].T
@@ -81,24 +73,22 @@ class SiblingSeries:
         spans = np.array([own[[0, -1]] if len(own) else [0, 0] for own in bases])
         first, last = spans[self._lines.codes[delivers]].T
         earliest, latest = np.full((2, len(delivers)), [[_NEVER], [-_NEVER]])
-        np.maximum.at(
-            latest, self._families[delivers], (begins + FIRST_REPEATS * strides)[delivers]
-        )
+        np.maximum.at(latest, self._families[delivers], (begins + REPEATS * strides)[delivers])
         np.minimum.at(earliest, self._families[delivers], first)
         np.maximum.at(latest, self._families[delivers], last)
         has_begun = begins <= latest[self._families]
         if set(self._sorting.every).intersection(SIBLING_KEYS) == {LEVEL_KEY}:
-            return has_begun & (ends >= earliest[self._families] - NEARBY)
+            return has_begun & (ends >= earliest[self._families] - LONGEST_MONTH)
         return has_begun
 
-    def _delivered_by(self, kin: Ints) -> Column[tuple[bytes, ...]]:
-        codes, lines = self._lines
-        some = np.unique(combine(len(kin), kin, codes), return_index=True)[1]
-        numbers, values = np.zeros(len(kin), np.int64), list[tuple[bytes, ...]]()
-        for alike in like_groups(kin[some], codes[some]):
-            numbers[kin[some[alike[:, 0]]]] = len(values)
-            values.append(tuple(filter(None, map(lines.__getitem__, codes[some[alike[0]]]))))
-        return Column(numbers[kin], values)
+    def _stocks_by_family(self) -> Column[tuple[Stock, ...]]:
+        (codes, stocks), families = self._sorting.table.stocks, self._families
+        some = np.unique(combine(len(codes), families, codes), return_index=True)[1]
+        numbers, values = np.zeros(len(codes), np.int64), list[tuple[Stock, ...]]()
+        for alike in like_groups(families[some], codes[some]):
+            numbers[families[some[alike[:, 0]]]] = len(values)
+            values.append(tuple(map(stocks.__getitem__, codes[some[alike[0]]])))
+        return Column(numbers[families], values)
 
 
 def inferred_keys(request: Request) -> list[str]:
@@ -120,7 +110,9 @@ def holes(request: Request, table: SeriesTable, timelines: Timelines) -> list[Si
         return np.bincount(families[np.unique(table.alike(keys, families), return_index=True)[1]])
 
     ragged = count(names) != np.prod([count([name]) for name in names], axis=0)
-    declared = [bool(timelines.cadence((stock.cadence,)).schedule) for stock in table.stocks.values]
+    declared = [
+        bool(timelines.schedule((stock.cadence,)).declared) for stock in table.stocks.values
+    ]
     ragged[families[np.array(declared)[table.stocks.codes]]] = True
     return [
         hole
@@ -133,7 +125,7 @@ def _holes_in(
     request: Request, table: SeriesTable, rows: Ints, names: list[str], timelines: Timelines
 ) -> Iterator[Sighting]:
     codes, stocks = table.stocks
-    cadences = {at: timelines.cadence((stocks[at].cadence,)) for at in set(codes[rows].tolist())}
+    cadences = {at: timelines.schedule((stocks[at].cadence,)) for at in set(codes[rows].tolist())}
     begins = np.zeros(len(stocks), np.int64)
     begins[list(cadences)] = [cadence.first for cadence in cadences.values()]
     rows = rows[np.argsort(-begins[codes[rows]], kind="stable")]
@@ -142,7 +134,7 @@ def _holes_in(
     earliest = {name: dict(zip(own, rows.tolist(), strict=True)) for name, own in columns.items()}
     days = [bound // DAY for bound in request.base_bounds()]
     for cadence, name in product(cadences.values(), names):
-        for value in cadence.schedule.values_of(name, *days) if None not in earliest[name] else ():
+        for value in cadence.declared.values_of(name, *days) if None not in earliest[name] else ():
             if request.keys[name].terms_met(value):
                 earliest[name].setdefault(value, int(rows[-1]))
     stored = set(zip(*columns.values(), strict=True))

@@ -1,24 +1,10 @@
-from functools import reduce
-
-import numpy as np
 import pytest
 
-from cubelake.query import Cadence
-from tests.query.lake import Lake, as_moments, every, forecast, monthly, seconds, variable
+from tests.query.lake import Lake, every, forecast, monthly, seconds, variable
 
 
 def missing(lake, raw, *axes):
     return [tuple(m.key[axis] for axis in axes) for m in lake.ask(raw)[1].missing]
-
-
-@pytest.mark.parametrize("seed", range(30))
-def test_merging_in_any_order_equals_summarising_at_once(seed):
-    random = np.random.default_rng(seed)
-    runs = [pair for day in (1, 3, 9) for pair in forecast(f"1969-12-0{day}T06", [0, 6, 18])]
-    pool = [every("1969-12-20", 90, hours=18), monthly(1968, 4), runs][seed % 3]
-    pairs = [pool[n] for n in random.choice(len(pool), 6, replace=False)]
-    pieces = [Cadence.of(as_moments(p)).pack() for p in (pairs[:1], [], pairs[1:3], pairs[2:])]
-    assert reduce(Cadence.merge, map(Cadence.unpack, pieces)) == Cadence.of(as_moments(pairs))
 
 
 def test_ranges_follow_each_variables_own_rhythm():

@@ -1,0 +1,168 @@
+"""The rules by which each variable's schedule is recorded as its steps are saved."""
+
+import functools
+from collections import defaultdict
+from collections.abc import Iterable
+from itertools import pairwise
+
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.stream import Stream
+from cubelake.grib.naming.streams import simulation_name
+from cubelake.model.arrays import Ints, without
+from cubelake.model.moments import Moment, Moments
+from cubelake.query import Schedule
+from cubelake.query.schedules.declared import Declarations
+from cubelake.query.schedules.schedule import MOST_EARLIER
+from cubelake.simulations.record import RunName
+from cubelake.simulations.schedules import Order, orders_in
+
+
+def note_steps(state: State, stream: Stream, variables: Iterable[int], sequences: Ints) -> None:
+    """These variables have been saved in each of these ascending steps of the stream."""
+    knowns, moments = state.tables.variables, stream.moments(sequences)
+    new, latest = Schedule.of(moments), stream.moment(int(sequences[-1]))
+    changed = []
+
+    @functools.cache  # Most variables of a step have the same record.
+    def with_steps(packed: bytes, previous: Moment | None) -> tuple[bytes, bool]:
+        before = Schedule.unpack(packed)
+        after = before.with_steps(new)
+        if state.tables.format < 3:
+            after = replace(after, first_days=(), longest_steps=(), earlier=())
+        elif latest[1]:
+            start = min(stream.first_from(previous or latest) + 1, int(sequences[0]))
+            after = _beside_others(after, stream, np.arange(start, sequences[-1]), sequences)
+        return after.pack(), after.outline != before.outline
+
+    for number in variables:
+        known = knowns[number]
+        packed, has_changed = with_steps(known.cadence, known.latest)
+        knowns[number] = replace(known, latest=max(known.latest or latest, latest), cadence=packed)
+        changed += [number] * has_changed
+    if changed:
+        state.note_reshaped(changed)
+
+
+def learn(state: State, run: RunName, packed: bytes, known: bytes) -> None:
+    """Gives a simulation's variables the orders that are new in its record."""
+    streams, simulations = state.by_default_name.get(run.name, ()), state.tables.simulations
+    rosters = {s.roster for s in streams if simulations[s.source].project == run.project}
+    numbers = sorted({number for roster in rosters for number in roster.variables.tolist()})
+    own = [n for n in numbers if simulation_name(state.tables.variables[n].variable) == run.name]
+    old = orders_in(known)
+    _follow(state, own, [order for order in orders_in(packed) if order not in old])
+
+
+def adopt(state: State, stream: Stream, newcomers: list[int]) -> None:
+    """Gives variables that are new to a stream what their simulation's record declares."""
+    project, knowns = state.tables.simulations[stream.source].project, state.tables.variables
+    for name in stream.default_names if newcomers else ():
+        if (record := state.tables.runs.get(name, {}).get(project)) and record.schedule:
+            own = [n for n in newcomers if simulation_name(knowns[n].variable) == name]
+            _follow(state, own, orders_in(record.schedule))
+
+
+def _follow(state: State, variables: list[int], orders: list[Order]) -> None:
+    for order in orders:
+        alike: defaultdict[Declarations, list[int]] = defaultdict(list)
+        for number in variables:
+            alike[order.for_variable(state.tables.variables[number].variable)].append(number)
+        for declarations, numbers in alike.items():
+            if declarations:
+                declare(state, numbers, declarations)
+
+
+def declare(state: State, variables: list[int], declarations: Declarations) -> None:
+    knowns = state.tables.variables
+    declared = functools.cache(
+        lambda packed: Schedule.unpack(packed).declaring(declarations).pack()
+    )
+    for number in variables:
+        knowns[number] = replace(knowns[number], cadence=declared(knowns[number].cadence))
+    state.note_reshaped(variables)
+    for stream in {s.name: s for n in variables for s in state.streams_of[n][-1:]}.values():
+        state.note_change(stream)  # Other sites hear of a page only with a stream.
+
+
+def note_restart(state: State, variables: list[int], first: Moment, last_base: float) -> None:
+    """The steps from `first` to that base are superseded. If that is all, inference restarts."""
+    knowns = state.tables.variables
+
+    @functools.cache
+    def restarted(packed: bytes) -> bytes:
+        old = Schedule.unpack(packed)
+        is_whole = first <= (old.first, int(old.lead_bounds[0])) and old.last <= last_base
+        return Schedule(declared=old.declared).pack() if is_whole else packed
+
+    for number in variables:
+        knowns[number] = replace(knowns[number], cadence=restarted(knowns[number].cadence))
+    state.note_reshaped(variables)
+
+
+def migrate(state: State) -> None:
+    """Gives the variables of a site that moves to format 3 the schedules that their steps show."""
+    knowns = state.tables.variables
+    held = [number for number, known in enumerate(knowns) if known.latest]
+    for number, shown in from_steps(held, state.streams_holding(held), in_turn=True).items():
+        declared = Schedule.unpack(knowns[number].cadence).declared
+        knowns[number] = replace(knowns[number], cadence=shown.declaring(declared).pack())
+    state.note_reshaped(held)
+
+
+def as_it_was(
+    recorded: dict[int, bytes], streams: Iterable[Stream], whole: bool
+) -> dict[int, bytes]:
+    """The records that these variables would have if only those streams had been saved.
+
+    With `whole`, they are all the variables' streams, as of an earlier entry.
+    """
+
+    @functools.cache
+    def packed(shown: Schedule, now: bytes) -> bytes:
+        record = Schedule.unpack(now)
+        earlier = record.earlier if whole else shown.earlier
+        return replace(shown, declared=record.declared, earlier=earlier).pack()
+
+    shown = from_steps(recorded, streams, in_turn=not whole)
+    return {number: packed(shown[number], now) for number, now in recorded.items()}
+
+
+def from_steps(
+    variables: Iterable[int], streams: Iterable[Stream], *, in_turn: bool
+) -> dict[int, Schedule]:
+    """What the steps that were not superseded show, if saved `in_turn` or else all at once."""
+    found = dict.fromkeys(variables, Schedule())
+    for stream in sorted(streams, key=lambda stream: stream.begins):
+        current = stream.without_withdrawals()
+        for alike in current.alike(n for n in stream.roster.variables.tolist() if n in found):
+            every = current.unhidden(alike[0], stream.all_steps())
+            moments = stream.moments(steps := current.steps_of(alike[0], every))
+            parts = list(map(Schedule.of, _turns(moments) if in_turn else [moments]))
+            after = {
+                before: _beside_others(
+                    functools.reduce(Schedule.with_steps, parts, before), stream, every, steps
+                )
+                for before in {found[number] for number in alike}
+            }
+            found |= {number: after[found[number]] for number in alike}
+    return found
+
+
+def _beside_others(schedule: Schedule, stream: Stream, among: Ints, own: Ints) -> Schedule:
+    """Takes account of those steps of a variable's runs that only other variables have."""
+    if not len(skipped := without(among, own)):
+        return schedule
+    others = stream.moments(skipped)
+    return schedule.beside(others.lead[np.isin(others.base, stream.moments(own).base)])
+
+
+def _turns(moments: Moments) -> list[Moments]:
+    """Cuts the moments before each run that narrows the spacing, or that has a new step."""
+    strides = np.gcd.accumulate(np.diff(moments.base, prepend=moments.base[:1]))
+    new_leads = np.unique(moments.lead, return_index=True)[1]
+    turning = np.unique(moments.base[np.append(np.flatnonzero(np.diff(strides)) + 1, new_leads)])
+    cuts = [0, *moments.base.searchsorted(turning[-4 * MOST_EARLIER :]).tolist(), len(moments)]
+    return [moments[start:stop] for start, stop in pairwise(cuts)]

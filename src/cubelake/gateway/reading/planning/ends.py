@@ -1,0 +1,52 @@
+"""Each variable's first and last live step, between which a gap is a hole."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from cubelake.catalog.state.stream import Stream
+from cubelake.model.moments import ROW, Moment
+
+FIRST_LOOK = (
+    16  # steps at an end of a stream. The rest are looked at only if none of these is live.
+)
+
+
+def live_ends(streams: Sequence[Stream], variables: list[int]) -> dict[int, bytes]:
+    """The two moments, packed, of those variables that have a live step in the streams."""
+    live = [stream for stream in streams if stream.expiries]
+    firsts = _outermost(sorted(live, key=lambda stream: stream.begins), variables, latest=False)
+    lasts = _outermost(sorted(live, key=lambda stream: stream.ends)[::-1], variables, latest=True)
+    packed = {(firsts[number], last): b"" for number, last in lasts.items()}
+    for (base, lead), last in packed:
+        packed[(base, lead), last] = ROW.pack(2, base, last[0] - base, lead, last[1] - lead)
+    return {number: packed[firsts[number], last] for number, last in lasts.items()}
+
+
+def _outermost(streams: list[Stream], variables: list[int], *, latest: bool) -> dict[int, Moment]:
+    """`streams` come outermost first, so the first of them nearly always settles it."""
+    found: dict[int, Moment] = {}
+    outer, inner = (max, min) if latest else (min, max)
+    for stream in streams:
+        if len(found) == len(variables):
+            reached = inner(found.values())
+            if outer(reached, stream.ends if latest else stream.begins) == reached:
+                break
+        for alike in stream.alike(variables):
+            if end := _end_of(stream, alike[0], latest):
+                found |= {number: outer(end, found.get(number, end)) for number in alike}
+    return found
+
+
+def _end_of(stream: Stream, variable: int, latest: bool) -> Moment | None:
+    first, last = stream.first_kept, stream.last
+    edge = last if latest else first
+    if not stream.hidings and stream.expiry(edge) and stream.address(variable, edge):
+        return stream.moment(edge)  # the usual case
+    near = (
+        (max(first, last - FIRST_LOOK), last) if latest else (first, min(last, first + FIRST_LOOK))
+    )
+    for low, high in (near, (first, last)):
+        if len(steps := stream.readable(variable, np.arange(low, high + 1))):
+            return stream.moment(int(steps[-1 if latest else 0]))
+    return None

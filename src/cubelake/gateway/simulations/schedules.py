@@ -1,0 +1,129 @@
+"""`declare`: finds the simulations that a writer names, and adds a schedule to their records."""
+
+import contextlib
+from collections.abc import Callable
+
+import msgspec
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.errors import BadRequest, Forbidden, NotFound, Unavailable
+from cubelake.flow.tasks import answers_from
+from cubelake.gateway.other_sites.routes import Routes
+from cubelake.gateway.simulations.calls import StepQuery
+from cubelake.gateway.simulations.selecting import is_foreign, select
+from cubelake.gateway.simulations.spreading import Spreader
+from cubelake.grib.naming.streams import simulation_name
+from cubelake.membership.nodes import Nodes
+from cubelake.model.field import SOFT_KEYS, Variable
+from cubelake.protocol.api import Declared
+from cubelake.query import Schedule
+from cubelake.query.parse.schedules import SchedulePart, read_schedule
+from cubelake.query.schedules.wording import describe
+from cubelake.query.selection import KeyValues
+from cubelake.simulations import schedules
+from cubelake.simulations.record import RunName, RunRecord
+from cubelake.transport import Call
+from cubelake.transport.server import Handlers
+
+
+class Scheduled(msgspec.Struct, array_like=True):
+    """A variable and its packed schedule. It stands for all members and levels that share it."""
+
+    run: RunName
+    variable: Variable
+    record: bytes
+
+
+class FindSchedules(Call[list[Scheduled]]):
+    steps: StepQuery
+
+    def needs_format(self) -> int:
+        return 3
+
+
+class Declarer:
+    def __init__(self, catalog: Replica, nodes: Nodes, routes: Routes, spreader: Spreader) -> None:
+        self._catalog, self._nodes = catalog, nodes
+        self._routes, self._spreader = routes, spreader
+        self.handlers: Handlers = {FindSchedules: self._find_here}
+
+    async def declare(self, steps: StepQuery, text: str, permit: Callable[[str], None]) -> Declared:
+        """A site that cannot be reached learns of it later. Doing it twice is safe."""
+        parts, keys = read_schedule(text), _keys_of(steps)
+        await self._catalog.require_format(3, "Declaring a schedule")
+        found = await self._find(steps)
+        _check_permitted_at_any(list(found), permit)
+        by_run: dict[RunName, list[Scheduled]] = {}
+        for one in (one for own in found.values() for one in own):
+            by_run.setdefault(one.run, []).append(one)
+        orders = {run: self._order(run, own, keys, parts) for run, own in sorted(by_run.items())}
+        if not any(orders[run].for_variable(one.variable) for run in orders for one in by_run[run]):
+            raise BadRequest("the schedule's `param` or `levtype` fits none of these fields")
+        declared, untold = Declared([], []), set[str]()
+        for run, order in orders.items():
+            untold.update(
+                await self._spreader.add(RunRecord(run, schedule=schedules.pack([order])))
+            )
+            declared.schedules += describe(run.name, (_after(order, one) for one in by_run[run]))
+        declared.waiting = sorted(untold)
+        return declared
+
+    def _order(
+        self,
+        run: RunName,
+        held: list[Scheduled],
+        keys: dict[str, KeyValues],
+        parts: list[SchedulePart],
+    ) -> schedules.Order:
+        """It comes after all that this site, or any that holds the simulation, has heard of."""
+        latest = max(Schedule.unpack(one.record).declared.last_issued for one in held)
+        now = max(self._nodes.now(), latest + schedules.TICK)
+        issued = schedules.next_issue(self._catalog.view.record(run).schedule, now)
+        return schedules.Order(issued, keys, parts)
+
+    async def _find(self, steps: StepQuery) -> dict[str, list[Scheduled]]:
+        names, call = list(self._routes.sites), FindSchedules(steps)
+        answers = await answers_from(names, lambda name: self._routes.ask(name, call, expected=2.0))
+        if found := {name: own for name, own in answers.items() if own}:
+            return found
+        if silent := ", ".join(name for name in names if name not in answers):
+            raise Unavailable(f"no site that answered has that simulation, and {silent} is silent")
+        raise NotFound("the lake has no simulation with that name or those keys")
+
+    async def _find_here(self, call: FindSchedules, body: memoryview) -> list[Scheduled]:
+        view = (await self._catalog.sync()).narrowed(call.steps.projects)
+        chosen, found = select(view, call.steps), {}
+        if is_foreign(view, chosen, call.steps.projects):
+            raise Forbidden("only the writers of its project may change a simulation")
+        for one in chosen:
+            owner = view.owner_by_name(one.stream.name)
+            for number in one.variables or one.stream.roster.variables.tolist():
+                variable, record = view.variable(number), view.cadence(number)
+                run = RunName(simulation_name(variable), owner.project if owner else "")
+                kind = run, variable.key["param"], variable.key.get("levtype"), record
+                found[kind] = Scheduled(run, variable, record)
+        return list(found.values())
+
+
+def _keys_of(steps: StepQuery) -> dict[str, KeyValues]:
+    """Which of the simulations' variables the schedule is for, those still to come included."""
+    if not (request := steps.request):
+        return {}
+    if request.valid or not all(axis.every for axis in request.axes.values()):
+        raise BadRequest("give the dates in the schedule, as date=A/to/B, and not in the selector")
+    if request.sites:
+        raise BadRequest("a simulation has the same schedule at every site: leave out `site`")
+    return {k: v for k, v in request.keys.items() if not v.every and k not in SOFT_KEYS}
+
+
+def _check_permitted_at_any(sites: list[str], permit: Callable[[str], None]) -> None:
+    """Whoever may write a simulation at one site could give a schedule with its steps there."""
+    for site in sites[1:]:
+        with contextlib.suppress(Forbidden):
+            return permit(site)
+    permit(sites[0])
+
+
+def _after(order: schedules.Order, one: Scheduled) -> tuple[Variable, bytes]:
+    schedule = Schedule.unpack(one.record).declaring(order.for_variable(one.variable))
+    return one.variable, schedule.pack()

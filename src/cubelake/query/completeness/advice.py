@@ -1,0 +1,94 @@
+"""The command that declares a series' holes to be meant. It only words a refusal."""
+
+import json
+import re
+import shlex
+from collections.abc import Callable, Iterator
+from copy import copy
+
+import numpy as np
+
+from cubelake.errors import Missing
+from cubelake.model.arrays import Ints, distinct, stride_starts, without
+from cubelake.model.field import Variable, key_text
+from cubelake.model.moments import DAY, Moments
+from cubelake.protocol.api import DECLARE_COMMAND
+from cubelake.query.completeness.compact import merge_missing
+from cubelake.query.completeness.coverage import Coverage
+from cubelake.query.completeness.timetable import Timetable
+from cubelake.query.parse.schedules import LONGEST_TEXT, declarations_for, read_schedule
+from cubelake.query.parse.spelling import LAST_DAY
+from cubelake.query.schedules.rules import IRREGULAR, axis_of
+from cubelake.query.schedules.schedule import Schedule
+from cubelake.query.selection import Axis
+
+MOST_COMMANDS, MOST_STRETCHES = 4, 20_000
+_PLAIN = re.compile(r"[\w./+-]+")
+
+
+def declaration_for(
+    series: Timetable, variable: Variable, holes: Moments, cover: Callable[[Timetable], Coverage]
+) -> str | None:
+    """The first of a few schedules with which the same request would find no hole."""
+    if len(stride_starts(holes.base)) > MOST_STRETCHES:  # Trying each would take seconds.
+        return f"{_dates([(holes.base[0] // DAY, holes.base[-1] // DAY)])}, {IRREGULAR}"
+    for text in _schedules(series, holes):
+        if len(text) <= LONGEST_TEXT:
+            issued = series.schedule.declared.last_issued + 1
+            tried = copy(series)
+            declarations = declarations_for(read_schedule(text), variable, issued)
+            tried.schedule = series.schedule.declaring(declarations)
+            if not len(cover(tried).holes):
+                return text
+    return None
+
+
+def commands(declarations: list[tuple[dict[str, str], str]]) -> list[str]:
+    """A hint with one command for each schedule, given the keys of the series that need it."""
+    distinct_ones = {(key_text(key), text): Missing(key, text) for key, text in declarations}
+    lines = [
+        f"\n  {DECLARE_COMMAND} LAKE {shlex.join([_selector(entry.key), entry.reason])}"
+        for entry in merge_missing(list(distinct_ones.values()))[:MOST_COMMANDS]
+    ]
+    opening = "If the run was meant to write only what it did there, a writer can declare that:"
+    return [opening + "".join(lines)] if lines else []
+
+
+def _selector(key: dict[str, str]) -> str:
+    is_plain = all(_PLAIN.fullmatch(word) for pair in key.items() for word in pair)
+    return key_text(key) if is_plain else json.dumps(key)
+
+
+def _schedules(series: Timetable, holes: Moments) -> Iterator[str]:
+    days, delivered = distinct(holes.base // DAY), series.delivered
+    bases = distinct(delivered.base)
+    if len(without(holes.base, bases)):
+        start, stop = bases.searchsorted(holes.base[[0, -1]]).tolist()
+        for before, after in (1, 1), (0, 0):  # The steps on either side may be of the old spacing.
+            around = bases[max(start - before, 0) : stop + after]
+            if len(around) > 2 or (len(around) == 2 and np.ptp(around) <= DAY):
+                yield from _even_schedules(series, around, days)
+    else:
+        leads, counts = np.unique(
+            delivered.lead[np.isin(delivered.base, holes.base)], False, False, True
+        )
+        if len(shared := leads[counts == counts.max()]):
+            yield f"{_dates([(days[0], days[-1])])}, step={axis_of(shared).text('step')}"
+    pauses = np.split(days, np.flatnonzero(np.diff(days) > 31) + 1)
+    yield f"{_dates([(own[0], own[-1]) for own in pauses])}, {IRREGULAR}"
+    yield f"{_dates([(days[0], days[-1])])}, {IRREGULAR}"
+
+
+def _even_schedules(series: Timetable, bases: Ints, days: Ints) -> Iterator[str]:
+    """From the bases among the holes of these days. At the run's end, the change is for good."""
+    assert series.ends
+    is_for_good = max(bases[-1] // DAY, days[-1]) == series.ends[1][0] // DAY
+    dates = _dates([(min(bases[0] // DAY, days[0]), LAST_DAY if is_for_good else days[-1])])
+    shown = Schedule.of(Moments(bases, np.zeros_like(bases)))
+    _, _, [rule] = next(shown.all_rules(series.axes, series.dating))
+    yield f"{dates}, {rule.interval_text(with_time='time' in series.axes)}"
+    yield f"{dates}, time={axis_of(bases % DAY).text('time')}"
+
+
+def _dates(spans: list[tuple[int, int]]) -> str:
+    return "date=" + Axis(spans=tuple((int(a), int(b)) for a, b in spans)).text("date")

@@ -1,0 +1,139 @@
+"""What writers have declared that a run writes. Where that applies, nothing is inferred."""
+
+import msgspec
+import numpy as np
+
+from cubelake.model.arrays import Ints
+from cubelake.model.moments import DAY
+from cubelake.query.parse.spelling import FIRST_DAY, LAST_DAY
+from cubelake.query.schedules.rules import Rule
+from cubelake.query.selection import Axis, joined_spans
+
+MEMBER_KEYS, LEVEL_KEY = ("number", "realization"), "levelist"
+SIBLING_KEYS = (*MEMBER_KEYS, LEVEL_KEY)
+MOST_DECLARATIONS = 64  # The dates of older ones go back to what was inferred.
+
+
+class Output(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+    """One part of a declaration, which is a cross product of times."""
+
+    date: Axis | None = None
+    time: Axis | None = None
+    step: Axis | None = None
+    seconds: int = 0  # from one date and time to the next
+    months: int = 0  # or so many of these
+    values: tuple[tuple[str, tuple[str, ...]], ...] = ()  # of the keys for members and levels
+    irregular: bool = False
+    issued: float = 0.0  # when it was declared, or 0 if that was before format 3
+
+    @property
+    def spans(self) -> list[tuple[int, int]]:
+        """The days that it speaks for. A list of dates also speaks for those between them."""
+        if not self.date:
+            return [(FIRST_DAY, LAST_DAY)]
+        listed = self.date.progressions
+        return [*self.date.spans, *([Axis(listed).bounds] if listed else [])]
+
+    @property
+    def gives_bases(self) -> bool:
+        lists_dates = self.date and self.date.progressions
+        return bool(self.time or self.seconds or self.months or self.irregular or lists_dates)
+
+    def rule(self, inferred: Rule) -> Rule:
+        """Whatever it leaves out is as inferred."""
+        rule = self._with_bases(inferred) if self.gives_bases else inferred
+        if self.step:
+            rule = rule._replace(steps=self.step, longest_steps=(), declares_steps=True)
+        return rule._replace(dates=self.date)
+
+    def _with_bases(self, inferred: Rule) -> Rule:
+        day = self.date.bounds[0] if self.date else inferred.anchor // DAY
+        anchor = day * DAY + (self.time.bounds[0] if self.time else inferred.anchor % DAY)
+        rule = Rule(
+            anchor,
+            day_stride=int(not self.irregular),
+            months=self.months,
+            listed_times=self.time,
+            steps=inferred.steps,
+            longest_steps=inferred.longest_steps,
+            declares_bases=True,
+        )
+        if self.seconds % DAY:
+            start = anchor if self.date and self.time else None
+            return rule._replace(seconds=self.seconds, listed_times=None, start=start)
+        if self.seconds:
+            return rule._replace(day_stride=self.seconds // DAY)
+        return rule if self.time or self.months else rule._replace(seconds=inferred.seconds)
+
+
+Declaration = tuple[Output, ...]
+
+
+class Declarations(msgspec.Struct, frozen=True, array_like=True):
+    """Of two declarations for a date, the later holds."""
+
+    in_order: tuple[Declaration, ...] = ()
+
+    def __bool__(self) -> bool:
+        return bool(self.in_order)
+
+    @property
+    def last_issued(self) -> float:
+        return self.in_order[-1][0].issued if self else 0.0
+
+    def pack(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+    @classmethod
+    def unpack(cls, packed: bytes) -> "Declarations":
+        return msgspec.msgpack.decode(packed, type=cls)
+
+    def merge(self, other: "Declarations") -> "Declarations":
+        """Their order does not matter, except that undated ones of `other` count as later."""
+        if self == other or not (self and other):
+            return self or other
+        kept: list[Declaration] = []
+        for declaration in sorted(self.in_order + other.in_order, key=_rank):
+            kept = [*(one for one in kept if not covers(declaration, one)), declaration]
+        return Declarations(tuple(kept[-MOST_DECLARATIONS:]))
+
+    def includes(self, other: "Declarations") -> bool:
+        """Whether each of the other's is among these, whenever it was declared."""
+        own = list(map(_undated, self.in_order))
+        return all(_undated(declaration) in own for declaration in other.in_order)
+
+    def edges(self) -> list[int]:
+        """The days on which another declaration may begin to hold."""
+        spans = (span for one in self.in_order for span in days_of(one).spans)
+        return [edge for first, last in spans for edge in (first, last + 1)]
+
+    def in_force(self, days: Ints) -> list[Declaration]:
+        """The declaration that holds on each of the days, which is empty if none does."""
+        places = np.zeros(len(days), np.int64)
+        for place, declaration in enumerate(self.in_order, 1):
+            places[days_of(declaration).contains(days)] = place
+        return [((), *self.in_order)[place] for place in places.tolist()]
+
+    def values_of(self, name: str, low: int, high: int) -> list[str]:
+        """The members or levels that are declared for any of these days."""
+        outputs = [output for declaration in self.in_order for output in declaration]
+        near = [one for one in outputs if any(a <= high and low <= b for a, b in one.spans)]
+        return [value for one in near for value in dict(one.values).get(name, ())]
+
+
+def days_of(declaration: Declaration) -> Axis:
+    return Axis(spans=joined_spans([span for output in declaration for span in output.spans]))
+
+
+def _undated(declaration: Declaration) -> list[Output]:
+    return [msgspec.structs.replace(output, issued=0.0) for output in declaration]
+
+
+def _rank(declaration: Declaration) -> tuple[float, bytes]:
+    issued = declaration[0].issued
+    return issued, msgspec.msgpack.encode(declaration) if issued else b""
+
+
+def covers(later: Declaration, earlier: Declaration) -> bool:
+    own = days_of(later).spans
+    return all(any(a <= c and d <= b for a, b in own) for c, d in days_of(earlier).spans)

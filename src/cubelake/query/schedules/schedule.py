@@ -1,0 +1,257 @@
+"""A variable's recorded schedule. Ingest keeps it, and requests only read it.
+
+The inferred part is the widest even spacing that fits the saved steps. Steps that fit it change
+nothing, so sparser output is a gap however long it lasts. A step that does not fit proves the
+spacing too wide. A narrower one then holds from that upload's first step on, and the old one is
+kept for the time before, if it had lasted.
+"""
+
+from collections.abc import Iterable, Iterator
+from functools import lru_cache, reduce
+from math import gcd
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake.model.arrays import Ints, distinct
+from cubelake.model.dating import STEP_YEAR, Dating
+from cubelake.model.moments import DAY, Moments
+from cubelake.query.parse.spelling import FIRST_DAY, LAST_DAY
+from cubelake.query.schedules.declared import Declarations
+from cubelake.query.schedules.rules import Rule
+from cubelake.query.schedules.steps import REPEATS, inferred_steps, pack_set, unite, unpack_set
+from cubelake.query.selection import first_days, months_of
+from cubelake.query.window import LATEST
+
+SHORTEST_MONTH, LONGEST_MONTH = 28 * DAY, 31 * DAY
+FIRST_DAYS_KEPT, MOST_EARLIER = 9, 8
+
+
+class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
+    """Each stride is the greatest that divides every distance, and is 0 while there is none."""
+
+    first: int = 0  # the earliest base that was ever saved
+    last: int = -1
+    stride: int = 0  # seconds
+    day_stride: int = 0
+    month_stride: int = 0
+    day_of_month: int = 0  # if every date has the same, else 0
+    month_ends: bool = False  # whether every date is the last of its month
+    packed_times: bytes = b""
+    packed_leads: bytes = b""
+    declared: Declarations = Declarations()
+    # The rest is kept from format 3 on.
+    first_days: tuple[int, ...] = ()  # which show whether a stride of days is a rule or a chance
+    longest_steps: tuple[tuple[int, int], ...] = ()  # by time of day, where they are not 0
+    earlier: tuple[tuple[int, "Schedule"], ...] = ()  # each holds before the base that it is with
+
+    @classmethod
+    def of(cls, moments: Moments) -> "Schedule":
+        """What these ascending moments show."""
+        if not len(moments):
+            return cls()
+        bases = distinct(np.asarray(moments.base, np.int64))
+        days = distinct(bases // DAY)
+        months = months_of(days)
+        into_month = days - first_days(months)
+        ends = moments[(np.diff(moments.base, append=bases[-1] + 1) > 0) & (moments.lead > 0)]
+        return cls(
+            int(bases[0]),
+            int(bases[-1]),
+            _stride(bases),
+            _stride(days),
+            _stride(months),
+            day_of_month=int(into_month[0]) + 1 if (into_month == into_month[0]).all() else 0,
+            month_ends=bool((first_days(months + 1) - 1 == days).all()),
+            packed_times=pack_set(bases % DAY),
+            packed_leads=pack_set(np.asarray(moments.lead, np.int64)),
+            first_days=tuple(days[:FIRST_DAYS_KEPT].tolist()),
+            longest_steps=_longest(
+                zip((ends.base % DAY).tolist(), ends.lead.tolist(), strict=True)
+            ),
+        )
+
+    @classmethod
+    @lru_cache(1024)
+    def merged(cls, packed: frozenset[bytes]) -> "Schedule":
+        """One schedule from the records of several sites or variables, in whatever order."""
+        records = sorted(map(cls.unpack, sorted(packed)), key=lambda one: one.first)
+        if len(records) == 1:
+            return records[0]
+        whole = cls()
+        for record in records:
+            start = record.first
+            for until, part in (*record.earlier, (LATEST, record)):
+                whole, start = whole.with_steps(part, start), until
+        by_progress = sorted(records, key=lambda one: one.last)
+        declared = reduce(Declarations.merge, (one.declared for one in by_progress), whole.declared)
+        return replace(whole, declared=declared)
+
+    def pack(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+    @classmethod
+    def unpack(cls, packed: bytes) -> "Schedule":
+        return _decode(packed) if packed else cls()
+
+    @property
+    def empty(self) -> bool:
+        return self.last < self.first
+
+    @property
+    def lead_bounds(self) -> Ints:
+        return np.array(inferred_steps(self.packed_leads, False).bounds)
+
+    @property
+    def outline(self) -> tuple[object, ...]:
+        """Its spacings, which stay the same while a run goes on as it began."""
+        steps = inferred_steps(self.packed_leads, False).progressions
+        spacings = [(first, stride) for first, _, stride in steps]
+        return self.stride, self.day_stride, self._is_monthly, spacings, len(self.earlier)
+
+    def declaring(self, declarations: Declarations) -> "Schedule":
+        return replace(self, declared=self.declared.merge(declarations))
+
+    def with_steps(self, new: "Schedule", begins: int | None = None) -> "Schedule":
+        """The schedule once further steps are saved, which show `new` from the base `begins` on."""
+        if new.empty:
+            return self
+        begins = new.first if begins is None else begins
+        earlier, start = [], self.first
+        for until, part in (*self.earlier, (LATEST, self)):
+            if until > begins and part._has_lasted(start, until):
+                until = until if part._demands == part._fitted_to(new)._demands else begins
+            if until < LATEST and part._has_lasted(start, until):
+                earlier.append((until, replace(part, declared=Declarations(), earlier=())))
+                start = until
+        whole = self._fitted_to(new)
+        return replace(whole, declared=self.declared, earlier=tuple(earlier[:MOST_EARLIER]))
+
+    def beside(self, leads: Ints) -> "Schedule":
+        """A run's parameters thin out together, so it is due at these leads of the others too."""
+        own = inferred_steps(self.packed_leads, False)
+        (first, last), finest = own.bounds, min(stride for *_, stride in own.progressions)
+        shared = leads[(first < leads) & (leads < last) & ((leads - first) % finest == 0)]
+        packed = unite(self.packed_leads, pack_set(shared)) if len(shared) else self.packed_leads
+        return replace(self, packed_leads=packed)
+
+    def rules(
+        self, axes: tuple[str, ...], dating: Dating, low: int, high: int, *, cautious: bool
+    ) -> Iterator[tuple[int, int, list[Rule]]]:
+        """Cuts the days from `low` to `high` into stretches, each with the rules that hold in it.
+
+        A `cautious` reading takes a wide spacing that has not shown itself for daily output.
+        """
+        turns = (until // DAY + later for until, _ in self.earlier for later in (0, 1))
+        starts = [low, *sorted({e for e in (*self.declared.edges(), *turns) if low < e <= high})]
+        lasts = [*(start - 1 for start in starts[1:]), high]
+        in_force = self.declared.in_force(np.array(starts))
+        for first, last, declaration in zip(starts, lasts, in_force, strict=True):
+            rules, start = [], None
+            for until, part in (*self.earlier, (LATEST + 1, self)):
+                if until > first * DAY:
+                    rules.append(part._inferred_rule(axes, dating, cautious)._replace(start=start))
+                    start = until
+                if until >= (first + 1) * DAY:
+                    break
+            outputs = [o for o in declaration if any(a <= last and first <= b for a, b in o.spans)]
+            yield first, last, [output.rule(rules[-1]) for output in outputs] or rules
+
+    def all_rules(
+        self, axes: tuple[str, ...], dating: Dating
+    ) -> Iterator[tuple[int, int, list[Rule]]]:
+        return self.rules(axes, dating, FIRST_DAY, LAST_DAY, cautious=False)
+
+    def _inferred_rule(self, axes: tuple[str, ...], dating: Dating, cautious: bool) -> Rule:
+        days, months = self._spacing(axes, dating, cautious)
+        is_off_beat = days == max(self.day_stride, 1) and not months and self.stride % DAY
+        steps = inferred_steps(self.packed_leads, cautious)
+        return Rule(
+            self.first,
+            self.stride if is_off_beat else gcd(self.stride, DAY),
+            days,
+            months,
+            bool(months) and self.month_ends,
+            steps=steps,
+            longest_steps=self._reach(steps.bounds[1]),
+        )
+
+    def _spacing(self, axes: tuple[str, ...], dating: Dating, cautious: bool) -> tuple[int, int]:
+        """In days, or else in months. A spacing that each field's period fills needs no proof."""
+        filled = dating.months or (dating.length or 0) // STEP_YEAR * 12
+        if not filled and (dating.calendar_month is not None or "month" in axes):
+            filled = 1
+        if "date" not in axes and "month" not in axes:
+            filled = 12
+        lone_first = "time" not in axes and self.day_of_month == 1
+        if self._is_monthly or (not self.day_stride and (filled or lone_first)):
+            filled = filled or int("time" not in axes)
+            shown = self.last - self.first > LONGEST_MONTH and self._is_usual(LONGEST_MONTH)
+            if not cautious or self.month_stride <= max(filled, shown):
+                return 1, self.month_stride or filled
+            return 1, gcd(self.month_stride, filled) if filled else 0
+        stride = self.day_stride * DAY
+        shown = REPEATS * stride <= self.last - self.first and self._is_usual(stride)
+        if not cautious or stride <= (dating.length or 0) or (shown and stride <= LONGEST_MONTH):
+            return max(self.day_stride, 1), 0
+        return 1, 0
+
+    def _reach(self, longest: int) -> tuple[tuple[int, int], ...]:
+        """Runs may differ in length by their time of day, but each lasts until the next begins."""
+        known = dict(self.longest_steps)
+        if not known:
+            return ()
+        times = unpack_set(self.packed_times).tolist()
+        reach = [(time, max(known.get(time, 0), self.stride)) for time in times]
+        return tuple(pair for pair in reach if pair[1] < longest)
+
+    @property
+    def _demands(self) -> tuple[object, ...]:
+        """Equal for two of its states that make the same times due."""
+        steps = inferred_steps(self.packed_leads, False)
+        return self.stride, self.day_stride, self._is_monthly, steps, self.longest_steps
+
+    @property
+    def _is_monthly(self) -> bool:
+        return bool(self.month_stride and (self.day_of_month or self.month_ends))
+
+    def _is_usual(self, stride: int) -> bool:
+        distances = np.diff(self.first_days) * DAY
+        return 2 * int(np.count_nonzero(distances <= stride)) >= len(distances)
+
+    def _has_lasted(self, start: int, until: int) -> bool:
+        """A monthly spacing never counts, as one-month jobs side by side begin by showing it."""
+        lasted = min(self.last, until) - max(self.first, start)
+        is_even = self.day_stride < 2 or self._is_usual(self.day_stride * DAY)
+        return 0 < REPEATS * self.stride <= lasted and is_even and not self._is_monthly
+
+    def _fitted_to(self, other: "Schedule") -> "Schedule":
+        """The widest spacing that fits the steps of both."""
+        if self.empty:
+            return replace(other, declared=Declarations(), earlier=())
+        days = np.array([self.first // DAY, other.first // DAY])
+        return Schedule(
+            min(self.first, other.first),
+            max(self.last, other.last),
+            gcd(self.stride, other.stride, self.first - other.first),
+            gcd(self.day_stride, other.day_stride, int(np.ptp(days))),
+            gcd(self.month_stride, other.month_stride, int(np.ptp(months_of(days)))),
+            self.day_of_month if self.day_of_month == other.day_of_month else 0,
+            self.month_ends and other.month_ends,
+            unite(self.packed_times, other.packed_times),
+            unite(self.packed_leads, other.packed_leads),
+            first_days=tuple(sorted({*self.first_days, *other.first_days})[:FIRST_DAYS_KEPT]),
+            longest_steps=_longest(self.longest_steps + other.longest_steps),
+        )
+
+
+_decode = msgspec.msgpack.Decoder(Schedule).decode
+
+
+def _longest(steps: Iterable[tuple[int, int]]) -> tuple[tuple[int, int], ...]:
+    return tuple(dict(sorted(steps)).items())
+
+
+def _stride(ascending: Ints) -> int:
+    return int(np.gcd.reduce(np.diff(ascending)))

@@ -1,0 +1,86 @@
+"""The catalog records each variable's schedule as its steps are committed, and by migration."""
+
+import pytest
+
+from cubelake.catalog import records
+from cubelake.catalog.rules.apply import apply
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.view import View
+from cubelake.gateway.reading.planning.plan import Planner
+from cubelake.gateway.writing.committing.steps import appends_for
+from cubelake.gateway.writing.fields import UploadedField
+from cubelake.query import Schedule, judge, parse_request
+from cubelake.query.parse.schedules import declarations_for, read_schedule
+from tests.query.lake import every, forecast, variable
+
+RUNS = "date time step"
+THINNED = every("2000-01-01", 124, hours=6) + every("2000-02-01", 90)
+REFINED = every("2000-01-01", 31) + every("2000-02-01", 40, hours=6)
+
+
+def site(format=3):
+    state = State()
+    apply(state, records.Upgrade(format))
+    return state
+
+
+def write(state, times_by_variable, stream="run"):
+    """One commit for each step."""
+    apply(state, records.Define([held for held, _ in times_by_variable], []))
+    volume = apply(state, records.Open(["a"], "gateway", 1))
+    for moment in sorted({moment for _, times in times_by_variable for moment in times}):
+        fields = []
+        for held, times in times_by_variable:
+            if moment in times:
+                number = state.numbers[held.identity]
+                address = volume, number, times.index(moment)
+                fields.append(UploadedField(number, stream, moment, address, 1, None))
+        last = state.tables.streams[stream].last if stream in state.tables.streams else 0
+        state.index += 1
+        appends = appends_for({(stream, last + 1): fields}, 99.0)
+        assert apply(state, records.Commit(appends, [], {volume: len(fields)}))
+
+
+def lacking(state, raw, as_of=None):
+    request = parse_request(raw)
+    plan = Planner(View(state).narrowed(as_of=as_of), "here", request, 10**6).plan()
+    return [(m.key["param"], m.count) for m in judge(request, [plan.site_result], {}).missing]
+
+
+@pytest.mark.parametrize("stored_in", [1, 2])
+def test_a_stored_lake_gets_the_schedules_that_its_steps_show(stored_in):
+    state = site(stored_in)
+    write(state, [(variable(param=1), THINNED), (variable(param=2), REFINED)])
+    write(state, [(variable(param=3), THINNED)], "declared")
+    if stored_in == 2:
+        text = "date=20000201/to/20001231, every=1d"
+        declared = declarations_for(read_schedule(text), variable(), 0)
+        apply(state, records.Declare([2], declared.pack()))
+    assert not Schedule.unpack(View(state).cadence(1)).earlier  # which format 2 does not have
+    apply(state, records.Upgrade(3))
+    for kept in state, State(0, state.index, state.pack()):
+        assert lacking(kept, "param=1, date=20000301/to/20000331, time=all") == [("1", 93)]
+        assert lacking(kept, "param=2, date=all, time=all") == []
+        assert (lacking(kept, "param=3, date=all, time=all") == []) == (stored_in == 2)
+
+
+@pytest.mark.parametrize("stored_in", [2, 3])
+def test_steps_thin_out_only_with_those_of_the_other_parameters(stored_in):
+    state, hours = site(stored_in), {1: [0, 6, 12, 18, 24, 36, 48], 2: range(0, 49, 6)}
+    hours[3] = range(0, 49, 12)
+    write(state, [(variable(RUNS, param=p), forecast("2000-01-01", h)) for p, h in hours.items()])
+    apply(state, records.Upgrade(3))
+    for steps in "0/to/48", "all":
+        assert lacking(state, f"param=all, step={steps}") == [("1", 2)]
+
+
+def test_a_snapshot_is_held_to_the_schedule_that_its_steps_had():
+    state, raw = site(), "param=167, date=all, time=all"
+    write(state, [(variable(), every("2000-01-01", 9, hours=12))])
+    whole = state.index
+    write(state, [(variable(), every("2000-01-06", 2, hours=12))])
+    holed = state.index
+    write(state, [(variable(), every("2000-01-01T06", 1))], "backfill")
+    assert lacking(state, raw, whole) == []
+    assert lacking(state, raw, holed) == [("167", 1)]
+    assert sum(count for _, count in lacking(state, raw)) == 11
