@@ -131,7 +131,9 @@ def _cluster_cpu(usage: Usage, count: int) -> str:
 
 def _costs(waits: Waits, disk: DiskCost | None) -> list[str]:
     misses = ", ".join(f"{count} {outcome}" for outcome, count in waits.misses.items())
-    from_disk = [f"{disk.reads:,.0f}", _size(disk.bytes)] if disk else ["", ""]
+    from_disk = (
+        [f"{disk.reads:,.{2 * (disk.reads < 100)}f}", _size(disk.bytes)] if disk else ["", ""]
+    )
     sizes = map(_size, (waits.read_bytes, waits.site_bytes))
     return [misses or "0", f"{waits.fields:,.0f}", *from_disk, *sizes]
 
