@@ -88,3 +88,4 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Interpolation](interpolation.md) | The site picks cells and weights, and the client applies them |
 | [Tests that failed by chance](steady-tests.md) | Pauses and stalls that make rare failures common, and a cure for each kind |
 | [Caveats](caveats.md) | Each caveat of the manual with a verdict, and the five that excused a fault |
+| [A true-size benchmark](true-size-benchmark.md) | Small grids that are cut as large ones, with real texture, cold reads and new dates |
