@@ -9,6 +9,7 @@ import pytest
 from cubelake.local import LocalCluster
 
 LONGEST_FILES = {
+    "test_old_bugs.py",
     "test_runs.py",
     "test_promise_bugs.py",
     "test_manual.py",

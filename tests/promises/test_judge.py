@@ -442,6 +442,23 @@ def test_a_step_is_saved_again_only_by_a_new_upload_after_its_expiry(
     assert (Promise.EXACTLY_ONCE in broken) != excused
 
 
+def test_a_step_that_is_saved_anew_is_owed_again(rules, sent):
+    again = write(120, "saved", expires=220.0)
+    again.receipt[0].sequence = 2
+    assert not rules(again, download(130, sent[:2]), download(225, gap="expired"))
+    assert rules(again, download(130, gap="expired")) == {"a step expires early"}
+
+
+@pytest.mark.parametrize(("at", "expired"), [(50, False), (120, True)])
+def test_other_bytes_are_saved_only_for_a_step_that_has_expired(rules, sent, at, expired):
+    other = write(at, "saved", intent="conflict", expires=at + 100)
+    right = {
+        "different bytes for a saved key are accepted",
+        "aborted or refused bytes are delivered",
+    }
+    assert rules(other, download(at + 5, sent[1:])) == (set() if expired else right)
+
+
 def test_a_step_that_one_call_saves_twice_is_found(rules):
     slow = write(10, "saved", expires=220.0)
     slow.end, slow.sequences, slow.receipt = 120, [2], [r.Saved("run", 1, "saved", 3, 220.0)]

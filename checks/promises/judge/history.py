@@ -27,6 +27,12 @@ class Step:
     seen_expired: float = math.inf
     sent_anew: float = math.inf  # in another upload, though the first may have come and gone
     promises: list[tuple[float, float]] = field(default_factory=list)  # when, and which expiry
+    is_rewritten: bool = False  # Other bytes were offered, and by then it may have expired.
+    later_lives: list[tuple[float, float]] = field(default_factory=list)  # saved anew, and until
+
+    def is_back(self, since: float, until: float) -> bool:
+        """It was saved anew before this time, and promised for longer."""
+        return any(at < since and until + CLOCK_TOLERANCE < end for at, end in self.later_lives)
 
     def may_have_expired(self, at: float) -> bool:
         return self.sent < at and self.kept_until < at + CLOCK_TOLERANCE
@@ -67,6 +73,7 @@ class History:
             self._note_send(write)
         # Streams in which a step expired before it was sent anew, and so was announced again.
         self.saved_twice: set[int] = set()
+        self.announced: dict[tuple[int, int], int] = {}  # each day, by stream and sequence
         for write in self.all(record.Write):
             self._note_resend(write)
             self._note_receipt(write)
@@ -132,6 +139,15 @@ class History:
         """New bytes for expired keys are saved, and so are the same bytes in a new upload."""
         return step.sent_anew < at and step.stream.id in self.saved_twice
 
+    def other_digests(self, read: record.Read, key: Key) -> list[int]:
+        """Of the other bytes that may have been saved for a key after it had expired."""
+        if not self.step_of[key].is_rewritten:
+            return []
+        decoys = [m.grib for m in self.messages.values() if m.decoy and m.key == key]
+        if read.verb == "download":
+            return [digest(decoys[-1])] if decoys else []
+        return self.oracle.digests(decoys[-1:], read.request["feature"], read.request.get("reduce"))
+
     def has_rivals(self, selection: record.Selection) -> bool:
         return selection.generation in self._generations_of_pairs
 
@@ -173,12 +189,17 @@ class History:
                     step.kept_until = min(step.parts_sent.values()) + write.lifetime
 
     def _note_resend(self, write: record.Write) -> None:
-        for sequence in write.sequences if write.intent == "save" else []:
+        for sequence in write.sequences if write.intent != "abort" else []:
             step = self.step(write.stream, sequence)
             first = self._first_uploads[step, write.part]
             is_same = write is first or (write.upload and write.upload == first.upload)
-            if not is_same and step.may_have_expired(write.end):
-                step.sent_anew = min(step.sent_anew, write.start)
+            if is_same or write.error == "conflict" or not step.may_have_expired(write.end):
+                continue
+            step.sent_anew = min(step.sent_anew, write.start)
+            step.is_rewritten |= write.intent == "conflict"
+            is_unanswered_replay = write.error and step.visible < write.start
+            if is_unanswered_replay or write.intent == "conflict":  # No receipt will show it.
+                self.saved_twice.add(write.stream)
 
     def _note_receipt(self, write: record.Write) -> None:
         first_day = self.streams[write.stream].first_day
@@ -186,9 +207,13 @@ class History:
             step = self.step(write.stream, saved.day - first_day + 1)
             if saved.status != "pending":
                 self._note_sighting(step, write.end)
+            if saved.sequence:
+                self.announced.setdefault((write.stream, saved.sequence), saved.day)
             renumbered = saved.sequence not in (None, step.sequence)
             if renumbered and step.sent_anew < write.end:
                 self.saved_twice.add(write.stream)
+                if saved.status != "expired" and saved.expires is not None:
+                    step.later_lives.append((write.end, self.from_wall(saved.expires)))
                 continue
             if saved.status == "expired":
                 step.seen_expired = min(step.seen_expired, write.end)

@@ -53,6 +53,7 @@ class _Answer:
         blanks = [key for key in read.blanks if key in self.sent]
         right = history.right_digests(read, blanks) if blanks else []
         self.unknown = {key for key, d in zip(blanks, right, strict=True) if d == MISSING_CELL}
+        self.unknown |= {key for key in blanks if MISSING_CELL in history.other_digests(read, key)}
         self.sent = {key: step for key, step in self.sent.items() if key not in self.unknown}
         # A request that nothing disturbs keeps the snapshot in which its first values were sent.
         self.snapshot_by = read.end
@@ -156,11 +157,11 @@ class _Answer:
         if read.verb == "extract":
             right = history.right_digests(read, [key for key, _ in known])
             for (key, found), wanted in zip(known, right, strict=True):
-                if found != wanted:
+                if found != wanted and found not in history.other_digests(read, key):
                     yield Promise.EXACT, "values differ from ecCodes", key
         elif read.verb == "download":
             for key, found in known:
-                if history.messages[found].decoy:
+                if history.messages[found].decoy and found not in history.other_digests(read, key):
                     yield Promise.EXACT, "aborted or refused bytes are delivered", key
 
     def _whole_steps(self) -> Iterator[Breach]:
@@ -211,4 +212,5 @@ class _Answer:
             yield Promise.NEVER_SILENT, "a stored step is left out without a word", step
 
     def _is_owed(self, step: Step) -> bool:
-        return not step.may_have_expired(self.snapshot_by)
+        is_back = step.is_back(self.read.start, self.snapshot_by)
+        return is_back or not step.may_have_expired(self.snapshot_by)

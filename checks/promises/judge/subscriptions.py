@@ -49,7 +49,9 @@ def _breaches(history: History, listen: Listen, acks: list[Ack]) -> Iterator[str
         elif event.sequence > most + 1:
             yield "a step is skipped"
         least = most = event.sequence
-        if listen.stream in history.saved_twice:  # A sequence no longer says which step it is.
+        if listen.stream in history.saved_twice:  # Only receipts now say which step it is.
+            if history.announced.get((listen.stream, event.sequence), event.day) != event.day:
+                yield "an event names a step that was not sent as that sequence"
             continue
         step = history.step(listen.stream, event.sequence)
         if step.sent > event.at or event.day != step.stream.day(event.sequence):

@@ -49,7 +49,8 @@ def _receipt_breaches(history: History, write: Write) -> Iterator[tuple[Promise,
             if not step.may_have_expired(write.end):
                 yield Promise.SAVED, "a replay calls a live step expired"
         elif write.intent == "conflict":
-            yield Promise.EXACT, "different bytes for a saved key are accepted"
+            if not step.is_rewritten:
+                yield Promise.EXACT, "different bytes for a saved key are accepted"
         elif saved.status == "pending":
             if write.parts == 1 or (step.visible < write.start and write.end < step.sent_anew):
                 yield Promise.SAVED, "a committed or whole step is called pending"
@@ -60,11 +61,19 @@ def _receipt_breaches(history: History, write: Write) -> Iterator[tuple[Promise,
                 yield Promise.EXACTLY_ONCE, "a step is saved a second time"
             if step.sent > write.end:
                 yield Promise.SNAPSHOT, "a step is committed before all of it was sent"
-            if saved.sequence != sequence and write.stream not in history.saved_twice:
+            if not _is_numbered_rightly(history, step, saved):
                 yield Promise.EXACTLY_ONCE, "a step has the wrong sequence"
             if step.seen_expired < write.start and not anew:
                 yield Promise.EXPIRY, "a replay revives an expired step"
             yield from _expiry_breaches(history, write, sequence, saved)
+
+
+def _is_numbered_rightly(history: History, step: Step, saved: Saved) -> bool:
+    """A step that is saved again takes a further number, and shifts those of later steps."""
+    if step.stream.id not in history.saved_twice:
+        return saved.sequence == step.sequence
+    number = saved.sequence or 0
+    return number >= step.sequence and history.announced[step.stream.id, number] == saved.day
 
 
 def rivals_of(history: History, write: Write) -> list[Step]:

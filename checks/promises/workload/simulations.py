@@ -21,7 +21,9 @@ def simulate(clients: Clients, dice: random.Random, pace: float, site: str, part
             if mishap < 0.08:
                 writer.replay(dice.randint(1, sequence), parts)
             elif mishap < 0.14:
-                writer.contradict(dice.randint(1, sequence))
+                if not writer.contradict(dice.randint(1, sequence)):
+                    progress.continued = progress.finished = True
+                    break
             elif mishap < 0.22:
                 writer.extend()
         if parts > 1 and dice.random() < 0.5:
@@ -36,7 +38,7 @@ def ingest_files(clients: Clients, dice: random.Random, pace: float, site: str) 
         progress = clients.open_stream(site, list(PARAMS), named=False)
         writer = Writer(clients, progress, dice, _any_lifetime(dice))
         for _ in range(dice.randint(1, 5)):
-            first = max(1, progress.saved + 1 - dice.randint(0, 2) * progress.kept)
+            first = max(1, progress.saved + 1 - dice.randint(0, 2))
             added = dice.choice([1, 2, 3, 5, 24])
             sequences = list(range(first, progress.saved + added + 1))
             if not writer.save_files(sequences) or not clients.rest(dice, 6 * pace):

@@ -50,16 +50,21 @@ def share_cursor_names(clients: Clients, dice: random.Random, pace: float) -> No
 def poll(
     clients: Clients, dice: random.Random, progress: Progress, after: int, cursor: str | None
 ) -> Listen:
-    """Over bare HTTP, because the Python client drops repeats and so could hide them."""
+    """Over bare HTTP, because the Python client drops repeats and so could hide them.
+
+    A reply may end before a step that was saved again, so the sweep asks until one is empty.
+    """
     call = _listen(clients, dice, progress, after, cursor)
     start = {"cursor": cursor} if cursor else {"after": after}
-    query = {"site": progress.stream.site, "stream": progress.name, **start}
+    wait = 0 if clients.final else dice.choice([0, QUIET])
+    query = {"site": progress.stream.site, "stream": progress.name, "wait": wait}
     with clients.calling(call):
-        path = "/v1/events?" + urlencode(
-            query | {"wait": 0 if clients.final else dice.choice([0, QUIET])}
-        )
-        events = clients.lakes[call.entry].call("GET", path)["events"]
-        call.events = list(map(_heard, events))
+        while True:
+            reply = clients.lakes[call.entry].call("GET", "/v1/events?" + urlencode(query | start))
+            call.events += map(_heard, reply["events"])
+            start = {"after": reply["position"]}
+            if not (clients.final and reply["events"]):
+                break
     return call
 
 

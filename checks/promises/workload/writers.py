@@ -97,10 +97,11 @@ class Writer:
         return self._insist(sequences[-1], lambda: [self._send_files(sequences, messages)])
 
     def replay(self, sequence: int, parts: int) -> None:
-        if self.lifetime != KEPT:
-            return  # Bytes for an expired key would be a new run.
+        """If the step has expired, this saves it again."""
         lifetime = self.dice.randint(2, LONGEST_BRIEF)
-        self._send_parts(sequence, range(parts), parts, lifetime)
+        calls = self._send_parts(sequence, range(parts), parts, lifetime)
+        replayed = all(call.receipt and call.receipt[0].status == "replayed" for call in calls)
+        self._saved_twice |= self.lifetime != KEPT and not replayed
 
     def abandon(self, sequence: int, parts: int) -> None:
         """Every part but the last."""
@@ -118,19 +119,22 @@ class Writer:
             self.clients.rest(self.dice, 0.1)
             raise _Abort
 
-    def contradict(self, sequence: int) -> None:
-        """A saved step with one field changed: in its own stream or, if it is kept, in another."""
-        if self.lifetime != KEPT:
-            return
+    def contradict(self, sequence: int) -> bool:
+        """A saved step with one field changed: in its own stream or, if it is kept, in another.
+
+        False if the step may have expired, and so the change may have been saved.
+        """
+        kept = self.lifetime == KEPT
         messages = list(self.messages(sequence))
         changed = self.dice.randrange(len(messages))
         key = self.stream.keys(sequence)[changed]
-        rival = self.dice.random() < 0.5
+        rival = kept and self.dice.random() < 0.5
         # On another grid it is a new field, which only its own stream must refuse: see rivals.py.
-        grid = self._grids[key] if rival else self.dice.choice(fields.SMALL_GRIDS)
+        grid = self._grids[key] if rival or not kept else self.dice.choice(fields.SMALL_GRIDS)
         messages[changed] = self._make(key, decoy=True, grid=grid)
         name = f"{self.progress.name}-rival" if rival else self.progress.name
-        self._send_step(self._write("conflict", [sequence]), messages, name)
+        self._send_step(call := self._write("conflict", [sequence]), messages, name)
+        return kept or call.error == "conflict"
 
     def extend(self) -> None:
         if self._saved_twice:
