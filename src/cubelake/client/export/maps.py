@@ -1,6 +1,7 @@
 """Draws values on a map in longitude and latitude, with coasts and borders."""
 
 import functools
+import gzip
 import math
 from collections.abc import Iterator
 from importlib import resources
@@ -22,7 +23,7 @@ from cubelake.model.arrays import Floats
 
 PIXELS = 400_000
 MOST_NAMED = 30  # points
-_WORLD = "frontends/web/static/vendor/world.json"  # which the web page draws too
+_WORLD = "frontends/web/static/vendor/world.json.gz"  # which the web page draws too
 _LINES = {"land": ("0.1", 0.5), "lakes": ("0.1", 0.3), "borders": ("0.35", 0.3)}  # grey, width
 _COLOURS = matplotlib.colormaps["viridis"].with_extremes(bad=(0, 0, 0, 0))
 _BEHIND_NAMES = {"facecolor": "white", "linewidth": 0, "pad": 1, "alpha": 0.8}
@@ -114,7 +115,8 @@ def _add_lines(axes: Axes, lines: list[Floats], box: Box, colour: str, width: fl
 @functools.cache
 def _world() -> dict[str, list[Floats]]:
     """Lines of longitude and latitude. TopoJSON stores each once, as steps on a lattice."""
-    topology = msgspec.json.decode(resources.files("cubelake").joinpath(_WORLD).read_bytes())
+    gzipped = resources.files("cubelake").joinpath(_WORLD).read_bytes()
+    topology = msgspec.json.decode(gzip.decompress(gzipped))
     scale, origin = (topology["transform"][name] for name in ("scale", "translate"))
     arcs = [np.cumsum(arc, axis=0) * scale + origin for arc in topology["arcs"]]
     return {

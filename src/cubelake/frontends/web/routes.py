@@ -4,6 +4,7 @@ import functools
 import gzip
 import zlib
 from importlib import resources
+from importlib.resources.abc import Traversable
 from pathlib import PurePath
 from typing import NamedTuple
 
@@ -41,11 +42,21 @@ class File(NamedTuple):
 def _files() -> dict[str, File]:
     static = resources.files(__package__) / "static"
     return {
-        prefix + each.name: File(body, gzip.compress(body, 6), f'W/"{zlib.crc32(body):x}"')
+        prefix + name: _load(each)
         for prefix, folder in (("", static), ("vendor/", static / "vendor"))
         for each in folder.iterdir()
-        if PurePath(each.name).suffix in TYPES and (body := each.read_bytes())
+        if PurePath(name := each.name.removesuffix(".gz")).suffix in TYPES
     }
+
+
+def _load(file: Traversable) -> File:
+    """The large ones are stored gzipped, to keep an install small."""
+    stored = file.read_bytes()
+    if file.name.endswith(".gz"):
+        body, gzipped = gzip.decompress(stored), stored
+    else:
+        body, gzipped = stored, gzip.compress(stored, 6)
+    return File(body, gzipped, f'W/"{zlib.crc32(body):x}"')
 
 
 @routes.get("/")
