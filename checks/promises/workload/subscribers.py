@@ -139,7 +139,9 @@ def _process(
 ) -> bool:
     """Read the step by the event's own key, then move the cursor. False if that was slow."""
     began = time.monotonic()
-    selection = whole_stream(progress, range(event.sequence, event.sequence + 1))
+    # Not by the event's sequence, which is higher once a step has been saved again.
+    step = day_of(event.key["date"]) - progress.stream.first_day + 1
+    selection = whole_stream(progress, range(step, step + 1))
     read(clients, dice, "extract", selection, request=event.key | {"param": selection.params})
     if cursor:
         ack = Ack(stream=progress.stream.id, cursor=cursor, sequence=event.sequence)
