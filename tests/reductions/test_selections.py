@@ -106,6 +106,24 @@ def test_a_month_of_rain_ends_with_the_total_that_is_valid_in_the_next(lake, sin
     assert reduced(lake, request, "monthly-sum") == {"2020-02-01": 24 * sum(range(32, 61))}
 
 
+@pytest.mark.parametrize("since_the_start", [True, False])
+def test_valid_days_are_the_days_on_which_daily_totals_fell(lake, since_the_start):
+    fields = [total(0, 0 if since_the_start else hour - 24, hour) for hour in range(24, 241, 24)]
+    load(lake, name := f"days-{since_the_start}", fields)
+    request = {"case": name, "feature": POINT}
+    assert reduced(lake, request | {"valid": 20200105}, "overall-sum") == {"2020-01-05": 120}
+    assert reduced(lake, request | {"valid": "20200105/to/20200106"}, "daily-sum") == {
+        "2020-01-05": 120,
+        "2020-01-06": 144,
+    }
+
+
+def test_the_last_hourly_step_lasts_until_the_first_six_hourly_one(lake):
+    steps = [*range(19), *range(24, 73, 6)]
+    request = load(lake, "last-hourly", [field(0, {"step": step}, step == 18) for step in steps])
+    assert reduced(lake, request | {"step": "0/to/18"}, "daily-mean") == {"2020-01-01": 0.25}
+
+
 def test_every_statistic_weighs_uneven_steps_as_the_mean_does(lake):
     steps = np.array([*range(12), *range(12, 49, 6)])
     values = np.random.default_rng(1).integers(0, 100, len(steps))

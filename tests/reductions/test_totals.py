@@ -106,14 +106,15 @@ def test_a_mean_of_totals_says_per_what(lake):
     assert series.variable.long_name.endswith("daily mean of the amounts per 3 hours")
 
 
-def test_a_local_day_that_cuts_the_hours_names_the_cause(lake):
+@pytest.mark.parametrize("period", ["day", "all"])
+def test_a_local_day_that_cuts_the_hours_names_the_cause(lake, period):
     request = load(lake, "india", [total(0, hour, hour + 1) for hour in range(72)])
     del request["date"], request["time"], request["step"]
-    local = {"time": "sum", "period": "day", "utc_offset": 5.5}
+    local = {"time": "sum", "utc_offset": 5.5}
     with pytest.raises(
         cubelake.Incomplete, match=r"23:30 to .*00:30 .* cannot be split.*utc_offset"
     ):
-        lake.extract(request | {"valid": "20200102"}, reduce=local)
+        lake.extract(request | {"valid": "20200102"}, reduce=local | {"period": period})
 
 
 def test_a_parameter_without_an_id_is_known_by_the_table(lake):

@@ -18,7 +18,7 @@ from cubelake.query.selection import Axis, day_column, days_of_years, joined_spa
 from cubelake.query.window import EARLIEST, LATEST, Window
 from cubelake.reductions.planning.calendar import DAYS, MONTHS, start_of
 from cubelake.reductions.planning.totals import successive
-from cubelake.reductions.planning.tracks import InputSeries, Times, stored_tracks
+from cubelake.reductions.planning.tracks import Grouping, InputSeries, Times, stored_tracks
 
 LONGEST_STEP = 2 * DAY  # Beyond this, runs are forecasts of other days than their own.
 Spans = tuple[tuple[int, int], ...]  # each as [start, stop) in seconds
@@ -34,31 +34,30 @@ def for_days_wanted(request: Request, basis: Basis) -> Request | None:
         return None
     stored = stored_tracks(basis, over_time=True)
     tracks = list({(track.times, track.meaning): track for track in stored}.values())
-    dates_pick_runs = bool(request.valid) or any(map(_is_a_forecast, tracks))
+    dates_pick_runs = bool(request.valid) or any(_is_a_forecast(own, shift) for own in tracks)
     if dates_pick_runs and not (request.by_calendar or request.valid):
         return None
     cut, before, ends = bool(shift and tracks), False, False
     for track in tracks:
         rows = successive(track, DAYS, shift, ())
         by_start = track.times.are_instants or track.meaning.dating.dated_by_start
-        cut |= _cuts_days(rows.times) or (request.by_calendar and not by_start)
+        cut |= _cuts_days(rows.times) or (request.by_valid_time and not by_start)
         ends |= not by_start
-        before |= by_start or bool((rows.sizes > 1).any())
-    if not cut or not (days := _days_asked(request, tracks, dates_pick_runs)):
+        before |= by_start or _runs_over_midnight(track, rows, shift)
+    if not cut or not (spans := _spans_asked(request, tracks, shift, dates_pick_runs)):
         return None
     # A total is dated by its end, and a running one needs the one before it.
     valid = [
         (
-            EARLIEST if start == EARLIEST else start - shift + (not before),
-            LATEST if stop > LATEST else stop - shift - (not ends),
+            EARLIEST if start <= EARLIEST + DAY else start + (not before),
+            LATEST if stop >= LATEST - DAY else stop - (not ends),
         )
-        for start, stop in days
+        for start, stop in spans
     ]
-    window, spans = Window(tuple(valid)), tuple((a - shift, b - shift) for a, b in days)
     kept = ("time", "step", "date") if dates_pick_runs else ("time", "step")
     axes = {name: axis for name, axis in request.axes.items() if name in kept}
     reduction = msgspec.structs.replace(basis.reduction, spans=spans)
-    return msgspec.structs.replace(request, axes=axes, valid=window, reduce=reduction)
+    return msgspec.structs.replace(request, axes=axes, valid=Window(tuple(valid)), reduce=reduction)
 
 
 def _names_days(request: Request) -> bool:
@@ -74,11 +73,22 @@ def _valid_spans(window: Window) -> Spans:
     return joined_spans([(first, last + 1) for first, last in window.spans])
 
 
-def _is_a_forecast(track: InputSeries) -> bool:
+def _is_a_forecast(track: InputSeries, shift: int) -> bool:
     moments = track.times.moments
     longest, one_run = moments.lead.max(), not np.ptp(moments.base)
+    if shift and longest <= DAY and not moments.base[0] % DAY:
+        one_run = False  # It only gives its own day, which is not the local one.
     is_hindcast = track.meaning.dating.run_day is not None
     return is_hindcast or bool(longest and (one_run or longest > LONGEST_STEP))
+
+
+def _runs_over_midnight(track: InputSeries, rows: Grouping, shift: int) -> bool:
+    """Whether a running total holds more than its last day, so that midnight's is subtracted."""
+    times = track.times
+    is_running = track.meaning.dating.from_start or (rows.sizes > 1).any()
+    return bool(
+        is_running and ((times.begin + shift) // DAY < (times.end + shift - 1) // DAY).any()
+    )
 
 
 def _cuts_days(times: Times) -> bool:
@@ -96,22 +106,27 @@ def _spacing(times: Times) -> int:
     return int(gaps.min()) if len(gaps) else int((times.end - times.begin).max()) or DAY
 
 
-def _days_asked(request: Request, tracks: list[InputSeries], dates_pick_runs: bool) -> Spans:
-    """Each unbroken stretch of them."""
+def _spans_asked(
+    request: Request, tracks: list[InputSeries], shift: int, dates_pick_runs: bool
+) -> Spans:
+    """Each unbroken stretch of the local days asked for, in UTC."""
     if request.valid and not request.by_calendar:
-        return _valid_spans(request.valid)
+        return tuple((start - shift, stop - shift) for start, stop in _valid_spans(request.valid))
     names = CALENDAR_AXES if dates_pick_runs else ("date", *CALENDAR_AXES)
     given = {name: axis for name, axis in request.axes.items() if name in names and not axis.every}
-    first, last = _stored_days(tracks, given)
+    low, high = _stored_reach(tracks, given, shift)
     if "date" in given or "year" in given:
         first, last = given["date"].bounds if "date" in given else days_of_years(given["year"])
+        low, high = first * DAY, (last + 1) * DAY
     if request.valid:
-        low, high = request.valid.bounds
-        first = first if low == EARLIEST else low // DAY
-        last = last if high == LATEST else high // DAY
-    days = _among(np.arange(first, last + 1), given)
+        earliest, latest = request.valid.bounds
+        low, high = (
+            low if earliest == EARLIEST else earliest,
+            high if latest == LATEST else latest + 1,
+        )
+    days = _among(np.arange(low // DAY, -(-high // DAY)), given)
     days = days[request.valid.contains(days * DAY)] if request.valid else days
-    edges = np.setxor1d(days, days + 1, assume_unique=True) * DAY
+    edges = (np.setxor1d(days, days + 1, assume_unique=True) * DAY).clip(low, high) - shift
     return tuple((start, stop) for start, stop in edges.reshape(-1, 2).tolist())
 
 
@@ -121,11 +136,17 @@ def _among(days: Ints, axes: dict[str, Axis]) -> Ints:
     return days
 
 
-def _stored_days(tracks: list[InputSeries], axes: dict[str, Axis]) -> tuple[int, int]:
-    """The first and last day of a request that names none: those that its fields reach."""
-    first = min(int(track.times.begin.min()) for track in tracks)
-    times = max((track.times for track in tracks), key=lambda times: times.end.max())
-    end = times.end.max(keepdims=True)
-    if not len(_among((end + _spacing(times)) // DAY, axes)):  # The next field was not selected.
-        return first // DAY, int(start_of(end, MONTHS, 1)[0]) // DAY - 1
-    return first // DAY, (int(end[0]) - (not times.are_instants)) // DAY
+def _stored_reach(tracks: list[InputSeries], axes: dict[str, Axis], shift: int) -> tuple[int, int]:
+    """In local time, where a request begins and ends that names no date.
+
+    That is where its fields do, unless it was the selection of months that left out the next one.
+    """
+    early = min((track.times for track in tracks), key=lambda times: times.end.min())
+    late = max((track.times for track in tracks), key=lambda times: times.end.max())
+    first, last = early.end.min(keepdims=True), late.end.max(keepdims=True)
+    low, high = early.begin.min() + shift, last[0] + late.are_instants + shift
+    if not len(_among((first - max(DAY, _spacing(early))) // DAY, axes)):
+        low = start_of(first, MONTHS)[0]
+    if not len(_among((last + max(DAY, _spacing(late))) // DAY, axes)):
+        high = start_of(last, MONTHS, 1)[0]
+    return int(low), int(high)

@@ -306,7 +306,8 @@ def _range_asked(basis: Basis, stored: list[InputSeries]) -> periods.Range:
     taken = {name for stage in reduction.stages if joins_steps(stage) for name in stage.statistics}
     has_totals = any(track.meaning.accrual == "total" for track in stored)
     hours = () if "total" in taken or ("sum" in taken and has_totals) else reduction.hours
-    return periods.Range(reduction.dates_given, basis.lacking, reduction.months, hours)
+    selected = reduction.months, hours, reduction.spans
+    return periods.Range(reduction.dates_given, basis.lacking, *selected)
 
 
 def _unchanged(times: Times) -> Grouping:

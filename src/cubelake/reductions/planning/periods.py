@@ -39,6 +39,7 @@ class Range(NamedTuple):
     lacking: bool  # some key that was asked for is not delivered
     months: tuple[int, ...] = ()  # as in a Reduction
     hours: tuple[tuple[int, int], ...] = ()
+    spans: tuple[tuple[int, int], ...] = ()
 
 
 class _Pieces(NamedTuple):
@@ -79,15 +80,20 @@ def by_period(times: Times, stage: Stage, asked: Range) -> Grouping:
     else:
         sampled[:] = False
     whole = _all_pieces(periods, pieces, filled | sampled)
+    cause = _crossing(local, starts, stops) if unit and not whole.all() else None
     if not unit:
-        whole = (whole | asked.dates_given) & (not asked.lacking)
+        if asked.spans and times.utc_offset is None:
+            cause = _crossing(local, *(np.array(asked.spans).T + shift))
+        whole = (whole | asked.dates_given) & (not (asked.lacking or cause))
     whole &= np.logical_and.reduceat(times.whole, first)
     lengths = sizes[:0]
     if any(weighs_by_length(name) or name in ("total", "spell") for name in stage.statistics):
         lengths = _lengths(local, pieces, filled, sampled, ends_at_a_row=unit is None)
-    cause = times.cause or (_crossing(local, periods) if not whole.all() else None)
     rows = Moments(starts, np.zeros_like(starts)), starts, stops, sizes, whole
-    made, takes = Times(*rows, times.history, stage.utc_offset, unit, cause), np.arange(len(times))
+    made, takes = (
+        Times(*rows, times.history, stage.utc_offset, unit, times.cause or cause),
+        np.arange(len(times)),
+    )
     if str(stage.period).startswith("calendar_"):
         made, takes = _across_years(made, first, asked)
     return Grouping(made, takes, made.steps, _factors(stage, local, lengths, takes, made.steps))
@@ -157,19 +163,26 @@ def _are_sampled(
     return (pieces.sizes == asked) & (left_out > 0) & (by_piece((due < 0).astype(np.int64)) == 0)
 
 
-def _crossing(local: Times, periods: _Pieces) -> str | None:
-    """Names a field that runs over the end of a period, which can then never be whole."""
-    # The field before the first, which the request did not take, is assumed to be as long.
-    begins = np.append(2 * local.begin[0] - local.end[0], local.begin)
-    ends = np.append(local.begin[0], local.end)
-    stops = np.append(periods.starts[0], periods.stops.repeat(periods.sizes))
-    if not len(crossing := np.flatnonzero((begins < stops) & (stops < ends))):
-        return None
-    begin, end = (time_text(int(own[crossing[0]]))[:16] for own in (begins, ends))
-    return (
-        f"the values from {begin} to {end} run over the end of their period and cannot be split:"
-        " choose a period, `utc_offset` or `year_starts` that begins where they do"
-    )
+def _crossing(local: Times, starts: Ints, stops: Ints) -> str | None:
+    """Names a field that lies across one of these edges, so that a period can never be whole.
+
+    The request may not have taken that field, so rows are taken to have neighbours like them.
+    """
+    length, within = local.end - local.begin, starts.searchsorted(local.begin, "right") - 1
+    start, stop = starts[within], stops[within]
+    is_first, is_last = np.diff(within, prepend=-1) != 0, np.diff(within, append=-1) != 0
+    for begins, edges, rows in (
+        (local.begin, stop, is_last),
+        (local.begin - length, start, is_first),
+        (local.end, stop, is_last),
+    ):
+        if len(cut := np.flatnonzero(rows & (begins < edges) & (edges < begins + length))):
+            begin, end = (time_text(int(own[cut[0]]))[:16] for own in (begins, begins + length))
+            return (
+                f"the values from {begin} to {end} run over the end of their period and cannot be"
+                " split: choose a period, `utc_offset` or `year_starts` that begins where they do"
+            )
+    return None
 
 
 def baseline_means(times: Times, stage: Stage, asked: Range) -> tuple[Grouping, Ints]:
@@ -184,7 +197,7 @@ def baseline_means(times: Times, stage: Stage, asked: Range) -> tuple[Grouping, 
             " the dates of the request, and hold each month or season that they do"
         )
     rows = np.flatnonzero(inside)
-    as_given = asked._replace(dates_given=True, lacking=False)
+    as_given = asked._replace(dates_given=True, lacking=False, spans=())
     means = by_period(times[rows], Stage("time", ("mean",), period=stage.period), as_given)
     own = _kinds(means.times.begin, unit)
     if unit is None:
@@ -249,7 +262,7 @@ def _lengths(
     gaps[last] = np.where(sizes > 1, gaps[last - 1], stride)
     even = np.minimum.reduceat(gaps, first) == np.maximum.reduceat(gaps, first)
     even[-1] |= ends_at_a_row
-    gaps[last] = np.where(even, gaps[last], stops - times.begin[last])
+    gaps[last] = np.maximum(gaps[last] * even, stops - times.begin[last])
     lengths = np.where(filled[held].repeat(sizes), gaps, stride)
     if not sampled.any():
         return lengths
