@@ -69,7 +69,7 @@ async def install(cluster: LocalCluster, index: int, packed: bytes) -> None:
     store = open_store(cluster.config, SITE, WRITER)
     page = await store.read(0)
     checkpoint = Checkpoint(secrets.randbits(62) + 1, page.head + index, packed)
-    assert await store.restore(page.generation, checkpoint)
+    assert await store.restore(page.generation, checkpoint, page.committed)
     await store.close()
 
 

@@ -1,5 +1,7 @@
 # When a catalog may be believed
 
+The wait of `repair_after` below lost acknowledged steps to a snapshot. [Retiring nodes](retiring-nodes.md) replaces it.
+
 ## The problem
 
 Ten steps were acknowledged on nodes 1 and 2 while node 3 was down. The machine with the embedded

@@ -249,7 +249,7 @@ The aim of none is missed again. None of the seven gave a wrong value or lost a 
 | 52407 | A node failed every heartbeat for good | A flipped bit made its journal's stamp a number, and the day's new code split it as text | Fixed. The seed was not run again |
 | 53222 | A good token was called expired | A gateway had started 20 ms before, 30 hours ahead, and had heard no other clock | It answers 503 until most clocks are heard. The seed was not run again |
 | 51328 | A site took no changes for good, and logged nothing. So it also missed a revocation | Its SQLite writer had read a damaged page, and its readers still held the sound one. See below | Fixed |
-| 52007, 53938 | A site refused every call, and named `cubelake rescue` | Its embedded catalog was damaged, and two of its four disks were emptied 10 s later | Open. See below |
+| 52007, 53938 | A site refused every call, and named `cubelake rescue` | Its embedded catalog was damaged, and two of its four disks were emptied 10 s later | [Since explained and fixed](scrubbing-the-catalog.md) |
 | 63700 | A read was refused during a hung disk | Two more of the site's four disks had been emptied a second before the hang, so the refusal is right. The rule excuses only resends there | The rule is unchanged |
 
 ### A rebuild that overlapped a commit
@@ -271,7 +271,7 @@ entry that one gateway has applied and a restarted one has yet to read should be
 
 An independent review then found a hole: if damage has raised the last committed number, a commit does not change it. Such a store now refuses commits.
 The review also reproduced the starving (282 rebuilds in a row), and noted that with etcd each overtaken attempt may leave its upload behind until
-one succeeds. Both are open. With pages read again and the comparison, seed 51328 passes.
+one succeeds. Both were [fixed later](scrubbing-the-catalog.md#a-rebuild-that-starved). With pages read again and the comparison, seed 51328 passes.
 
 `test_replica.py` loses the entry without the fix. The lesson is to run a seed again with its fix, and to read all of the new report.
 
@@ -280,4 +280,4 @@ one succeeds. Both are open. With pages read again and the comparison, seed 5132
 We first took 52007 for a coincidence, as the catalog failed in the very second in which the disks were emptied. The second seed had the same timing.
 Probably losing a node brings on a checkpoint, which is the first thing to touch pages that every connection had long held in memory.
 The [manual](../docs/operations.md#rescuing-a-catalog) asks for a rescue when the catalog and two nodes are lost, and the simulated operator
-does not run one here. But a scrub of the embedded catalog would find such damage while the nodes can still replace it. That is not built.
+does not run one here. But a scrub of the embedded catalog would find such damage while the nodes can still replace it. It has [since been built](scrubbing-the-catalog.md).

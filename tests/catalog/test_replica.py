@@ -36,6 +36,9 @@ class LogReplicas:
     def doubt(self, standings, state, *, replicated):
         return None
 
+    def doubt_rebuild(self, standings, state):
+        return None
+
     def require_whole(self, recovered, state):
         pass
 
@@ -309,6 +312,19 @@ def test_a_scrub_mends_the_store_while_the_nodes_still_can(tmp_path, damage):
         log_replicas.recover = None  # They are lost.
         async with gateway(path, log_replicas, wait=5) as replica:
             assert (await replica.sync()).draining == {"a", "b"}
+
+    asyncio.run(main())
+
+
+def test_a_store_that_the_nodes_could_not_replace_is_not_scrubbed(tmp_path):
+    async def main():
+        path, log_replicas = tmp_path / "catalog", LogReplicas()
+        async with gateway(path, log_replicas) as replica:
+            generation = (await replica.sync()).generation
+            set_back(path, "UPDATE chunks SET chunk = substr(chunk, 2)")
+            log_replicas.doubt_rebuild = lambda *_: "two nodes are silent"
+            await replica.scrub()
+            assert (await replica.sync()).generation == generation
 
     asyncio.run(main())
 

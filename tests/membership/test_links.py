@@ -11,26 +11,30 @@ from cubelake.membership.link import Link
 from cubelake.runtime import Runtime
 from cubelake.transport import Credentials, Peer
 
+TICK = 0.01  # seconds, in which the times below are counted
+
 
 @pytest.mark.parametrize(
-    ("before", "during", "stays_up"),
+    ("before", "first_half", "second_half", "stays_up"),
     [
-        (0.5, 0, False),  # It was killed.
-        (0.5, 2.5, False),  # It is silent.
-        (38, 0, True),  # This process was paused, and wakes to a connection that is closed.
-        (0.5, 3, True),  # The timer fires before the reply is read.
+        (0.5, 0, 0, False),  # It was killed.
+        (0.5, 1.25, 1.25, False),  # It is silent.
+        (38, 0, 0, True),  # This process was paused, and wakes to a connection that is closed.
+        (0.5, 2.6, 0, True),  # It was paused, and its timer fires before the reply is read.
     ],
 )
 def test_a_pause_of_this_process_gives_the_peer_one_more_heartbeat(
-    monkeypatch, before, during, stays_up
+    monkeypatch, before, first_half, second_half, stays_up
 ):
-    clock = SimpleNamespace(now=0.0)
-    monkeypatch.setattr(Runtime, "monotonic", staticmethod(lambda: clock.now))
-    link = Link(Peer("orca-gateway-1", "127.0.0.1", 1, Credentials(b"secret")), [], Settings())
+    clock, settings = SimpleNamespace(now=0.0), Settings(heartbeat=0.5 * TICK, silence=2.5 * TICK)
+    monkeypatch.setattr(Runtime, "monotonic", staticmethod(lambda: clock.now * TICK))
+    link = Link(Peer("orca-gateway-1", "127.0.0.1", 1, Credentials(b"secret")), [], settings)
     link.up = True
 
     async def fail(timeout):
-        clock.now += during
+        clock.now += first_half
+        await asyncio.sleep(timeout)
+        clock.now += second_half
         raise Unavailable("no answer")
 
     link.beat = fail

@@ -33,11 +33,14 @@ class Link:
         raise NotImplementedError
 
     async def check(self) -> None:
-        began = runtime().monotonic()
+        began, woke = runtime().monotonic(), list[float]()
+        midway = asyncio.get_running_loop().call_later(
+            self._settings.silence / 2, lambda: woke.append(runtime().monotonic())
+        )
         try:
             await self.beat(self._settings.silence)
         except Unavailable as error:
-            if not self._was_stalled(began):
+            if not self._was_stalled(began, woke[0] if woke else runtime().monotonic()):
                 self.close()
             self.trouble = str(error)
         else:
@@ -45,18 +48,22 @@ class Link:
             self.round_trip = self.heard - began
             for peer in self._others:
                 peer.warm()
+        finally:
+            midway.cancel()
         self.tried.set()
 
-    def _was_stalled(self, began: float) -> bool:
+    def _was_stalled(self, began: float, woke: float) -> bool:
         """Whether a heartbeat may have failed because this process did not run for a while.
 
         Its timer then fires before the reply is read, or it goes out on a connection that the peer
         has meanwhile closed. That says nothing of the peer, which gets one more heartbeat.
+        `woke` is when this process first ran in the second half of the wait.
         """
         silence, heartbeat = self._settings.silence, self._settings.heartbeat
-        took, rested = runtime().monotonic() - began, began - self.heard
-        is_late = took > silence + heartbeat / 2 or rested > heartbeat + silence
-        return took >= 1.5 * silence or (is_late and self.up and self.trouble is None)
+        if runtime().monotonic() - began >= 1.5 * silence:
+            return True
+        is_late = woke - began > 0.9 * silence or began - self.heard > heartbeat + silence
+        return is_late and self.up and self.trouble is None
 
     @property
     def refused(self) -> bool:

@@ -153,7 +153,7 @@ async def settled(call, *arguments):
 
 
 async def begin(store, generation=1):
-    await settled(store.restore, 0, Checkpoint(generation, 0, b"start"))
+    await settled(store.restore, 0, Checkpoint(generation, 0, b"start"), 0)
 
 
 async def commit(store, index, entry, generation=1):

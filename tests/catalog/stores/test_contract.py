@@ -61,7 +61,7 @@ async def refused(call):
 
 
 async def fill(store, count, generation=7):
-    assert await store.restore(0, Checkpoint(generation, 0, b"start"))
+    assert await store.restore(0, Checkpoint(generation, 0, b"start"), 0)
     entries = [b"entry %d" % index for index in range(1, count + 1)]
     for index, entry in enumerate(entries, 1):
         assert await store.append(generation, index, entry)
@@ -74,7 +74,7 @@ async def test_an_empty_store_takes_only_a_restore(stores):
         assert await refused(store.append(0, 1, b"x"))
         assert not await store.commit(0, 1)
         await store.save_checkpoint(Checkpoint(0, 1, b"x"))
-        assert not await store.restore(3, Checkpoint(4, 1, b"x"))
+        assert not await store.restore(3, Checkpoint(4, 1, b"x"), 0)
         assert await store.read(0) == Page()
         assert await store.load_checkpoint() == Checkpoint(0, 0, b"")
 
@@ -180,7 +180,9 @@ async def test_one_restore_wins_and_fences_the_old_generation(stores):
         store = rivals[0]
         await fill(store, 3)
         offers = [Checkpoint(n + 1, 2, bytes([n]) * 1_200_000) for n in range(3)]
-        won = await asyncio.gather(*(s.restore(7, o) for s, o in zip(rivals, offers, strict=True)))
+        won = await asyncio.gather(
+            *(s.restore(7, o, 0) for s, o in zip(rivals, offers, strict=True))
+        )
         assert sum(won) == 1
         winner = offers[won.index(True)]
         assert await refused(store.append(7, 4, b"late"))

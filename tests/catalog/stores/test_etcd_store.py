@@ -32,8 +32,8 @@ from tests.catalog.stores.etcd_site import (
 
 async def restart_log(site, store):
     await site.healthy()
-    generation = (await settled(store.read, 0)).generation
-    await settled(store.restore, generation, Checkpoint(generation + 1, 0, b""))
+    generation = (page := await settled(store.read, 0)).generation
+    await settled(store.restore, generation, Checkpoint(generation + 1, 0, b""), page.committed)
     return generation + 1
 
 
@@ -94,7 +94,7 @@ async def test_every_transaction_may_run_twice(module_site):
         EtcdStore(Doubling(plain.urls, password=plain.password, time_limit=60))
     ) as store:
         old = await restart_log(module_site, store)
-        assert await store.restore(old, Checkpoint(old + 1, 4, b"four" * 300_000))
+        assert await store.restore(old, Checkpoint(old + 1, 4, b"four" * 300_000), 0)
         assert await store.append(old + 1, 5, b"five")
         assert not await store.append(old + 1, 5, b"five")
         assert await store.commit(old + 1, 5)
@@ -177,7 +177,7 @@ async def test_a_catalog_of_another_version_is_refused_and_left_alone(site):
         for version in (0, 2, 10):
             key = b"cubelake/%d/head" % version
             await settled(client.call, "kv/put", {"key": key, "value": b"unknown"}, EtcdReply)
-            for call in ([store.read, 0], [store.restore, 0, Checkpoint(1, 0, b"")]):
+            for call in ([store.read, 0], [store.restore, 0, Checkpoint(1, 0, b""), 0]):
                 with pytest.raises(CubelakeError, match=f"version {version}; this release reads 1"):
                     await settled(*call)
             assert await count_keys(client, layout.ALL_VERSIONS) == 1

@@ -17,7 +17,7 @@ from cubelake.catalog.stores import Checkpoint, SqliteStore
 
 async def main(path, name):
     store = SqliteStore(Path(path), time_limit=100)
-    await store.restore(0, Checkpoint(1, 0, b""))
+    await store.restore(0, Checkpoint(1, 0, b""), 0)
     for count in range(40):
         entry = f"{name} {count}".encode()
         while not await store.append(1, (await store.read(2**62)).head + 1, entry):

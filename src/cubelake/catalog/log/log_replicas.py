@@ -99,7 +99,7 @@ class LogReplicas:
         return self.doubt(standings, state, replicated=False)
 
     def to_retire(self) -> frozenset[str]:
-        """The nodes that have stayed silent, as far as the others can take a full set of copies."""
+        """The nodes that have stayed silent, as far as the log can spare them."""
         retired, chosen = self._view().retired, frozenset[str]()
         for node in sorted(self._nodes.all.values(), key=lambda node: node.name not in retired):
             is_due = node.name in retired or node.silent_for() >= self._patience
@@ -213,10 +213,10 @@ class LogReplicas:
         return [one._replace(retired=one.name in retired) for one in standings]
 
     def _can_spare(self, names: Container[str]) -> bool:
-        """Whether the other nodes have a failure domain for each copy that the whole site has."""
+        """Whether the other nodes would still be a quorum if one more of them failed."""
         nodes = self._nodes.all.values()
         others = [node for node in nodes if node.name not in names]
-        return Quorum.of(self._nodes.log_copies, nodes).is_met_by(others)
+        return Quorum.of(self._nodes.log_quorum + 1, nodes).is_met_by(others)
 
     def _members(self) -> list[NodeLink]:
         """The nodes that may be given entries. If the config has shrunk, all may be needed."""

@@ -189,7 +189,10 @@ class Replica:
         """Reads all of the store from its disk, and has it rebuilt from the nodes if it is damaged.
 
         Otherwise damage would show only once the store is needed, as when nodes have been lost.
+        While the nodes could not replace it, it is left alone, since it may work until they can.
         """
+        if self.log_replicas.doubt_rebuild(await self.log_replicas.hear(), self.state):
+            return
         try:
             await self.store.scrub()
             await self._decode_all()

@@ -76,12 +76,11 @@ class LogStore(ABC):
         """Keep it if it is newer and of this generation. Trim entries that the last one covered."""
 
     @abstractmethod
-    async def restore(
-        self, replaces: int, checkpoint: Checkpoint, committed: int | None = None
-    ) -> bool:
-        """If the generation is `replaces`, become the checkpoint alone, in one atomic change.
+    async def restore(self, replaces: int, checkpoint: Checkpoint, committed: int) -> bool:
+        """Become the checkpoint alone, in one atomic change.
 
-        With `committed`, only if that is still the last committed entry.
+        It does so only if the generation is still `replaces` and the last committed entry is
+        still `committed`. Both are 0 for an empty store.
         """
 
     @abstractmethod

@@ -114,12 +114,10 @@ class SqliteStore(LogStore):
 
         await self._writer.run(work)
 
-    async def restore(
-        self, replaces: int, checkpoint: Checkpoint, committed: int | None = None
-    ) -> bool:
+    async def restore(self, replaces: int, checkpoint: Checkpoint, committed: int) -> bool:
         def work(db: sqlite3.Connection) -> bool:
             state = _state(db)
-            if state.generation != replaces or committed not in (None, state.committed):
+            if (state.generation, state.committed) != (replaces, committed):
                 return False
             db.execute("DELETE FROM entries")
             db.execute(

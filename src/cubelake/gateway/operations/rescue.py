@@ -179,7 +179,7 @@ async def install(store: LogStore, findings: Findings, spared_until: float) -> N
         for name, stream in state.tables.streams.items():
             if stream.live_fields:
                 rules.apply(state, records.Lengthen(name, 1, stream.last, spared_until))
-    if not await store.restore(0, Checkpoint(new_generation(), state.index, state.pack())):
+    if not await store.restore(0, Checkpoint(new_generation(), state.index, state.pack()), 0):
         raise Conflict("the catalog came back meanwhile, so it was left as it is")
 
 

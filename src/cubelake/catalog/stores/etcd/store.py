@@ -140,12 +140,10 @@ class EtcdStore(LogStore):
                     break  # so it is our upload that was swept away
             state = await self._state()
 
-    async def restore(
-        self, replaces: int, checkpoint: Checkpoint, committed: int | None = None
-    ) -> bool:
+    async def restore(self, replaces: int, checkpoint: Checkpoint, committed: int) -> bool:
         position = POSITION.pack(checkpoint.generation, checkpoint.index)
         state = await self._state()
-        while state.page.generation == replaces and committed in (None, state.page.committed):
+        while (state.page.generation, state.page.committed) == (replaces, committed):
             upload, whole = await self._upload(checkpoint, [state.unrestored, state.same_commit])
             if whole:
                 changes = [

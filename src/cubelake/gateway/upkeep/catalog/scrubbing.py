@@ -12,11 +12,8 @@ LONGEST_REST = 600.0
 
 
 async def scrub_catalog(catalog: Replica, gateways: Gateways, settings: Settings) -> None:
-    """It is left alone while the nodes could not replace it, since it may still work till then."""
     await asyncio.sleep(settings.scrub_pause)
-    if not (catalog.ready and gateways.leads()):
-        return
-    if not catalog.log_replicas.doubt_rebuild(await catalog.log_replicas.hear(), catalog.state):
+    if catalog.ready and gateways.leads():
         began = runtime().monotonic()
         await catalog.scrub()
         await asyncio.sleep(min(REST * (runtime().monotonic() - began), LONGEST_REST))

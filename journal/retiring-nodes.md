@@ -1,0 +1,49 @@
+# Waiting for a silent node, and retiring it
+
+## The problem
+
+Three faults had one root, which is that belief in a catalog counted processes and guessed at the rest.
+
+| Fault | Cause |
+| --- | --- |
+| After a snapshot was rolled back, ten acknowledged steps were `absent`, and their sequences were used again | A snapshot keeps inodes and change times, so the journal did not look like a copy. The site waited `repair_after` for the silent node, and went on |
+| One machine of three lost its three disks and the embedded catalog, and the site needed a rescue | An entry needed any two nodes, so three blank ones might have had the only copies |
+| Two nodes of eight died, repair ended, and a restart of the gateways stopped the site for good | Any two silent nodes might have had the only copies, however long they had been dead |
+
+The first wants more waiting, and the others less.
+
+## The rule
+
+An entry needs two nodes in two failure domains, if the site has two. One machine can then hide nothing by being silent or blank,
+however many nodes it has. The price is that a site of two machines takes no changes while one is down. It did before, by keeping every copy on the other.
+
+A node vouches for the log only if a gateway has told it the index since it started. No sign on the disk counts any more as proof that it is current.
+With an embedded catalog, or none, the site waits without limit if the nodes that cannot vouch are enough for a quorum and one of them is silent.
+
+Members of etcd compare their logs before they start, so one machine's snapshot cannot set it back. There the wait of 30 s stays, but only if no machine has half of the members.
+
+## Not waiting for the dead
+
+| Option | Verdict |
+| --- | --- |
+| Do not wait for a node on which the catalog places no volume | Unsound. The log's replicas take turns over all nodes, whatever they hold, and the catalog that says so is the one in doubt |
+| Suspect only the nodes on the embedded catalog's machine | It spares a site whose gateway has a machine of its own, but a local cluster cannot say which node that is, and a whole site may be restored at once |
+| Keep the log on a fixed set of three or five nodes | It would also replace much of etcd's supervisor, but every change of the set needs the same argument as below, and all of it at once |
+| **Record in the log which nodes are retired from it** | Chosen |
+
+The argument needs only the first missing entry. It was written under the list that the doubted catalog itself ends with. So if the nodes on that list
+rule it out, no later entry exists either. The same holds for a state that was replayed from the nodes, so a rebuild needs no dead node either.
+
+Taking a node back is an entry too, and needs a quorum of the others. Our first thought was to retire every dead node. A site of three would then be left
+with two, and if one of those died just as the third returned, two live nodes could not commit. So a node is retired only while three are left, in three
+domains if the site has them. A site of three machines with an embedded catalog therefore still waits after a restart with one machine dead, which is why new sites of that size get etcd.
+
+Two cases would have broken the argument, and each has a test:
+
+- The store's last entry is decided but not marked as committed, and it takes a node back. So the doubt is weighed again after that entry is finished.
+- The list holds names, and disks can change places. If any node answers with a disk that was enrolled elsewhere, the list is ignored.
+
+## What is left
+
+A virtual machine that is restored with its memory never starts again, so its gateway has no occasion to doubt.
+A site that has not yet moved to format 3 cannot retire nodes, and it cannot move while one is down.
