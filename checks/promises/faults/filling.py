@@ -10,9 +10,9 @@ from checks.promises.record import digest
 from checks.promises.workload.readers import read, whole_stream
 from checks.promises.workload.writers import KEPT, Writer
 
-ROOM = 8 << 20  # on each node, beyond what it uses
+ROOM = 6 << 20  # for ingest on each node, at least
 RUNS, STEPS, KEPT_EVERY = 2, range(1, 17), 4
-LIFETIME = 30  # seconds, of the other steps
+LIFETIME = 60  # seconds, of the other steps
 MOST_STEPS = 1000
 
 
@@ -20,8 +20,7 @@ def fill_site(blow: Blow) -> None:
     """Kept steps share their stripes with those that expire, so it takes room to free any."""
     rig, lake = blow.rig, blow.clients.lakes[blow.site]
     await_site(blow, repaired=True)
-    used = max(node.used_bytes for node in site_status(lake).nodes)
-    _set_capacity(blow, used + ROOM)
+    _leave_little_room(blow)
 
     runs = [new_writer(blow, bulky=True) for _ in range(RUNS)]
     brief = {digest(message) for run in runs for message in _send_mostly_brief_steps(run)}
@@ -54,6 +53,16 @@ def fill_site(blow: Blow) -> None:
         selection = whole_stream(writer.progress, range(1, writer.progress.saved + 1))
         read(blow.clients, blow.dice, "download", selection, allow_partial=True, entry=blow.site)
     _set_capacity(blow, None)
+
+
+def _leave_little_room(blow: Blow) -> None:
+    """Nodes keep back a part of their capacity, so their status must tell how much is enough."""
+    lake = blow.clients.lakes[blow.site]
+    capacity, free = max(node.used_bytes for node in site_status(lake).nodes), 0
+    while free < ROOM:
+        capacity += max(3 * (ROOM - free) // 2, capacity // 8)
+        _set_capacity(blow, capacity)
+        free = min(node.free_bytes for node in site_status(lake).nodes)
 
 
 def _set_capacity(blow: Blow, capacity: int | None) -> None:
