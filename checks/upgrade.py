@@ -25,6 +25,7 @@ import cubelake
 from cubelake.grib import decode
 from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster
+from cubelake.protocol.formats import NEWEST_FORMAT
 
 RELEASE = "5a6c5d5"
 OLD_STREAMS, OLD_STEPS = 12, 20
@@ -152,7 +153,7 @@ def check_afterwards(cluster: LocalCluster, load: Load) -> None:
         status = lake.status()
     assert load.heard == list(range(1, len(load.heard) + 1)), "steps were heard out of order"
     assert len(load.heard) > OLD_STEPS, "no new step was heard"
-    assert status["catalog"]["format"] == 2 and status["catalog"]["lake"], (
+    assert status["catalog"]["format"] == NEWEST_FORMAT and status["catalog"]["lake"], (
         "the site did not move on"
     )
     assert not status["failing_jobs"], status["failing_jobs"]

@@ -10,7 +10,7 @@ from cubelake.grib.naming.revision import revised
 from tests import gribs
 from tests.compatibility.store_a_cluster import SITE
 from tests.compatibility.store_misread_fields import ARCHIVE, EARLIER_ARCHIVE, cases, overrides
-from tests.compatibility.test_stored_clusters import GLOBE, canonical, unpacked
+from tests.compatibility.test_stored_clusters import GLOBE, canonical, start_and_lose, unpacked
 from tests.lake import eventually
 
 
@@ -36,7 +36,7 @@ def check(lake):
 
 def test_stored_fields_are_corrected_though_the_gateway_that_began_it_dies(make_cluster):
     cluster, late = unpacked(ARCHIVE, make_cluster), f"{SITE}-node-3"
-    cluster.start(*[name for name in cluster.names() if name != late])
+    start_and_lose(cluster, late)
     lake = cluster.connect()
     eventually(lambda: lake.status()["catalog"]["upgrade_waits_for"] == [late])
     assert {key["timespan"] for key in lake.keys({"case": "months"})} == {"fs"}

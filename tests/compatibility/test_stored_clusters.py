@@ -18,6 +18,7 @@ from tests.cluster.failures.test_disk_identity import (
     rename_nodes,
     rotate,
 )
+from tests.cluster.failures.test_restores import refusal
 from tests.compatibility.store_a_cluster import (
     CURSOR,
     EXPIRED_DAYS,
@@ -49,6 +50,19 @@ def unpacked(name, make_cluster):
         re.sub(r"port: \d+", lambda _: f"port: {reserve_port()}", config)
     )
     return cluster
+
+
+def start_and_lose(cluster, node):
+    """Leaves the site serving in its old format, with every process but that node.
+
+    A site starts only with all its nodes, so a new gateway holds the format back meanwhile.
+    """
+    stored = cluster.names()
+    cluster.configure(gateways=len(cluster.names(role="gateway")) + 1)
+    cluster.start(*stored)
+    cluster.kill(node)
+    eventually(lambda: not nodes_of(cluster.connect())[node]["up"])
+    cluster.start(*set(cluster.names()).difference(stored))
 
 
 def canonical(key):
@@ -134,7 +148,7 @@ def test_it_is_rebuilt_from_the_nodes_and_read_through_the_byte_indexes(cluster)
 
 def test_it_moves_to_the_newest_format_only_once_every_process_is_there(cluster):
     late = f"{SITE}-node-3"
-    cluster.start(*[name for name in cluster.names() if name != late])
+    start_and_lose(cluster, late)
     lake = cluster.connect()
     eventually(lambda: lake.status()["catalog"]["upgrade_waits_for"] == [late])
     check_writing_goes_on(lake)
@@ -171,11 +185,15 @@ def test_a_disk_of_another_stored_lake_is_refused_though_they_were_fed_alike(clu
     node = f"{SITE}-node-1"
     with tarfile.open(STORED / "0.1.0.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
+    cluster.configure(settings={"repair_after": 2})
+    start_and_lose(cluster, node)
     put_in(cluster, node, tmp_path / "data" / node)
     before = contents(cluster.data(node) / "v1" / "volumes")
-    cluster.configure(settings={"repair_after": 2})
-    cluster.start(*cluster.names())
+    cluster.start(node)
     lake = cluster.connect()
-    assert "another lake" in nodes_of(lake)[node]["refused"]
+    eventually(lambda: "another lake" in (nodes_of(lake)[node]["refused"] or ""))
     check_contents(cluster, lake, upgraded=False)  # The site waits for the refused node.
+    cluster.down()
+    cluster.start(*cluster.names(), wait=False)
+    eventually(lambda: f"{node} is not used: its disk belongs to another lake" in refusal(cluster))
     assert contents(cluster.data(node) / "v1" / "volumes") == before
