@@ -72,6 +72,29 @@ def test_large_fields_begin_on_the_machine_s_own_pages():
     assert subprocess.check_output([sys.executable, "-c", ask]).strip() == b"65536"
 
 
+def list_mounts(monkeypatch, *mounts, device="/dev/sda1"):
+    listed = [
+        SimpleNamespace(device=device, mountpoint=str(at), fstype=kind, opts=options)
+        for at, kind, options in mounts
+    ]
+    monkeypatch.setattr(psutil, "disk_partitions", lambda all: listed)
+
+
+@pytest.mark.parametrize("device", ["/dev/zram0", "/dev/ram1"])
+def test_a_disk_in_memory_is_unfit_whatever_its_file_system(tmp_path, monkeypatch, device):
+    list_mounts(monkeypatch, ("/", "ext4", "rw"), device=device)
+    assert unfit_for_data(tmp_path).startswith(f"{device}, which loses everything")
+
+
+@pytest.mark.parametrize(
+    ("upper", "is_fit"), [("/run/overlay/rw", False), ("/var/lib/docker/overlay2/a/diff", True)]
+)
+def test_an_overlay_is_as_fit_as_its_upper_folder(tmp_path, monkeypatch, upper, is_fit):
+    overlay = "/", "overlay", f"rw,lowerdir=/run/image,upperdir={upper},workdir={upper}-work"
+    list_mounts(monkeypatch, overlay, ("/run", "tmpfs", "rw"))
+    assert (unfit_for_data(tmp_path) is None) == is_fit
+
+
 @pytest.mark.parametrize(
     ("kind", "options", "named"),
     [
@@ -87,8 +110,7 @@ def test_the_innermost_mount_decides_whether_a_folder_is_fit(
     tmp_path, monkeypatch, kind, options, named
 ):
     mounts = [("/", "ext4", "rw"), (tmp_path / "a", "tmpfs", "rw"), (tmp_path / "a", kind, options)]
-    listed = [SimpleNamespace(mountpoint=str(at), fstype=fs, opts=opts) for at, fs, opts in mounts]
-    monkeypatch.setattr(psutil, "disk_partitions", lambda all: listed)
+    list_mounts(monkeypatch, *mounts)
     (tmp_path / "link").symlink_to(tmp_path / "a")
     why = unfit_for_data(tmp_path / "link" / "node")
     assert named in why if named else why is None

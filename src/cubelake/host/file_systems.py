@@ -1,11 +1,15 @@
 """Which file systems cannot be trusted to keep what was synced."""
 
+import re
+from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 import psutil
 
 IN_LOCAL_CLUSTER = "CUBELAKE_LOCAL_CLUSTER"  # is set in the environment of its processes
 IN_MEMORY = frozenset(["tmpfs", "ramfs", "devtmpfs", "hugetlbfs", "rootfs"])
+RAM_DISK = re.compile(r"/dev/z?ram\d+")
 # On these, copies of a field share one server, and a lock may not keep out another machine.
 REMOTE = frozenset(
     [
@@ -18,16 +22,23 @@ WITHOUT_SYNC = frozenset(["volatile", "fsync=volatile", "nobarrier", "barrier=0"
 
 def unfit_for_data(folder: Path) -> str | None:
     """Why the folder's file system cannot keep a lake's data, if it cannot."""
-    folder = folder.resolve()
-    mounts = [m for m in psutil.disk_partitions(all=True) if folder.is_relative_to(m.mountpoint)]
+    return _why_unfit(folder.resolve(), psutil.disk_partitions(all=True))
+
+
+def _why_unfit(folder: Path, all_mounts: Sequence[Any]) -> str | None:
+    mounts = [one for one in all_mounts if folder.is_relative_to(one.mountpoint)]
     if not mounts:
         return None
     # Of several mounts on one folder, the last hides the others.
     mount = max(reversed(mounts), key=lambda one: len(one.mountpoint))
-    if mount.fstype in IN_MEMORY:
-        return f"{mount.fstype}, which loses everything when the machine stops"
+    if mount.fstype in IN_MEMORY or RAM_DISK.fullmatch(mount.device):
+        memory = mount.fstype if mount.fstype in IN_MEMORY else mount.device
+        return f"{memory}, which loses everything when the machine stops"
     if mount.fstype in REMOTE or mount.fstype == "fuse" or mount.fstype.startswith("fuse."):
         return f"{mount.fstype}, which is not a disk of this machine"
     if options := WITHOUT_SYNC.intersection(mount.opts.split(",")):
         return f"{mount.fstype} mounted with {min(options)}, where a sync does not reach the disk"
+    # An overlay writes to its upper folder, which a machine without disks keeps in memory.
+    if upper := re.search(r"(?:^|,)upperdir=(/[^,]*)", mount.opts):
+        return _why_unfit(Path(upper[1]), [one for one in all_mounts if one.fstype != "overlay"])
     return None

@@ -69,7 +69,7 @@ class Node:
     def __init__(self, config: LakeConfig, section: NodeConfig) -> None:
         self.disk = Disk(Path(section.data), section.capacity)
         self.label = DiskLabel(self.disk.root, config.locate(section.name).site)
-        self._reserves = Reserves.of(config, config.locate(section.name).site)
+        self._reserves = Reserves.of(config, section)
         self._unfit = unfit_for_data(self.disk.root)
         self.accepted = asyncio.Event()  # by a gateway, as a disk of its lake
         self.remover = Remover(self.disk, config.settings)

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from cubelake.config import LakeConfig, NodeConfig, SiteConfig
 from cubelake.errors import StorageFull, Unavailable
 from cubelake.node.calls import SEALING_ROOM
 from cubelake.node.storage.room import Reserves
@@ -83,3 +84,18 @@ def test_ingest_leaves_room_to_seal_the_largest_stripe_and_to_take_over_a_domain
     assert full.for_repair >= used / 9
     assert full.for_sealing >= SEALING_ROOM * full.stripe_bytes
     assert reserves.divide(0, size, largest).for_sealing == SEALING_ROOM * largest
+
+
+@pytest.mark.parametrize(("machines", "disks"), [(3, 4), (4, 4), (6, 24), (7, 1), (8, 2)])
+def test_the_disks_that_may_take_a_lost_disks_shards_keep_room_for_them(machines, disks):
+    nodes = [
+        NodeConfig(name=f"{machine}-{disk}", host=str(machine), port=1, data="")
+        for machine in range(machines)
+        for disk in range(disks)
+    ]
+    sites = {"kestrel": SiteConfig(gateways=[], nodes=nodes)}
+    reserves = Reserves.of(LakeConfig(version=1, sites=sites, secret_file=""), nodes[0])
+    size = 145 << 40
+    used = reserves.divide(0, size, 0).for_ingest
+    takers = (machines - 1) * disks if machines >= 7 else disks - 1
+    assert takers * reserves.divide(used, size - used, 0).for_repair >= used > 0.7 * size
