@@ -6,13 +6,10 @@ import contextvars
 from collections.abc import Callable
 from typing import Any
 
-from msgspec.structs import replace
-
 from checks.promises.judge import Promise
 from cubelake import query
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import FieldSelection
-from cubelake.catalog.simulations import hiding
+from cubelake.catalog.simulations import hiding, overtaking
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.gateway.following import merging
@@ -84,22 +81,19 @@ def follow_site_by_site() -> None:
 
 def keep_the_old_run() -> None:
     """A restart hides only the step at which it begins."""
-    hide = hiding._hide
+    overtaken = overtaking.overtaken
 
-    def hide_one(state: Any, selections: list[FieldSelection], kind: Any, reason: str) -> Any:
-        if kind == "superseded":
-            selections = [replace(one, steps=((one.steps[0][0],) * 2,)) for one in selections]
-        return hide(state, selections, kind, reason)
+    def at_its_start(state: Any, run: Any, before: Any, new: Any) -> Any:
+        shortened = new.copy()
+        shortened["last"] = shortened["first"]
+        return overtaken(state, run, before, shortened)
 
-    hiding._hide = hide_one
+    overtaking.overtaken = at_its_start
 
 
 def keep_withdrawn_steps() -> None:
     """A withdrawal is confirmed, and changes nothing."""
-    hide = hiding._hide
-    hiding._hide = lambda state, selections, kind, reason: hide(
-        state, [] if kind == "withdrawn" else selections, kind, reason
-    )
+    hiding.obey = lambda state, order, epoch: None
 
 
 def ignore_as_of() -> None:

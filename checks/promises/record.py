@@ -240,6 +240,7 @@ class Change(Entry):
     at: float
     messages: dict[int, bytes] = {}  # by parameter
     supersede: bool = False
+    attempt: int | None = None
     only_at_site: bool = False  # a withdrawal that does not wait for the others
 
     @property

@@ -1,4 +1,7 @@
-"""Random backfills, withdrawals and restarts, beside a dictionary for each past entry."""
+"""Random backfills, withdrawals and restarts, beside a dictionary for each past entry.
+
+They are made as format 2 made them, and must read the same once the site has moved on.
+"""
 
 import random
 
@@ -6,10 +9,10 @@ import pytest
 
 from cubelake.catalog import records
 from cubelake.catalog.rules.apply import apply
+from cubelake.catalog.rules.migration import supersedes
 from cubelake.catalog.simulations.bookmarks import Bookmark
-from cubelake.catalog.simulations.hiding import supersedes
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.stream import ranges_of
+from cubelake.catalog.state.veils import ranges_of
 from cubelake.catalog.summaries.listing import list_streams
 from cubelake.catalog.view import View
 from cubelake.gateway.reading.planning.plan import Planner
@@ -21,6 +24,7 @@ from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moments, time_key
 from cubelake.model.slices import expand
 from cubelake.query import parse_request
+from cubelake.simulations.record import RunName, news_since
 
 DAY, NAME = 86400, "0001"
 VARIABLES = [
@@ -131,8 +135,14 @@ def test_every_snapshot_and_the_log_follow_the_model(seed):
         for entry in dice.sample(sorted(past), min(3, len(past))):
             assert site.read(entry) == past[entry]
         if simulation := site.view.simulation(NAME):
-            listed = list_streams(NAME, 0, site.view.streams_in(simulation), ({}, {}))
+            listed = list_streams(NAME, 0, site.view.streams_in(simulation.name), ({}, {}))
             assert (listed.fields, listed.steps) == (len(live), len({day for _, day in live}))
+    numbers = Bookmark().unheard(site.view.last_change(NAME))
+    told = [(one.kind, one.key, one.reason, one.epoch) for one in site.view.changes(NAME, numbers)]
+    site.apply(records.Upgrade(3))
+    site.state = State(0, site.state.index, site.state.pack())
+    assert site.read() == live and all(site.read(entry) == then for entry, then in past.items())
+    assert [(c.kind, c.key, c.reason, c.epoch) for c in site.view.changes(NAME, numbers)] == told
 
 
 def test_late_news_of_a_restart_spares_what_a_later_one_saved():
@@ -153,3 +163,18 @@ def test_a_step_that_gains_variables_expires_as_one():
     assert len(site.read()) == 5
     site.apply(records.Expire(15.0))
     assert sorted(site.read()) == [(0, 1), (1, 1)]
+
+
+def test_a_site_that_missed_a_restart_of_format_2_applies_it_once_both_have_moved_on():
+    here, there = Site(), Site()
+    old = here.commit([(0, day) for day in range(10)])
+    first = restart(8, issued=1.0)
+    new = here.commit([(0, 8)], restarts=[first])
+    there.apply(first)
+    there.commit([(0, 5)], restarts=[restart(5, issued=0.5, site="there")])
+    for site in here, there:
+        site.apply(records.Upgrade(3))
+    seen = here.view.record(RunName(NAME)).seen
+    here.apply(records.Learn(news_since(there.view.record(RunName(NAME)), seen)))
+    assert here.read() == {key: at for key, at in old.items() if key[1] < 5} | new
+    assert here.view.record(RunName(NAME)) == there.view.record(RunName(NAME))

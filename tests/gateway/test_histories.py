@@ -3,7 +3,7 @@
 from cubelake.gateway.reading.planning.history import history_of
 from cubelake.gateway.reading.planning.plan import Planner
 from cubelake.query import parse_request
-from tests.gateway.test_merging import NAME, Site, date
+from tests.simulations.paper import NAME, Site, date
 
 
 def test_a_restart_is_told_even_if_the_new_run_has_not_reached_the_days_asked():
@@ -12,5 +12,5 @@ def test_a_restart_is_told_even_if_the_new_run_has_not_reached_the_days_asked():
     orca.save(8, 1, restart=True)
     request = parse_request({"expver": NAME, "number": "1", "date": date(10)})
     plan = Planner(orca.view, "orca", request, 100).plan()
-    history = history_of(orca.view, orca.view.mark(), plan.site_result, plan.past)
-    assert [restart.site for restart in history.restarts] == ["orca"]
+    history = history_of(orca.view, orca.view.mark(), request, plan.site_result, plan.past)
+    assert [list(run.heeded) for run in history.runs] == [["orca"]]

@@ -6,82 +6,19 @@ from dataclasses import dataclass
 
 import pytest
 
-from cubelake.catalog import records
-from cubelake.catalog.rules.apply import apply
 from cubelake.catalog.simulations.bookmarks import Bookmark
-from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.stream import ranges_of
-from cubelake.catalog.view import View
 from cubelake.gateway.following.calls import Followed
 from cubelake.gateway.following.merging import Doubt, Log, merge
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.following.sources import SourceReader
-from cubelake.gateway.simulations.calls import StepQuery
-from cubelake.gateway.simulations.selecting import select
-from cubelake.gateway.writing.committing.steps import appends_for, number_steps
-from cubelake.gateway.writing.fields import Terms, UploadedField
-from cubelake.model.field import GridSpec, Variable
-from cubelake.model.moments import DAY, time_key
-from cubelake.query import parse_request
-
-NAME = "0001"
-VARIABLES = [
-    Variable({"expver": NAME, "number": member, "param": "167", "gridspec": "g"}, ("date",))
-    for member in "12"
-]
+from cubelake.model.moments import DAY
+from cubelake.simulations.attempts import claims_in
+from cubelake.simulations.record import news_since
+from tests.simulations import paper
+from tests.simulations.paper import NAME, VARIABLES, date
 
 
-def date(day):
-    return time_key(("date",), day * DAY, 0)["date"]
-
-
-class Site:
-    """A real catalog, with no servers."""
-
-    def __init__(self, name, skew=0.0, variables=VARIABLES):
-        self.name, self.skew, self.state = name, skew, State()
-        self.view = View(self.state)
-        self.apply(records.Upgrade(2))
-        self.apply(records.Define(variables, [GridSpec("g", "healpix", 12)]))
-        self.volume = self.apply(records.Open(["n"], "g", 0))
-
-    def apply(self, record):
-        self.state.index += 1
-        return apply(self.state, record)
-
-    def save(self, day, now, *, restart=False, behind=False, members=(0, 1)):
-        now, restarts = now + self.skew, []
-        if restart:
-            issued = max([now, *(one.restart.issued + 0.001 for one in self.view.restarts)])
-            among = None if len(members) == 2 else tuple(str(n + 1) for n in members)
-            restarts = [records.Restart(NAME, None, among, (day * DAY, 0), self.name, issued)]
-        at = self.state.index
-        fields = [
-            UploadedField(n, NAME, (day * DAY, 0), (self.volume, n, at), 1, None) for n in members
-        ]
-        steps = number_steps(self.view, fields, Terms(), {one.key for one in fields if restart})
-        appends, sizes = appends_for(steps, 1e9), {self.volume: len(fields)}
-        assert self.apply(
-            records.Commit(appends, [], sizes, None, [], restarts, None, now, None, behind)
-        )
-
-    def withdraw(self, days, now):
-        request = parse_request({"expver": NAME, "date": [*map(date, days)]})
-        selections = [
-            records.FieldSelection(one.stream.name, ranges_of(one.readable), one.variables)
-            for one in select(self.view, StepQuery(request=request))
-            if len(one.readable)
-        ]
-        if selections:
-            self.apply(records.Withdraw(selections, "wrong", now + self.skew))
-
-    def holds(self, day):
-        return self.view.locate(0, (day * DAY, 0))
-
-    def hear(self, other):
-        for one in other.view.restarts:
-            self.apply(one.restart)
-
+class Site(paper.Site):
     def log(self, position, limit):
         heard = position.bookmarks.get(self.name, {}).get(NAME, Bookmark())
         source = SourceReader(self.view, Followed(NAME), in_full=True).read(NAME, heard, limit)
@@ -154,10 +91,8 @@ class Writer:
                 self.forget(day)
             self.save("step", start, self.site, restart=True)
         else:  # A job that may have missed a restart passes `supersede`.
-            known = {len(site.view.restarts) for site in self.sites}
-            issued = {one.restart.issued for site in self.sites for one in site.view.restarts}
             day = max(days, default=self.first - 1) + 1
-            self.save("step", day, self.site, restart=known != {len(issued)})
+            self.save("step", day, self.site, restart=self.is_unheard())
         self.holes = {day: site for day, site in self.holes.items() if day < max(self.live)}
         for other in self.reaches(self.site):
             other.hear(self.site)
@@ -166,15 +101,19 @@ class Writer:
         ahead = (at for later, at in self.live.items() if later > day and at is not site)
         behind = any(at in self.reaches(site) for at in ahead)
         if kind == "backfill" and any(
-            one.restart.start <= (day * DAY, 0) and not site.view.knows_of(one.restart)
+            (
+                claims_in(news_since(other.record, site.record.seen).claims)["first"] <= day * DAY
+            ).any()
             for other in self.sites
-            for one in other.view.restarts
         ):
             for other in self.sites:  # Or it would count as the old job's, and be superseded.
                 site.hear(other)
         site.save(day, self.now, restart=restart, behind=behind)
         self.live[day] = site
         self.events.append((kind, date(day), site.name))
+
+    def is_unheard(self):
+        return any(site.record.claims != self.site.record.claims for site in self.sites)
 
     def forget(self, day):
         site = self.live.pop(day)
@@ -238,11 +177,15 @@ def test_rival_writers_mirrors_and_wrong_clocks_lose_no_step_that_can_be_read(se
     dice, days, subscriber = random.Random(seed), range(1, 7), Subscriber()
     sites = [Site(name, dice.uniform(-20, 20)) for name in ("kestrel", "orca", "lynx")]
     for now in range(100, 140):
-        site, day, act = dice.choice(sites), dice.choice(days), dice.choice("ssswrhhpp")
+        site, day, act = dice.choice(sites), dice.choice(days), dice.choice("ssswuarhhpp")
         if act == "r" or (act == "s" and not site.holds(day)):
             site.save(day, now, restart=act == "r")
         elif act == "w":
             site.withdraw([day], now)
+        elif act == "u":
+            site.reinstate([day], now)
+        elif act == "a":
+            site.save(day, now, attempt=now)
         elif act == "h":
             site.hear(dice.choice(sites))
         elif act == "p":
@@ -299,14 +242,16 @@ def test_a_second_site_does_not_begin_the_run_again_while_a_third_is_silent():
     assert not list(merge(logs, position, Doubt(silent=True, lacked_until=5.0)))
 
 
-@pytest.mark.parametrize(("start", "heard"), [(3, 3), (2, 2)])
-def test_a_restart_waits_for_a_lost_site_only_if_it_takes_back_a_step(start, heard):
+@pytest.mark.parametrize(("start", "restart", "heard"), [(3, False, 3), (3, True, 2), (2, True, 2)])
+def test_only_the_next_step_of_the_same_attempt_does_not_wait_for_a_lost_site(
+    start, restart, heard
+):
     sites = orca, lynx = Site("orca"), Site("lynx")
     orca.save(1, 1)
     orca.save(2, 2)
     subscriber = Subscriber()
     subscriber.catch_up(sites)
-    lynx.save(start, 10, restart=True)
+    lynx.save(start, 10, restart=restart)
     subscriber.poll(sites, [orca])
     assert len(subscriber.events) == heard
 

@@ -11,7 +11,7 @@ from cubelake.model.moments import DAY, Moments
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import claims_in
 from cubelake.simulations.record import (
-    Fields,
+    FieldSelection,
     RunName,
     RunRecord,
     Withdrawal,
@@ -35,7 +35,7 @@ def any_facts(dice, record, site, now, ranks):
     """Also raises `ranks`, which is the plain model: a rank for each member and day."""
     kind, member, first = dice.choice("sssowp"), dice.choice(MEMBERS), dice.randrange(DAYS)
     if kind == "w":
-        fields = (Fields("run", ((first, first),), None),)
+        fields = (FieldSelection("run", ((first, first),), None),)
         return RunRecord(RUN, withdrawals={site: (Withdrawal("withdrawn", site, "", fields),)})
     if kind == "p":
         return RunRecord(RUN, frozenset([site]), frozenset([f"name{first}"]))

@@ -118,9 +118,12 @@ def _send_once(clients: Clients, simulation: Simulation, change: Change) -> str 
         grib = b"".join(change.messages.values())
         receipt = lake.ingest(grib, None, f"{KEPT}s", simulation.name, project=simulation.project)
         return receipt.steps[0].stream
+    if change.supersede and change.attempt is None:  # Each is a new job, not one that was replaced.
+        lake = lake.with_token(clients.target.admin_token)
     with lake.step(
         stream=simulation.name,
         expires=f"{KEPT}s",
+        attempt=change.attempt,
         supersede=change.supersede,
         project=simulation.project,
     ) as step:
@@ -142,6 +145,8 @@ class Author:
         self._holes: dict[int, str] = {}  # withdrawn days, before the last live one
         self._widened: set[int] = set()
         self._restarted_at: str | None = None
+        # Every other simulation with the same habits numbers its attempts.
+        self._attempt = 1 if sum(divmod(run.simulation.id, len(HABITS))) % 2 else None
 
     def make(self, change: Change) -> bool:
         """False if the run ended before it was acknowledged."""
@@ -186,6 +191,7 @@ class Author:
         day = day or self._dice.choice(sorted(self._live)[-5:])
         self._forget([other for other in self._live if other >= day])
         self._site = self._restarted_at = self._any_site()
+        self._attempt = self._attempt and self._attempt + 1
         return self._save("restart", self._site, day, PARAMS, supersede=True)
 
     def withdraw(self) -> Change:
@@ -228,7 +234,10 @@ class Author:
         messages = {
             key.param: fields.make_field(own.expver, key, *self._form, self._noise) for key in keys
         }
-        return self._change(kind, site, [day], messages=messages, supersede=supersede)
+        attempt = None if kind == "backfill" else self._attempt
+        return self._change(
+            kind, site, [day], messages=messages, supersede=supersede, attempt=attempt
+        )
 
     def _change(self, kind: Any, site: str, days: list[int], **rest: Any) -> Change:
         self._count += 1

@@ -38,20 +38,23 @@ class Target:
         sites = cubelake.connect(self.lake, token=self.token, ca=self.ca).sites
         return {site: cubelake.connect(self.lake, site, self.token, self.ca) for site in sites}
 
+    @property
+    def admin_token(self) -> str:
+        return self.token or Path(self.lake, "token").read_text().strip()
+
     @contextlib.contextmanager
     def get(
         self, url: str, path: str, headers: dict[str, str], wait: float, post: bytes | None = None
     ) -> Iterator[HTTPResponse]:
         """One bare call to one gateway, which is never tried again."""
         folder, address = Path(self.lake), urlsplit(url)
-        token = self.token or (folder / "token").read_text().strip()
         connection = HTTPConnection(address.netloc, timeout=wait)
         if address.scheme == "https":
             authority = self.ca or (None if "://" in self.lake else folder / "tls" / "ca.pem")
             trust = ssl.create_default_context(cafile=authority)
             connection = HTTPSConnection(address.netloc, timeout=wait, context=trust)
         try:
-            headers = headers | {"Authorization": f"Bearer {token}"}
+            headers = headers | {"Authorization": f"Bearer {self.admin_token}"}
             connection.request("POST" if post else "GET", path, post, headers)
             with connection.getresponse() as response:
                 if response.status >= 400:

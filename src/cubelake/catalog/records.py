@@ -13,7 +13,7 @@ from cubelake.membership.clocks import ClockNote
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
 from cubelake.node.calls import ShardInfo
-from cubelake.simulations.record import RunRecord
+from cubelake.simulations.record import FieldSelection, RunName, RunRecord
 
 # Rows of `StagePart.fields` and of `Append.extents`. See state/extents.py.
 STAGED_FIELD = np.dtype([(n, "<i8") for n in ("variable", "volume", "column", "position", "size")])
@@ -160,17 +160,32 @@ class StagePart(Record, tag="Stage"):
     at: float
     upload: int = 0  # as in Commit
     supersedes: bool = False
+    attempt: int = 0  # its number
+    named: bool = False  # whether the writer gave that number
+    job: int = 0  # a hash that is the same in all that one connection sends
 
     def replaces(self, other: "StagePart") -> bool:
         """Whether another part of the same step must have been left by an earlier job."""
+        if self.attempt != other.attempt:
+            return self.attempt > other.attempt
         again = other.part == self.part and other.digest != self.digest
-        return self.supersedes and (again or not other.supersedes)
+        return self._opens_attempt and (again or not other.supersedes)
+
+    def fits(self, other: "StagePart") -> bool:
+        """Whether the two can be parts of one step."""
+        own, theirs = ((one.of, one.attempt, one._opens_attempt) for one in (self, other))
+        return own == theirs
+
+    @property
+    def _opens_attempt(self) -> bool:
+        return self.supersedes and not self.named
 
 
 class Restart(Record):
     """A simulation begins again at `start`, and what any site held from there on is superseded.
 
     Its site commits it with the first new steps. Other sites take it as a record of its own.
+    Only format 2 has it: see rules/migration.py.
     """
 
     name: str  # the default name
@@ -203,34 +218,6 @@ class Ownership(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
         return self.streams.get(name, OPEN)
 
 
-class Commit(Record):
-    appends: list[Append]
-    lengthen: list[Lengthen]
-    sizes: dict[int, int]  # bytes of GRIB by volume
-    completes: tuple[str, float] | None = None  # a staged step, and when it was begun
-    also_completes: list[tuple[str, float]] = []
-    restarts: list[Restart] = []
-    restarts_seen: int | None = None  # how many the site knew of, as the proposer saw it
-    at: float = 0.0  # the site's time
-    ownership: Ownership | None = None
-    behind: bool = False  # whether another site was known to have later steps
-    upload: int = 0  # a hash of the idempotency key, if it had one
-
-
-class FieldSelection(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
-    """Fields of one stream."""
-
-    stream: str
-    steps: tuple[tuple[int, int], ...]  # first and last sequences
-    variables: frozenset[int] | None  # None for all
-
-
-class Withdraw(Record):
-    selections: list[FieldSelection]
-    reason: str
-    at: float = 0.0
-
-
 class AddFacts(Record):
     """Facts for a simulation's record that were stated at this site. It stamps them."""
 
@@ -240,6 +227,30 @@ class AddFacts(Record):
     urgent: bool = False  # whether they may hide fields at another site
 
 
+class Commit(Record):
+    appends: list[Append]
+    lengthen: list[Lengthen]
+    sizes: dict[int, int]  # bytes of GRIB by volume
+    completes: tuple[str, float] | None = None  # a staged step, and when it was begun
+    also_completes: list[tuple[str, float]] = []
+    restarts: list[Restart] = []  # only in format 2
+    restarts_seen: int | None = None  # how many the site knew of, as the proposer saw it
+    at: float = 0.0  # the site's time
+    ownership: Ownership | None = None
+    behind: bool = False  # whether another site was known to have later steps
+    upload: int = 0  # a hash of the idempotency key, if it had one
+    facts: list[AddFacts] = []  # They are added first, and may hide fields with the same keys.
+    records_seen: list[tuple[RunName, int]] = []  # each one's last change, as the proposer saw it
+
+
+class Withdraw(Record):
+    """Only format 2 has it. Since then a withdrawal is a fact in a simulation's record."""
+
+    selections: list[FieldSelection]
+    reason: str
+    at: float = 0.0
+
+
 class Learn(Record):
     """Facts for a simulation's record that another site has stamped."""
 
@@ -247,6 +258,8 @@ class Learn(Record):
 
 
 class Publish(Record):
+    """Only format 2 has it, like Withdraw."""
+
     simulations: list[str]
 
 

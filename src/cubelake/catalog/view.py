@@ -1,23 +1,30 @@
 """The one way to read the catalog. Its tables and indexes are known only inside this folder."""
 
 import copy
+import functools
 import itertools
-from collections.abc import Collection, Iterable, Mapping, Sequence
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from cachetools import LRUCache
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.records import MoveCursor, NoteRivals, Owner, Restart
-from cubelake.catalog.rules import filling, forgetting, scheduling
+from cubelake.catalog.rules import filling, forgetting, migration, scheduling, staging
 from cubelake.catalog.simulations import changes, cursors, hiding, numbering, projects, recording
 from cubelake.catalog.simulations.bookmarks import CursorPart
-from cubelake.catalog.simulations.changes import Change, WholeLog
+from cubelake.catalog.simulations.changes import Change
 from cubelake.catalog.simulations.stamps import Stamps
-from cubelake.catalog.state.indexed import Saved, State, Streams
+from cubelake.catalog.simulations.whole_log import WholeLog
+from cubelake.catalog.state.indexed import Saved, State
+from cubelake.catalog.state.spans import NO_STREAMS, Streams
 from cubelake.catalog.state.stream import EXPIRED, Stream
-from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, Restarted, SimulationRow
+from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, SimulationRow
+from cubelake.catalog.state.veils import ranges_of
 from cubelake.catalog.storage_view import StorageView
 from cubelake.geometry import needs_coordinates
 from cubelake.grib.naming.streams import simulation_name
@@ -25,7 +32,11 @@ from cubelake.model.arrays import Ints
 from cubelake.model.field import GRID_STREAM_PREFIX, GridSpec, Identity, Variable
 from cubelake.model.moments import Moment, Moments
 from cubelake.query import Request
-from cubelake.simulations.record import RunName, RunRecord
+from cubelake.security.tokens import Projects, is_member
+from cubelake.simulations import doubt
+from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
+
+CHANGES_KEPT = 1_000_000  # of the logs that subscribers merge, at about 100 bytes each
 
 
 class Match(NamedTuple):
@@ -40,12 +51,13 @@ class View(StorageView):
     def __init__(self, state: State) -> None:
         super().__init__(state)
         self.as_of: int | None = None  # the last entry that counts, for `match` and `locate`
-        self._projects: Collection[str] | None = None
+        self._projects: Projects = None
         self.whole = self  # the view that it was narrowed from
+        self._whole_logs = LRUCache[tuple, WholeLog](
+            CHANGES_KEPT, lambda log: min(log.last + 1000, CHANGES_KEPT)
+        )
 
-    def narrowed(
-        self, member_of: Collection[str] | None = None, as_of: int | None = None
-    ) -> "View":
+    def narrowed(self, member_of: Projects = None, as_of: int | None = None) -> "View":
         """The view of a reader in only these projects, or as of an earlier entry."""
         view = copy.copy(self)
         view._projects, view.as_of = member_of, as_of
@@ -98,10 +110,15 @@ class View(StorageView):
         return self._state.searchable.values_of(key)
 
     def version_of(self, variables: list[int]) -> object:
-        """A value that stays equal while `match` and `alternatives` would give the same again."""
+        """A value that stays equal while `match` and `alternatives` would give the same again.
+
+        That includes all that their streams hold.
+        """
         knowns, streams = self._tables.variables.__getitem__, self._state.streams_of.__getitem__
         edition = self._state.searchable.edition + self._state.projects_changed
-        return edition, list(map(knowns, variables)), list(map(streams, variables))
+        groups = list(map(streams, variables))
+        changed = max((group.last_changed for group in set(groups)), default=0)
+        return edition, list(map(knowns, variables)), groups, changed
 
     def alternatives(self, request: Request) -> dict[str, list[str]]:
         hidden = projects.variables_behind(self._state, self.closed) if self.closed else frozenset()
@@ -120,15 +137,51 @@ class View(StorageView):
                 return name, sequence
         return None
 
-    def is_mixable(self, step: str) -> bool:
-        """Whether the step was last made of parts that may be of two jobs."""
-        return step in self._tables.mixable
+    def mixed_steps(self, step: str, part: int, job: int) -> list[str]:
+        """The saved steps that are shown to be of two jobs, if this part has other bytes."""
+        return staging.mixed_steps(self._tables, step, part, job)
+
+    def hidden_by(self, facts: RunRecord) -> list[FieldSelection]:
+        return recording.hidden_by(self._state, facts)
+
+    def readable_among(self, selections: list[FieldSelection]) -> list[FieldSelection]:
+        return [
+            FieldSelection(stream.name, ranges_of(steps), frozenset(alike))
+            for stream, alike, asked in hiding.groups_in(self._state, selections)
+            if len(steps := stream.readable(alike[0], asked))
+        ]
+
+    def reinstatable(self, selection: FieldSelection, entry: int) -> list[FieldSelection]:
+        return hiding.reinstatable(self._state, selection, entry)
+
+    def stream_of(self, selection: FieldSelection) -> Stream:
+        return self._tables.streams[selection.stream]
+
+    def forgotten_since(self, request: Request) -> Iterator[dict[str, str]]:
+        """The keys of what the request may have had as of this view, and the site has forgotten."""
+        may_see = functools.partial(is_member, self._projects)
+        return forgetting.lapsed_since(self._tables, self.as_of or 0, request, may_see)
 
     # Simulations
 
     def record(self, run: RunName) -> RunRecord:
         """The site's copy of a simulation's record, as it is now. It is empty if there is none."""
         return recording.record_of(self._tables, run)
+
+    def record_changed(self, run: RunName) -> int:
+        """The entry that last changed the record, or 0."""
+        return self._tables.runs_changed.get(run, 0)
+
+    def has_records(self, seen: list[tuple[RunName, int]]) -> bool:
+        return all(self.record_changed(run) == entry for run, entry in seen)
+
+    def heeded(self, run: RunName, entry: int | None = None) -> Versions:
+        return recording.heeded(self._tables, run, entry)
+
+    @property
+    def last_stamp(self) -> float:
+        """The stamp of the last urgent fact that was stated here. For a snapshot it is unknown."""
+        return self._tables.last_stamp if self.as_of is None and self.format >= 3 else math.inf
 
     def records_changed_since(self, index: int) -> list[RunName]:
         changed = self._tables.runs_changed
@@ -137,7 +190,7 @@ class View(StorageView):
     def may_see(self, simulation: str) -> bool:
         if self._projects is None or not (known := self._tables.simulations.get(simulation)):
             return True
-        return not known.project or known.published or known.project in self._projects
+        return known.published or is_member(self._projects, known.project)
 
     def simulation(self, name: str) -> SimulationRow | None:
         """The name of a side stream, which format 1 showed, gives that stream alone."""
@@ -149,19 +202,22 @@ class View(StorageView):
     def select(self, request: Request) -> list[str]:
         """The simulations that have a variable which its keys select."""
         groups = {id(match.streams): match.streams for match in self.match(request)}
-        allowed = (s for group in groups.values() for s in group if is_asked(request, s))
-        return sorted({stream.source for stream in allowed})
+        return sorted({name for own in groups.values() for name in asked_of(request, own).sources})
 
-    def streams_in(self, simulation: SimulationRow) -> list[Stream]:
-        return numbering.streams_of(self._tables, simulation)
+    def streams_in(self, name: str) -> Streams:
+        """A simulation's streams, if the reader may see it."""
+        streams = numbering.streams_of(self._state, name)
+        return streams if streams and self.may_see(streams[0].source) else NO_STREAMS
 
-    def streams_by_default_name(self, name: str) -> list[Stream]:
+    def streams_by_default_name(self, name: str) -> Streams:
         """The streams with variables whose keys give that name, apart from any run's time."""
-        return [s for s in self._state.by_default_name.get(name, ()) if self.may_see(s.source)]
+        return self._visible(self._state.by_default_name.get(name, NO_STREAMS))
+
+    def _visible(self, streams: Streams) -> Streams:
+        return streams.of_sources(filter(self.may_see, streams.sources)) if self.closed else streams
 
     def is_terminated(self, name: str) -> bool:
-        simulation = self.simulation(name)
-        return simulation is not None and numbering.is_terminated(self._tables, simulation)
+        return self.streams_in(name).any_terminated
 
     def last_change(self, name: str) -> int:
         """The number of a simulation's last change, or 0 if the site has never had it."""
@@ -173,14 +229,24 @@ class View(StorageView):
     def changes(self, name: str, numbers: Ints) -> list[Change]:
         return changes.read(self._tables, self._logged(name), numbers)
 
-    def last_withdrawal(self, name: str) -> int:
-        return changes.last_withdrawal(self._logged(name))
+    def whole_log(self, name: str) -> tuple[WholeLog, bool]:
+        """Reads on in a simulation's log, and also says whether that has reached its end."""
+        simulation, logs = self._logged(name), self.whole._whole_logs
+        # It starts anew if a stream is forgotten. Before format 3, epochs are worked out each time.
+        key = name, len(self._tables.forgotten), self.format, len(self._tables.restarts)
+        log = logs.get(key) or WholeLog(self._state)
+        is_read = log.catch_up(simulation)
+        logs[key] = log
+        return log, is_read
 
-    def whole_log(self, name: str) -> WholeLog:
-        return WholeLog(self._tables, self._logged(name))
+    def shape_of(self, stream: Stream) -> int:
+        return int(self._state.spans.shapes[self._state.spans.slot_of(stream)])
 
     def _logged(self, name: str) -> SimulationRow:
-        return self.simulation(name) or SimulationRow(name, last=self.last_change(name))
+        simulation = self.simulation(name) or SimulationRow(name, last=self.last_change(name))
+        return (
+            migration.with_epochs(self._state, simulation) if self._tables.restarts else simulation
+        )
 
     def stamps(self, name: str) -> Stamps:
         return Stamps(simulation.stamps if (simulation := self.simulation(name)) else b"")
@@ -190,9 +256,11 @@ class View(StorageView):
     ) -> list[Moment | None]:
         """Each variable's latest readable moment within those bounds, on whatever grid."""
         numbers, knowns = self._state.numbers, self._tables.variables
-        names = {simulation_name(variable) for variable in variables}
-        streams = (stream for name in names for stream in self.streams_by_default_name(name))
-        rosters = {s.roster for s in streams if first <= s.ends and s.begins <= last}
+        names = sorted({simulation_name(variable) for variable in variables})
+        shapes = (
+            one for name in names for one in self.streams_by_default_name(name).of_each_shape()
+        )
+        rosters = {stream.roster for stream in shapes}
         held = {number for roster in rosters for number in roster.variables.tolist()}
         grids = sorted({knowns[number].variable.key["gridspec"] for number in held})
         series = [
@@ -208,13 +276,19 @@ class View(StorageView):
     ) -> dict[int, Moment]:
         """The latest readable moment within those bounds, of each variable that has one."""
         knowns, found = self._tables.variables, dict[int, Moment]()
-        reaching = [n for n in variables if (latest := knowns[n].latest) and latest >= first]
-        for stream in self.streams_holding(reaching):
-            steps = stream.steps_between(first, last)
-            for alike in stream.alike(reaching if len(steps) else ()):
-                if len(readable := stream.readable(alike[0], steps)):
-                    moment = stream.moment(int(readable[-1]))
-                    found |= {number: max(moment, found.get(number, moment)) for number in alike}
+        groups: defaultdict[Streams, list[int]] = defaultdict(list)
+        for number in variables:
+            if (latest := knowns[number].latest) and latest >= first:
+                groups[self._state.streams_of[number]].append(number)
+        for streams, numbers in groups.items():
+            for stream in streams.latest_first(first, last):
+                if all(n in found and found[n] >= stream.ends for n in numbers):
+                    break
+                steps = stream.steps_between(first, last)
+                for alike in stream.alike(numbers):
+                    if len(readable := stream.readable(alike[0], steps)):
+                        moment = stream.moment(int(readable[-1]))
+                        found |= {n: max(moment, found.get(n, moment)) for n in alike}
         return found
 
     # Projects. But for `closed`, these are the same for every reader.
@@ -224,7 +298,9 @@ class View(StorageView):
         """The projects with simulations that this reader may not see."""
         if self._projects is None:
             return frozenset()
-        return frozenset(self._state.unpublished).difference(self._projects)
+        return frozenset(
+            one for one in self._state.unpublished if not is_member(self._projects, one)
+        )
 
     @property
     def has_projects(self) -> bool:
@@ -239,7 +315,26 @@ class View(StorageView):
         return {project: len(names) for project, names in self._state.by_project.items()}
 
     def owner_by_name(self, stream: str) -> Owner | None:
-        return projects.owner_by_name(self._tables, stream)
+        return projects.owner_by_name(self._state, stream)
+
+    def recorded_owners(self, default_name: str) -> list[str]:
+        """The projects that have saved steps under these keys, as far as records have come here."""
+        records = self._tables.runs.get(default_name, {}).values()
+        return [r.run.project for r in records if r.sites and not doubt.is_stand_in(r.run.project)]
+
+    @property
+    def knows_of_projects(self) -> bool:
+        return self.has_projects or any(run.project for run in self._tables.runs_changed)
+
+    def runs_in_doubt(self) -> list[RunName]:
+        stand_ins = sorted(filter(doubt.is_stand_in, self._state.by_project))
+        names = ((name, one) for one in stand_ins for name in self._state.by_project[one])
+        shapes = (
+            (s, one) for name, one in names for s in self._state.by_simulation[name].of_each_shape()
+        )
+        return sorted(
+            {RunName(name, one) for stream, one in shapes for name in stream.default_names}
+        )
 
     def project_by_keys(self, default_name: str) -> str | None:
         return projects.project_by_keys(self._state, default_name)
@@ -278,18 +373,10 @@ class View(StorageView):
 
     # Other sites
 
-    @property
-    def restarts(self) -> Sequence[Restarted]:
-        """The restarts of every site, in the order in which this one applied them."""
-        return self._tables.restarts
-
-    def restarts_of(self, default_name: str, project: str | None = None) -> list[Restarted]:
-        known = self._state.restarts_of.get(default_name, [])
-        known = known if project is None else [r for r in known if r.restart.project == project]
-        return [one for one in known if self.as_of is None or one.entry <= self.as_of]
-
-    def knows_of(self, restart: Restart) -> bool:
-        return hiding.is_known(self._state, restart)
+    def restarts_of(self, default_name: str, entry: int) -> list[Restart]:
+        """Those that had been applied by that entry. A site has none from format 3 on."""
+        known = self._state.restarts_of.get(default_name, ())
+        return [one.restart for one in known if one.entry <= entry]
 
     def is_written_at(self, default_name: str, site: str) -> bool:
         return (default_name, site) in self._tables.writers
@@ -354,7 +441,7 @@ class View(StorageView):
         page = {n: known for n, known in knowns if known.latest}
         if not self.closed:
             return page
-        shown = self._state.held_only_by(page, lambda stream: self.may_see(stream.source))
+        shown = self._state.held_only_by(page, self.may_see)
         return {number: page[number] for number in shown}
 
     @property
@@ -369,11 +456,11 @@ class View(StorageView):
             groups.setdefault(id(match.streams), []).append(match)
         narrowed = []
         for group in groups.values():
-            if not (streams := tuple(s for s in group[0].streams if self.may_see(s.source))):
+            if not (streams := self._visible(group[0].streams)):
                 continue
             sees_all = len(streams) == len(group[0].streams)
-            if self.as_of is not None and any(s.changed > self.as_of for s in streams):
-                streams = tuple(then for s in streams if (then := s.as_of(self.as_of)).last)
+            if self.as_of is not None and streams.last_changed > self.as_of:
+                streams = Streams(then for s in streams if (then := s.as_of(self.as_of)).last)
             elif sees_all:
                 narrowed += group
                 continue
@@ -393,6 +480,13 @@ def is_asked(request: Request, stream: Stream) -> bool:
     """Whether the request's `source`, if it has one, names the stream or its simulation."""
     names = request.streams
     return names is None or stream.source in names or stream.name in names
+
+
+def asked_of(request: Request, streams: Streams) -> Streams:
+    """Those of the streams that the request's `source` allows."""
+    if request.streams is None or streams.sources.issubset(request.streams):
+        return streams
+    return Streams(stream for stream in streams if is_asked(request, stream))
 
 
 def _has_any(stream: Stream, alike: list[int]) -> bool:

@@ -7,7 +7,7 @@ import time
 import zlib
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
 
@@ -23,7 +23,7 @@ from cubelake.client.resources.files import drafting
 from cubelake.client.result import Result
 from cubelake.client.results.regions import SentQuery
 from cubelake.client.write.affinity import Affinity
-from cubelake.client.write.options import Expiry, as_texts, expiry_text, ingest_target
+from cubelake.client.write.options import Expiry, WriteOptions, as_texts, expiry_text
 from cubelake.client.write.sealing import seal_sites
 from cubelake.client.write.step import Step
 from cubelake.host.extras import naming_extras
@@ -37,6 +37,8 @@ from cubelake.protocol.api import (
     Publication,
     Published,
     Receipt,
+    Reinstated,
+    Reinstatement,
     Withdrawal,
     Withdrawn,
 )
@@ -48,6 +50,7 @@ if TYPE_CHECKING:
     import xarray
 
 
+Done = TypeVar("Done", Withdrawn, Reinstated)
 PathLike = str | os.PathLike[str]
 WRITERS_KEPT = 1024  # streams and parts whose gateway is remembered
 
@@ -87,7 +90,7 @@ class Lake:
         self._gateways.close()
 
     def with_token(self, token: str) -> "Lake":
-        """The same lake under another identity, sharing this one's connections."""
+        """The same lake as another identity and job, sharing this one's connections."""
         return Lake(self._gateways.with_token(checked_token(token)), self._memory_limit)
 
     def call(self, method: str, path: str, body: Any = None, site: str | None = None) -> Any:
@@ -222,7 +225,10 @@ class Lake:
         *,
         grid: PathLike | None = None,
         replace_grid: bool = False,
+        attempt: int | None = None,
         supersede: bool = False,
+        replace: bool = False,
+        dry_run: bool = False,
         project: str | None = None,
         part: int | None = None,
         of: int | None = None,
@@ -231,25 +237,35 @@ class Lake:
     ) -> Receipt:
         """Save files, folders or bytes, or an iterable of them. Returns once all are saved.
 
-        `grid` is a grid file, which is saved first, as by `add_grid`. With `supersede` the files
-        replace their simulation from the first step that differs. With `part` and `of`, each step
+        `grid` is a grid file, which is saved first, as by `add_grid`. A higher `attempt` replaces
+        the steps that it writes, `supersede` also hides all later ones, and `replace` corrects only
+        these fields. `dry_run` says what would be hidden, and saves nothing.
+        With `part` and `of`, each step
         waits for the other parts. `schedule` says at which times these variables are written.
         Only the members of a `project` see it, until it is published.
         """
         from cubelake.client.write.ingest import ingest
         from cubelake.client.write.sources import rereadable
 
-        if grid is not None:
+        if grid is not None and not dry_run:
             paths_or_bytes = rereadable(paths_or_bytes)
             self.add_grid(grid, paths_or_bytes, site, replace=replace_grid)
-        site, overrides = self._gateways.site_named(site), as_texts(set)
-        path = ingest_target(
-            site, "files", stream, expires, overrides, supersede, project, part, of, schedule
+        options = WriteOptions(
+            site=self._gateways.site_named(site),
+            stream=stream,
+            expires=expires,
+            overrides=as_texts(set),
+            project=project,
+            part=part,
+            of=of,
+            schedule=schedule,
+            attempt=attempt,
+            supersede=supersede,
+            replace=replace,
+            dry_run=dry_run,
         )
         with reporting(progress, "ingesting") as report:
-            return ingest(
-                self._gateways, site, path, paths_or_bytes, stream, overrides, supersede, report
-            )
+            return ingest(self._gateways, options, paths_or_bytes, report)
 
     @naming_extras()
     def add_grid(
@@ -274,15 +290,25 @@ class Lake:
         part: int | None = None,
         of: int | None = None,
         *,
+        attempt: int | None = None,
         supersede: bool = False,
         schedule: Any = None,
         project: str | None = None,
     ) -> Step:
         """A step to `put` messages in. It commits on a clean exit from `with`, and only then."""
-        site = self._gateways.site_named(site)
-        path = ingest_target(
-            site, "step", stream, expires, as_texts(set), supersede, project, part, of, schedule
+        options = WriteOptions(
+            site=self._gateways.site_named(site),
+            stream=stream,
+            expires=expires,
+            overrides=as_texts(set),
+            project=project,
+            part=part,
+            of=of,
+            schedule=schedule,
+            attempt=attempt,
+            supersede=supersede,
         )
+        site, path = options.site, options.target("step")
         if stream or part is not None:
             turn = zlib.crc32((stream or "").encode()) + (part or 0)
         else:  # only the gateway will know the stream's name
@@ -307,10 +333,46 @@ class Lake:
         path = target("/v1/expiry", site=site)
         return self._gateways.json(Extended, "POST", path, extension, site or self.site)
 
-    def withdraw(self, selector: Mapping[str, Any] | str, reason: str) -> Withdrawn:
-        """Take steps, or all of a named simulation, out of answers. Snapshots still read them."""
-        withdrawal = Withdrawal(self._as_name(selector) or jsonable(selector), reason)
-        return self._gateways.json(Withdrawn, "POST", "/v1/withdrawals", withdrawal, self.site)
+    def withdraw(
+        self,
+        selector: Mapping[str, Any] | str,
+        reason: str,
+        *,
+        site: str | None = None,
+        free: bool = False,
+        dry_run: bool = False,
+    ) -> Withdrawn:
+        """Take steps, or all of a named simulation, out of answers, at every site or at `site`.
+
+        Snapshots still read them, and `reinstate` brings them back. With `free`, whole steps expire
+        after the lake's `keep_aside`. `dry_run` says what would be hidden, and changes nothing.
+        """
+        order = Withdrawal(self._as_name(selector) or jsonable(selector), reason, free)
+        return self._as_first_seen(Withdrawn, "/v1/withdrawals", order, site, dry_run)
+
+    def reinstate(
+        self, selector: Mapping[str, Any] | str, *, site: str | None = None, dry_run: bool = False
+    ) -> Reinstated:
+        """Undo a withdrawal, for the fields that have neither expired nor been replaced since."""
+        order = Reinstatement(self._as_name(selector) or jsonable(selector))
+        return self._as_first_seen(Reinstated, "/v1/reinstatements", order, site, dry_run)
+
+    def _as_first_seen(
+        self,
+        kind: type[Done],
+        path: str,
+        order: Withdrawal | Reinstatement,
+        site: str | None,
+        dry_run: bool,
+    ) -> Done:
+        """Looks first, so that a call which is held up cannot touch what was saved meanwhile."""
+        site = site and self._gateways.site_named(site)
+        path, order.dry_run = target(path, site=site), True
+        seen = self._gateways.json(kind, "POST", path, order, site or self.site)
+        if dry_run:
+            return seen
+        order.dry_run, order.as_of = False, seen.snapshot
+        return self._gateways.json(kind, "POST", path, order, site or self.site)
 
     def declare(self, simulation: str | Mapping[str, Any], schedule: Any) -> Declared:
         """Say when a stored simulation, given by its name or a selector, was meant to write.
@@ -322,10 +384,16 @@ class Lake:
         order = Declaration(named, schedule_text(schedule))
         return self._gateways.json(Declared, "POST", "/v1/schedules", order, self.site)
 
-    def publish(self, simulation: str | Mapping[str, Any]) -> Published:
-        """Let every reader see a project's simulation, by its name or a selector, for good."""
+    def publish(self, simulation: str | Mapping[str, Any], site: str | None = None) -> Published:
+        """Let every reader see a project's simulation, by its name or a selector, for good.
+
+        With `site`, only that site's simulations are meant, and no other site has to answer.
+        """
+        site = site and self._gateways.site_named(site)
         order = Publication(self._as_name(simulation) or jsonable(simulation))
-        return self._gateways.json(Published, "POST", "/v1/publications", order, self.site)
+        return self._gateways.json(
+            Published, "POST", target("/v1/publications", site=site), order, site or self.site
+        )
 
     def set_quota(self, project: str, bytes: int | None, site: str | None = None) -> ProjectUse:
         """Limit the GRIB that a project keeps at a site, as an admin. None removes the limit."""

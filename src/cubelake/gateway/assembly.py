@@ -87,12 +87,12 @@ class Gateway:
         # Writes.
         asker = Asker(routes, settings)
         self.spreader = spreader = Spreader(catalog, nodes, gateways, asker)
-        comparer = Comparer(catalog, gateways, routes, reader, settings)
-        self.amender = Amender(catalog, nodes, routes)
+        comparer = Comparer(catalog, gateways, asker, spreader, reader)
+        self.amender = Amender(catalog, nodes, routes, spreader, settings)
         self.declarer = Declarer(catalog, nodes, routes, spreader)
         volumes = Volumes(catalog, nodes, gateways, settings)
         restorer = Restorer(catalog, nodes, locator, volumes)
-        committer = Committer(catalog, nodes, reader, comparer, restorer)
+        committer = Committer(catalog, nodes, reader, comparer, spreader, restorer)
         self.ingest = Ingest(
             catalog,
             nodes,
@@ -153,7 +153,7 @@ class Gateway:
             lambda: reread_stored_fields(catalog, gateways, self.reader, self._upload_threads), beat
         )
         repeat(lambda: forget_spent_streams(catalog, gateways), 10 * beat)
-        repeat(self._reconciler.hear_of_restarts, 4 * beat)
+        repeat(self._reconciler.settle_doubts, 2 * beat)
         repeat(self.spreader.send_changes, 2 * beat)
         repeat(self._reconciler.look_for_rivals, 2 * beat)
         repeat(self._reconciler.recheck_rivals, 10 * beat)

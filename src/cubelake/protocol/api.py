@@ -9,7 +9,8 @@ import msgspec
 from cubelake.errors import Missing
 from cubelake.model.field import Variable
 
-IDEMPOTENCY_KEY = "Idempotency-Key"  # a header that is the same in every attempt at an upload
+IDEMPOTENCY_KEY = "Idempotency-Key"  # a header that is the same in every try at an upload
+JOB = "Cubelake-Job"  # a header that is the same in all of one job's uploads
 DECLARE_COMMAND = "cubelake declare"
 EventKind = Literal["step", "backfill", "withdrawn"]
 
@@ -47,11 +48,14 @@ class Sites(msgspec.Struct):
 
 
 class StepReceipt(msgspec.Struct):
-    """`pending`: this part is saved, and others are awaited. `replayed`: it was saved before."""
+    """`pending`: this part is saved, and others are awaited. `replayed`: it was saved before.
+
+    `planned`: it would be saved, but for `dry_run`.
+    """
 
     stream: str
     key: dict[str, str]
-    status: Literal["saved", "replayed", "expired", "pending"]
+    status: Literal["saved", "replayed", "expired", "pending", "planned"]
     fields: int
     sequence: int | None = None
     expires: float | None = None  # the expiry in force
@@ -66,6 +70,17 @@ class RunSchedule(msgspec.Struct):
     declared: bool  # by a writer, for any of its dates. Otherwise it was inferred from the steps.
 
 
+class Changed(msgspec.Struct):
+    """Fields of one simulation at one site that were hidden or reinstated."""
+
+    site: str
+    stream: str
+    steps: int
+    fields: int
+    first: dict[str, str]  # the time keys of the first and last steps
+    last: dict[str, str]
+
+
 class Receipt(msgspec.Struct):
     site: str
     steps: list[StepReceipt] = []
@@ -74,6 +89,17 @@ class Receipt(msgspec.Struct):
     bytes: int = 0
     lighter_gateway: str | None = None  # a URL for this writer's next steps
     schedules: list[RunSchedule] = []  # as this site has recorded them
+    attempt: int = 0  # that the steps belong to
+    hidden: list[Changed] = []  # what the upload replaced or superseded
+    unasked: list[str] = []  # sites that did not answer, and may hide more once they hear of it
+
+    def take(self, other: "Receipt") -> None:
+        """Adds the steps of another part of the same call, and what it hid."""
+        self.steps += other.steps
+        self.side_streams = list(dict.fromkeys(self.side_streams + other.side_streams))
+        self.attempt = max(self.attempt, other.attempt)
+        self.hidden += other.hidden
+        self.unasked = sorted({*self.unasked, *other.unasked})
 
 
 class Extension(msgspec.Struct, forbid_unknown_fields=True):
@@ -95,18 +121,41 @@ class Extended(msgspec.Struct):
 
 
 class Withdrawal(msgspec.Struct, forbid_unknown_fields=True):
-    """Take the fields that a selector names out of answers, at every site."""
+    """Take the fields that a selector names out of answers.
+
+    With the `snapshot` of a dry run as `as_of`, it takes only what that saw, however late it comes.
+    """
 
     selector: dict[str, Any] | str  # or a simulation's name
     reason: str
+    free: bool = False  # Whole steps then expire after `keep_aside`.
+    dry_run: bool = False
+    as_of: str | None = None
 
 
 class Withdrawn(msgspec.Struct):
-    """Those that had been withdrawn already are counted too."""
+    steps: int  # with those that had been withdrawn already
+    simulations: list[str]
+    sites: list[str]
+    hidden: list[Changed] = []  # what could be read until now
+    snapshot: str | None = None  # of the sites concerned, just before
+    free_at: float | None = None
 
+
+class Reinstatement(msgspec.Struct, forbid_unknown_fields=True):
+    """Put withdrawn fields back in answers, unless they have expired or been replaced."""
+
+    selector: dict[str, Any] | str  # or a simulation's name
+    dry_run: bool = False
+    as_of: str | None = None  # as for a withdrawal
+
+
+class Reinstated(msgspec.Struct):
     steps: int
     simulations: list[str]
     sites: list[str]
+    shown: list[Changed]
+    snapshot: str
 
 
 class Declaration(msgspec.Struct, forbid_unknown_fields=True):

@@ -12,6 +12,7 @@ import jwt
 import msgspec
 
 from cubelake.errors import BadRequest, Forbidden, Unauthorized
+from cubelake.simulations import doubt
 
 Role = Literal["read", "write", "admin"]
 ROLES: tuple[Role, ...] = get_args(Role)  # each may do all that the earlier ones may
@@ -41,6 +42,8 @@ class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
 
 def is_member(projects: Projects, project: str) -> bool:
     """Everyone is, of no project."""
+    if projects is not None and doubt.is_stand_in(project):
+        return doubt.is_in_all(projects, project)
     return not project or projects is None or project in projects
 
 

@@ -28,7 +28,6 @@ CLAIM = np.dtype(
         ("born", "<f8"),  # the stamp with which its site made it. With the site, this names it
         ("site", "<u8"),
         ("stamp", "<f8"),  # of its last change. It only ever grows longer
-        ("issued", "<f8"),  # places the attempt among a subscriber's events
         ("rank", "<c16"),
         ("number", "<i8"),
         ("job", "<u8"),
@@ -41,6 +40,7 @@ CLAIM = np.dtype(
 _OPAQUE = np.dtype(f"V{CLAIM.itemsize}")  # Rows are copied far faster without their fields.
 MEMBER_KEY = "number"
 EVERY_MEMBER = 0
+RESTARTS_TOLD, MOST_TOLD = 8, 256  # with a result, and their claims
 
 
 class Attempt(NamedTuple):
@@ -112,7 +112,7 @@ def claim_onwards(attempt: Attempt, member: int, first: Moment, forecast: int | 
 
 
 def _row(attempt: Attempt, member: int, first: complex, last: complex, stride: complex) -> tuple:
-    return 0, 0, 0, 0, attempt.rank, attempt.number, attempt.job, member, first, last, stride
+    return 0, 0, 0, attempt.rank, attempt.number, attempt.job, member, first, last, stride
 
 
 def lengthening(claims: Claims, new: np.void) -> np.void | None:
@@ -201,3 +201,12 @@ def following(claims: Claims, forecast: int | None, now: float, job: int) -> Att
     among = is_in_forecast(claims, forecast)
     top, number = highest(claims, among), int(claims["number"][among].max(initial=0))
     return Attempt(number + 1, top.named, max(now, math.nextafter(top.opened, math.inf)), job)
+
+
+def latest_restarts(claims: Claims, heeded: dict[str, float], bounds: tuple[int, int]) -> Claims:
+    """Returns the claims of the last few restarts that began between two base times."""
+    bases, is_heeded = claims["first"].real, claims["born"] <= max(heeded.values(), default=0)
+    within = is_open_ended(claims) & is_heeded & (bounds[0] <= bases) & (bases <= bounds[1])
+    latest = chosen(claims, np.flatnonzero(within)[-MOST_TOLD:])
+    lowest = np.unique(latest["rank"])[-RESTARTS_TOLD:].min(initial=np.inf)
+    return chosen(latest, latest["rank"] >= lowest)

@@ -17,7 +17,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.simulations import attempts, schedules
-from cubelake.simulations.attempts import Claims, claims_in
+from cubelake.simulations.attempts import claims_in
 
 Versions = dict[str, float]  # a stamp for each site
 _STAMP = attrgetter("stamp")
@@ -30,12 +30,17 @@ class RunName(NamedTuple):
     project: str = ""  # empty if it is open to all
 
 
-class Fields(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+class FieldSelection(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """Fields of one stream, by their site's own numbers."""
 
     stream: str
     steps: tuple[tuple[int, int], ...]  # first and last sequences
     variables: frozenset[int] | None  # None for all
+
+    def has(self, variable: int, sequence: int) -> bool:
+        at = bisect.bisect_right(self.steps, (sequence, math.inf))
+        has_step = at > 0 and sequence <= self.steps[at - 1][1]
+        return has_step and (self.variables is None or variable in self.variables)
 
 
 class Withdrawal(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -44,7 +49,7 @@ class Withdrawal(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
     kind: Literal["withdrawn", "superseded", "reinstated"]
     site: str
     mark: str  # of that site's catalog, when the caller looked
-    fields: tuple[Fields, ...]
+    fields: tuple[FieldSelection, ...]
     reason: str = ""
     free_at: float = 0.0  # when steps that are left with no field expire. 0 keeps their expiry
     stamp: float = 0.0
@@ -139,7 +144,7 @@ def stamped(
     Stamps follow the clock, so a site that is restored from an older copy does not use one twice.
     """
     claims, stamp = claims_in(record.claims), max([now, *record.seen.values()])
-    new, rows, orders = _issued(claims, claims_in(facts.claims), stamp), [], []
+    new, rows, orders = claims_in(facts.claims).copy(), [], []
     new["site"] = attempts.code_of(site)
     lengthened = set()
     for claim in new:
@@ -160,16 +165,3 @@ def stamped(
         seen=seen,
         urgent=seen if urgent else {},
     )
-
-
-def _issued(claims: Claims, new: Claims, stamp: float) -> Claims:
-    """Returns a copy of the new claims, with the stamps at which their attempts began.
-
-    An attempt begins anew for subscribers whenever it supersedes more.
-    """
-    new = new.copy()
-    for rank in np.unique(new["rank"]):
-        own, earlier = new["rank"] == rank, claims["issued"][claims["rank"] == rank]
-        begins = not len(earlier) or attempts.is_open_ended(new)[own].any()
-        new["issued"][own] = math.nextafter(stamp, math.inf) if begins else earlier.max()
-    return new

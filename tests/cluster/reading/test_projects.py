@@ -15,7 +15,7 @@ from cubelake.frontends.edr import routes as edr
 from cubelake.frontends.openapi import routes as openapi
 from cubelake.frontends.polytope import routes as polytope
 from cubelake.frontends.web import routes as page
-from cubelake.gateway.following.calls import AwaitEvents
+from cubelake.gateway.following.calls import Followed, Look
 from cubelake.gateway.http.app import make_app
 from cubelake.gateway.other_sites.summarizing import Summarize
 from cubelake.gateway.reading.calls import OpenResult
@@ -110,6 +110,9 @@ def probes(collection, job):
         ("POST", "/v1/withdrawals"): bodies(
             "/v1/withdrawals", [{"selector": one, "reason": "x"} for one in (NAME, *selectors[:3])]
         ),
+        ("POST", "/v1/reinstatements"): bodies(
+            "/v1/reinstatements", [{"selector": one} for one in (NAME, *selectors[:3])]
+        ),
         ("POST", "/v1/schedules"): bodies(
             "/v1/schedules", [{"simulation": one, "schedule": "1d"} for one in (NAME, *selectors)]
         ),
@@ -196,13 +199,13 @@ def test_no_route_at_any_site_shows_an_outsider_anything(make_cluster):
             opened = await peer.ask(
                 OpenResult("t", parse_request({"expver": "all"}), "keys", "a", "r")
             )
-            return summary, opened, await peer.ask(AwaitEvents(NAME, 0, None, 0.0))
+            return summary, opened, await peer.ask(Look(Followed(NAME), (), {}, "", 9))
         finally:
             peer.close()
 
     summary, opened, events = asyncio.run(as_a_gateway_of_the_first_release())
     pages = b"".join(map(zlib.decompress, summary.sightings.values()))
-    assert EXPVER not in f"{summary}{opened}{pages}" and "0001" in str(pages) and not events.events
+    assert EXPVER not in f"{summary}{opened}{pages}" and "0001" in str(pages) and not events.sources
 
     cluster.kill(*cluster.names("orca", "gateway"))
     assert leaks(walk(url, outsider, collection, job)) == []
@@ -295,10 +298,13 @@ def test_a_restart_by_an_outsider_behind_a_cut_hides_nothing_of_the_project(make
         acting(cluster, "a", "write", "orca", "p1"),
         acting(cluster, "b", "write", "lynx"),
     )
+    writer.ingest(Simulation("0002").steps([0]), project="p1")
+    cluster.links.cut("orca", "lynx")
+    with pytest.raises(cubelake.Forbidden):  # Lynx has heard whose those keys are.
+        other.ingest(Simulation("0002", seed=1).steps([0]), supersede=True)
     writer.ingest(run.steps(range(3)), stream="ours", project="p1")
-    cluster.kill(gateway := cluster.names("orca", "gateway")[0])
     other.ingest(Simulation(seed=1).steps([1]), supersede=True)
-    cluster.start(gateway)
+    cluster.links.heal("orca", "lynx")
     eventually(lambda: all(link["up"] for link in other.status()["links"]))
     other.ingest(Simulation(seed=2).steps([0]), supersede=True)
     Simulation(seed=2).check_readable(other, [0])

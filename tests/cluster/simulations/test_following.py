@@ -6,7 +6,7 @@ from types import SimpleNamespace
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.config import Settings
-from cubelake.gateway.following.calls import AwaitEvents
+from cubelake.gateway.following.calls import AwaitChange, Followed
 from cubelake.gateway.following.logs import Logs
 
 
@@ -23,8 +23,8 @@ def test_a_subscriber_that_comes_during_the_idle_pause_ends_it():
         logs = Logs("orca", catalog, Settings(heartbeat=3600))
         following = asyncio.create_task(logs.follow_catalog())
         await synced.wait()
-        call = AwaitEvents("run", 0, None, 3600)
-        waiting = asyncio.create_task(logs.handlers[AwaitEvents](call, memoryview(b"")))
+        call = AwaitChange(Followed("run"), (), 0, {}, 3600)
+        waiting = asyncio.create_task(logs.handlers[AwaitChange](call, memoryview(b"")))
         await asyncio.wait_for(following, 30)
         assert not waiting.done()
         waiting.cancel()

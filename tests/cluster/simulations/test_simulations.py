@@ -2,7 +2,6 @@
 
 import itertools
 import json
-import os
 import time
 import urllib.request
 
@@ -96,10 +95,9 @@ def test_a_restart_replaces_the_run_and_an_earlier_snapshot_keeps_it(lake, expve
     note = f"restarted at {site} from date={date(3)},time=0000"
     assert refusal(lake, old.request(range(6))) == {("superseded", note)}
     assert changes(lake, name)[6:9] == [("withdrawn", day) for day in (3, 4, 5)]
-    with pytest.raises(cubelake.Conflict, match="would continue steps"):
-        lake.ingest(old.steps([6]))
-    with pytest.raises(cubelake.Conflict, match="have been superseded"):
-        lake.ingest(old.steps([5]))
+    for day in 5, 6:
+        with pytest.raises(cubelake.Conflict, match="belongs to attempt 1"):
+            lake.ingest(old.steps([day]), attempt=0)
     again = lake.extract(everything(old), feature=BOX, as_of=before.snapshot)
     old.check(again, range(6))
     assert again.snapshot == before.snapshot
@@ -225,8 +223,8 @@ def test_a_run_that_moves_away_and_back_during_a_cut_keeps_its_last_restart(make
     orca.ingest(second.steps([1]), supersede=True)
     cluster.links.cut("orca", "lynx")
     lynx.ingest(away.steps([2, 3]), supersede=True)
-    for param in "2t", "msl":
-        orca.ingest(back.steps([2], [param]), supersede=True)
+    for param in "2t", "msl":  # Each connection is a job of its own.
+        cluster.connect("orca").ingest(back.steps([2], [param]), supersede=True)
     cluster.links.heal("orca", "lynx")
     eventually(lambda: not lynx.download(everything(first), partial=True).partial)
     expected = [run.field(day) for day, run in enumerate([first, second, back])]
@@ -272,7 +270,7 @@ def test_an_answer_across_a_restart_needs_every_site(make_cluster, begins_at):
     lynx.ingest(new.steps([2, 3]), supersede=True)
     assert orca.download(spelt(1, 2, 3)) == old.steps([1, 2, 3], ["2t"])
     for day in 4, 5:
-        orca.ingest(new.steps([day]), supersede=True)
+        cluster.connect("orca").ingest(new.steps([day]), supersede=True)
     for days in (3, 4), (4, 5):
         ((reason, note),) = refusal(orca, spelt(*days))
         assert reason == "unreachable" and "may have restarted this run" in note
@@ -280,26 +278,17 @@ def test_an_answer_across_a_restart_needs_every_site(make_cluster, begins_at):
     assert len(orca.download(spelt(3, 4) | {"site": "orca"}).messages()) == 2
 
 
-def test_files_sent_newest_first_do_not_hide_each_other(lake, monkeypatch, tmp_path):
+def test_one_jobs_files_are_one_attempt_in_any_order(lake, shared_cluster, monkeypatch):
     old, new, fresh = Simulation("s011"), Simulation("s011", seed=1), Simulation("s012")
-    lake.ingest(old.steps(range(6)))
+    lake.ingest(old.steps(range(9)))
     monkeypatch.setattr("cubelake.client.write.ingest.BATCH_FIELDS", 1)
-
-    def file(run, day, age):
-        (path := tmp_path / f"{day}.grib").write_bytes(run.steps([day]))
-        os.utime(path, (time.time() - age,) * 2)
-        return path
-
     for run in new, fresh:
-        files = [file(run, day, age=60) for day in (5, 4, 3)]
-        lake.ingest(files[0], supersede=True)
-        for earlier in files[1:]:
-            with pytest.raises(cubelake.Conflict, match="would hide later steps"):
-                lake.ingest(earlier, supersede=True)
-        run.check_readable(lake, [5])
-        lake.ingest(files, supersede=True)
-        run.check_readable(lake, [3, 4, 5])
-    lake.ingest(file(new, 2, age=-60), supersede=True)
+        for days in [5, 6], [3], [7], [4]:
+            assert lake.ingest(run.steps(days), supersede=True).attempt == 1
+        run.check_readable(lake, range(3, 8))
+    assert len(lake.download(everything(old)).messages()) == 16
+    receipt = shared_cluster.connect("orca").ingest(new.steps([2]), supersede=True)
+    assert (receipt.attempt, receipt.hidden[0].fields) == (2, 12)
     assert len(lake.download(everything(old)).messages()) == 6
 
 
@@ -309,16 +298,23 @@ def send(lake, run, day, params=PARAMS, **terms):
     return step.receipt.steps[0].status
 
 
-def test_a_replaced_job_that_is_level_with_the_new_one_elsewhere_is_refused(lake):
-    old, new = Simulation("s013"), Simulation("s013", seed=1)
-    lake.ingest(old.steps(range(4)))
-    send(lake, new, 3, site="lynx", supersede=True)
-    with pytest.raises(cubelake.Conflict, match="would continue steps"):
-        send(lake, old, 4)
-    send(lake, new, 4, supersede=True)
+@pytest.mark.parametrize(("expver", "site"), [("s013", "lynx"), ("s015", "orca")])
+def test_a_replaced_job_that_is_level_with_the_new_one_is_refused(
+    lake, shared_cluster, expver, site
+):
+    old, new, later_job = (
+        Simulation(expver),
+        Simulation(expver, seed=1),
+        shared_cluster.connect("orca"),
+    )
+    assert [send(lake, old, day, supersede=True) for day in range(4)] == ["saved"] * 4
+    send(later_job, new, 3, site=site, supersede=True)
+    with pytest.raises(cubelake.Conflict, match="belongs to attempt 2"):
+        send(lake, old, 4, supersede=True)
+    send(later_job, new, 4, supersede=True)
     lake.withdraw(new.request([4]), reason="a slip")
-    send(lake, new, 4)
-    send(lake, new, 5)
+    send(later_job, new, 4)
+    send(later_job, new, 5)
     new.check_readable(lake, [3, 4, 5])
 
 

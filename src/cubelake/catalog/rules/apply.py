@@ -3,9 +3,17 @@
 from cubelake.catalog import records as r
 from cubelake.catalog.entries import decode_entry
 from cubelake.catalog.eras import ERAS_KEPT, Era
-from cubelake.catalog.rules import commits, revising, scheduling, stripes, volumes
+from cubelake.catalog.rules import (
+    commits,
+    migration,
+    revising,
+    scheduling,
+    staging,
+    stripes,
+    volumes,
+)
 from cubelake.catalog.rules.forgetting import forget
-from cubelake.catalog.simulations import cursors, elsewhere, hiding, numbering, projects, recording
+from cubelake.catalog.simulations import cursors, elsewhere, hiding, projects, recording
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Known
 from cubelake.errors import CubelakeError
@@ -36,9 +44,9 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.Commit():
             return commits.commit(state, record)
         case r.Restart():
-            return hiding.apply_restart(state, record)
+            return migration.apply_restart(state, record)
         case r.Withdraw():
-            hiding.apply_withdrawal(state, record)
+            hiding.hide(state, record.selections, "withdrawn", record.reason, at=record.at)
         case r.AddFacts():
             recording.add_facts(state, record)
         case r.Learn():
@@ -56,7 +64,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.Relabel():
             return revising.apply_relabel(state, record)
         case r.StagePart():
-            return commits.stage(state, record)
+            return staging.stage(state, record)
         case r.Open():
             return volumes.open_volume(state, record)
         case r.Place():
@@ -68,7 +76,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.Drop():
             return volumes.drop(state, record.volume)
         case r.Abandon():
-            return commits.abandon(state, record)
+            return staging.abandon(state, record)
         case r.Identify():
             return volumes.identify(state, record)
         case r.Enrol():
@@ -106,13 +114,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.BeginEra():
             tables.eras = [*tables.eras[1 - ERAS_KEPT :], Era(state.index, record.name)]
         case r.Upgrade():
-            if tables.format < 2:
-                revising.begin(tables)
-                numbering.begin(state)
-            if tables.format < 3 <= record.format:
-                scheduling.migrate(state)
-            tables.format = max(tables.format, record.format)
-            cursors.drop_useless(tables)
+            migration.upgrade(state, record.format)
     return True
 
 

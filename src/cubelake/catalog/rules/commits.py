@@ -8,55 +8,18 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog import records as r
-from cubelake.catalog.rules import filling, revising, scheduling
+from cubelake.catalog.rules import filling, migration, revising, scheduling, staging
 from cubelake.catalog.rules.forgetting import forgotten_steps
-from cubelake.catalog.rules.volumes import close
-from cubelake.catalog.simulations import hiding, numbering, projects, stamps
+from cubelake.catalog.simulations import epochs, numbering, projects, recording, stamps
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import SAVING, Stream
-from cubelake.catalog.state.tables import Staged, Tables
+from cubelake.catalog.state.tables import Tables
 from cubelake.model.field import UNDATED_AXES, UNDATED_KEY
 from cubelake.model.moments import Moment, Moments
+from cubelake.simulations.record import FieldSelection
 
 UPLOADS_KEPT = 10_000
-
-
-def stage(state: State, record: r.StagePart) -> bool:
-    fields = np.frombuffer(record.fields, r.STAGED_FIELD)
-    if not state.open_volumes.issuperset(set(fields["volume"].tolist()) - {0}):
-        return False
-    variables = fields["variable"].tolist()
-    if not all(state.tables.variables[number].variable.key for number in variables):
-        return False  # One was forgotten during the upload.
-    staged = state.tables.staged.setdefault(record.step, Staged(record.at, {}))
-    kept = {number: part for number, part in staged.parts.items() if not record.replaces(part)}
-    unlike = ((p.of, p.supersedes) != (record.of, record.supersedes) for p in kept.values())
-    if record.part in kept or any(unlike):
-        return False
-    if len(kept) < len(staged.parts):  # Begun anew, so that no commit of the old parts follows.
-        _unstage(state, record.step, staged.begun)
-        staged = state.tables.staged[record.step] = Staged(record.at, kept)
-    staged.parts[record.part] = record
-    return True
-
-
-def _unstage(state: State, step: str, begun: float) -> list[int] | None:
-    """Drops a staged step. Returns the volumes of its parts, or None if it has gone already."""
-    staged = state.tables.staged.get(step)
-    if staged is None or staged.begun != begun:
-        return None
-    del state.tables.staged[step]
-    fields = np.frombuffer(b"".join(part.fields for part in staged.parts.values()), r.STAGED_FIELD)
-    volumes = np.unique(fields["volume"]).tolist()
-    state.note_shrunk(set(volumes) - state.open_volumes)
-    return volumes
-
-
-def abandon(state: State, record: r.Abandon) -> bool:
-    touched = _unstage(state, record.step, record.begun)
-    close(state, touched or [])  # Only a closed volume gives up fields that no commit named.
-    return touched is not None
 
 
 def lengthen(state: State, record: r.Lengthen) -> bool:
@@ -81,35 +44,27 @@ def expire(state: State, now: float) -> None:
 
 
 def commit(state: State, record: r.Commit) -> bool:
-    # Staged parts are kept through a volume's closing. Anything else in it may be gone.
-    if not record.completes and not state.open_volumes.issuperset(record.sizes):
-        return False
     tables = state.tables
-    if record.restarts_seen not in (None, len(tables.restarts)):
-        return False
-    if not all(_may_append(state, append, record.restarts) for append in record.appends):
-        return False
-    ownership = record.ownership or r.Ownership()
-    if not projects.allows(state, ownership, [append.stream for append in record.appends]):
-        return False
     completed = [record.completes, *record.also_completes] if record.completes else []
-    if any(step not in tables.staged or tables.staged[step].begun != at for step, at in completed):
+    if not _may_commit(state, record, completed):
         return False
     parts = [part for step, _ in completed for part in tables.staged[step].parts.values()]
     for step, begun in completed:
-        _note_if_mixable(tables, step)
-        _unstage(state, step, begun)
+        staging.note_makers(state, step)
+        staging.unstage(state, step, begun)
     for restart in record.restarts:
-        hiding.apply_restart(state, restart)
+        migration.apply_restart(state, restart)
+    for added in record.facts:
+        recording.add_facts(state, added)
     newcomers = {append.stream: _append(state, append) for append in record.appends}
     _fill_volumes(state, record)
     if tables.format >= 2:
         _log_steps(state, record)
         _remember_uploads(tables, [record.upload, *(part.upload for part in parts)], record.appends)
-        for append in record.appends:
-            simulation = tables.streams[append.stream].simulation
-            projects.give(state, simulation, ownership.of_stream(append.stream))
-            scheduling.adopt(state, tables.streams[append.stream], newcomers[append.stream])
+        for name, variables in newcomers.items():
+            owner = (record.ownership or r.Ownership()).of_stream(name)
+            projects.give(state, tables.streams[name], owner)
+            scheduling.adopt(state, tables.streams[name], variables)
     if record.at and record.appends:
         size = sum(record.sizes.values())
         filling.note_intake(tables, record.at, record.appends[0].expires[0], size)
@@ -120,6 +75,27 @@ def commit(state: State, record: r.Commit) -> bool:
     return True
 
 
+def _may_commit(state: State, record: r.Commit, completed: list[tuple[str, float]]) -> bool:
+    """Whether all that the proposer relied on still holds."""
+    tables, streams = state.tables, [append.stream for append in record.appends]
+    # Staged parts are kept through a volume's closing. Anything else in it may be gone.
+    if not completed and not state.open_volumes.issuperset(record.sizes):
+        return False
+    if record.restarts_seen not in (None, len(tables.restarts)):
+        return False
+    if any(tables.runs_changed.get(run, 0) != entry for run, entry in record.records_seen):
+        return False
+    if any(step not in tables.staged or tables.staged[step].begun != at for step, at in completed):
+        return False
+    leaving: defaultdict[str, list[FieldSelection]] = defaultdict(list)
+    for added in record.facts:
+        for selection in recording.hidden_by(state, added.facts):
+            leaving[selection.stream].append(selection)
+    return projects.allows(state, record.ownership or r.Ownership(), streams) and all(
+        _may_append(state, append, record.restarts, leaving) for append in record.appends
+    )
+
+
 def _log_steps(state: State, record: r.Commit) -> None:
     steps: defaultdict[str, list[tuple[Moment, Stream, int]]] = defaultdict(list)
     for append in record.appends:
@@ -128,19 +104,12 @@ def _log_steps(state: State, record: r.Commit) -> None:
         numbered = enumerate(moments.pairs(), append.after + 1)
         steps[stream.simulation] += [(moment, stream, sequence) for sequence, moment in numbered]
         numbering.share_expiry(state, stream, np.arange(append.after + 1, stream.last + 1))
+    epoch = recording.epoch_of(state.tables, [run for run, _ in record.records_seen])
     for name, own in steps.items():
         before = state.tables.simulations[name].last
+        state.put_simulation(name, epochs.begin(state.tables.simulations[name], epoch))
         numbering.log_saved(state, name, own)
         stamps.stamp(state, name, before, record.at, behind=record.behind)
-
-
-def _note_if_mixable(tables: Tables, step: str) -> None:
-    """Parts that all came with `supersede` may be of a dead job and of its restart."""
-    tables.mixable.pop(step, None)
-    if sum(part.supersedes for part in tables.staged[step].parts.values()) > 1:
-        tables.mixable[step] = None
-        if len(tables.mixable) > UPLOADS_KEPT:
-            del tables.mixable[next(iter(tables.mixable))]
 
 
 def _remember_uploads(tables: Tables, uploads: list[int], appends: list[r.Append]) -> None:
@@ -152,8 +121,13 @@ def _remember_uploads(tables: Tables, uploads: list[int], appends: list[r.Append
         del tables.uploads[next(iter(tables.uploads))]
 
 
-def _may_append(state: State, append: r.Append, restarts: list[r.Restart]) -> bool:
-    """The stream has not moved on, and no stream of the site holds any of these keys."""
+def _may_append(
+    state: State,
+    append: r.Append,
+    restarts: list[r.Restart],
+    leaving: dict[str, list[FieldSelection]],
+) -> bool:
+    """The stream has not moved on, and these keys are free once the fields `leaving` are hidden."""
     stream = state.tables.streams.get(append.stream)
     if (stream.last if stream else 0) != append.after:
         return False
@@ -165,8 +139,10 @@ def _may_append(state: State, append: r.Append, restarts: list[r.Restart]) -> bo
         latest, start = known.latest, first - append.after - 1
         if latest is not None and steps[start] <= latest:
             for moment in steps[start : start + length * spacing : spacing]:
-                replaces = any(hiding.supersedes(one, known.variable, moment) for one in restarts)
-                if not replaces and state.locate(variable, moment):
+                if (saved := state.locate(variable, moment)) and not (
+                    any(one.has(variable, saved.sequence) for one in leaving[saved.stream.name])
+                    or any(migration.supersedes(one, known.variable, moment) for one in restarts)
+                ):
                     return False
     return True
 
@@ -187,11 +163,11 @@ def _append(state: State, append: r.Append) -> list[int]:
             numbering.enter(state, new, forgotten_steps(state.tables, new.name))
     stream, moments = state.tables.streams[append.stream], Moments.unpack(append.moments)
     stream.add_steps(moments, append.expires)
-    state.note_change(stream)
     state.note_new_steps()
     rows = np.frombuffer(append.extents, r.APPENDED_EXTENT)
     if newcomers := stream.add_extents(rows["variable"], rows["extent"]):
         _introduce(state, stream, newcomers)
+    state.spans.note(stream)
     if newcomers or stream.last.bit_length() > append.after.bit_length():
         state.note_reshaped(stream.roster.variables)
     _note_schedules(state, stream, append)
@@ -251,6 +227,7 @@ def _fill_volumes(state: State, record: r.Commit) -> None:
             )
             stream.live_fields += count
             stream.live_bytes += size
+        state.note_change(stream)
 
 
 def _fields_by_volume(append: r.Append) -> dict[int, int]:

@@ -1,9 +1,11 @@
 """Streams that expired long ago leave memory, with the variables that only they had.
 
 Each leaves 16 bytes: a hash of its name, and the last number that was given out under that name.
+Its simulation also leaves its keys and times, so that a snapshot which had it can be refused.
 """
 
 import itertools
+from collections.abc import Callable, Iterator
 
 import numpy as np
 import xxhash
@@ -12,9 +14,12 @@ from msgspec.structs import replace
 from cubelake.catalog.state.extents import IN_VOLUME
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import Known, Tables
-from cubelake.model.field import Variable
+from cubelake.catalog.state.tables import Known, Lapsed, Tables
+from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.slices import table_of
+from cubelake.query import Request, VariableIndex
+from cubelake.query.parse.spelling import canonical_key
+from cubelake.simulations.record import RunName
 
 SPENT_KEPT = 1000  # streams with no live step, whose keys still read as `expired`
 FORGOTTEN_AT_ONCE = 250
@@ -63,6 +68,8 @@ def forget(state: State, names: list[str]) -> None:
             simulation.name, replace(simulation, streams=kept) if any(kept) else None
         )
         secret = simulation.project and not simulation.published
+        if tables.format >= 3:
+            _note_lapsed(tables, stream, simulation.project if secret else "")
         used = {stream.name: 0}
         if not (any(kept) or secret):
             used[simulation.name] = simulation.last
@@ -70,9 +77,53 @@ def forget(state: State, names: list[str]) -> None:
         tables.unread.pop(stream.name, None)
     tables.forgotten += np.array(traces, TRACE).tobytes()
     unheld = set(state.remove_streams(gone)).difference(state.staged_fields()["variable"].tolist())
+    _forget_records(state, {name for stream in gone for name in stream.default_names})
     variables = {number: tables.variables[number].variable for number in sorted(unheld)}
     state.searchable.remove_all(variables)
     for number, variable in variables.items():
         del state.numbers[variable.identity]
         tables.variables[number] = NO_VARIABLE
     state.note_reshaped(list(variables))
+
+
+def _forget_records(state: State, names: set[str]) -> None:
+    """Forgets the records that have become no more than a name. Attempts are kept for good."""
+    for name in sorted(names - state.by_default_name.keys()):
+        for record in list(state.tables.runs.get(name, {}).values()):
+            if not record.seen and record.sites <= {state.tables.site}:
+                state.put_record(record.run, None)
+
+
+def _note_lapsed(tables: Tables, stream: Stream, project: str) -> None:
+    variables = [tables.variables[number].variable for number in stream.roster.variables.tolist()]
+    names = frozenset(name for variable in variables for name in variable.key)
+    bases, entries = (stream.begins[0], stream.ends[0]), (stream.born, stream.expired_at)
+    for run in (RunName(name, project) for name in stream.default_names):
+        was = tables.lapsed.get(run) or Lapsed(stream.key, frozenset(), stream.axes, bases, entries)
+        key = {name: value for name, value in stream.key.items() if was.key.get(name) == value}
+        tables.lapsed[run] = Lapsed(
+            key,
+            (names | was.other_keys).union(was.key).difference(key),
+            max(stream.axes, was.axes, key=len),
+            (min(bases[0], was.bases[0]), max(bases[1], was.bases[1])),
+            (min(entries[0], was.entries[0]), max(entries[1], was.entries[1])),
+        )
+
+
+def lapsed_since(
+    tables: Tables, entry: int, request: Request, may_see: Callable[[str], bool]
+) -> Iterator[dict[str, str]]:
+    """Yields the keys of forgotten simulations that the request may have had, as of that entry."""
+    low, high = request.base_bounds()
+    if request.streams and forgotten_names(tables.forgotten).isdisjoint(
+        map(name_hash, request.streams)
+    ):
+        return
+    for run, one in tables.lapsed.items():
+        was_there = one.entries[0] <= entry < one.entries[1] and may_see(run.project)
+        if was_there and one.bases[0] <= high and low <= one.bases[1]:
+            unknown = set(map(canonical_key, one.other_keys)) | {"param"}
+            keys = {name: asked for name, asked in request.keys.items() if name not in unknown}
+            (index := VariableIndex()).add(0, Variable(one.key, one.axes))
+            if index.match(replace(request, keys=keys, exact=False)):
+                yield {name: value for name, value in one.key.items() if name not in SOFT_KEYS}

@@ -7,6 +7,7 @@ from cubelake.catalog.records import Relabel
 from cubelake.catalog.rules import scheduling
 from cubelake.catalog.rules.relabelling import relabel
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known, Tables
 from cubelake.model.field import Variable
@@ -81,7 +82,8 @@ def _hold(state: State, stream: Stream, number: int, sequences: np.ndarray, is_n
 
 def _let_go(state: State, stream: Stream, number: int) -> None:
     """Takes the variable out of the stream. If no other has it, searches no longer find it."""
-    state.streams_of[number] = tuple(own for own in state.streams_of[number] if own is not stream)
+    others = (own for own in state.streams_of[number] if own is not stream)
+    state.streams_of[number] = Streams(others, state.spans)
     if not state.streams_of[number]:
         variable = state.tables.variables[number].variable
         state.searchable.remove_all({number: variable})

@@ -1,16 +1,19 @@
 """A simulation's log, as its subscribers hear it."""
 
-import functools
 from typing import Literal, NamedTuple
 
 import numpy as np
 
-from cubelake.catalog.simulations.numbering import LOG_ROW, ChangeKind, Logged, read_log
-from cubelake.catalog.state.stream import EXPIRED, Hiding, Stream, ranges_of
+from cubelake.catalog.simulations import epochs
+from cubelake.catalog.simulations.numbering import ChangeKind, Logged, read_log
+from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.catalog.state.tables import SimulationRow, Tables
-from cubelake.model.arrays import Flags, Ints
+from cubelake.catalog.state.veils import Hiding, ranges_of
+from cubelake.model.arrays import Ints
 from cubelake.model.field import SOFT_KEYS
-from cubelake.model.moments import Moment, Moments, time_key
+from cubelake.model.moments import Moment, time_key
+
+_LATEST = ChangeKind.STEP, ChangeKind.STEP_AGAIN
 
 
 class Change(NamedTuple):
@@ -24,6 +27,7 @@ class Change(NamedTuple):
     stream: Stream | None = None
     sequence: int = 0  # in the stream
     hiding: Hiding | None = None  # of a withdrawal
+    epoch: complex = 0  # that it was logged in
 
     @property
     def variables(self) -> frozenset[int] | None:
@@ -54,78 +58,32 @@ def read(tables: Tables, simulation: SimulationRow, numbers: Ints) -> list[Chang
     logged, source = dict[int, Logged](), {"source": simulation.name}
     for first, last in ranges_of(np.sort(numbers)):
         logged |= read_log(tables, simulation, first, last)
+    rows = epochs.rows_for(simulation, numbers)
     return [
-        _change(tables, number, logged[number])
+        _change(tables, number, logged[number], entry)._replace(epoch=epoch)
         if number in logged
         else Change(number, "step", source, None, expired=True)
-        for number in numbers.tolist()
+        for number, (_, entry, epoch) in zip(numbers.tolist(), rows.tolist(), strict=True)
     ]
 
 
-def _change(tables: Tables, number: int, logged: Logged) -> Change:
+def hiding_at(stream: Stream, sequence: int, entry: int) -> Hiding:
+    """What an entry did to a step. Before format 3 the entry was not kept: it is then 0."""
+    hidings = stream.hidings_made_by(entry) if entry else stream.hidings
+    return next(h for h in reversed(hidings) if h.kind != "reinstated" and h.has_step(sequence))
+
+
+def _change(tables: Tables, number: int, logged: Logged, entry: int) -> Change:
     kind, stream, sequence = logged
     key = _key_at(stream, moment := stream.moment(sequence))
     expired, hidden = stream.expiry(sequence) == EXPIRED, stream.is_hidden(None, sequence)
     if kind != ChangeKind.WITHDRAWAL:
-        name: Literal["step", "backfill"] = "step" if kind == ChangeKind.STEP else "backfill"
+        name: Literal["step", "backfill"] = "step" if kind in _LATEST else "backfill"
         return Change(number, name, key, moment, expired, hidden, None, stream, sequence)
-    hiding = next(one for one in reversed(stream.hidings) if one.has_step(sequence))
+    hiding = hiding_at(stream, sequence, entry)
     if hiding.variables:
         keys = [tables.variables[n].variable.key for n in sorted(hiding.variables)]
         names = [name for name in keys[0] if name not in SOFT_KEYS and all(name in k for k in keys)]
         key = {name: "/".join(dict.fromkeys(k[name] for k in keys)) for name in names} | key
     reason = hiding.reason
     return Change(number, "withdrawn", key, moment, expired, True, reason, stream, sequence, hiding)
-
-
-def last_withdrawal(simulation: SimulationRow) -> int:
-    rows = np.frombuffer(simulation.log, LOG_ROW)
-    rows = rows[rows["kind"] == ChangeKind.WITHDRAWAL]
-    return int((rows["number"] + rows["count"] - 1).max(initial=0))
-
-
-class WholeLog:
-    """The log as arrays, indexed by a change's number. Forgotten streams' changes are blank."""
-
-    def __init__(self, tables: Tables, simulation: SimulationRow) -> None:
-        size = simulation.last + 1
-        self.streams = [tables.streams.get(name) for name in simulation.streams]
-        self.place, self.sequence = np.full(size, -1), np.zeros(size, np.int64)
-        self.moments = Moments(np.zeros(size, np.int64), np.zeros(size, np.int64))
-        self.withdraws, self.whole = np.zeros(size, bool), np.zeros(size, bool)
-        for start, count, place, first, kind in np.frombuffer(simulation.log, LOG_ROW).tolist():
-            if stream := self.streams[place]:
-                own, steps = slice(start, start + count), np.arange(first, first + count)
-                self.place[own], self.sequence[own] = place, steps
-                moments = stream.moments(steps)
-                self.moments.base[own], self.moments.lead[own] = moments.base, moments.lead
-                if kind == ChangeKind.WITHDRAWAL:
-                    self.withdraws[own] = True
-                    self.whole[own] = ~np.isin(steps, stream.unhidden(None, steps))
-        self.saves = (self.place >= 0) & ~self.withdraws
-
-    @functools.cached_property
-    def _by_step(self) -> Ints:
-        """The changes between the first and last withdrawn moments, sorted by moment."""
-        bases, withdrawn = self.moments.base, self.moments.base[self.withdraws]
-        near = (bases >= withdrawn.min()) & (bases <= withdrawn.max())
-        known = np.flatnonzero(near & (self.place >= 0))
-        return known[np.lexsort((self.moments.lead[known], bases[known]))]
-
-    def previous(self) -> Ints:
-        """For each withdrawal, the number of the change before it with the same moment."""
-        return self._paired(self._by_step[1:], self._by_step[:-1])
-
-    def next_among(self, chosen: Flags) -> Ints:
-        """For each change, the first chosen withdrawal of its moment after it, or 0."""
-        if not chosen.any():
-            return np.zeros(len(chosen), np.int64)
-        order = self._by_step
-        places = np.flatnonzero(chosen[order])
-        later = places[np.searchsorted(places, np.arange(places[-1]), "right")]
-        return self._paired(order[: places[-1]], order[later])
-
-    def _paired(self, numbers: Ints, others: Ints) -> Ints:
-        paired, moments = np.zeros(len(self.place), np.int64), self.moments.sortable()
-        paired[numbers] = others * (moments[numbers] == moments[others])
-        return paired

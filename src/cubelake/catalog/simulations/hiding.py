@@ -1,130 +1,167 @@
-"""The rules by which fields leave answers: a withdrawal, or a restart that supersedes them.
+"""The rules by which fields leave answers, and by which withdrawn ones come back.
 
-Neither frees anything. Earlier snapshots read the fields until they expire.
+Hiding frees nothing by itself. Earlier snapshots read the fields until they expire.
 """
 
-import math
 from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from typing import Literal
 
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.records import FieldSelection, Restart, Withdraw
-from cubelake.catalog.rules import scheduling
-from cubelake.catalog.simulations import numbering, stamps
+from cubelake.catalog.eras import Mark
+from cubelake.catalog.simulations import epochs, numbering, stamps
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.stream import Hiding, Ranges, Stream, ranges_of, sequences_in
-from cubelake.catalog.state.tables import Restarted
-from cubelake.grib.naming.streams import run_name, simulation_name
-from cubelake.model.arrays import Ints, distinct, without
-from cubelake.model.field import GRID_FILE_KEY, Variable, key_text
-from cubelake.model.moments import Moment, Moments, time_key
+from cubelake.catalog.state.spans import HIDDEN
+from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.veils import (
+    KINDS,
+    SHOWN,
+    WITHDRAWN,
+    Hiding,
+    Ranges,
+    ranges_of,
+    sequences_in,
+)
+from cubelake.model.arrays import Flags, Ints, distinct, without
+from cubelake.model.moments import Moment, Moments
+from cubelake.simulations.record import FieldSelection, Withdrawal
 
-MEMBER_KEY = "number"
-
-
-def is_among(restart: Restart, variable: Variable) -> bool:
-    """Whether it is a variable of the simulation, and of the members, that began again."""
-    if restart.members is not None and variable.key.get(MEMBER_KEY) not in restart.members:
-        return False
-    return simulation_name(variable) == restart.name and GRID_FILE_KEY not in variable.key
-
-
-def end_of(run: int | None) -> tuple[float, float]:
-    return math.inf if run is None else run, math.inf
+NO_STEPS = np.zeros(0, np.int64)
+ByStream = list[tuple[Stream, list[FieldSelection]]]
 
 
-def supersedes(restart: Restart, variable: Variable, moment: Moment) -> bool:
-    """Whether the restart replaces this field at the restart's own site."""
-    reached = restart.start <= moment <= end_of(restart.run) and not restart.only_elsewhere
-    return reached and is_among(restart, variable)
-
-
-def is_known(state: State, restart: Restart) -> bool:
-    known = (one.restart for one in state.restarts_of.get(restart.name, ()))
-    return any((one.site, one.issued) == (restart.site, restart.issued) for one in known)
-
-
-def apply_restart(state: State, restart: Restart) -> bool:
-    """Hides what it replaces. If it comes late, steps saved since a later restart stay."""
-    if is_known(state, restart):
-        return False
-    known = [
-        one
-        for one in state.restarts_of[restart.name]
-        if (one.restart.run, one.restart.project) == (restart.run, restart.project)
+def obey(state: State, order: Withdrawal, epoch: complex) -> None:
+    """Carries out an order for this site, unless the site has since lost the history it names."""
+    if not state.has_passed(mark := Mark.parse(order.mark)):
+        return
+    if order.kind == "reinstated":
+        _reinstate(state, order.fields, mark.entry, epoch, order.stamp)
+        return
+    selections = [
+        FieldSelection(stream.name, ranges_of(steps), frozenset(alike))
+        for stream, alike, asked in groups_in(state, order.fields)
+        if len(steps := asked[~_changed_since(stream, alike[0], asked, SHOWN, mark.entry)])
     ]
-    rank = restart.issued, restart.site
-    later = [one.entry for one in known if (one.restart.issued, one.restart.site) > rank]
-    selections = []
-    axes: tuple[str, ...] = ("date", "time")
-    spared = restart.only_elsewhere and (not restart.entry or restart.site == state.tables.site)
-    for stream in () if spared else state.by_default_name.get(restart.name, ()):
-        if state.tables.simulations[stream.source].project != restart.project:
-            continue
-        steps = stream.steps_between(restart.start, end_of(restart.run))
-        steps = steps[steps <= stream.last_at(min(later) - 1)] if later else steps
-        if len(steps):
-            numbers, axes = stream.roster.variables.tolist(), stream.axes
-            among = [n for n in numbers if is_among(restart, state.tables.variables[n].variable)]
-            selections.append(FieldSelection(stream.name, ranges_of(steps), frozenset(among)))
-    reason = f"restarted at {restart.site} from {key_text(time_key(axes, *restart.start))}"
-    logged = _last_changes(state, restart)
-    replaced = _hide(state, selections, "superseded", reason)
-    if not later:
-        touched = sorted({number for one in selections for number in one.variables or ()})
-        scheduling.note_restart(state, touched, restart.start, end_of(restart.run)[0])
-    restart = replace(restart, entry=restart.entry or state.index)
-    state.tables.restarts.append(restarted := Restarted(restart, state.index, replaced, logged))
-    state.restarts_of[restart.name].append(restarted)
-    return True
+    hide(state, selections, order.kind, order.reason, epoch, order.stamp)
+    for stream, own in _by_stream(state, selections) if order.free_at else ():
+        steps = _steps_in(own)
+        stream.shorten(without(steps, stream.unhidden(None, steps)), order.free_at)
+        state.note_change(stream)
 
 
-def apply_withdrawal(state: State, record: Withdraw) -> None:
-    streams = state.tables.streams
-    selections = [one for one in record.selections if one.stream in streams]
-    sources = (state.tables.simulations[streams[one.stream].source] for one in selections)
-    before = {simulation.name: simulation.last for simulation in sources}
-    _hide(state, selections, "withdrawn", record.reason)
-    for name, last in before.items():
-        stamps.stamp(state, name, last, record.at)
-
-
-def _last_changes(state: State, restart: Restart) -> dict[str, int]:
-    """The last change of each simulation concerned. Other forecast runs are left out."""
-    own = restart.name if restart.run is None else run_name(restart.name, restart.run)
-    names = (stream.source for stream in state.by_default_name.get(restart.name, ()))
-    return {
-        name: state.tables.simulations[name].last
-        for name in names
-        if name == own or restart.run is None or not name.startswith(restart.name + "_")
-    }
-
-
-def _hide(
+def hide(
     state: State,
-    selections: list[FieldSelection],
+    selections: Iterable[FieldSelection],
     kind: Literal["withdrawn", "superseded"],
     reason: str,
+    epoch: complex = 0,
+    at: float = 0.0,
 ) -> Moment | None:
     """Hides the fields and logs that. Returns the latest step that lost a field."""
-    hidden: defaultdict[str, list[tuple[Stream, Ints]]] = defaultdict(list)
-    by_stream: defaultdict[str, list[FieldSelection]] = defaultdict(list)
-    for selection in selections:
-        by_stream[selection.stream].append(selection)
-    for name, own in by_stream.items():
-        stream = state.tables.streams[name]
+    hidden: defaultdict[str, numbering.Steps] = defaultdict(list)
+    for stream, own in _by_stream(state, selections):
         rivalled = _rivalled(state, stream) if kind == "withdrawn" else ()
-        if hidings := _hidings(stream, own, Hiding((), None, state.index, kind, reason, rivalled)):
-            stream.hidings += hidings
-            steps = distinct(np.concatenate([sequences_in(one.steps) for one in hidings]))
-            hidden[stream.simulation].append((stream, steps))
+        blank = Hiding((), None, state.index, kind, reason, rivalled)
+        final = _for_good(stream, own, blank) if state.tables.format >= 3 else ()
+        hidings = _hidings(stream, own, blank)
+        if final or hidings:
+            stream.hide(final + hidings)
             state.note_change(stream)
-    for name, steps_by_stream in hidden.items():
-        numbering.log_hidden(state, name, steps_by_stream)
+        if hidings:
+            hidden[stream.simulation].append((stream, _steps_in(hidings)))
+    for name, steps in hidden.items():
+        last = _begin_changes(state, name, epoch)
+        numbering.log_hidden(state, name, steps)
+        stamps.stamp(state, name, last, at)
     ends = (stream.moment(int(steps[-1])) for own in hidden.values() for stream, steps in own)
     return max(ends, default=None)
+
+
+def groups_in(
+    state: State, selections: Iterable[FieldSelection]
+) -> Iterator[tuple[Stream, list[int], Ints]]:
+    """Yields each stream with some of its selected variables, and the steps that those all have."""
+    for stream, own in _by_stream(state, selections):
+        for selection in own:
+            asked = sequences_in(selection.steps)
+            for alike in stream.alike(sorted(_variables_in(stream, selection))):
+                yield stream, alike, stream.steps_of(alike[0], asked)
+
+
+def reinstatable(state: State, selection: FieldSelection, entry: int) -> list[FieldSelection]:
+    """Returns the live fields that were withdrawn by that entry, and whose keys are still free."""
+    free: defaultdict[Ranges, list[int]] = defaultdict(list)
+    for stream, alike, steps in groups_in(state, [selection]):
+        withdrawn = stream.veil_codes(alike[0], steps) % KINDS == WITHDRAWN
+        withdrawn &= ~_changed_since(stream, alike[0], steps, WITHDRAWN, entry)
+        if len(steps := steps[withdrawn & stream.are_live(steps)]):
+            times = stream.moments(steps)
+            for variable in alike:
+                free[ranges_of(steps[~_are_saved(state, variable, times)])].append(variable)
+    return [FieldSelection(selection.stream, s, frozenset(own)) for s, own in free.items() if s]
+
+
+def _reinstate(
+    state: State, selections: Iterable[FieldSelection], entry: int, epoch: complex, at: float
+) -> None:
+    """Takes the selections in turn, so that the first to name a key has it."""
+    shown: defaultdict[str, list[FieldSelection]] = defaultdict(list)
+    for selection in selections:
+        for own in reinstatable(state, selection, entry):
+            stream = state.tables.streams[own.stream]
+            stream.hide((Hiding(own.steps, own.variables, state.index, "reinstated", ""),))
+            stream.restore_expiries(sequences_in(own.steps))
+            state.note_change(stream)
+            state.note_new_steps()
+            shown[stream.simulation].append(own)
+    for name, some in shown.items():
+        last = _begin_changes(state, name, epoch)
+        steps = [(stream, _steps_in(own)) for stream, own in _by_stream(state, some)]
+        numbering.log_reinstated(state, name, steps)
+        stamps.stamp(state, name, last, at)
+
+
+def _begin_changes(state: State, name: str, epoch: complex) -> int:
+    """Notes that this entry makes the simulation's next changes. Returns its last one so far."""
+    simulation = state.tables.simulations[name]
+    if state.tables.format >= 3:
+        state.put_simulation(name, epochs.begin(simulation, epoch, state.index))
+    return simulation.last
+
+
+def _are_saved(state: State, variable: int, moments: Moments) -> Flags:
+    (first,), (last,) = moments[:1].pairs(), moments[-1:].pairs()
+    saved = np.zeros(len(moments), bool)
+    for stream in state.streams_of[variable].reaching(first, last, HIDDEN):
+        own = stream.readable(variable, stream.steps_between(first, last))
+        saved |= np.isin(moments.sortable(), stream.moments(own).sortable())
+    return saved
+
+
+def _changed_since(stream: Stream, variable: int, steps: Ints, kind: int, entry: int) -> Flags:
+    """Returns which of these fields came to be shown, or withdrawn, after that entry."""
+    codes = stream.veil_codes(variable, steps)
+    return (codes % KINDS == kind) & (codes // KINDS > stream.count_hidings_by(entry))
+
+
+def _by_stream(state: State, selections: Iterable[FieldSelection]) -> ByStream:
+    grouped: defaultdict[str, list[FieldSelection]] = defaultdict(list)
+    for selection in selections:
+        grouped[selection.stream].append(selection)
+    streams = state.tables.streams
+    return [(streams[name], own) for name, own in grouped.items() if name in streams]
+
+
+def _variables_in(stream: Stream, selection: FieldSelection) -> frozenset[int]:
+    if selection.variables is None:
+        return frozenset(stream.roster.variables.tolist())
+    return selection.variables
+
+
+def _steps_in(some: Iterable[FieldSelection | Hiding]) -> Ints:
+    return distinct(np.concatenate([NO_STEPS, *(sequences_in(one.steps) for one in some)]))
 
 
 def _rivalled(state: State, stream: Stream) -> Ranges:
@@ -134,22 +171,36 @@ def _rivalled(state: State, stream: Stream) -> Ranges:
 
 
 def _hidings(stream: Stream, selections: list[FieldSelection], blank: Hiding) -> tuple[Hiding, ...]:
-    """The hidings that take out those of the selected fields which can still be read.
+    """Returns the hidings that take out those of the selected fields which can still be read.
 
     Steps that are left with no field get one that names no variables, and so hides them whole.
     """
-    everything, none = stream.roster.variables.tolist(), np.zeros(0, np.int64)
     partial = []
     for selection in selections:
-        chosen = frozenset(everything) if selection.variables is None else selection.variables
-        asked = sequences_in(selection.steps)
+        chosen, asked = _variables_in(stream, selection), sequences_in(selection.steps)
         shown = [stream.readable(alike[0], asked) for alike in stream.alike(chosen)]
-        partial.append((distinct(np.concatenate([none, *shown])), chosen))
-    steps = distinct(np.concatenate([own for own, _ in partial]))
-    tried = [replace(blank, steps=ranges_of(own), variables=chosen) for own, chosen in partial]
-    after = replace(stream, hidings=(*stream.hidings, *tried))
-    left = [after.readable(alike[0], steps) for alike in after.alike(everything)]
-    whole = without(steps, np.concatenate([none, *left]))
-    rest = [(without(own, whole), chosen) for own, chosen in partial]
+        if len(own := distinct(np.concatenate([NO_STEPS, *shown]))):
+            partial.append(replace(blank, steps=ranges_of(own), variables=chosen))
+    steps, after = _steps_in(partial), replace(stream)
+    after.hide(tuple(partial))
+    groups = after.alike(after.roster.variables.tolist())
+    left = np.concatenate([NO_STEPS, *(after.readable(alike[0], steps) for alike in groups)])
+    whole = without(steps, left)
+    rest = [(without(sequences_in(one.steps), whole), one.variables) for one in partial]
     kinds = [(whole, None), *rest]
     return tuple(replace(blank, steps=ranges_of(s), variables=v) for s, v in kinds if len(s))
+
+
+def _for_good(
+    stream: Stream, selections: list[FieldSelection], blank: Hiding
+) -> tuple[Hiding, ...]:
+    """Returns the hidings that supersede withdrawn fields, which can then not be reinstated."""
+    hidings = []
+    for selection in selections if blank.kind == "superseded" and stream.veils else ():
+        asked, chosen = sequences_in(selection.steps), _variables_in(stream, selection)
+        groups: list[frozenset[int] | None] = [*map(frozenset, stream.alike(chosen))]
+        for group in groups + [None] * (len(chosen) == len(stream.roster.variables)):
+            codes = stream.veil_codes(min(group) if group else None, asked)
+            if len(steps := asked[codes % KINDS == WITHDRAWN]):
+                hidings.append(replace(blank, steps=ranges_of(steps), variables=group))
+    return tuple(hidings)

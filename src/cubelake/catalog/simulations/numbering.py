@@ -5,7 +5,6 @@ Users see none of that. They see the log: rows of consecutive changes that are c
 one stream. A run that was written in order has one row.
 """
 
-import math
 import re
 import struct
 from collections.abc import Iterable
@@ -17,6 +16,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.spans import ALL_TIME, HIDDEN, NO_STREAMS, Bound, Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import SimulationRow, Tables
 from cubelake.grib.naming.streams import simulation_name
@@ -27,8 +27,9 @@ from cubelake.model.moments import Moment
 # The first change's number, how many there are, the stream's place, and its first sequence.
 LOG_ROW = np.dtype([(name, "<i4") for name in ("number", "count", "place", "sequence", "kind")])
 ONE_ROW = struct.Struct("<5i")  # the same, one at a time
-ALL_TIME = (-math.inf, 0), (math.inf, 0)
 _SIDE_STREAM = re.compile(r"(.+)\.side[1-9][0-9]*", re.DOTALL)
+
+Steps = list[tuple[Stream, Ints]]
 
 
 class ChangeKind(IntEnum):
@@ -36,6 +37,8 @@ class ChangeKind(IntEnum):
     BACKFILL = 1
     ADDITION = 2  # of variables to a step that was there
     WITHDRAWAL = 3
+    STEP_AGAIN = 4  # reinstated, and later than every other
+    BACKFILL_AGAIN = 5
 
 
 class Logged(NamedTuple):
@@ -48,12 +51,12 @@ def side_stream_name(simulation: str, number: int) -> str:
     return f"{simulation}.side{number}"
 
 
-def streams_of(tables: Tables, simulation: SimulationRow) -> list[Stream]:
-    return [tables.streams[name] for name in simulation.streams if name]
-
-
-def is_terminated(tables: Tables, simulation: SimulationRow) -> bool:
-    return any(stream.terminated for stream in streams_of(tables, simulation))
+def streams_of(state: State, simulation: str) -> Streams:
+    """Before format 2, and by a side stream's own name, a stream is a simulation by itself."""
+    if streams := state.by_simulation.get(simulation):
+        return streams
+    stream = state.tables.streams.get(simulation)
+    return Streams([stream]) if stream else NO_STREAMS
 
 
 def of_one_stream(stream: Stream) -> SimulationRow:
@@ -62,49 +65,26 @@ def of_one_stream(stream: Stream) -> SimulationRow:
     return SimulationRow(stream.name, (stream.name,), stream.last, stream.ends, log)
 
 
-def owner_of(tables: Tables, stream: str) -> str:
+def owner_of(state: State, stream: str) -> str:
     """The simulation that a new stream belongs to. A terminated one takes no more."""
     side = _SIDE_STREAM.fullmatch(stream)
-    parent = tables.simulations.get(side[1]) if side else None
-    return parent.name if parent and not is_terminated(tables, parent) else stream
+    parent = state.by_simulation.get(side[1]) if side else None
+    return side[1] if side and parent and not parent.any_terminated else stream
 
 
 def enter(state: State, stream: Stream, numbers_used: int = 0) -> None:
     """Adds a stream to its simulation, when it is new or the site takes up format 2."""
-    stream.simulation = name = owner_of(state.tables, stream.name)
+    stream.simulation = name = owner_of(state, stream.name)
     simulation = state.tables.simulations.get(name) or SimulationRow(name, last=numbers_used)
     state.put_simulation(name, replace(simulation, streams=(*simulation.streams, stream.name)))
+    state.file_under(state.by_simulation, name, stream)
 
 
 def learn_names(state: State, stream: Stream, variables: Iterable[Variable]) -> None:
     names = {simulation_name(one) for one in variables if GRID_FILE_KEY not in one.key}
     for name in sorted(names.difference(stream.default_names)):
         stream.default_names += (intern(name),)
-        state.by_default_name[name].append(stream)
-
-
-def begin(state: State) -> None:
-    """Gives format 1's streams their logs. The steps of side streams become backfills."""
-    tables, samples = state.tables, {}
-    for stream in sorted(tables.streams.values(), key=lambda one: (len(one.name), one.name)):
-        if stream.roster not in samples:
-            variables = (tables.variables[n].variable for n in stream.roster.variables.tolist())
-            samples[stream.roster] = {simulation_name(one): one for one in variables}.values()
-        learn_names(state, stream, samples[stream.roster])
-        enter(state, stream)
-        simulation = tables.simulations[stream.simulation]
-        kind = ChangeKind.BACKFILL if simulation.last else ChangeKind.STEP
-        row = ONE_ROW.pack(simulation.last + 1, stream.last, len(simulation.streams) - 1, 1, kind)
-        grown = replace(
-            simulation,
-            last=simulation.last + stream.last,
-            head=max(simulation.head or stream.ends, stream.ends),
-            log=simulation.log + row,
-        )
-        state.put_simulation(grown.name, grown)
-        if simulation.last:
-            state.note_change(stream)
-        share_expiry(state, stream, np.arange(stream.first_kept, stream.last + 1))
+        state.file_under(state.by_default_name, name, stream)
 
 
 def log_saved(state: State, name: str, steps: list[tuple[Moment, Stream, int]]) -> None:
@@ -112,7 +92,7 @@ def log_saved(state: State, name: str, steps: list[tuple[Moment, Stream, int]]) 
     simulation = state.tables.simulations[name]
     head, changes = simulation.head, []
     steps.sort(key=lambda step: step[0])
-    siblings = _reaching(streams_of(state.tables, simulation), steps[0][0], steps[-1][0])
+    siblings = streams_of(state, name).reaching(steps[0][0], steps[-1][0], HIDDEN)
     for moment, stream, sequence in steps:
         if head is None or moment > head:
             head, kind = moment, ChangeKind.STEP
@@ -123,18 +103,37 @@ def log_saved(state: State, name: str, steps: list[tuple[Moment, Stream, int]]) 
     state.put_simulation(name, replace(_with_changes(simulation, changes), head=head))
 
 
-def log_hidden(state: State, name: str, steps: list[tuple[Stream, Ints]]) -> None:
+def log_hidden(state: State, name: str, steps: Steps) -> None:
     """Logs one withdrawal for each moment, however many streams held it."""
-    simulation = state.tables.simulations[name]
+    simulation, streams = state.tables.simulations[name], streams_of(state, name)
     by_moment: dict[Moment, Logged] = {}
-    for stream, sequences in steps:
-        pairs = zip(stream.moments(sequences).pairs(), sequences.tolist(), strict=True)
-        for moment, sequence in pairs:
-            by_moment.setdefault(moment, Logged(ChangeKind.WITHDRAWAL, stream, sequence))
-    if not is_terminated(state.tables, simulation):
-        simulation = _with_changes(simulation, [by_moment[one] for one in sorted(by_moment)])
-    head = latest_step(streams_of(state.tables, simulation), *ALL_TIME)
+    for moment, stream, sequence in _in_time_order(steps):
+        by_moment.setdefault(moment, Logged(ChangeKind.WITHDRAWAL, stream, sequence))
+    if not streams.any_terminated:
+        simulation = _with_changes(simulation, list(by_moment.values()))
+    state.put_simulation(name, replace(simulation, head=latest_step(streams, *ALL_TIME)))
+
+
+def log_reinstated(state: State, name: str, steps: Steps) -> None:
+    simulation = state.tables.simulations[name]
+    head, changes = simulation.head, []
+    for moment, stream, sequence in _in_time_order(steps):
+        is_latest = head is None or moment > head
+        head = moment if is_latest else head
+        kind = ChangeKind.STEP_AGAIN if is_latest else ChangeKind.BACKFILL_AGAIN
+        changes.append(Logged(kind, stream, sequence))
+    if not streams_of(state, name).any_terminated:
+        simulation = _with_changes(simulation, changes)
     state.put_simulation(name, replace(simulation, head=head))
+
+
+def _in_time_order(steps: Steps) -> list[tuple[Moment, Stream, int]]:
+    each = (
+        (moment, stream, sequence)
+        for stream, own in steps
+        for moment, sequence in zip(stream.moments(own).pairs(), own.tolist(), strict=True)
+    )
+    return sorted(each, key=lambda step: step[0])
 
 
 def has_step(streams: Iterable[Stream], moment: Moment) -> bool:
@@ -143,27 +142,28 @@ def has_step(streams: Iterable[Stream], moment: Moment) -> bool:
     return any(at and s.expiry(at) and not s.is_hidden(None, at) for s, at in found)
 
 
-def latest_step(
-    streams: Iterable[Stream], first: tuple[float, float], last: tuple[float, float]
-) -> Moment | None:
+def latest_step(streams: Streams, first: Bound, last: Bound) -> Moment | None:
     """The latest step between two moments that is not hidden. It may have expired."""
-    ends = []
-    for stream in _reaching(streams, first, last):
-        if not stream.hidings and stream.ends <= last:
-            ends.append(stream.ends)
-        elif len(shown := stream.unhidden(None, stream.steps_between(first, last))):
-            ends.append(stream.moment(int(shown[-1])))
-    return max(ends, default=None)
+    latest = None
+    for stream in streams.latest_first(first, last):
+        if latest and stream.ends <= latest:
+            break
+        if stream.ends <= last and not stream.is_hidden(None, stream.last):
+            return stream.ends
+        if len(shown := stream.unhidden(None, stream.steps_between(first, last))):
+            own = stream.moment(int(shown[-1]))
+            latest = max(latest or own, own)
+    return latest
 
 
 def share_expiry(state: State, stream: Stream, sequences: Ints) -> None:
     """Every stream's part of these steps gets the latest of their expiries."""
-    simulation = state.tables.simulations[stream.simulation]
-    if len(simulation.streams) < 2 or not len(sequences := stream.readable(None, sequences)):
+    streams = streams_of(state, stream.simulation)
+    if len(streams) < 2 or not len(sequences := stream.readable(None, sequences)):
         return
     ends = stream.moment(int(sequences[0])), stream.moment(int(sequences[-1]))
     moments, latest, parts = stream.moments(sequences).sortable(), np.zeros(len(sequences)), []
-    for other in _reaching(streams_of(state.tables, simulation), *ends):
+    for other in streams.reaching(*ends, HIDDEN):
         own = other.readable(None, other.steps_between(*ends))
         _, at, among = np.intersect1d(moments, other.moments(own).sortable(), True, True)
         expiries = other.expiry_array()[own[among] - other.first_kept]
@@ -175,14 +175,25 @@ def share_expiry(state: State, stream: Stream, sequences: Ints) -> None:
             state.note_change(other)
 
 
+def log_rows(simulation: SimulationRow, first: int, last: int) -> list[list[int]]:
+    """The rows of the log, cut to the changes `first` to `last`."""
+    rows = np.frombuffer(simulation.log, "<i4").reshape(-1, ONE_ROW.size // 4)
+    start, stop = np.searchsorted(rows[:, 0], [first, last], "right")
+    cut = []
+    for number, count, place, sequence, kind in rows[max(start - 1, 0) : stop].tolist():
+        skipped = max(first - number, 0)
+        if (count := min(count, last + 1 - number) - skipped) > 0:
+            cut.append([number + skipped, count, place, sequence + skipped, kind])
+    return cut
+
+
 def read_log(tables: Tables, simulation: SimulationRow, first: int, last: int) -> dict[int, Logged]:
     """The changes `first` to `last`, by number. Those of forgotten streams are left out."""
-    rows, changes = np.frombuffer(simulation.log, LOG_ROW), {}
-    rows = rows[(rows["number"] <= last) & (rows["number"] + rows["count"] > first)]
-    for start, count, place, sequence, kind in rows.tolist():
+    changes = {}
+    for number, count, place, sequence, kind in log_rows(simulation, first, last):
         if stream := tables.streams.get(simulation.streams[place]):
-            for number in range(max(first, start), min(last + 1, start + count)):
-                changes[number] = Logged(ChangeKind(kind), stream, sequence + number - start)
+            for more in range(count):
+                changes[number + more] = Logged(ChangeKind(kind), stream, sequence + more)
     return changes
 
 
@@ -190,21 +201,16 @@ def numbers_of(simulation: SimulationRow, stream: str, sequences: Ints) -> Ints:
     """The numbers of the changes that saved these steps of one of its streams."""
     rows = np.frombuffer(simulation.log, LOG_ROW)
     place = simulation.streams.index(stream)
-    rows = rows[(rows["place"] == place) & (rows["kind"] != ChangeKind.WITHDRAWAL)]
-    rows = rows[np.searchsorted(rows["sequence"], sequences, "right") - 1]
+    own = np.flatnonzero((rows["place"] == place) & (rows["kind"] < ChangeKind.WITHDRAWAL))
+    rows = rows[own[np.searchsorted(rows["sequence"][own], sequences, "right") - 1]]
     return rows["number"] + sequences - rows["sequence"]
-
-
-def _reaching(
-    streams: Iterable[Stream], first: tuple[float, float], last: tuple[float, float]
-) -> list[Stream]:
-    return [stream for stream in streams if stream.begins <= last and first <= stream.ends]
 
 
 def _with_changes(simulation: SimulationRow, changes: list[Logged]) -> SimulationRow:
     """A change lengthens the log's last row if it continues it, and else begins a new one."""
     log = bytearray(simulation.log)
-    places = {name: place for place, name in enumerate(simulation.streams)}
+    names = {change.stream.name for change in changes}
+    places = {name: simulation.streams.index(name) for name in names}
     for number, (kind, stream, sequence) in enumerate(changes, simulation.last + 1):
         place = places[stream.name]
         if log:

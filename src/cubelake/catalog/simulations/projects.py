@@ -5,16 +5,19 @@ from msgspec.structs import replace
 from cubelake.catalog.records import AcceptGridFile, Owner, Ownership
 from cubelake.catalog.simulations import numbering
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.tables import Tables
+from cubelake.catalog.state.spans import NO_STREAMS
+from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.tables import SimulationRow, Tables
+from cubelake.simulations.record import RunName, RunRecord
 
 SCOPES_KEPT = 256
 
 
-def owner_by_name(tables: Tables, stream: str) -> Owner | None:
+def owner_by_name(state: State, stream: str) -> Owner | None:
     """The owner of the simulation that steps saved under that name would join."""
-    known = tables.streams.get(stream)
-    name = known.source if known else numbering.owner_of(tables, stream)
-    simulation = tables.simulations.get(name)
+    known = state.tables.streams.get(stream)
+    name = known.source if known else numbering.owner_of(state, stream)
+    simulation = state.tables.simulations.get(name)
     return Owner(simulation.project, simulation.published) if simulation else None
 
 
@@ -26,8 +29,7 @@ def project_by_keys(state: State, default_name: str) -> str | None:
 
 def use(state: State, project: str) -> int:
     """Bytes of GRIB that have not expired. Withdrawn and superseded fields take room till then."""
-    own = (state.tables.simulations[name] for name in state.by_project.get(project, ()))
-    return sum(s.live_bytes for one in own for s in numbering.streams_of(state.tables, one))
+    return sum(state.by_simulation[name].live_bytes for name in state.by_project.get(project, ()))
 
 
 def has_room(state: State, project: str, more: int) -> bool:
@@ -38,7 +40,7 @@ def has_room(state: State, project: str, more: int) -> bool:
 def allows(state: State, ownership: Ownership, streams: list[str]) -> bool:
     """Whether the owners and quotas that a commit's proposer saw still hold."""
     for stream in streams:
-        owner = owner_by_name(state.tables, stream)
+        owner = owner_by_name(state, stream)
         if owner and owner.project != ownership.of_stream(stream).project:
             return False
     claims, charges = ownership.by_keys.items(), ownership.charges.items()
@@ -47,21 +49,40 @@ def allows(state: State, ownership: Ownership, streams: list[str]) -> bool:
     )
 
 
-def give(state: State, name: str, owner: Owner) -> None:
-    """Sets the project of a simulation that has just begun."""
-    simulation = state.tables.simulations[name]
+def give(state: State, stream: Stream, owner: Owner) -> None:
+    """Sets the project of a stream's simulation, if that has just begun."""
+    simulation = state.tables.simulations[stream.simulation]
     if owner.project and not simulation.project:
-        given = replace(simulation, project=owner.project, published=owner.published)
-        state.put_simulation(name, given)
+        records = (
+            state.tables.runs.get(name, {}).get(owner.project) for name in stream.default_names
+        )
+        shown = owner.published or any(one and simulation.name in one.published for one in records)
+        given = replace(simulation, project=owner.project, published=shown)
+        state.put_simulation(simulation.name, given)
 
 
-def publish(state: State, names: list[str]) -> None:
-    tables = state.tables
-    for simulation in filter(None, map(tables.simulations.get, names)):
-        state.put_simulation(simulation.name, replace(simulation, published=True))
-        for stream in numbering.streams_of(tables, simulation):
-            state.note_change(stream)
-            state.note_reshaped(stream.roster.variables)
+def publish(state: State, names: list[str], project: str | None = None) -> None:
+    """Publishes those of the simulations that are of that project, or of any."""
+    for simulation in filter(None, map(state.tables.simulations.get, names)):
+        if project in (None, simulation.project):
+            _change_owner(state, replace(simulation, published=True))
+
+
+def reassign(state: State, doubtful: RunName, record: RunRecord) -> None:
+    """Gives the simulations that were saved in doubt to the record's project."""
+    for name in sorted(state.by_default_name.get(doubtful.name, NO_STREAMS).sources):
+        if (simulation := state.tables.simulations[name]).project == doubtful.project:
+            project, shown = record.run.project, name in record.published
+            _change_owner(state, replace(simulation, project=project, published=shown))
+
+
+def _change_owner(state: State, simulation: SimulationRow) -> None:
+    state.put_simulation(simulation.name, simulation)
+    streams = numbering.streams_of(state, simulation.name)
+    for stream in streams:
+        state.note_change(stream)
+    for stream in streams.of_each_shape():
+        state.note_reshaped(stream.roster.variables)
 
 
 def set_quota(tables: Tables, project: str, most: int | None) -> None:
@@ -84,8 +105,7 @@ def variables_behind(state: State, closed: frozenset[str]) -> frozenset[int]:
         if len(state.scoped) >= SCOPES_KEPT:
             state.scoped = {}
         names = {name for project in closed for name in state.unpublished[project]}
-        own = (state.tables.simulations[name] for name in names)
-        rosters = {s.roster for one in own for s in numbering.streams_of(state.tables, one)}
+        rosters = {s.roster for name in names for s in state.by_simulation[name].of_each_shape()}
         numbers = {number for roster in rosters for number in roster.variables.tolist()}
-        state.scoped[closed] = frozenset(state.held_only_by(numbers, lambda s: s.source in names))
+        state.scoped[closed] = frozenset(state.held_only_by(numbers, names.__contains__))
     return state.scoped[closed]

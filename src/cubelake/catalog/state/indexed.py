@@ -13,6 +13,7 @@ from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.extents import AT, IN_COLUMN, IN_VOLUME, LENGTH, sequences_of
 from cubelake.catalog.state.ranking import Ranking
 from cubelake.catalog.state.roster import Roster
+from cubelake.catalog.state.spans import HIDDEN, NO_STREAMS, Spans, Streams
 from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.catalog.state.tables import (
     VARIABLES_A_PAGE,
@@ -22,6 +23,7 @@ from cubelake.catalog.state.tables import (
     Volume,
     Writer,
 )
+from cubelake.catalog.state.veils import drawn
 from cubelake.model.arrays import Ints, aranges
 from cubelake.model.field import Identity, Variable
 from cubelake.model.moments import Moment
@@ -30,7 +32,6 @@ from cubelake.node.calls import Vitals, digest_volumes
 from cubelake.query import VariableIndex
 from cubelake.simulations.record import RunName, RunRecord
 
-Streams = tuple[Stream, ...]
 REMEMBERED_MOMENTS = 1000
 
 
@@ -59,15 +60,21 @@ class State:
         self.searchable = VariableIndex()
         self.streams_of: list[Streams] = []  # by variable; equal ones are mostly one object
         self._key_pairs: dict[tuple[str, str], tuple[str, str]] = {}
-        self._steps_at: dict[tuple[int, Moment], list[tuple[Stream, int]]] = {}
+        self._steps_at: dict[tuple[int, Moment, int], list[tuple[Stream, int]]] = {}
         for known in tables.variables:
             self.index_variable(known.variable)
         self.searchable.add_all({n: k.variable for n, k in enumerate(tables.variables) if k.latest})
-        self._index_streams()
-        self.by_default_name: defaultdict[str, list[Stream]] = defaultdict(list)
-        for stream in streams:
-            for name in stream.default_names:
-                self.by_default_name[name].append(stream)
+        self.spans = Spans()
+        for _, name in self.by_change.above(-1):
+            if (stream := tables.streams[name]).hidings and not stream.veils:
+                stream.veils = drawn((), stream.hidings, 0)
+            self.spans.note(stream)
+        self.index_streams()
+        self.by_default_name = self._grouped((n, s) for s in streams for n in s.default_names)
+        rows = tables.simulations.values()
+        self.by_simulation = self._grouped(
+            (row.name, tables.streams[name]) for row in rows for name in row.streams if name
+        )
         self.restarts_of: defaultdict[str, list[Restarted]] = defaultdict(list)  # by default name
         for restarted in tables.restarts:
             self.restarts_of[restarted.restart.name].append(restarted)
@@ -116,25 +123,28 @@ class State:
         shared = (*map(self._key_pairs.setdefault, pairs, pairs),)
         if variable.key:  # or else it was forgotten
             self.numbers[shared, axes] = len(self.streams_of)
-        self.streams_of.append(())
+        self.streams_of.append(NO_STREAMS)
 
     def streams_holding(self, variables: Iterable[int]) -> list[Stream]:
         """The streams that hold any of the variables, each once."""
         groups = {id(group): group for group in map(self.streams_of.__getitem__, variables)}
         return list({s.name: s for group in groups.values() for s in group}.values())
 
-    def held_only_by(self, variables: Iterable[int], test: Callable[[Stream], bool]) -> list[int]:
-        """Those of the variables whose streams all pass the test."""
+    def held_only_by(self, variables: Iterable[int], test: Callable[[str], bool]) -> list[int]:
+        """Those of the variables whose simulations all pass the test."""
         passes: dict[int, bool] = {}
         held = [(variable, self.streams_of[variable]) for variable in variables]
         for _, streams in held:
             if id(streams) not in passes:
-                passes[id(streams)] = all(map(test, streams))
+                passes[id(streams)] = all(map(test, streams.sources))
         return [variable for variable, streams in held if passes[id(streams)]]
 
-    def add_streams(self, streams: Streams, variables: Iterable[int]) -> None:
+    def file_under(self, index: dict[str, Streams], name: str, stream: Stream) -> None:
+        index[name] = index.get(name, NO_STREAMS).plus([stream], self.spans)
+
+    def add_streams(self, streams: Iterable[Stream], variables: Iterable[int]) -> None:
         """Notes that these streams now hold these variables."""
-        self._regroup(variables, lambda before: before + streams)
+        self._regroup(variables, lambda before: before.plus(streams, self.spans))
 
     def remove_streams(self, streams: list[Stream]) -> list[int]:
         """Forgets them. Returns the variables that no stream holds any more."""
@@ -142,13 +152,20 @@ class State:
         for name in names:
             del self.tables.streams[name]
             self.by_change.put(name, None)
-        for default in {name for stream in streams for name in stream.default_names}:
-            kept = [s for s in self.by_default_name.pop(default) if s.name not in names]
-            if kept:
-                self.by_default_name[default] = kept
+
+        def others(before: Streams) -> Streams:
+            return Streams((one for one in before if one.name not in names), self.spans)
+
+        defaults = {name for stream in streams for name in stream.default_names}
+        sources = {stream.simulation for stream in streams}
+        for index, keys in (self.by_default_name, defaults), (self.by_simulation, sources):
+            for key in keys:
+                if kept := others(index.pop(key)):
+                    index[key] = kept
         rosters = {stream.roster for stream in streams}
         variables = sorted({number for roster in rosters for number in roster.variables.tolist()})
-        self._regroup(variables, lambda before: tuple(s for s in before if s.name not in names))
+        self._regroup(variables, others)
+        self.spans.forget(names)
         self._steps_at.clear()
         self._key_pairs.clear()
         return [variable for variable in variables if not self.streams_of[variable]]
@@ -188,6 +205,7 @@ class State:
 
     def note_change(self, stream: Stream) -> None:
         stream.changed = self.index
+        self.spans.note(stream)
         self.by_change.put(stream.name, self.index)
         self.live_streams.put(stream.name, stream.next_expiry if stream.expiries else None)
 
@@ -236,7 +254,7 @@ class State:
         latest = self.tables.variables[variable].latest
         if latest is None or moment > latest:
             return None
-        for stream, sequence in self._steps(self.streams_of[variable], moment):
+        for stream, sequence in self._steps(self.streams_of[variable], moment, as_of is None):
             then = stream if as_of is None else stream.as_of(as_of)
             readable = sequence <= then.last and then.expiry(sequence) != EXPIRED
             address = readable and stream.address(variable, sequence)
@@ -276,18 +294,26 @@ class State:
         packed = b"".join(part.fields for step in steps for part in step.parts.values())
         return np.frombuffer(packed, STAGED_FIELD)
 
-    def _steps(self, streams: Streams, moment: Moment) -> list[tuple[Stream, int]]:
+    def _steps(self, streams: Streams, moment: Moment, now: bool) -> list[tuple[Stream, int]]:
         """The streams' steps at a moment. Cached, as all of a step's variables ask alike."""
-        steps = self._steps_at.get((id(streams), moment))
+        flags = HIDDEN * now
+        steps = self._steps_at.get((id(streams), moment, flags))
         if steps is None:
             if len(self._steps_at) >= REMEMBERED_MOMENTS:
                 self._steps_at.clear()
-            near = [stream for stream in streams if stream.begins <= moment <= stream.ends]
+            near = streams.reaching(moment, moment, flags)
             steps = [(stream, sequence) for stream in near if (sequence := stream.find(moment))]
-            self._steps_at[id(streams), moment] = steps
+            self._steps_at[id(streams), moment, flags] = steps
         return steps
 
-    def _index_streams(self) -> None:
+    def _grouped(self, pairs: Iterable[tuple[str, Stream]]) -> dict[str, Streams]:
+        groups: defaultdict[str, list[Stream]] = defaultdict(list)
+        for name, stream in pairs:
+            groups[name].append(stream)
+        return {name: Streams(own, self.spans) for name, own in groups.items()}
+
+    def index_streams(self) -> None:
+        self.streams_of = [NO_STREAMS] * len(self.streams_of)
         by_roster: defaultdict[Roster, list[Stream]] = defaultdict(list)
         for stream in self.tables.streams.values():
             by_roster[stream.roster].append(stream)

@@ -6,12 +6,13 @@ import math
 import struct
 from collections import defaultdict
 from collections.abc import Iterable
-from typing import Literal
+from operator import attrgetter
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from cubelake.catalog.state import veils
 from cubelake.catalog.state.extents import (
     EXTENT,
     FIRST,
@@ -25,7 +26,8 @@ from cubelake.catalog.state.extents import (
     without_volume,
 )
 from cubelake.catalog.state.roster import NO_TRACK, TRACK, Roster
-from cubelake.model.arrays import Ints, aranges
+from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding, Veils
+from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moment, Moments
 from cubelake.model.slices import Address, table_of
 
@@ -35,21 +37,11 @@ STRETCH_ROW = np.dtype(
 )
 STRETCH = struct.Struct("<5q")
 EXPIRED = 0.0
+_ENTRY = attrgetter("entry")
 SHORT_TRACK = 16 * EXTENT.size  # quicker to take whole than to search
 
 
-Ranges = tuple[tuple[int, int], ...]  # of sequences: first and last, ascending
 SAVING = np.dtype([("first", "<i8"), ("entry", "<i8")])  # the first sequence that an entry saved
-
-
-def ranges_of(sequences: Ints) -> Ranges:
-    parts = np.split(sequences, np.flatnonzero(np.diff(sequences) != 1) + 1)
-    return tuple((int(part[0]), int(part[-1])) for part in parts if len(part))
-
-
-def sequences_in(ranges: Ranges) -> Ints:
-    first, last = np.array(ranges, np.int64).reshape(-1, 2).T
-    return aranges(first, last + 1 - first)
 
 
 def timeline_rows(counts: Ints, stretches: NDArray[np.void], skipped: Ints | int = 0) -> Ints:
@@ -58,25 +50,6 @@ def timeline_rows(counts: Ints, stretches: NDArray[np.void], skipped: Ints | int
     base = stretches["base"] + skipped * base_stride
     lead = stretches["lead"] + skipped * lead_stride
     return np.stack([counts, base, base_stride, lead, lead_stride], axis=1)
-
-
-class Hiding(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
-    """Fields that answers leave out from some entry on. Their bytes stay until they expire."""
-
-    steps: Ranges
-    variables: frozenset[int] | None  # None for all
-    entry: int
-    kind: Literal["withdrawn", "superseded"]
-    reason: str
-    rivalled: Ranges = ()  # steps of the stream for which another site had other bytes then
-
-    def covers(self, variable: int | None) -> bool:
-        """Whether it hides that variable, or with None, whether it hides whole steps."""
-        return self.variables is None or variable in self.variables
-
-    def has_step(self, sequence: int) -> bool:
-        at = bisect.bisect_right(self.steps, (sequence, math.inf))
-        return at > 0 and sequence <= self.steps[at - 1][1]
 
 
 class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
@@ -109,6 +82,9 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     born: int = 0  # the entry that began it
     expired_at: int = 0  # the last entry that expired any step
     hidings: tuple[Hiding, ...] = ()
+    # From format 3 on. Before, veils are drawn anew when a checkpoint is read.
+    veils: Veils = ()
+    freed: dict[int, float] = {}  # by sequence, the expiry that a step had until it was freed
 
     @property
     def source(self) -> str:
@@ -131,7 +107,9 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     def as_of(self, entry: int) -> "Stream":
         """A copy without the steps and hidings of later entries. What has expired stays so."""
         earlier = copy.copy(self)
-        earlier.hidings = tuple(hiding for hiding in self.hidings if hiding.entry <= entry)
+        if self.hidings and self.hidings[-1].entry > entry:
+            earlier.hidings, earlier.veils = (), ()
+            earlier.hide(self.hidings[: self.count_hidings_by(entry)])
         if (last := self.last_at(entry)) < self.last:
             earlier.last, earlier.ends = last, self.moment(max(last, 1))
             earlier.expiries = self.expiries[: 8 * max(last + 1 - self.first_kept, 0)]
@@ -139,11 +117,28 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
 
     def without_withdrawals(self) -> "Stream":
         """A copy in which only superseded fields are hidden."""
-        superseded = tuple(one for one in self.hidings if one.kind == "superseded")
-        return msgspec.structs.replace(self, hidings=superseded)
+        return msgspec.structs.replace(self, veils=veils.without_withdrawals(self.veils))
+
+    def hide(self, hidings: tuple[Hiding, ...]) -> None:
+        self.veils = veils.drawn(self.veils, hidings, len(self.hidings))
+        self.hidings += hidings
+
+    def count_hidings_by(self, entry: int) -> int:
+        return bisect.bisect_right(self.hidings, entry, key=_ENTRY)
+
+    def hidings_made_by(self, entry: int) -> tuple[Hiding, ...]:
+        return self.hidings[self.count_hidings_by(entry - 1) : self.count_hidings_by(entry)]
+
+    def veil_codes(self, variable: int | None, sequences: Ints) -> Ints:
+        """What hides each of the variable's fields, or with None each whole step. See veils.py."""
+        return veils.codes_at(self.veils, variable, sequences)
+
+    def veiled_with(self, variable: int) -> list[bool]:
+        """Equal for variables whose fields have always been hidden together."""
+        return [own is None or variable in own for own, _ in self.veils]
 
     def is_hidden(self, variable: int | None, sequence: int) -> bool:
-        return any(one.covers(variable) and one.has_step(sequence) for one in self.hidings)
+        return bool(self.veils) and not len(self.unhidden(variable, np.array([sequence])))
 
     def all_steps(self) -> Ints:
         """The sequences from 1 on, with those that have expired."""
@@ -160,10 +155,9 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         return among[np.isin(among, sequences_of(extents))]
 
     def unhidden(self, variable: int | None, sequences: Ints) -> Ints:
-        for hiding in self.hidings:
-            if hiding.covers(variable):
-                sequences = sequences[~np.isin(sequences, sequences_in(hiding.steps))]
-        return sequences
+        if not self.veils:
+            return sequences
+        return sequences[self.veil_codes(variable, sequences) % KINDS == SHOWN]
 
     def readable(self, variable: int | None, sequences: Ints) -> Ints:
         """The steps in which the variable is live and not hidden. With None, any may be."""
@@ -175,7 +169,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         groups: defaultdict[tuple[int, ...], list[int]] = defaultdict(list)
         for variable in variables:
             if seat := self.roster.seat(variable):
-                groups[seat.track, *(one.covers(variable) for one in self.hidings)].append(variable)
+                groups[seat.track, *self.veiled_with(variable)].append(variable)
         return list(groups.values())
 
     def moment(self, sequence: int) -> Moment:
@@ -293,6 +287,22 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         expiries[kept] = np.maximum(expiries[kept], np.broadcast_to(expires, len(live))[live])
         self._set_expiries(expiries)
 
+    def shorten(self, sequences: Ints, expires: float) -> None:
+        """Lets those of the steps that are live expire by then, and notes when they would have."""
+        expiries, sequences = self.expiry_array().copy(), sequences[self.are_live(sequences)]
+        kept = sequences - self.first_kept
+        self.freed = (
+            dict(zip(sequences.tolist(), expiries[kept].tolist(), strict=True)) | self.freed
+        )
+        expiries[kept] = np.minimum(expiries[kept], expires)
+        self._set_expiries(expiries)
+
+    def restore_expiries(self, sequences: Ints) -> None:
+        """Undoes `shorten`."""
+        if own := [sequence for sequence in sequences.tolist() if sequence in self.freed]:
+            self.freed = dict(self.freed)
+            self.lengthen(np.array(own), np.array([self.freed.pop(sequence) for sequence in own]))
+
     def expire(self, now: float) -> list[int]:
         """Expires the steps that are due, of which there must be one. Returns their volumes."""
         expiries = self.expiry_array().copy()
@@ -300,6 +310,8 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         expiries[due] = EXPIRED
         sequences = due + self.first_kept
         self._set_expiries(expiries)
+        if self.freed:
+            self.freed = {step: at for step, at in self.freed.items() if self.expiry(step)}
         extents, tracks = self.extents_around(int(sequences[0]), int(sequences[-1]))
         counts = count_held(extents, sequences)
         left = self.live_fields - int(counts @ self.roster.sizes[tracks])

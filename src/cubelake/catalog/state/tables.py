@@ -4,6 +4,7 @@ The numerous things are frozen, and replaced when they change, so that a snapsho
 """
 
 import copy
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
@@ -17,7 +18,7 @@ from cubelake.membership.register import Enrolled
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
 from cubelake.protocol.formats import OLDEST_FORMAT
-from cubelake.simulations.record import RunName, RunRecord
+from cubelake.simulations.record import RunName, RunRecord, Versions
 
 Writer = tuple[str, int]  # gateway and incarnation
 Span = tuple[str, int, int]  # a stream, and the first and last of its steps
@@ -78,15 +79,35 @@ class SimulationRow(
     project: str = ""  # whose members alone may change it; empty if it is open
     published: bool = False  # Until then, only they may see it.
     stamps: bytes = b""  # see stamps.py
+    epochs: bytes = b""  # see epochs.py, from format 3 on
+    late: bytes = b""  # likewise
 
 
 class Restarted(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
-    """A restart, as this site applied it."""
+    """A restart of format 2, as this site applied it."""
 
     restart: Restart
     entry: int
     replaced: Moment | None  # the latest step that it superseded here
     logged: dict[str, int] = {}  # by simulation: its last change before, unless it had none
+
+
+class JobSeen(NamedTuple):
+    """The entries that staged a job's first and last parts, and that saved its first step."""
+
+    first: int
+    last: int
+    first_step: int = 0
+
+
+class Lapsed(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """What is kept of a simulation's forgotten streams, to tell which snapshots had them."""
+
+    key: dict[str, str]  # what all their variables shared
+    other_keys: frozenset[str]  # the names of the rest
+    axes: tuple[str, ...]
+    bases: tuple[int, int]  # the first and the last
+    entries: tuple[int, int]  # that began the first, and that expired the last step
 
 
 class Tables(msgspec.Struct, forbid_unknown_fields=True):
@@ -106,7 +127,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     grids: dict[str, GridSpec] = {}
     streams: dict[str, Stream] = {}
     simulations: dict[str, SimulationRow] = {}
-    restarts: list[Restarted] = []  # of every site
+    restarts: list[Restarted] = []  # of every site, until format 3
     writers: dict[tuple[str, str], None] = {}  # the latest default names and sites of NoteWriter
     rivals: dict[tuple[str, str], bytes] = {}  # packed moments, by default name and site
     quotas: dict[str, int] = {}  # bytes of GRIB, by project
@@ -130,6 +151,12 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     runs_changed: dict[RunName, int] = {}  # the entry that last changed each record, oldest first
     # The projects that accept each version of a grid file. All accept one that is not listed.
     grid_files: dict[str, tuple[str, ...]] = {}
+    # The urgent facts of each record that had been applied, from each of some entries on.
+    heeded: dict[RunName, tuple[tuple[int, Versions], ...]] = {}
+    last_stamp: float = 0.0  # of the urgent facts that were stated here
+    jobs: dict[int, JobSeen] = {}  # the latest that sent parts
+    makers: dict[str, dict[int, int]] = {}  # the latest steps of several jobs: each part's job
+    lapsed: dict[RunName, Lapsed] = {}  # The project is empty for those that all could read.
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

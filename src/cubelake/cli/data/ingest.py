@@ -1,6 +1,5 @@
-"""`ingest`, `extend` and `withdraw`: putting data in, keeping it longer, and taking it back."""
+"""`ingest` and `extend`: putting data in, and keeping it longer."""
 
-import os
 import sys
 from collections import Counter
 from itertools import groupby
@@ -10,11 +9,17 @@ import msgspec
 
 from cubelake.cli.access import access_options, open_lake
 from cubelake.cli.data.declare import schedule_lines
+from cubelake.cli.data.withdraw import DRY_RUN, describe_changes, dry_run_option
 from cubelake.cli.display import counted, printable, size_text, time_text
-from cubelake.cli.options import assignments, holder, json_option, read_request
+from cubelake.cli.options import assignments, holder, json_option
 from cubelake.protocol.api import Receipt, StepReceipt
 
-OUTCOMES = {"replayed": "already there", "expired": "EXPIRED", "pending": "awaiting other parts"}
+OUTCOMES = {
+    "replayed": "already there",
+    "expired": "EXPIRED",
+    "pending": "awaiting other parts",
+    "planned": "to be saved",
+}
 
 
 @click.command()
@@ -37,7 +42,14 @@ OUTCOMES = {"replayed": "already there", "expired": "EXPIRED", "pending": "await
     help="The NetCDF or CSV grid file of fields on an unstructured grid.",
 )
 @click.option("--replace-grid", is_flag=True, help="Use it in place of the one that the site has.")
-@click.option("--supersede", is_flag=True, help="Replace the run from the first step that differs.")
+@click.option(
+    "--attempt",
+    type=click.IntRange(0),
+    help="The job's number. A higher one replaces the steps that it writes.",
+)
+@click.option("--supersede", is_flag=True, help="Hide all of the old run from the first step on.")
+@click.option("--replace", is_flag=True, help="Correct only these fields.")
+@dry_run_option
 @click.option("--project", help="Only its members see the simulation, until it is published.")
 @click.option("--part", type=click.IntRange(0), help="Which part of each step these files are.")
 @click.option("--of", type=click.IntRange(1), help="How many parts each step has.")
@@ -55,7 +67,10 @@ def ingest(
     overrides: dict[str, str],
     grid: str | None,
     replace_grid: bool,
+    attempt: int | None,
     supersede: bool,
+    replace: bool,
+    dry_run: bool,
     project: str | None,
     part: int | None,
     of: int | None,
@@ -76,23 +91,35 @@ def ingest(
             overrides,
             grid=grid,
             replace_grid=replace_grid,
+            attempt=attempt,
             supersede=supersede,
+            replace=replace,
+            dry_run=dry_run,
             project=project,
             part=part,
             of=of,
             schedule=schedule,
             progress=sys.stderr.isatty(),
         )
-    click.echo(msgspec.json.encode(receipt) if as_json else printable(describe_receipt(receipt)))
+    click.echo(
+        msgspec.json.encode(receipt) if as_json else printable(describe_receipt(receipt, dry_run))
+    )
 
 
-def describe_receipt(receipt: Receipt) -> str:
+def describe_receipt(receipt: Receipt, dry_run: bool = False) -> str:
     lines = [f"{receipt.site}: {counted(receipt.fields, 'field')}, {size_text(receipt.bytes)}"]
     by_stream = sorted(receipt.steps, key=lambda step: step.stream)
     for stream, steps in groupby(by_stream, lambda step: step.stream):
         lines.append(f"  {stream}: {_describe_steps(list(steps))}")
     for name in dict.fromkeys(one.simulation for one in receipt.schedules):
         lines += [f"  {name}: {line}" for line in schedule_lines(receipt.schedules, name)]
+    if receipt.attempt:
+        lines[0] += f", as attempt {receipt.attempt}"
+    lines += describe_changes("Would hide" if dry_run else "Hid", receipt.hidden)
+    if receipt.unasked:
+        lines.append(f"{', '.join(receipt.unasked)} could not be asked, and may hide more later.")
+    if dry_run:
+        lines.append(DRY_RUN)
     for name in receipt.side_streams:
         lines.append(f"Used the side stream {name}, which subscribers follow by that name.")
     return "\n".join(lines)
@@ -132,22 +159,3 @@ def extend(
     click.echo(f"{counted(done.steps, 'step')}: none expires before {time_text(done.expires)}")
     if done.expired:
         click.echo(f"{counted(done.expired, 'step')} had already expired.", err=True)
-
-
-@click.command()
-@click.argument("lake")
-@click.argument("selector")
-@click.option("--reason", required=True, help="What readers and subscribers are told.")
-@click.option("--site", help="The site to enter by.")
-@access_options
-def withdraw(lake: str, selector: str, reason: str, site: str | None) -> None:
-    """Take steps out of answers, at every site. Nothing is deleted before its expiry.
-
-    SELECTOR is a simulation's name, or such as expver=0002,date=20300107/to/20301231.
-    """
-    if selector == "-" or os.path.isfile(selector):
-        selector = read_request(selector)
-    with open_lake(lake, site) as connected:
-        done = connected.withdraw(selector, reason)
-    where = f"{', '.join(done.simulations)} at {', '.join(done.sites)}"
-    click.echo(printable(f"{counted(done.steps, 'step')} withdrawn from {where}"))

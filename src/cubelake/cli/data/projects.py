@@ -4,22 +4,24 @@ import re
 
 import click
 
-from cubelake.cli.access import lake_options, open_lake
+from cubelake.cli.access import access_options, lake_options, open_lake
 from cubelake.cli.display import printable, size_text
 
 UNITS = {"": 0, "K": 1, "M": 2, "G": 3, "T": 4, "P": 5}
 
 
 @click.command()
-@lake_options
+@click.argument("lake")
 @click.argument("simulation")
+@click.option("--site", help="Only what this site has. Its parts at other sites follow.")
+@access_options
 def publish(lake: str, site: str | None, simulation: str) -> None:
     """Let every reader see a project's simulation, for good.
 
     SIMULATION is a name, or keys such as model=icon,experiment=hist.
     """
-    with open_lake(lake, site) as connected:
-        done = connected.publish(simulation)
+    with open_lake(lake) as connected:
+        done = connected.publish(simulation, site)
     click.echo(printable(f"Published {', '.join(done.simulations)} at {', '.join(done.sites)}"))
 
 

@@ -8,6 +8,7 @@ import random
 import ssl
 import threading
 import time
+import uuid
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
@@ -19,7 +20,7 @@ import msgspec
 from cubelake.client.net.connection import Endpoint, Timeouts
 from cubelake.client.net.exchange import Exchange
 from cubelake.errors import BadRequest, CubelakeError, Incomplete, Unavailable
-from cubelake.protocol.api import IDEMPOTENCY_KEY, Sites, with_address
+from cubelake.protocol.api import IDEMPOTENCY_KEY, JOB, Sites, with_address
 from cubelake.protocol.messages import BULK_PROTOCOL
 
 T = TypeVar("T")
@@ -115,6 +116,7 @@ class Endpoints:
     def __init__(self, token: str, ca: Path | str | None, timeouts: Timeouts) -> None:
         """`ca` is a PEM file, or its text."""
         self._ca = ca
+        self._job = uuid.uuid4().hex  # One connection counts as one job.
         self._authorization = {"Authorization": f"Bearer {token}"}
         self._tls = functools.cache(lambda: _trusting(ca))
         self.node_tls = functools.cache(lambda: _offering_bulk(_trusting(ca)))
@@ -145,6 +147,7 @@ class Endpoints:
     def with_token(self, token: str) -> "Endpoints":
         other = copy.copy(self)
         other._authorization = {"Authorization": f"Bearer {token}"}
+        other._job = uuid.uuid4().hex
         return other
 
     def adopt(self, sites: Mapping[str, list[str]]) -> None:
@@ -180,8 +183,9 @@ class Endpoints:
         return Exchange(endpoint, method, path, headers, body)
 
     def upload(self, endpoint: Endpoint, path: str, key: str) -> Exchange:
-        """Its body follows in chunks. Every attempt at one upload gives the same `key`."""
+        """Its body follows in chunks. Every try at one upload gives the same `key`."""
         headers = {"Content-Type": "application/octet-stream", IDEMPOTENCY_KEY: key}
+        headers[JOB] = self._job
         return Exchange(endpoint, "POST", path, self._authorization | headers, None)
 
     def json(

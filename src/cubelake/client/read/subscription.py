@@ -14,7 +14,7 @@ from cubelake.client.inputs.requests import RequestLike, encode_query
 from cubelake.client.net.connection import Endpoint
 from cubelake.client.net.gateways import Endpoints, target
 from cubelake.client.result import Result
-from cubelake.errors import BadRequest, CubelakeError, NotFound, Overloaded, Unavailable
+from cubelake.errors import BadRequest, NotFound, Overloaded, Unavailable
 from cubelake.protocol.api import CursorMove, Event, EventKind, Events
 from cubelake.query import parse_request
 from cubelake.query.events import check_reached, check_stepwise, request_for, split_selector
@@ -22,7 +22,6 @@ from cubelake.query.events import check_reached, check_stepwise, request_for, sp
 LONG_POLL = 20.0  # seconds
 PAUSE = 0.25  # after every gateway has failed
 LONGEST_URL = 4000
-REFUSALS_OF_FORMAT_1 = ("unknown field `selector`", "got `str` - at `$.after`")
 
 
 @dataclass(frozen=True)
@@ -158,25 +157,15 @@ class Subscription(Iterator[StepEvent]):
             if len(call[1]) > LONGEST_URL:
                 given = {name: value for name, value in query.items() if value is not None}
                 call = "POST", "/v1/events", msgspec.json.encode(given)
-            try:
-                with self._gateways.open(endpoint, *call) as exchange:
-                    return exchange.read_json(Events)
-            except BadRequest as error:
-                if not any(sign in str(error) for sign in REFUSALS_OF_FORMAT_1):
-                    raise
-                raise Unavailable(f"{endpoint.url} runs an older release: {error}") from None
+            with self._gateways.open(endpoint, *call) as exchange:
+                return exchange.read_json(Events)
 
         batch = self._gateways.call(poll, retry=0, relayed=True)
         if batch.notice and not self._notice:
             warnings.warn(batch.notice, stacklevel=3)
         self._notice = batch.notice
-        last = self.after = batch.after if self.after is None else self.after
-        fresh = batch.events
-        if followed.stream and not batch.position:  # Format 1 counts the steps of one site.
-            fresh = [event for event in batch.events if event.sequence > last]
-            if [event.sequence for event in fresh] != list(range(last + 1, last + 1 + len(fresh))):
-                raise CubelakeError(f"the events of {followed.stream} skip a step after {last}")
+        self.after = batch.after if self.after is None else self.after
         if start is None and batch.start:
             self._acknowledged = batch.after, batch.start
-        self._fetched = batch.position or last + len(fresh)
-        self._waiting.extend(fresh)
+        self._fetched = batch.position
+        self._waiting.extend(batch.events)

@@ -1,22 +1,20 @@
 """Sorts GRIB into whole steps, and sends them in batches."""
 
-import math
 import threading
 import zlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 from typing import Any
 
 from cubelake.client.net.connection import Endpoint
 from cubelake.client.net.gateways import Endpoints
 from cubelake.client.progress import Progress
+from cubelake.client.write.options import WriteOptions
 from cubelake.client.write.sources import flatten
 from cubelake.client.write.spool import Kept, Spool, size_of
 from cubelake.client.write.survey import survey
 from cubelake.client.write.upload import OutgoingUpload
 from cubelake.errors import BadGrib
-from cubelake.model.arrays import Buffer
 from cubelake.protocol.api import Receipt, RunSchedule
 
 BATCH_BYTES = 64 << 20
@@ -27,34 +25,17 @@ Steps = dict[tuple[int, int], list[Kept]]  # fields by (base, lead)
 
 
 def ingest(
-    gateways: Endpoints,
-    site: str,
-    target: str,
-    sources: Any,
-    stream: str | None,
-    overrides: Mapping[str, str],
-    supersede: bool,
-    progress: Progress | None,
+    gateways: Endpoints, options: WriteOptions, sources: Any, progress: Progress | None
 ) -> Receipt:
-    spool, written = Spool(), 0.0
-
-    def noting_times() -> Iterator[Path | Buffer]:
-        nonlocal written
-        for source in flatten(sources):
-            if supersede and isinstance(source, Path) and source.is_file():
-                written = max(written, source.stat().st_mtime)
-            else:
-                written = math.inf
-            yield source
-
+    spool, target = Spool(), options.target("files")
     try:
         streams: dict[str, Steps] = {}
-        for (name, base, lead), field in survey(noting_times(), overrides, spool):
-            steps = streams.setdefault(stream or name, {})
+        for (name, base, lead), field in survey(flatten(sources), options.overrides, spool):
+            steps = streams.setdefault(options.stream or name, {})
             steps.setdefault((base, lead), []).append(field)
         if not streams:
             raise BadGrib("nothing to ingest: no file or message was given")
-        return _Sending(gateways, site, target, streams, written, progress).run()
+        return _Sending(gateways, options, target, streams, progress).run()
     finally:
         spool.close()
 
@@ -91,14 +72,13 @@ class _Sending:
     def __init__(
         self,
         gateways: Endpoints,
-        site: str,
+        options: WriteOptions,
         target: str,
         streams: dict[str, Steps],
-        written: float,
         progress: Progress | None,
     ) -> None:
-        self._gateways, self._site, self._target = gateways, site, target
-        self._streams, self._written, self._progress = streams, written, progress
+        self._gateways, self._site, self._target = gateways, options.site, target
+        self._streams, self._options, self._progress = streams, options, progress
         self._total = sum(len(fields) for steps in streams.values() for fields in steps.values())
         self._saved = 0
         self._lock = threading.Lock()
@@ -112,33 +92,32 @@ class _Sending:
             finally:
                 self._stopped.set()
         receipts = [receipt for own in by_stream for receipt in own]
-        return Receipt(
-            self._site,
-            [step for receipt in receipts for step in receipt.steps],
-            list(dict.fromkeys(name for receipt in receipts for name in receipt.side_streams)),
-            sum(receipt.fields for receipt in receipts),
-            sum(receipt.bytes for receipt in receipts),
-            schedules=_latest([schedule for receipt in receipts for schedule in receipt.schedules]),
-        )
+        whole = Receipt(self._site)
+        whole.schedules = _latest([one for receipt in receipts for one in receipt.schedules])
+        for receipt in receipts:
+            whole.take(receipt)
+            whole.fields, whole.bytes = whole.fields + receipt.fields, whole.bytes + receipt.bytes
+        return whole
 
     def _send_stream(self, name: str) -> list[Receipt]:
-        receipts, target = [], self._target
-        if self._written < math.inf:
-            base, lead = max(self._streams[name])
-            target += f"&written={self._written:f}&last_base={base}&last_lead={lead}"
+        receipts: list[Receipt] = []
         for batch in batches(self._streams[name]):
             if self._stopped.is_set():
                 break
             try:
-                receipts.append(self._send_batch(batch, target, zlib.crc32(name.encode())))
+                receipts.append(self._send_batch(batch, zlib.crc32(name.encode())))
             except BaseException:
                 self._stopped.set()
                 raise
             self._report(len(batch))
+        if self._options.dry_run and self._options.supersede:
+            # The first batch to hide anything hides all that the later ones would.
+            for receipt in [one for one in receipts if one.hidden][1:]:
+                receipt.hidden = []
         return receipts
 
-    def _send_batch(self, batch: list[Kept], target: str, affinity: int) -> Receipt:
-        upload = OutgoingUpload(self._gateways, self._site, target)
+    def _send_batch(self, batch: list[Kept], affinity: int) -> Receipt:
+        upload = OutgoingUpload(self._gateways, self._site, self._target)
 
         def attempt(endpoint: Endpoint) -> Receipt:
             with upload.begin(endpoint) as exchange:

@@ -1,8 +1,9 @@
 """A writer's options, as the HTTP API spells them."""
 
 from collections.abc import Mapping
+from dataclasses import dataclass
 from datetime import UTC, date, datetime, timedelta
-from typing import Any
+from typing import Any, Literal
 
 from cubelake.client.inputs.requests import schedule_text
 from cubelake.client.net.gateways import target
@@ -23,30 +24,36 @@ def expiry_text(expires: Expiry) -> str:
     return str(expires)
 
 
-def ingest_target(
-    site: str,
-    mode: str,
-    stream: str | None,
-    expires: Expiry | None,
-    overrides: Mapping[str, str],
-    supersede: bool,
-    project: str | None,
-    part: int | None,
-    of: int | None,
-    schedule: Any,
-) -> str:
-    if (part is None) != (of is None):
-        raise BadRequest("part= and of= go together")
-    return target(
-        "/v1/ingest",
-        site=site,
-        mode=mode,
-        stream=stream,
-        expires=None if expires is None else expiry_text(expires),
-        set=[f"{key}={value}" for key, value in overrides.items()],
-        part=part,
-        of=of,
-        project=project,
-        supersede="true" if supersede else None,
-        schedule=None if schedule is None else schedule_text(schedule),
-    )
+@dataclass(frozen=True, kw_only=True)
+class WriteOptions:
+    site: str
+    stream: str | None
+    expires: Expiry | None
+    overrides: Mapping[str, str]
+    project: str | None
+    part: int | None
+    of: int | None
+    schedule: Any
+    attempt: int | None
+    supersede: bool
+    replace: bool = False
+    dry_run: bool = False
+
+    def target(self, mode: Literal["files", "step"]) -> str:
+        if (self.part is None) != (self.of is None):
+            raise BadRequest("part= and of= go together")
+        switches = {"supersede": self.supersede, "replace": self.replace, "dry_run": self.dry_run}
+        return target(
+            "/v1/ingest",
+            site=self.site,
+            mode=mode,
+            stream=self.stream,
+            expires=None if self.expires is None else expiry_text(self.expires),
+            set=[f"{key}={value}" for key, value in self.overrides.items()],
+            part=self.part,
+            of=self.of,
+            project=self.project,
+            attempt=self.attempt,
+            schedule=None if self.schedule is None else schedule_text(self.schedule),
+            **{name: "true" for name, is_on in switches.items() if is_on},
+        )

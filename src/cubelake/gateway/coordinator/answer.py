@@ -1,6 +1,7 @@
 """One request across all sites: gather their results, judge them, and relay the frames."""
 
 import contextlib
+import functools
 import logging
 from dataclasses import replace
 
@@ -8,20 +9,19 @@ import msgspec
 from msgspec.structs import astuple
 
 from cubelake import query
-from cubelake.catalog.records import Restart
 from cubelake.errors import BadRequest, Conflict, NodesSilent, PeerBug, Unavailable
 from cubelake.flow.fair_queue import Turn
 from cubelake.flow.tasks import all_of
 from cubelake.flow.threads import Threads
 from cubelake.gateway.coordinator.admission import Admission
-from cubelake.gateway.coordinator.histories import snapshot_of, unheard_restarts
+from cubelake.gateway.coordinator.histories import Lag, lagging, snapshot_of
 from cubelake.gateway.coordinator.judging import Evidence, Judge, Ruling
 from cubelake.gateway.coordinator.site_stream import Outlet, SiteOrder, SiteStream
 from cubelake.gateway.coordinator.strays import stray_points
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.calls import STRAYS, Digests
-from cubelake.gateway.simulations.calls import Tell
 from cubelake.gateway.simulations.reconciling import note_rivals
+from cubelake.gateway.simulations.spreading import relay
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Buffer
 from cubelake.model.field import key_text
@@ -36,6 +36,7 @@ from cubelake.query.parse.spelling import A_POINT
 
 log = logging.getLogger(__name__)
 CELLS_A_LARGE_ANSWER = 100_000  # whose coordinates take as much memory as a batch
+CATCH_UPS = 3  # rounds in which sites are told of attempts, since a running job goes on
 RESTARTS = 2  # of one site's result
 
 
@@ -78,7 +79,9 @@ class Answer:
             except BadRequest:
                 await self._refuse_if_ambiguous()
                 raise
-            if behind := self._unheard_restarts():
+            for _ in range(CATCH_UPS):
+                if not (behind := self._lagging()):
+                    break
                 await all_of([self._tell_and_reopen(name, own) for name, own in behind.items()])
             await self._settle()
         except BaseException:
@@ -157,20 +160,20 @@ class Answer:
         except Unavailable as error:
             log.warning("%s is left out of an answer: %s", name, error)
 
-    def _unheard_restarts(self) -> dict[str, list[Restart]]:
-        return unheard_restarts(
-            {name: stream.opened for name, stream in self._streams_in_order().items()}
-        )
+    def _lagging(self) -> dict[str, list[Lag]]:
+        return lagging({name: stream.opened for name, stream in self._streams_in_order().items()})
 
-    async def _tell_and_reopen(self, name: str, restarts: list[Restart]) -> None:
+    async def _tell_and_reopen(self, name: str, lags: list[Lag]) -> None:
         if self._order.request.as_of:
             raise Conflict(
-                f"that snapshot was taken before {name} had heard of a restart at"
-                f" {restarts[0].site}, and this request would mix the two runs"
+                f"that snapshot was taken before {name} had heard of an attempt that"
+                f" {lags[0].ahead} knew of, and this request would mix the two"
             )
         self._withdraw(name)
         with contextlib.suppress(Unavailable):
-            await self._routes.ask(name, Tell(restarts), expected=1.0)
+            ask = functools.partial(self._routes.ask, expected=1.0)
+            for run, ahead in lags:
+                await relay(ask, [run], ahead, name)
             await self._open_stream(name)
 
     async def _refuse_if_ambiguous(self) -> None:
@@ -232,7 +235,7 @@ class Answer:
     async def _settle(self) -> None:
         """Gets a ruling on the streams as they stand, and acts on it. Raises if it is a refusal."""
         while (evidence := self._evidence()) != self._ruled_on:
-            if behind := self._unheard_restarts():  # One that came while results were being sent.
+            if behind := self._lagging():  # News came while results were being sent.
                 for name in behind:
                     self._withdraw(name)
                 continue

@@ -1,41 +1,69 @@
 """The sites' histories side by side: whether they agree, and what they add to a ruling."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
-from cubelake.catalog.records import Restart
-from cubelake.catalog.simulations.hiding import is_among
+import numpy as np
+
+from cubelake.catalog.rules.migration import records_of
 from cubelake.errors import Missing
-from cubelake.gateway.reading.calls import Opened, ResultHistory
+from cubelake.gateway.reading.calls import Opened, ResultHistory, RunHistory
 from cubelake.gateway.reading.packing import unpack
-from cubelake.grib.naming.streams import simulation_keys
-from cubelake.model.moments import Moment, Moments, time_key
+from cubelake.grib.naming.streams import simulation_keys, simulation_name
+from cubelake.model.moments import Moments, time_key
 from cubelake.protocol.answer import SiteResult
 from cubelake.protocol.snapshot import NOT_HEARD, snapshot_text
+from cubelake.simulations import attempts, doubt
+from cubelake.simulations.record import RunName
 
 _MAY_BE_MIXED = "it may have restarted this run: if not, name the other sites in `site`"
 
 
-def unheard_restarts(opened: Mapping[str, Opened]) -> dict[str, list[Restart]]:
-    """By site, the restarts that another result has seen and its own has not, though they matter.
+class Lag(NamedTuple):
+    """A site's result lacks news of a simulation that another site's has."""
 
-    Such a result may hold the old run, or lack the new one.
-    """
-    known = {(r.site, r.issued): r for one in opened.values() for r in one.history.restarts}
-    behind = {}
-    for name, one in opened.items() if known else ():
-        seen = {(restart.site, restart.issued) for restart in one.history.restarts}
-        unseen = [restart for which, restart in known.items() if which not in seen]
-        if lacking := [restart for restart in unseen if _concerns(restart, name, one)]:
-            behind[name] = lacking
-    return behind
+    run: RunName
+    ahead: str  # that other site
 
 
-def _concerns(restart: Restart, site: str, opened: Opened) -> bool:
-    if restart.site == site:
-        return int(opened.history.mark.partition(".")[0] or 0) < restart.entry
+def runs_in(history: ResultHistory) -> list[RunHistory]:
+    """A site of format 2 tells its restarts instead."""
+    older = records_of(history.restarts).values() if history.restarts else ()
+    return history.runs + [RunHistory(one.run, one.urgent, one.claims) for one in older]
+
+
+def lagging(opened: Mapping[str, Opened]) -> dict[str, list[Lag]]:
+    """Returns the sites whose results may hold a replaced attempt, or lack the one after it."""
+    runs = {site: {one.run: one for one in runs_in(own.history)} for site, own in opened.items()}
+    lags = defaultdict(list)
+    for (site, own), (ahead, theirs) in itertools.permutations(runs.items(), 2):
+        for run, news in theirs.items():
+            if _lacks(own, news, site, opened[site]):
+                lags[site].append(Lag(run, ahead))
+        for name in (run.name for run in own if doubt.is_stand_in(run.project)):
+            run = next((run for run in theirs if run.name == name), RunName(name))
+            if not doubt.is_stand_in(run.project) and _delivers(opened[ahead], name):
+                lags[site].append(Lag(run, ahead))  # That record will end the doubt.
+    return dict(lags)
+
+
+def _lacks(own: dict[RunName, RunHistory], news: RunHistory, site: str, opened: Opened) -> bool:
+    """A project's simulation is always among a result's runs, and no part of any other's."""
+    run = news.run
+    if run not in own and (run.project or any(other.name == run.name for other in own)):
+        return False
+    heeded = own[run].heeded if run in own else {}
+    unheeded = [author for author, stamp in news.heeded.items() if heeded.get(author, 0.0) < stamp]
+    if site in unheeded and (run in own or opened.history.stamp < news.heeded[site]):
+        return True  # It was read just before it saved what has hidden the other's steps.
+    return bool(unheeded) and _delivers(opened, run.name)
+
+
+def _delivers(opened: Opened, name: str) -> bool:
     delivered = (series for series in unpack(opened.site_result).series if series.timeline)
-    return any(is_among(restart, series.variable) for series in delivered)
+    return any(simulation_name(series.variable) == name for series in delivered)
 
 
 def doubts(
@@ -49,35 +77,38 @@ def doubts(
 
 
 def seams(
-    results: Sequence[SiteResult], restarts: Sequence[Restart], site: str, last_heard: float
+    results: Sequence[SiteResult], histories: Sequence[ResultHistory], site: str, last_heard: float
 ) -> list[Missing]:
-    """Where an answer spans a restart that was made since a site fell silent.
+    """Returns where an answer spans a restart that was made since a site fell silent.
 
     The job may have come back from a restart there, and the steps before would be the old run's.
     """
-    unchecked = defaultdict[object, list[Restart]](list)
-    for one in restarts:
-        if one.issued > last_heard and one.site != site:
-            unchecked[one.name, one.run, one.members].append(one)
-    found = []
-    for alike in unchecked.values():
-        timelines = {
-            result.timelines[series.timeline]: series.variable
-            for result in results
-            for series in result.series
-            if is_among(alike[0], series.variable)
-        }
-        ends = sorted(end for own in timelines for end in _ends(Moments.unpack(own), alike[0].run))
-        if ends and any(ends[0] < one.start <= ends[-1] for one in alike):
-            variable = next(iter(timelines.values()))
-            key = simulation_keys(variable) | time_key(variable.axes, *ends[0])
-            found.append(Missing(key, "unreachable", None, site, _MAY_BE_MIXED))
-    return found
+    found = {}
+    for run, _, packed in (one for history in histories for one in runs_in(history)):
+        claims = attempts.claims_in(packed)
+        unchecked = (claims["born"] > last_heard) & (claims["site"] != attempts.code_of(site))
+        for claim in attempts.chosen(claims, unchecked):
+            if run not in found and (key := _first_before(results, run.name, claim)):
+                found[run] = Missing(key, "unreachable", None, site, _MAY_BE_MIXED)
+    return list(found.values())
 
 
-def _ends(moments: Moments, run: int | None) -> list[Moment]:
-    own = moments if run is None else moments[moments.base == run]
-    return own[:1].pairs() + own[-1:].pairs()
+def _first_before(results: Sequence[SiteResult], name: str, claim: np.void) -> dict[str, str]:
+    """Returns the key of the answer's first step, if it has steps on both sides of the restart."""
+    timelines = {
+        result.timelines[series.timeline]: series.variable
+        for result in results
+        for series in result.series
+        if simulation_name(series.variable) == name
+        and claim["member"] in (attempts.EVERY_MEMBER, attempts.member_of(series.variable))
+    }
+    times = np.concatenate([[], *(Moments.unpack(own).sortable() for own in timelines)])
+    if np.isfinite(forecast := claim["last"].real):
+        times = times[times.real == forecast]
+    if not (len(times) and times.min() < claim["first"] <= times.max()):
+        return {}
+    variable, first = next(iter(timelines.values())), times.min()
+    return simulation_keys(variable) | time_key(variable.axes, int(first.real), int(first.imag))
 
 
 def snapshot_of(sites: Sequence[str], histories: Mapping[str, ResultHistory]) -> str | None:

@@ -69,10 +69,9 @@ def rule(evidence: Evidence, sighted: dict[str, list[Sighting]], heard: dict[str
     )
     if not evidence.listing:
         missing = missing + doubts(list(histories.values()), evidence.silent, missing)
-        restarts = [restart for one in histories.values() for restart in one.restarts]
         for site in evidence.silent:
             if not any(entry.site == site for entry in missing):
-                missing = missing + seams(results, restarts, site, heard[site])
+                missing = missing + seams(results, list(histories.values()), site, heard[site])
     return Ruling(missing, verdict.omitted, first.twins, hints, sightings)
 
 

@@ -4,11 +4,20 @@ import msgspec
 import xxhash
 
 from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.gateway.following.position import LatestStep
 from cubelake.model.moments import Moment
-from cubelake.protocol.api import Cursor, EventKind, Events
+from cubelake.protocol.api import Cursor, EventKind
 from cubelake.query import Request
 from cubelake.security.tokens import Projects
+from cubelake.simulations.record import Versions
 from cubelake.transport import Call
+
+Epoch = tuple[int, float]  # the two parts of an attempt's rank
+Reach = tuple[Epoch, float]  # and the time of the last withdrawal that a writer made in it
+
+
+def epoch_of(rank: complex) -> Epoch:
+    return int(rank.real), float(rank.imag)
 
 
 class Followed(msgspec.Struct):
@@ -36,16 +45,28 @@ class Entry(msgspec.Struct, array_like=True):
     hidden: bool = False  # by now withdrawn or superseded
     reason: str | None = None
     selected: bool = True
-    attempt: float = 0.0  # when the restart that began it was issued. See attempts.py
+    opened: float = 0.0  # with `named`, its epoch: see catalog/simulations/epochs.py
     opens: bool = False  # one of the withdrawals with which that attempt begins
     saved_at: float | None = None  # known for the latest ones
     behind: bool = False  # another site had later steps by then
-    follows: bool = False  # the site has the step that is due just before it
-    stream: str = ""
+    unused: bool = False  # It keeps the places of the rest, for gateways of format 2.
+    stream: str = ""  # in full: names its stream's shape
     partial: bool = False  # a withdrawal of only some variables
     undone_by: int = 0  # in full: the withdrawal of a hidden step
-    undone_at: float | None = None
+    undone_at: float | None = None  # the time of that, if known
     rivalled: bool = False  # a withdrawal of other bytes than another site has
+    named: int = 0
+    undone_in: Epoch = (0, 0.0)
+
+    @property
+    def epoch(self) -> Epoch:
+        return self.named, self.opened
+
+    @property
+    def reach(self) -> Reach:
+        """How far a subscriber has come who has heard it."""
+        is_timed = self.kind == "withdrawn" and not self.opens
+        return self.epoch, (self.saved_at or 0.0) * is_timed
 
 
 class SiteSource(msgspec.Struct):
@@ -58,15 +79,15 @@ class SiteSource(msgspec.Struct):
     entries: list[Entry] = []  # the first of the rest, in the order of their attempts
     default_names: list[str] = []
     terminated: bool = False  # by a rescue
-    restarts: dict[str, dict[float, Moment]] = {}  # by default name and issue: where each starts
-    restarted_at: list[str] = []  # sites
+    heeded: dict[str, Versions] = {}  # by default name: the urgent facts that the site has applied
+    written_at: list[str] = []  # sites
+    latest: LatestStep | None = None  # if the last two changes that were heard are plain steps
     began: float | None = None
     # Only if asked for in full. Moments are packed.
-    standing: dict[str, bytes] = {}  # by stream: moments heard, and not heard to be withdrawn
+    standing: dict[str, bytes] = {}  # by shape of stream: moments heard, and not withdrawn
     withdrawing: bytes = b""  # the moments of unheard withdrawals
-    attempt: float = 0.0  # of the last step that was heard
-    withdrew_at: float = 0.0  # the time of the last withdrawal that was heard, if known
-    variables: dict[str, bytes] = {}  # by stream: a hash of each
+    reach: Reach = ((0, 0.0), 0.0)  # of what was heard
+    variables: dict[str, bytes] = {}  # by shape: a hash of each
 
 
 class Looked(msgspec.Struct):
@@ -97,16 +118,6 @@ class AwaitChange(Call[None]):
     index: int
     lasts: dict[str, int]
     wait: float
-
-
-class AwaitEvents(Call[Events]):
-    """Asks for one site's events as format 1 has them, which are only of open data."""
-
-    stream: str
-    after: int
-    cursor: str | None
-    wait: float
-    subject: str = ""
 
 
 class SaveCursor(Call[Cursor]):

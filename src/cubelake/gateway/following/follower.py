@@ -8,14 +8,13 @@ from typing import TypeVar
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.simulations.bookmarks import Bookmark
-from cubelake.catalog.state.stream import Ranges
+from cubelake.catalog.state.veils import Ranges
 from cubelake.catalog.summaries.listing import termination_notice
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, CubelakeError, NotFound, Unavailable
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.gateway.following.calls import (
     AwaitChange,
-    AwaitEvents,
     Followed,
     ForgetCursor,
     Look,
@@ -37,7 +36,7 @@ R = TypeVar("R")
 RETRY_PAUSE = 0.25  # while something is held back
 SILENT_WAIT = 2.0  # Then the client tries another gateway, which may be beyond the cut.
 NUMBERS_A_REPLY = 20_000  # Every event has a position, with a number for each source.
-UNHEARD_RESTART = "a site has yet to hear of a restart: try again"
+UNHEARD_ATTEMPT = "a site has yet to hear of an attempt: try again"
 GONE_KEPT = 64  # sources in a position that their site no longer has
 
 
@@ -70,9 +69,6 @@ class Follower:
         self, after: int | Position, cursor: str | None, wait: float, most: int = EVENTS_A_CALL
     ) -> Events:
         """The next events. If a silent site may have some, it raises Unavailable."""
-        if (name := self._followed.name) and isinstance(after, int) and (at := self._at_format_1()):
-            call = AwaitEvents(name, after, cursor, wait, self._reader.subject)
-            return await self._routes.ask(at, call, wait + 1)
         began, kept = runtime().monotonic(), None
         position = after if isinstance(after, Position) else await self._find(after)
         while True:
@@ -108,9 +104,6 @@ class Follower:
 
     async def save_cursor(self, name: str, to: int | Position, since: Position | None) -> int:
         """Moves the cursor at each site that has a part of it. Returns its sequence."""
-        stream = self._followed.name
-        if stream and isinstance(to, int) and (at := self._at_format_1()):
-            return await self._save(Cursor(at, stream, name, to))
         try:
             position = to if isinstance(to, Position) else await self._find(to)
         except Conflict as error:
@@ -169,7 +162,7 @@ class Follower:
                 if position.sequence == sequence:
                     break
             if all(log.heard == log.source.heard for log in logs):
-                raise Unavailable(UNHEARD_RESTART)
+                raise Unavailable(UNHEARD_ATTEMPT)
         return position
 
     async def _look(self, position: Position, cursor: str | None, most: int) -> list[list[Log]]:
@@ -238,7 +231,7 @@ class Follower:
     async def _may_hold(self, site: str) -> bool:
         followed, projects = self._followed, self._reader.sees
         sources = [source for looked in self._looks.values() for source in looked.sources]
-        if any(site in source.restarted_at for source in sources):
+        if any(site in source.written_at for source in sources):
             return True
         defaults = {name for source in sources for name in source.default_names}
         if any(self._catalog.view.is_written_at(name, site) for name in defaults):
@@ -292,16 +285,7 @@ class Follower:
         return None
 
     def _is_older(self, site: str) -> bool:
-        return site != self._routes.here and self._routes.runs_format_1(site)
-
-    def _at_format_1(self) -> str | None:
-        """The site to follow alone, if the one that holds the name still uses format 1."""
-        name = self._followed.name or ""
-        holders = [s for s in self._names if self._summaries.holds(s, name, self._reader.sees)]
-        here = self._routes.here
-        at = self._named_site or (holders[0] if holders and here not in holders else here)
-        is_old = self._catalog.format < 2 if at == here else self._routes.runs_format_1(at)
-        return at if is_old else None
+        return self._routes.reads_less_than(site, 2)
 
     def _beyond(self, sequence: int, last: int) -> CubelakeError:
         """The error for a sequence past the end, unless a silent site may have the rest."""
@@ -324,7 +308,7 @@ class Follower:
         if self._awaited:
             raise self._unavailable()
         if unread:
-            raise Unavailable(UNHEARD_RESTART)
+            raise Unavailable(UNHEARD_ATTEMPT)
 
     def _unavailable(self) -> Unavailable:
         way_on = "" if self._doubt.holder else ". To go on without, name the run's `site`"

@@ -9,21 +9,19 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import DropCursor, MoveCursor
 from cubelake.catalog.simulations import cursors
 from cubelake.catalog.simulations.bookmarks import Bookmark
-from cubelake.catalog.summaries.listing import termination_notice
 from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, NotFound, TooLarge
 from cubelake.gateway.following.calls import (
     AwaitChange,
-    AwaitEvents,
     ForgetCursor,
     Look,
     Looked,
     SaveCursor,
 )
 from cubelake.gateway.following.sources import SourceReader, names_of
-from cubelake.host.process import until_tick
-from cubelake.protocol.api import Cursor, Event, Events
+from cubelake.host.process import Pacer, until_tick
+from cubelake.protocol.api import Cursor
 from cubelake.runtime import runtime
 from cubelake.transport.server import Handlers
 
@@ -46,7 +44,6 @@ class Logs:
         self.handlers: Handlers = {
             Look: self._look,
             AwaitChange: self._await_change,
-            AwaitEvents: self._events_of_format_1,
             SaveCursor: self._save_cursor,
             ForgetCursor: self._forget_cursor,
         }
@@ -62,7 +59,11 @@ class Logs:
 
     async def _look(self, call: Look, body: memoryview) -> Looked:
         view = (await self._catalog.current()).narrowed(call.projects)
-        names = names_of(view, call.followed)
+        names, pacer = names_of(view, call.followed), Pacer()
+        # A gateway's first look at a long log reads it in turns. No pause follows the last.
+        while call.in_full and not all(view.whole_log(name)[1] for name in names):
+            await pacer.rest()
+            names = names_of(view, call.followed)
         for name, heard in call.bookmarks.items():
             last = view.last_change(name)
             if heard.furthest > last and (last or name == call.followed.name):
@@ -82,10 +83,10 @@ class Logs:
         reader = SourceReader(view, call.followed, in_full=call.in_full)
         unread = sum(heard.after < view.last_change(name) for name, heard in bookmarks.items())
         limit = max(1, min(call.limit, EVENTS_A_CALL) // max(unread, 1))
-        changed = [stream.changed for name in names for stream in reader.streams(name)]
+        changed = [view.streams_in(name).last_changed for name in names]
         return Looked(
             [reader.read(name, heard, limit) for name, heard in bookmarks.items()],
-            str(view.mark(max(changed))) if changed and self._catalog.format >= 2 else "",
+            str(view.mark(max(changed))) if any(changed) and self._catalog.format >= 2 else "",
             view.index,
             view.alternatives(call.followed.request) if call.followed.request and not names else {},
             sequence,
@@ -122,24 +123,6 @@ class Logs:
             self._waiting -= 1
             if not self._waiting:
                 self._awaited.clear()
-
-    async def _events_of_format_1(self, call: AwaitEvents, body: memoryview) -> Events:
-        name, after = call.stream, call.after
-        view = (await self._catalog.sync()).narrowed(())
-        if call.cursor is not None and view.last_change(name):
-            after = max(after, view.cursor(call.subject, name, call.cursor).bookmark.after)
-        if view.is_terminated(name) and after >= view.last_change(name):
-            raise Conflict(termination_notice(name, view.last_change(name)))
-        if after > view.last_change(name):
-            raise past_the_head(after, f"{name!r} at {self._site_name}", view.last_change(name))
-        await self._wait_until(lambda now: now.narrowed(()).last_change(name) > after, call.wait)
-        view = self._catalog.view.narrowed(())
-        numbers = Bookmark(after).unheard(min(view.last_change(name), after + EVENTS_A_CALL))
-        events = [
-            Event(c.number, c.key, name, self._site_name, c.expired or c.hidden, c.kind, c.reason)
-            for c in view.changes(name, numbers)
-        ]
-        return Events(after, events)
 
     async def _save_cursor(self, call: SaveCursor, body: memoryview) -> Cursor:
         cursor, catalog = call.cursor, self._catalog

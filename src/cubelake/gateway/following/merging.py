@@ -14,10 +14,11 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.gateway.following.calls import Entry, SiteSource
+from cubelake.gateway.following.calls import Entry, Epoch, SiteSource
 from cubelake.gateway.following.position import LatestStep, Position
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Event, EventKind
+from cubelake.simulations.record import Versions
 
 UNEVEN = 1.15  # Months differ in length by less.
 Variables = frozenset[int]
@@ -43,7 +44,7 @@ class Log:
         self.site, self.source, self.mark = site, source, mark
         self.settled = settled  # Changes up to it were there before the other sites were asked.
         self.entries, self.heard = deque(source.entries), source.heard
-        self.attempt, self.withdrew_at = source.attempt, source.withdrew_at
+        self.reach = source.reach
         self.withdrawing = Counter[Moment | None](Moments.unpack(source.withdrawing).pairs())
 
     @property
@@ -61,11 +62,9 @@ class Log:
 
     def hear(self, entry: Entry, *, with_withdrawal: bool) -> None:
         self.heard = self.heard.adding(entry.number)
+        self.reach = max(self.reach, entry.reach)
         if entry.kind == "withdrawn":
             self.withdrawing[entry.moment] -= 1
-            self.withdrew_at = entry.attempt if entry.opens else entry.saved_at or 0.0
-        else:
-            self.attempt = entry.attempt
         if with_withdrawal and entry.undone_by and not self.heard.has(entry.undone_by):
             self.heard = self.heard.adding(entry.undone_by)
             self.withdrawing[entry.moment] -= 1
@@ -142,12 +141,9 @@ class Told:
             return False
         if any(own & log.variables[entry.stream] for own in others.values()):
             return True
-        return entry.undone_at is not None and any(
-            entry.attempt <= other.attempt
-            and entry.undone_at <= max(other.attempt, other.withdrew_at)
-            for other in self._logs
-            if other is not log
-        )
+        undone = entry.undone_in, entry.undone_at or 0.0
+        others_reach = (other.reach for other in self._logs if other is not log)
+        return entry.undone_at is not None and any(undone <= reach for reach in others_reach)
 
     def _add(self, log: Log, stream: str, moment: Moment) -> None:
         holders = self._steps[moment]
@@ -166,14 +162,15 @@ def merge(logs: list[Log], position: Position, doubt: Doubt) -> Iterator[Event |
     """
     simulation = logs[0].source.simulation
     told = Told(logs) if any(log.source.variables for log in logs) else None
-    unshared = _first_unshared_restart(logs)
+    if _differ_on_attempts(logs):
+        return
+    if len(logs) == 1 and simulation not in position.heads:
+        position.set_head(simulation, logs[0].source.latest)
     while all(log.entries or log.is_heard for log in logs):
         if not (unread := [log for log in logs if log.entries]):
             return
         log = _next_of(unread, told)
         entry, head = log.entries[0], position.heads.get(simulation)
-        if unshared <= max(entry.attempt, *(one.attempt for one in logs)):
-            return  # Some site has withdrawals to come.
         if entry.selected and not _is_due(log, len(logs) == 1, head, doubt):
             return
         kind: EventKind | None = entry.kind
@@ -198,14 +195,11 @@ def merge(logs: list[Log], position: Position, doubt: Doubt) -> Iterator[Event |
         yield _event(log, entry, kind, position.sequence) if kind and entry.selected else None
 
 
-def _first_unshared_restart(logs: list[Log]) -> float:
-    """When the first restart was issued that one site has applied and another has not."""
-    known: defaultdict[str, list[set[float]]] = defaultdict(list)
-    for log in logs if len(logs) > 1 else ():
-        for name, issued in log.source.restarts.items():
-            known[name].append(set(issued))
-    unshared = (set.union(*own) - set.intersection(*own) for own in known.values())
-    return min((min(own) for own in unshared if own), default=np.inf)
+def _differ_on_attempts(logs: list[Log]) -> bool:
+    """Whether one site has applied an attempt that may still hide steps at another."""
+    known: dict[str, Versions] = {}
+    pairs = (pair for log in logs for pair in log.source.heeded.items())
+    return any(known.setdefault(name, heeded) != heeded for name, heeded in pairs)
 
 
 def _next_of(unread: list[Log], told: Told | None) -> Log:
@@ -230,8 +224,8 @@ def _without_clocks(entry: Entry) -> tuple[bool, Moment | None, bool]:
     return entry.kind == "step", entry.moment, not entry.hidden
 
 
-def _turn(entry: Entry) -> tuple[float, bool]:
-    return entry.attempt, not entry.opens
+def _turn(entry: Entry) -> tuple[Epoch, bool]:
+    return entry.epoch, not entry.opens
 
 
 def _is_plain_step(entry: Entry) -> bool:
@@ -240,29 +234,20 @@ def _is_plain_step(entry: Entry) -> bool:
 
 
 def _is_due(log: Log, alone: bool, head: LatestStep | None, doubt: Doubt) -> bool:
-    """Whether the log's next change can be told, as none that belongs before it is unseen."""
+    """Whether the log's next change can be told, as none that belongs before it is unseen.
+
+    Unless every site has answered since it was made, that is sure only of the step that directly
+    follows the last one told, in the same attempt. All else waits.
+    """
     entry, settled = log.entries[0], log.is_settled
     if settled and (not doubt.silent or doubt.spares(entry.saved_at)):
         return True
-    if doubt.holder and (head is None or entry.hidden or _takes_back(log, head)):
+    if not (entry.kind == "step" and entry.moment and head and head.spacing):
         return False
-    is_step = entry.kind == "step" and entry.moment is not None
-    if is_step and entry.moment and head and head.spacing and entry.moment > head.moment:
-        # Not by `follows`: a site that has every third step takes that for the run's spacing.
-        gap = zip(_gap(head.moment, entry.moment), head.spacing, strict=True)
-        return (settled or alone) and all(a <= UNEVEN * b for a, b in gap)
-    if doubt.holder:
+    if entry.hidden or sum(entry.epoch) != head.attempt or entry.moment <= head.moment:
         return False
-    return (settled or alone) if entry.follows else settled and not is_step
-
-
-def _takes_back(log: Log, head: LatestStep) -> bool:
-    """Whether a restart before the log's next change replaces steps that have been told."""
-    restarts = (one for own in log.source.restarts.values() for one in own.items())
-    attempt = log.entries[0].attempt
-    return attempt < head.attempt or any(
-        head.attempt < issued <= attempt and start <= head.moment for issued, start in restarts
-    )
+    gap = zip(_gap(head.moment, entry.moment), head.spacing, strict=True)
+    return (settled or alone) and all(own <= UNEVEN * usual for own, usual in gap)
 
 
 def _gap(earlier: Moment, later: Moment) -> Moment:
@@ -271,9 +256,9 @@ def _gap(earlier: Moment, later: Moment) -> Moment:
 
 def _moved(head: LatestStep | None, entry: Entry, moment: Moment) -> LatestStep:
     spacing = head and _gap(head.moment, moment)
-    if head and head.spacing and spacing and not entry.follows:
+    if head and head.spacing and spacing and sum(entry.epoch) == head.attempt:
         spacing = min(spacing, head.spacing)
-    return LatestStep(moment, spacing, entry.attempt)
+    return LatestStep(moment, spacing, sum(entry.epoch))
 
 
 def _event(log: Log, entry: Entry, kind: EventKind, sequence: int) -> Event:

@@ -20,7 +20,7 @@ class LatestStep(NamedTuple):
 
     moment: Moment
     spacing: Moment | None  # of its steps
-    attempt: float
+    attempt: float  # the sum of its epoch, which only tells it from others
 
 
 class Position(msgspec.Struct, array_like=True):

@@ -1,6 +1,7 @@
 """What this site has of a name or a selector, read from its logs of changes. No I/O."""
 
 import weakref
+from collections import defaultdict
 
 import msgspec
 import numpy as np
@@ -8,19 +9,20 @@ import xxhash
 
 from cubelake.catalog.records import OPEN
 from cubelake.catalog.simulations.bookmarks import Bookmark
-from cubelake.catalog.simulations.changes import Change, WholeLog
+from cubelake.catalog.simulations.changes import Change
 from cubelake.catalog.simulations.stamps import Stamps
+from cubelake.catalog.simulations.whole_log import WholeLog
 from cubelake.catalog.state.roster import Roster
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
-from cubelake.gateway.following.attempts import Applied, Attempts
-from cubelake.gateway.following.calls import Entry, Followed, SiteSource
-from cubelake.model.arrays import Ints
-from cubelake.model.moments import DAY, TIME_AXES, Moment
+from cubelake.gateway.following.calls import Entry, Followed, Reach, SiteSource, epoch_of
+from cubelake.gateway.following.position import LatestStep
+from cubelake.model.arrays import Flags, Ints
+from cubelake.model.moments import TIME_AXES, Moments
 from cubelake.query import Timing
+from cubelake.simulations.record import RunName
 
-SPACING_CHECKED = 16  # entries of a source, unless in full: it only spares a round trip
-MONTHS = [(days * DAY, 0) for days in (28, 29, 30, 31)]
+Tracks = list[tuple[int, set[Timing]]]  # a selected variable of each track, and the track's timings
 # By catalog, since a roster's numbers name other variables in another one.
 _hashes = weakref.WeakKeyDictionary[View, weakref.WeakKeyDictionary[Roster, bytes]]()
 
@@ -36,76 +38,76 @@ class SourceReader:
         self._view, self._request, self._in_full = view, followed.request, in_full
         matches = view.match(followed.request) if followed.request else []
         self._selected = {match.number for match in matches}
+        self._tracks: dict[tuple[Roster, frozenset[int] | None], Tracks] = {}
         self._keys: dict[str, str] = {}
         if request := followed.request:
             keys = request.selector(request.parts[0]).items()
             self._keys = {name: text for name, text in keys if name not in (*TIME_AXES, "valid")}
 
-    def streams(self, name: str) -> list[Stream]:
-        simulation = self._view.simulation(name)
-        return self._view.streams_in(simulation) if simulation else []
-
     def read(self, name: str, heard: Bookmark, limit: int) -> SiteSource:
-        view, streams = self._view, self.streams(name)
-        defaults = sorted({default for stream in streams for default in stream.default_names})
+        """Returns the first changes that are unheard. Only in full are they sorted by attempt."""
+        view, source, stamps = self._view, self._describe(name, heard), self._view.stamps(name)
+        log, is_read = view.whole_log(name) if self._in_full else (None, True)
+        while not is_read:
+            log, is_read = view.whole_log(name)
+        unheard = heard.unheard(source.last if log else min(source.last, heard.furthest + limit))
+        numbers = (log.in_order(unheard) if log else unheard)[:limit]
+        changes = view.changes(name, numbers) if len(numbers) else []
+        for change, selected in zip(changes, self._are_selected(changes), strict=True):
+            source.entries.append(self._entry(change, selected, stamps))
+        if log:
+            self._add_past(source, log, unheard)
+            self._place_entries(source, changes, log, stamps)
+        return source
+
+    def _describe(self, name: str, heard: Bookmark) -> SiteSource:
+        view, shapes = self._view, self._view.streams_in(name).of_each_shape()
+        defaults = sorted({default for stream in shapes for default in stream.default_names})
         project = (view.owner_by_name(name) or OPEN).project
-        restarts = {default: view.restarts_of(default, project) for default in defaults}
-        is_run = any(name.startswith(default + "_") for default in defaults)
-        simulation = "+".join(defaults) if self._request and defaults and not is_run else name
-        stamps = view.stamps(name)
-        source = SiteSource(
+        runs = [RunName(default, project) for default in defaults]
+        is_forecast = any(name.startswith(default + "_") for default in defaults)
+        simulation = "+".join(defaults) if self._request and defaults and not is_forecast else name
+        return SiteSource(
             name,
             f"{simulation} of {project}" if project else simulation,
             heard,
             view.last_change(name),
             default_names=defaults,
             terminated=view.is_terminated(name),
-            restarts={
-                key: {r.restart.issued: r.restart.start for r in own}
-                for key, own in restarts.items()
-            },
-            restarted_at=sorted({one.restart.site for own in restarts.values() for one in own}),
-            began=stamps.first,
+            heeded={run.name: view.heeded(run) for run in runs},
+            written_at=sorted({site for run in runs for site in view.record(run).sites}),
+            latest=self._latest_heard(name, heard),
+            began=view.stamps(name).first,
         )
-        applied = [
-            Applied(one.restart.issued, one.restart.start, one.logged.get(name, 0))
-            for own in restarts.values()
-            for one in own
-            if any(_reaches(stream, one.restart.run) for stream in streams)
-        ]
-        may_be_late = applied and view.last_withdrawal(name) > heard.after
-        log = view.whole_log(name) if self._in_full or may_be_late else None
-        attempts = Attempts(applied, log)
-        unheard = heard.unheard(source.last if log else min(source.last, heard.furthest + limit))
-        numbers = attempts.in_order(unheard)[:limit]
-        changes = view.changes(name, numbers) if len(numbers) else []
-        chosen = self._selected_among(changes)
-        for place, (change, turn) in enumerate(zip(changes, attempts.of(numbers), strict=True)):
-            saved_at, behind = stamps.of(change.number)
-            entry = Entry(
-                change.number,
-                change.kind,
-                self._keys | change.key,
-                change.moment,
-                change.expired,
-                change.hidden,
-                change.reason,
-                selected=change.number in chosen,
-                attempt=turn.attempt,
-                opens=turn.opens,
-                saved_at=saved_at,
-                behind=behind,
-                stream=change.stream.name if change.stream else "",
-                partial=change.variables is not None,
-                rivalled=change.is_rivalled,
-            )
-            if change.kind == "step" and (self._in_full or place < SPACING_CHECKED):
-                entry.follows = _follows(change, streams, is_run)
-            source.entries.append(entry)
-        if log and self._in_full:
-            self._add_past(source, log, unheard)
-            _add_times(source, log, attempts, stamps)
-        return source
+
+    def _latest_heard(self, name: str, heard: Bookmark) -> LatestStep | None:
+        """Returns where a subscriber stands whose position does not say, as a cursor does not."""
+        if heard.after < 2 or heard.ahead or self._request:
+            return None
+        before, last = self._view.changes(name, np.array([heard.after - 1, heard.after]))
+        if not (before.moment and last.moment and before.kind == last.kind == "step"):
+            return None
+        spacing = last.moment[0] - before.moment[0], last.moment[1] - before.moment[1]
+        return LatestStep(last.moment, spacing, sum(epoch_of(last.epoch)))
+
+    def _entry(self, change: Change, selected: bool, stamps: Stamps) -> Entry:
+        saved_at, behind = stamps.of(change.number)
+        return Entry(
+            change.number,
+            change.kind,
+            self._keys | change.key,
+            change.moment,
+            change.expired,
+            change.hidden,
+            change.reason,
+            selected=selected,
+            named=int(change.epoch.real),
+            opened=change.epoch.imag,
+            saved_at=saved_at,
+            behind=behind,
+            partial=change.variables is not None,
+            rivalled=change.is_rivalled,
+        )
 
     def _add_past(self, source: SiteSource, log: WholeLog, unheard: Ints) -> None:
         """Adds the steps that were heard and still stand, with the variables of each.
@@ -113,17 +115,45 @@ class SourceReader:
         A step that has lost some variables is given none, so no other step passes for its copy.
         """
         heard = np.ones(source.last + 1, bool)
-        heard[unheard] = False
-        source.withdrawing = log.moments[log.withdraws & ~heard].pack()
-        standing = heard & log.saves & (log.next_among(heard & log.whole) == 0)
-        intact = log.next_among(heard & log.withdraws) == 0
-        source.standing[""] = log.moments[standing & ~intact].pack()
-        for place, stream in enumerate(log.streams):
-            if stream:
-                source.variables[stream.name] = self._variable_hashes(stream)
-                steps = log.sequence[standing & intact & (log.place == place)]
-                steps = self._selected_steps(stream, steps, None)
-                source.standing[stream.name] = stream.moments(steps).pack()
+        heard[0] = heard[unheard] = False
+        source.withdrawing = log.moments(log["withdraws"] & ~heard).pack()
+        standing, touched = heard & log.saves & ~heard[log["undone_by"]], heard[log["touched_by"]]
+        source.standing[""] = log.moments(standing & touched).pack()
+        for stream, numbers in log.by_shape(np.flatnonzero(standing & ~touched)):
+            moments = log.moments(numbers)
+            selected = self._selected_steps(stream, log["sequence"][numbers], moments)
+            source.standing[self._shape_of(source, stream)] = moments[selected].pack()
+
+    def _place_entries(
+        self, source: SiteSource, changes: list[Change], log: WholeLog, stamps: Stamps
+    ) -> None:
+        """Adds what the merge needs to order the entries among those of other logs."""
+
+        def reach_of(number: int) -> Reach:
+            is_timed = log["withdraws"][number] and not log["opens"][number]
+            return epoch_of(log["epoch"][number]), (
+                stamps.of(number)[0] or 0.0
+            ) if is_timed else 0.0
+
+        heard = slice(source.heard.after + 1)
+        lasts = (np.flatnonzero(own[heard])[-1:].tolist() for own in (log.saves, log["withdraws"]))
+        source.reach = max(
+            (reach_of(number) for last in lasts for number in last), default=source.reach
+        )
+        for entry, change in zip(source.entries, changes, strict=True):
+            entry.named, entry.opened = epoch_of(log["epoch"][entry.number])
+            entry.opens = bool(log["opens"][entry.number])
+            entry.stream = self._shape_of(source, change.stream) if change.stream else ""
+            if entry.hidden and entry.kind != "withdrawn":
+                entry.undone_by = undone_by = int(log["undone_by"][entry.number])
+                entry.undone_in, at = reach_of(undone_by)
+                entry.undone_at = at if at or log["opens"][undone_by] else None
+
+    def _shape_of(self, source: SiteSource, stream: Stream) -> str:
+        """Returns a name for the stream's shape, under which the source has its variables."""
+        if (shape := str(self._view.shape_of(stream))) not in source.variables:
+            source.variables[shape] = self._variable_hashes(stream)
+        return shape
 
     def _variable_hashes(self, stream: Stream) -> bytes:
         known = _hashes.setdefault(self._view.whole, weakref.WeakKeyDictionary())
@@ -136,92 +166,59 @@ class SourceReader:
             hashes = hashes[np.isin(stream.roster.variables, list(self._selected))]
         return hashes.tobytes()
 
-    def _selected_among(self, changes: list[Change]) -> set[int]:
+    def _are_selected(self, changes: list[Change]) -> list[bool]:
         if not self._request:
-            return {change.number for change in changes}
-        alike: dict[tuple[str, frozenset[int] | None], list[Change]] = {}
-        for change in changes:
-            name = change.stream.name if change.stream else ""
-            alike.setdefault((name, change.variables), []).append(change)
-        chosen = set()
-        for (_, variables), own in alike.items():
-            if (stream := own[0].stream) is None:
-                continue
-            # One change withdraws a step from all the streams that hold parts of it.
-            for holder in self.streams(stream.source):
-                places = {c.number: _place_in(holder, c) for c in own}
-                steps = np.unique([place for place in places.values() if place]).astype(np.int64)
-                selected = set(self._selected_steps(holder, steps, variables).tolist())
-                chosen |= {number for number, place in places.items() if place in selected}
-        return chosen
+            return [True] * len(changes)
+        places: defaultdict[Timing, list[int]] = defaultdict(list)
+        for at, change in enumerate(changes):
+            for timing in self._timings_of(change):
+                places[timing].append(at)
+        selected = np.zeros(len(changes), bool)
+        for timing, own in places.items():
+            moments = Moments.of(changes[at].moment or (0, 0) for at in own)
+            selected[own] |= self._are_asked(timing, moments)
+        return selected.tolist()
 
-    def _selected_steps(
-        self, stream: Stream, steps: np.ndarray, among: frozenset[int] | None
-    ) -> np.ndarray:
-        if not (request := self._request) or not len(steps):
-            return steps
-        numbers = self._selected if among is None else self._selected & among
-        expired, found = steps[~stream.are_live(steps)], [steps[:0]]
-        for alike in stream.alike(sorted(numbers)):
+    def _timings_of(self, change: Change) -> set[Timing]:
+        """Returns the timings of the selected variables that the change concerns."""
+        if not (change.stream and (moment := change.moment)):
+            return set()
+        steps = [(change.stream, change.sequence)]
+        if change.kind == "withdrawn":  # One change withdraws a step from all streams with parts.
+            holders = self._view.streams_in(change.stream.source).reaching(moment, moment)
+            steps += [(stream, at) for stream in holders if (at := stream.find(moment))]
+        return {
+            timing
+            for stream, at in steps
+            for variable, timings in self._selected_tracks(stream, change.variables)
             # Which variables an expired step had is no longer known.
-            own = np.union1d(stream.steps_of(alike[0], steps), expired)
-            timings: dict[Timing, None] = {
-                request.timing(self._view.variable(number)): None for number in alike
-            }
-            for timing in timings if len(own) else ():
-                mask = request.mask(timing, stream.moments(own))
-                found.append(own if mask is None else own[mask])
-        return np.unique(np.concatenate(found))
+            if not stream.expiry(at) or stream.address(variable, at)
+            for timing in timings
+        }
 
+    def _selected_steps(self, stream: Stream, steps: Ints, moments: Moments) -> Flags:
+        """Takes steps of any streams that have this one's shape."""
+        selected = np.full(len(steps), not self._request)
+        for variable, timings in self._selected_tracks(stream, None) if self._request else ():
+            held = np.ones(len(steps), bool)
+            if len(stream.tracks) > 1:
+                held = np.isin(steps, stream.steps_of(variable, np.sort(steps)))
+                held |= ~stream.are_live(steps)
+            for timing in timings:
+                selected |= held & self._are_asked(timing, moments)
+        return selected
 
-def _add_times(source: SiteSource, log: WholeLog, attempts: Attempts, stamps: Stamps) -> None:
-    def withdrawn_at(numbers: Ints) -> list[float | None]:
-        turns = zip(numbers.tolist(), attempts.of(numbers), strict=True)
-        return [turn.attempt if turn.opens else stamps.of(number)[0] for number, turn in turns]
+    def _selected_tracks(self, stream: Stream, among: frozenset[int] | None) -> Tracks:
+        assert self._request
+        if (stream.roster, among) not in self._tracks:
+            tracks: dict[int, tuple[int, set[Timing]]] = {}
+            for number in sorted(self._selected if among is None else self._selected & among):
+                if seat := stream.roster.seat(number):
+                    timing = self._request.timing(self._view.variable(number))
+                    tracks.setdefault(seat.track, (number, set()))[1].add(timing)
+            self._tracks[stream.roster, among] = list(tracks.values())
+        return self._tracks[stream.roster, among]
 
-    heard = slice(source.heard.after + 1)
-    for turn in attempts.of(np.flatnonzero(log.saves[heard])[-1:]):
-        source.attempt = turn.attempt
-    for at in withdrawn_at(np.flatnonzero(log.withdraws[heard])[-1:]):
-        source.withdrew_at = at or 0.0
-    if hidden := [one for one in source.entries if one.hidden and one.kind != "withdrawn"]:
-        numbers = log.next_among(log.whole)[[entry.number for entry in hidden]]
-        for entry, number, at in zip(hidden, numbers.tolist(), withdrawn_at(numbers), strict=True):
-            entry.undone_by, entry.undone_at = number, at
-
-
-def _place_in(stream: Stream, change: Change) -> int | None:
-    if stream is change.stream:
-        return change.sequence
-    return stream.find(change.moment) if change.kind == "withdrawn" and change.moment else None
-
-
-def _reaches(stream: Stream, run: int | None) -> bool:
-    return run is None or stream.begins[0] <= run <= stream.ends[0]
-
-
-def _follows(change: Change, streams: list[Stream], is_run: bool) -> bool:
-    """Whether the site had the step just before this one, going by its other steps' spacing."""
-    stream, at, moment = change.stream, change.sequence, change.moment
-    if not (stream and moment):
-        return False
-    if is_run and moment[1] == 0:
-        return True
-    pairs = [(stream, at - 2), (stream, at), *((s, s.last - 1) for s in streams if s is not stream)]
-    spacings = [_spacing(own, first) for own, first in pairs if 1 <= first < own.last]
-    spacings = sorted(spacings)[:1]  # A wider one may be between two backfills, or over a gap.
-    if set(spacings) & set(MONTHS):
-        spacings += MONTHS
-    befores = {(moment[0] - base, moment[1] - lead) for base, lead in spacings}
-    found = ((own, own.find(before)) for before in befores for own in streams)
-    return any(
-        before
-        and (own is stream or before <= own.last_at(stream.entry_of(at)))
-        and (change.hidden or not own.is_hidden(None, before))
-        for own, before in found
-    )
-
-
-def _spacing(stream: Stream, first: int) -> Moment:
-    (base, lead), (next_base, next_lead) = stream.moment(first), stream.moment(first + 1)
-    return next_base - base, next_lead - lead
+    def _are_asked(self, timing: Timing, moments: Moments) -> Flags:
+        mask = self._request.mask(timing, moments) if self._request else None
+        return np.ones(len(moments), bool) if mask is None else mask

@@ -88,7 +88,7 @@ async def events(request: web.Request) -> web.StreamResponse:
                 batch = await poll(after, wait)
                 text = _server_sent(batch, noticed)
                 noticed = bool(batch.notice)
-                after = _start(batch.position or batch.after + len(batch.events))
+                after = _start(batch.position or 0)
             except Unavailable as error:
                 # Without its site a reader should try elsewhere. For any other site, it waits.
                 if query.site or not request.app[GATEWAY].catalog.ready:

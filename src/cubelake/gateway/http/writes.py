@@ -2,7 +2,7 @@
 
 import asyncio
 import functools
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from typing import Any, Literal
 
 import msgspec
@@ -20,9 +20,18 @@ from cubelake.gateway.http.common import (
     read_query,
     reply,
 )
+from cubelake.gateway.simulations.amending import Target
 from cubelake.gateway.simulations.calls import StepQuery
-from cubelake.gateway.writing.fields import Files, Terms
-from cubelake.protocol.api import IDEMPOTENCY_KEY, Declaration, Extension, Publication, Withdrawal
+from cubelake.gateway.writing.fields import Terms
+from cubelake.protocol.api import (
+    IDEMPOTENCY_KEY,
+    JOB,
+    Declaration,
+    Extension,
+    Publication,
+    Reinstatement,
+    Withdrawal,
+)
 from cubelake.protocol.deposits import LARGEST
 from cubelake.query import parse_request
 from cubelake.security import tokens
@@ -49,9 +58,12 @@ class IngestQuery(AtSite):
     of: int | None = None
     set: list[str] = []
     supersede: bool = False
-    written: float | None = None
+    written: float | None = None  # These three are passed over. Clients of format 2 send them.
     last_base: int = 0
     last_lead: int = 0
+    attempt: int | None = None
+    replace: bool = False
+    dry_run: bool = False
     schedule: str | None = None
     project: str | None = None
 
@@ -83,7 +95,6 @@ async def permit_deposit(request: web.Request) -> web.Response:
 @routes.post("/v1/expiry")
 async def extend(request: web.Request) -> web.Response:
     writer = authorize(request, "write")
-    permit = functools.partial(tokens.require, writer, "write")
     gateway, site = request.app[GATEWAY], read_query(request, AtSite).site
     extension = await read_body(request, Extension)
     by_sequence = extension.first != 1 or extension.last is not None
@@ -95,16 +106,23 @@ async def extend(request: web.Request) -> web.Response:
         steps = _selected(extension.stream, writer)
     site = site or (gateway.site_name if by_sequence else None)  # Each site counts its own.
     expires = gateway.ingest.expiry(extension.expires)
-    return reply(await gateway.amender.extend(steps, expires, permit, site))
+    return reply(await gateway.amender.extend(Target(steps, site, _permit(writer)), expires))
 
 
 @routes.post("/v1/withdrawals")
 async def withdraw(request: web.Request) -> web.Response:
     writer = authorize(request, "write")
-    permit = functools.partial(tokens.require, writer, "write")
     order = await read_body(request, Withdrawal)
-    amender = request.app[GATEWAY].amender
-    return reply(await amender.withdraw(_named(order.selector, writer), order.reason, permit))
+    target = _target(request, order.selector, writer)
+    return reply(await request.app[GATEWAY].amender.withdraw(target, order))
+
+
+@routes.post("/v1/reinstatements")
+async def reinstate(request: web.Request) -> web.Response:
+    writer = authorize(request, "write")
+    order = await read_body(request, Reinstatement)
+    target = _target(request, order.selector, writer)
+    return reply(await request.app[GATEWAY].amender.reinstate(target, order.dry_run, order.as_of))
 
 
 @routes.post("/v1/schedules")
@@ -121,12 +139,20 @@ async def declare(request: web.Request) -> web.Response:
 async def publish(request: web.Request) -> web.Response:
     writer = authorize(request, "write")
     asked = (await read_body(request, Publication)).simulation
-    done = await request.app[GATEWAY].amender.publish(_named(asked, writer))
+    done = await request.app[GATEWAY].amender.publish(_target(request, asked, writer))
     note(published=done.simulations)
     return reply(done)
 
 
-def _upload(writer: tokens.Identity, key: str | None) -> int:
+def _permit(writer: tokens.Identity) -> Callable[[str], None]:
+    return functools.partial(tokens.require, writer, "write")
+
+
+def _target(request: web.Request, given: dict[str, Any] | str, writer: tokens.Identity) -> Target:
+    return Target(_named(given, writer), read_query(request, AtSite).site, _permit(writer))
+
+
+def _hashed(writer: tokens.Identity, key: str | None) -> int:
     return xxhash.xxh3_64_intdigest(ascii((writer.subject, key)).encode()) if key else 0
 
 
@@ -145,8 +171,11 @@ def _terms(request: web.Request, query: IngestQuery, writer: tokens.Identity) ->
         query.supersede,
         query.project,
         writer.sees,
-        _upload(writer, request.headers.get(IDEMPOTENCY_KEY)),
-        None if query.written is None else Files(query.written, (query.last_base, query.last_lead)),
+        _hashed(writer, request.headers.get(IDEMPOTENCY_KEY)),
+        _hashed(writer, request.headers.get(JOB)),
+        query.attempt,
+        query.replace,
+        query.dry_run,
     )
 
 

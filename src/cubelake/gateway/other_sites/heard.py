@@ -40,6 +40,8 @@ class Heard:
             self._forget(summary.forgotten[self.forgotten - start :])
             self.streams |= {stream.name: stream for stream in summary.streams}
             self.simulation_of |= summary.simulation_of
+            for stream in summary.streams:  # One that was saved in doubt may turn out to be open.
+                self.projects.pop(stream.name, None)
             self.projects |= summary.projects
             self.wholes |= {whole.name: whole for whole in summary.wholes}
             self.members |= summary.members

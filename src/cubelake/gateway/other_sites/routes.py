@@ -52,11 +52,6 @@ class Routes:
             raise BadRequest(f"unknown site {name!r}: choose from {', '.join(self.sites)}")
         return name
 
-    def runs_format_1(self, site: str) -> bool:
-        """Whether the site answers, but only through gateways of the first release."""
-        links = self._gateways.partners(site)
-        return bool(links) and all(link.reads_format < 2 for link in links)
-
     def reads_less_than(self, site: str, format: int) -> bool:
         """Whether another site answers, but only through gateways that lack that format."""
         links = self._gateways.partners(site) if site != self.here else []

@@ -102,7 +102,7 @@ class Summarizer:
     @staticmethod
     def _add_whole(view: View, name: str, summary: Summary) -> None:
         if (simulation := view.simulation(name)) and len(simulation.streams) > 1:
-            streams = view.streams_in(simulation)
+            streams = list(view.streams_in(name))
             numbers = np.unique(np.concatenate([stream.roster.variables for stream in streams]))
             keys = keys_of(view, numbers.tolist())
             summary.wholes.append(list_streams(name, simulation.last, streams, keys))

@@ -1,6 +1,7 @@
 """What the entry gateway asks of a gateway at each site, its own included."""
 
-from typing import Literal
+import math
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -15,6 +16,7 @@ from cubelake.query.completeness.gaps import Gap
 from cubelake.query.completeness.reasons import Gone
 from cubelake.query.selection import Axis
 from cubelake.security.tokens import Projects
+from cubelake.simulations.record import RunName, Versions
 from cubelake.transport import Call
 
 Want = Literal["values", "messages", "keys", "cost"]
@@ -22,14 +24,22 @@ STRAYS = "strays"  # Tolerated by an entry gateway that lists the points which a
 STEP_0 = Axis(((0, 0, 1),))
 
 
+class RunHistory(NamedTuple):
+    run: RunName
+    heeded: Versions  # the urgent facts of its record that the site has applied
+    restarts: bytes  # the claims of the latest ones within the times asked
+
+
 class ResultHistory(msgspec.Struct):
     """What a result says of its simulations' past. See planning/history.py."""
 
     mark: str = ""  # of its snapshot; empty at format 1
     gone: list[Gone] = []
-    restarts: list[Restart] = []  # that the site has applied to these simulations
+    restarts: list[Restart] = []  # in place of `runs`, from a site of format 2
     rivals: list[Missing] = []  # what it delivers that another site has with other bytes
     lapsed: list[Missing] = []  # what may have expired since the snapshot that was asked for
+    runs: list[RunHistory] = []
+    stamp: float = math.inf  # of the last urgent fact that the site had stated, in any record
 
 
 class Opened(msgspec.Struct):

@@ -90,9 +90,10 @@ class SiteReads:
             pin.enter_context(self._catalog.pinned())
             view = await self._view((call.request.as_of or {}).get(self._site_name))
             view = view.narrowed(call.projects, view.as_of)
-            mark = view.mark()
+            mark, stamp = view.mark(), view.last_stamp
             plan = await self._plans.plan(view, call.request)
-            history = history_of(view, mark, plan.site_result, plan.past)
+            history = history_of(view, mark, call.request, plan.site_result, plan.past)
+            history.stamp = stamp
             if call.want != "keys":
                 batches = await self._batcher.divide(plan, call, view.as_of)
             else:  # A lazy view places its cells by these.

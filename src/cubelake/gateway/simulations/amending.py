@@ -1,10 +1,21 @@
-"""`extend` and `withdraw`: every site is asked what it holds, and then those that hold any act."""
+"""`extend`, `withdraw`, `reinstate` and `publish`: every site is first asked what it holds.
 
+An extension is then sent to the sites that hold any. The others become facts in the simulation's
+record, which reach every site in the end, whatever is cut off meanwhile.
+"""
+
+import asyncio
+from collections import defaultdict
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 
+from msgspec.structs import replace
+
+from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import Commit, FieldSelection, Lengthen, Publish, Withdraw
-from cubelake.catalog.state.stream import ranges_of
+from cubelake.catalog.records import AddFacts, Commit, Lengthen
+from cubelake.catalog.state.veils import ranges_of
+from cubelake.config import Settings
 from cubelake.errors import (
     BadRequest,
     Conflict,
@@ -16,32 +27,47 @@ from cubelake.errors import (
 )
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.routes import Routes
-from cubelake.gateway.simulations.calls import Amend, StepCounts, StepQuery
-from cubelake.gateway.simulations.selecting import count, is_foreign, is_whole, select
+from cubelake.gateway.simulations import selecting
+from cubelake.gateway.simulations.calls import Amend, Purpose, StepCounts, StepQuery
+from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.membership.nodes import Nodes
-from cubelake.protocol.api import Extended, Published, Withdrawn
+from cubelake.protocol.api import Extended, Published, Reinstated, Withdrawal, Withdrawn
+from cubelake.protocol.snapshot import parse_snapshot, snapshot_text
 from cubelake.query.parse.spelling import canonical_key, shorten
 from cubelake.query.window import time_text
+from cubelake.simulations import doubt, record
+from cubelake.simulations.record import RunName, RunRecord
 from cubelake.transport.server import Handlers
 
 LONGEST_REASON = 500
-CheckRight = Callable[[str], None]  # raises unless the caller may change that site
+Found = dict[str, StepCounts]  # by site
+
+
+@dataclass(frozen=True)
+class Target:
+    """What a caller wants changed."""
+
+    steps: StepQuery
+    site: str | None  # None for every site that the selector allows
+    permit: Callable[[str], None]  # raises unless the caller may change that site
 
 
 class Amender:
-    def __init__(self, catalog: Replica, nodes: Nodes, routes: Routes) -> None:
+    def __init__(
+        self, catalog: Replica, nodes: Nodes, routes: Routes, spreader: Spreader, settings: Settings
+    ) -> None:
         self._catalog, self._nodes, self._routes = catalog, nodes, routes
+        self._spreader, self._settings = spreader, settings
         self.handlers: Handlers = {Amend: self._amend}
 
-    async def extend(
-        self, steps: StepQuery, expires: float, permit: CheckRight, site: str | None
-    ) -> Extended:
+    async def extend(self, target: Target, expires: float) -> Extended:
         """Keeps the steps for longer wherever it can, even if it then fails for the rest."""
-        found, silent = await self._look(steps, site)
+        steps = target.steps
+        found, silent = await self._look(target, None)
         for name in found:
-            permit(name)
+            target.permit(name)
         if not (found or silent):
-            raise NotFound(f"{site or 'the lake'} has no {_described(steps)}")
+            raise NotFound(f"{target.site or 'the lake'} has no {_described(steps)}")
         firsts = [one.first_expiry for one in found.values() if one.first_expiry]
         if firsts and min(firsts) > expires and not silent:
             raise Conflict(
@@ -64,68 +90,110 @@ class Amender:
             )
         return Extended(live, expired, expires)
 
-    async def withdraw(self, steps: StepQuery, reason: str, permit: CheckRight) -> Withdrawn:
+    async def withdraw(self, target: Target, asked: Withdrawal) -> Withdrawn:
         """Nothing changes unless every site has answered. Doing it twice is safe."""
+        reason = asked.reason
         if not (reason.strip() and len(reason) <= LONGEST_REASON and reason.isprintable()):
             raise BadRequest(f"a reason is 1 to {LONGEST_REASON} printable characters")
-        found, silent = await self._look(steps, None)
-        if silent:
-            raise Unavailable(
-                f"nothing was withdrawn, since {', '.join(silent)} cannot be asked: try again"
-                " later, or name sites in the selector"
-            )
-        found = {name: one for name, one in found.items() if one.live or one.withdrawn}
-        if not found:
-            raise NotFound(f"the lake has no live {_described(steps)}")
-        _check_one_is_meant(steps, found.values())
-        for name in found:
-            permit(name)
-        done, failed = await self._ask(list(found), Amend(steps, withdrawal_reason=reason))
-        if failed:
-            raise Unavailable(f"{', '.join(failed)} did not confirm the withdrawal: send it again")
-        sources = sorted({name for one in done.values() for name in one.sources})
-        return Withdrawn(sum(one.withdrawn for one in done.values()), sources, list(done))
+        found = await self._find(target, "free" if asked.free else "withdraw", asked.as_of)
+        free_at = self._nodes.now() + self._settings.keep_aside if asked.free else None
+        if not asked.dry_run:
+            blank = record.Withdrawal("withdrawn", "", "", (), reason, free_at or 0.0)
+            await self._record(self._orders(found, blank), found)
+        return Withdrawn(
+            sum(one.meant for one in found.values()),
+            _sources(found),
+            list(found),
+            [hidden for one in found.values() for hidden in one.changes],
+            _snapshot(found),
+            free_at,
+        )
 
-    async def publish(self, steps: StepQuery) -> Published:
+    async def reinstate(self, target: Target, dry_run: bool, as_of: str | None) -> Reinstated:
+        found = await self._find(target, "reinstate", as_of)
+        if not dry_run:
+            blank = record.Withdrawal("reinstated", "", "", ())
+            await self._record(self._orders(found, blank), found)
+        changes = [shown for one in found.values() for shown in one.changes]
+        steps = sum(shown.steps for shown in changes)
+        return Reinstated(steps, _sources(found), list(found), changes, _snapshot(found))
+
+    async def publish(self, target: Target) -> Published:
         """A writer of the project may do so from any site. Doing it twice is safe."""
-        found, silent = await self._look(steps, None)
-        if silent := [name for name in silent if not self._routes.runs_format_1(name)]:
-            raise Unavailable(f"nothing was published, since {', '.join(silent)} cannot be asked")
-        if not found:
-            raise NotFound(f"the lake has no {_described(steps)}")
-        _check_one_is_meant(steps, found.values())
+        found = await self._find(target, "publish", None)
         if not all(one.whole for one in found.values()):
             raise BadRequest("a simulation is published whole, and the selector names only a part")
-        done, failed = await self._ask(list(found), Amend(steps, publish=True))
-        if failed:
-            raise Unavailable(f"{', '.join(failed)} did not confirm the publication: send it again")
-        return Published(sorted({name for one in done.values() for name in one.sources}), [*done])
+        names: defaultdict[RunName, set[str]] = defaultdict(set)
+        for run, name in (pair for one in found.values() for pair in one.private):
+            names[run].add(name)
+        if any(doubt.is_stand_in(run.project) for run in names):
+            raise Unavailable("nothing was published, since its project is not known yet")
+        facts = [RunRecord(run, published=frozenset(own)) for run, own in names.items()]
+        await self._record(facts, found)
+        return Published(_sources(found), list(found))
+
+    async def _find(self, target: Target, purpose: Purpose, as_of: str | None) -> Found:
+        """Returns what each site has of the steps. Raises unless all answer, and any has some."""
+        await self._catalog.require_format(3, f"to {purpose}, the site")
+        found, silent = await self._look(target, purpose, parse_snapshot(as_of) if as_of else None)
+        if silent:
+            raise Unavailable(
+                f"nothing was changed, since {', '.join(silent)} cannot be asked: try again later,"
+                " or name a `site`"
+            )
+        if purpose != "publish":
+            found = {name: one for name, one in found.items() if one.meant}
+        if not found:
+            live = "" if purpose == "publish" else "live "
+            raise NotFound(f"{target.site or 'the lake'} has no {live}{_described(target.steps)}")
+        _check_one_is_meant(target.steps, found.values())
+        for name in found if purpose != "publish" else ():
+            target.permit(name)
+        return found
+
+    def _orders(self, found: Found, blank: record.Withdrawal) -> list[RunRecord]:
+        orders = defaultdict(list)
+        for site, one in found.items():
+            for run, fields in one.fields:
+                orders[run].append(replace(blank, site=site, mark=one.mark, fields=fields))
+        here = self._nodes.site
+        return [RunRecord(run, withdrawals={here: tuple(own)}) for run, own in orders.items()]
+
+    async def _record(self, facts: list[RunRecord], holders: Iterable[str]) -> None:
+        here, now = self._nodes.site, self._nodes.now()
+        await asyncio.gather(*[self._catalog.propose(AddFacts(one, here, now)) for one in facts])
+        others = [site for site in holders if site != here]
+        if facts and (failed := await self._spreader.spread([one.run for one in facts], others)):
+            raise Unavailable(
+                f"the change is recorded, but {', '.join(failed)} did not confirm it. It takes"
+                " effect there once the site can be reached"
+            )
 
     async def _look(
-        self, steps: StepQuery, only: str | None
-    ) -> tuple[dict[str, StepCounts], list[str]]:
-        """What each site that holds any of the steps has, and the sites that did not answer."""
-        asked = [only] if only else (steps.request and steps.request.sites)
-        names = [*map(self._routes.check_site, asked or self._routes.sites)]
-        found, silent = await self._ask(names, Amend(steps))
+        self, target: Target, purpose: Purpose | None, marks: dict[str, str] | None = None
+    ) -> tuple[Found, list[str]]:
+        """Returns what each site that holds any of the steps has, and those that did not answer."""
+        steps = target.steps
+        allowed = (steps.request and steps.request.sites) or self._routes.sites
+        names = [*map(self._routes.check_site, [target.site] if target.site else allowed)]
+        names = [name for name in names if marks is None or name in marks]
+        found, silent = await self._ask(names, Amend(steps, purpose=purpose, marks=marks or {}))
         if any(one.foreign for one in found.values()):
             raise Forbidden("only the writers of its project may change a simulation")
         return {name: one for name, one in found.items() if one.sources}, silent
 
-    async def _ask(self, names: list[str], call: Amend) -> tuple[dict[str, StepCounts], list[str]]:
+    async def _ask(self, names: list[str], call: Amend) -> tuple[Found, list[str]]:
         answers = await answers_from(names, lambda name: self._routes.ask(name, call, expected=2.0))
         return answers, [name for name in dict.fromkeys(names) if name not in answers]
 
     async def _amend(self, call: Amend, body: memoryview) -> StepCounts:
         catalog = self._catalog
-        if call.withdrawal_reason:
-            await catalog.require_format(2, "withdrawing")
+        if call.withdrawal_reason or call.publish:
+            raise Unavailable("this change must come through a gateway that has been upgraded")
         view = (await catalog.sync()).narrowed(call.steps.projects)
-        chosen = select(view, call.steps)
-        if is_foreign(view, chosen, call.steps.projects):
+        chosen = selecting.select(view, call.steps, hidden=call.purpose in ("free", "reinstate"))
+        if selecting.is_foreign(view, chosen, call.steps.projects):
             return StepCounts(foreign=True)
-        if call.publish and view.has_projects:
-            await catalog.propose(Publish(sorted({one.stream.source for one in chosen})))
         if call.expires:
             lengthen = [
                 Lengthen(one.stream.name, first, last, call.expires)
@@ -133,19 +201,22 @@ class Amender:
                 for first, last in ranges_of(one.readable)
             ]
             await catalog.propose(Commit([], lengthen, {}))
-        if call.withdrawal_reason:
-            selections = [
-                FieldSelection(one.stream.name, ranges_of(one.readable), one.variables)
-                for one in chosen
-                if len(one.readable)
-            ]
-            if selections:
-                await catalog.propose(
-                    Withdraw(selections, call.withdrawal_reason, self._nodes.now())
-                )
-        found = count(catalog.view, chosen)
-        found.whole = is_whole(catalog.view, chosen)
-        return found
+        if not call.purpose:
+            return selecting.count(catalog.view, chosen)
+        if chosen:
+            await catalog.require_format(3, f"to {call.purpose}, the site")
+        mark = Mark.parse(call.marks[self._nodes.site]) if call.marks else view.mark()
+        if not view.has_passed(mark):
+            raise Conflict(f"{self._nodes.site} has no such snapshot")
+        return selecting.describe(view, chosen, call.purpose, mark, self._nodes.site)
+
+
+def _sources(found: Found) -> list[str]:
+    return sorted({name for one in found.values() for name in one.sources})
+
+
+def _snapshot(found: Found) -> str:
+    return snapshot_text({site: one.mark for site, one in found.items()})
 
 
 def _described(steps: StepQuery) -> str:

@@ -1,15 +1,19 @@
 """What sites ask each other about simulations. A name here is a default name, without any run."""
 
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 
 from cubelake.catalog.records import NoteRivals, Restart
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment
+from cubelake.protocol.api import Changed
 from cubelake.query import Request
 from cubelake.security.tokens import Projects
+from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
 from cubelake.transport import Call
+
+Purpose = Literal["withdraw", "free", "reinstate", "publish"]
 
 
 class Run(NamedTuple):
@@ -18,6 +22,10 @@ class Run(NamedTuple):
     name: str
     base: int | None  # of an operational forecast, each of whose runs is a simulation
     project: str = ""  # Another project's fields under the same keys are no part of it.
+
+    @property
+    def of_record(self) -> RunName:
+        return RunName(self.name, self.project)
 
 
 class Span(NamedTuple):
@@ -47,23 +55,34 @@ class FindOwners(Call[dict[str, Holder]]):
 
 class Surveyed(msgspec.Struct):
     held: list[Held]
-    restarts: list[Restart]  # of the spans' simulations
+    restarts: list[Restart]  # Empty. A site of format 2 requires it.
 
 
 class Survey(Call[Surveyed]):
     """Asks what the site holds of some spans.
 
-    It also tells the site that the caller writes these simulations, and of their restarts.
+    It also tells the site that the caller writes these simulations.
     """
 
     caller: str
     spans: list[Span]
-    restarts: list[Restart]
+    restarts: list[Restart]  # as in Surveyed
+
+
+class Place(NamedTuple):
+    """Where a site has a field, by its own numbers."""
+
+    stream: str
+    sequence: int
+    variable: int
 
 
 class Compared(msgspec.Struct):
     digests: dict[int, bytes]  # by place among the fields asked, of those that the site can read
     latest: list[Moment | None]  # each variable's last readable field, from the span's first on
+    seen: Versions | None = None  # of the site's record. None before format 3
+    places: dict[int, Place] = {}  # as `digests`, if asked for
+    mark: str = ""
 
 
 class Compare(Call[Compared]):
@@ -71,18 +90,24 @@ class Compare(Call[Compared]):
     variables: list[Variable]
     which: bytes  # int64 for each field: its place among the variables
     moments: bytes
+    places: bool = False
+
+    def needs_format(self) -> int:
+        return 3 if self.places else 1
+
+
+class Preview(Call[list[Changed]]):
+    """Asks what these facts would hide at the site."""
+
+    facts: list[RunRecord]
+
+    def needs_format(self) -> int:
+        return 3
 
 
 class Tell(Call[None]):
-    restarts: list[Restart] = []
+    restarts: list[Restart] = []  # Passed over. A site's upgrade makes attempts of its restarts.
     rivals: list[NoteRivals] = []
-
-
-class ListRestarts(Call[tuple[int, list[Restart]]]):
-    """Replies with the catalog's generation, and all from a place in its list on."""
-
-    generation: int
-    heard: int
 
 
 class StepQuery(msgspec.Struct):
@@ -106,12 +131,23 @@ class StepCounts(msgspec.Struct):
     keys: dict[str, dict[str, str]] = {}  # of each simulation, by its default name
     foreign: bool = False  # whether any is of a project that the caller is not in
     whole: bool = True  # whether all that the simulations have is meant
+    # The rest answers a purpose.
+    meant: int = 0  # steps that it applies to, or had already been applied to
+    mark: str = ""
+    fields: list[tuple[RunName, tuple[FieldSelection, ...]]] = []  # to name in an order
+    changes: list[Changed] = []  # that such an order would make
+    private: list[tuple[RunName, str]] = []  # projects' simulations, by record and name
 
 
 class Amend(Call[StepCounts]):
-    """Extends, withdraws or publishes the steps. With none of those, it only counts them."""
+    """Extends the steps, or else only tells what the site has of them."""
 
     steps: StepQuery
     expires: float | None = None
-    withdrawal_reason: str | None = None
+    withdrawal_reason: str | None = None  # Only a gateway of format 2 sets these two.
     publish: bool = False
+    purpose: Purpose | None = None
+    marks: dict[str, str] = {}  # by site. What was saved or withdrawn since then is left out.
+
+    def needs_format(self) -> int:
+        return 3 if self.purpose else 1

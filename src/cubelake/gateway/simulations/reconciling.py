@@ -1,4 +1,4 @@
-"""Catches up with what other sites did while they could not be asked: restarts, and rival bytes."""
+"""Catches up with what other sites did while they could not be asked: owners, and rival bytes."""
 
 import asyncio
 import contextlib
@@ -13,11 +13,12 @@ from cubelake.catalog.state.stream import Stream
 from cubelake.errors import Unavailable
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.simulations.calls import ListRestarts, Run, Span, Tell
+from cubelake.gateway.simulations.calls import Run, Span, Tell
 from cubelake.gateway.simulations.comparing import Comparer, Key
 from cubelake.membership.gateways import Gateways
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moment, Moments
+from cubelake.simulations import doubt
 
 log = logging.getLogger(__name__)
 SPANS_A_CALL = 100
@@ -39,11 +40,17 @@ class Reconciler:
         self._catalog, self._gateways, self._routes = catalog, gateways, routes
         self._reader = reader
         self._comparer = comparer
-        self._restarts_heard: dict[str, tuple[int, int]] = {}  # by site: a generation, and a count
         self._compared: dict[str, int] = {}  # by site: the entry here up to which steps have been
 
-    async def hear_of_restarts(self) -> None:
-        await asyncio.gather(*map(self._hear_of_restarts, self._others()))
+    async def settle_doubts(self) -> None:
+        """Finds the project of steps that were saved while a site could not be asked for it."""
+        in_doubt = self._catalog.view.runs_in_doubt() if self._others() else []
+        holders = await self._comparer.owners_elsewhere([run.name for run in in_doubt])
+        for run in in_doubt:
+            owners = [one.project for one in holders.found.get(run.name, ())]
+            project = doubt.settled(run.project, owners + [""] * (not holders.silent))
+            if project is not None:
+                await self._comparer.settle(run.name, project)
 
     async def look_for_rivals(self) -> None:
         for name in self._others():
@@ -63,13 +70,6 @@ class Reconciler:
     def _others(self) -> list[str]:
         on_duty = self._catalog.ready and self._gateways.leads()
         return self._comparer.others if on_duty else []
-
-    async def _hear_of_restarts(self, name: str) -> None:
-        with contextlib.suppress(Unavailable):
-            generation, heard = self._restarts_heard.get(name, (0, 0))
-            now, restarts = await self._comparer.ask(name, ListRestarts(generation, heard))
-            await self._comparer.adopt(restarts)
-            self._restarts_heard[name] = now, heard * (now == generation) + len(restarts)
 
     async def _compare_new_steps(self, name: str) -> None:
         view, since = self._catalog.view, self._compared.get(name, -1)
@@ -92,7 +92,9 @@ class Reconciler:
     async def _recheck(self, default_name: str, name: str, noted: Moments) -> None:
         moments = noted.pairs()
         span, still = Span(self._run(default_name), moments[0], moments[-1]), set[Moment]()
-        for stream in self._catalog.view.streams_by_default_name(default_name):
+        for stream in self._catalog.view.streams_by_default_name(default_name).reaching(
+            span.first, span.last
+        ):
             steps = stream.steps_between(span.first, span.last)
             if len(steps := steps[np.isin(stream.moments(steps).sortable(), noted.sortable())]):
                 still |= await self._differing(name, span, stream, steps)

@@ -1,20 +1,29 @@
 """The steps of this site that a name or a selector stands for. No I/O."""
 
+import math
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import numpy as np
 
+from cubelake.catalog.eras import Mark
+from cubelake.catalog.records import OPEN
 from cubelake.catalog.simulations.numbering import numbers_of
+from cubelake.catalog.state.spans import ALL_TIME, BURIED
 from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.veils import ranges_of, sequences_in
 from cubelake.catalog.view import View, is_asked
 from cubelake.errors import BadRequest
-from cubelake.gateway.simulations.calls import StepCounts, StepQuery
+from cubelake.gateway.simulations.calls import Purpose, StepCounts, StepQuery
 from cubelake.grib.naming.streams import run_name, simulation_keys, simulation_name
 from cubelake.model.arrays import Ints, distinct, without
+from cubelake.model.moments import time_key
+from cubelake.protocol.api import Changed
 from cubelake.query import Request, Timing
 from cubelake.security.tokens import Projects, is_member
+from cubelake.simulations import doubt
+from cubelake.simulations.record import FieldSelection, RunName
 
 
 class Chosen(NamedTuple):
@@ -33,9 +42,10 @@ class Chosen(NamedTuple):
         return self.stream.readable(self.sample, self.steps)
 
 
-def select(view: View, steps: StepQuery) -> list[Chosen]:
+def select(view: View, steps: StepQuery, *, hidden: bool = False) -> list[Chosen]:
+    """Without `hidden`, it may leave out streams in which nothing can be read."""
     if steps.request:
-        return _by_keys(view, steps.request)
+        return _by_keys(view, steps.request, 0 if hidden else BURIED)
     assert steps.name is not None
     if steps.first != 1 or steps.last is not None:
         return _by_sequence(view, steps.name, steps.first, steps.last)
@@ -82,16 +92,83 @@ def is_whole(view: View, chosen: list[Chosen]) -> bool:
     for one in chosen:
         if len(one.readable) == len(one.stream.readable(one.sample, one.stream.all_steps())):
             covered[one.stream.name].update(one.variables or one.stream.roster.variables.tolist())
-    simulations = filter(None, map(view.simulation, sorted({one.stream.source for one in chosen})))
-    streams = (stream for simulation in simulations for stream in view.streams_in(simulation))
+    sources = sorted({one.stream.source for one in chosen})
+    streams = (stream for name in sources for stream in view.streams_in(name).reaching(*ALL_TIME))
     return all(len(covered[s.name]) == len(s.roster.variables) or not s.expiries for s in streams)
+
+
+def describe(
+    view: View, chosen: list[Chosen], purpose: Purpose, mark: Mark, site: str
+) -> StepCounts:
+    """Tells what an order would change, of the steps that had been saved by the mark."""
+    then = (
+        one._replace(steps=one.steps[one.steps <= one.stream.last_at(mark.entry)]) for one in chosen
+    )
+    chosen = [one for one in then if len(one.steps)]
+    found = count(view, chosen)
+    found.mark, found.meant = str(mark), found.live + found.withdrawn
+    if purpose == "publish":
+        found.whole = is_whole(view, chosen)
+        streams = {(name, one.stream.source) for one in chosen for name in one.stream.default_names}
+        owners = ((name, source, view.owner_by_name(source)) for name, source in sorted(streams))
+        found.private = [
+            (RunName(n, own.project), s) for n, s, own in owners if own and own.project
+        ]
+        return found
+    # A key that was withdrawn more than once is reinstated with its latest bytes.
+    chosen.sort(key=lambda one: -one.stream.entry_of(int(one.steps[-1])))
+    fields = [
+        FieldSelection(one.stream.name, ranges_of(one.steps), one.variables) for one in chosen
+    ]
+    if purpose == "reinstate":
+        fields = changed = [own for one in fields for own in view.reinstatable(one, mark.entry)]
+    elif purpose == "free":
+        changed = view.readable_among(fields)
+        found.meant = _count_moments(
+            (c.stream, c.steps[c.stream.are_live(c.steps)]) for c in chosen
+        )
+    else:
+        fields = changed = view.readable_among(fields)
+    by_record = defaultdict(list)
+    for selection in fields:
+        by_record[record_for(view, view.stream_of(selection))].append(selection)
+    found.fields = [(run, tuple(own)) for run, own in by_record.items()]
+    found.changes = summarize(view, site, changed)
+    return found
+
+
+def record_for(view: View, stream: Stream) -> RunName:
+    """Returns the record that keeps orders about the stream. It must be one that sites share."""
+    project = (view.owner_by_name(stream.name) or OPEN).project
+    name = min(stream.default_names, default=stream.source)
+    return RunName(name, "" if doubt.is_stand_in(project) else project)
+
+
+def summarize(view: View, site: str, selections: list[FieldSelection]) -> list[Changed]:
+    """Says what the fields are, for each simulation. Every selection must name its variables."""
+    by_source: defaultdict[str, list[Chosen]] = defaultdict(list)
+    for one in selections:
+        stream = view.stream_of(one)
+        by_source[stream.source].append(Chosen(stream, one.variables, sequences_in(one.steps)))
+    summaries = []
+    for source, own in sorted(by_source.items()):
+        ends = [one.stream.moment(int(at)) for one in own for at in one.steps[[0, -1]]]
+        first, last = (time_key(own[0].stream.axes, *at) for at in (min(ends), max(ends)))
+        steps = _count_moments((one.stream, one.steps) for one in own)
+        fields = sum(len(one.steps) * len(one.variables or ()) for one in own)
+        summaries.append(Changed(site, source, steps, fields, first, last))
+    return summaries
+
+
+def _count_moments(steps: Iterable[tuple[Stream, Ints]]) -> int:
+    moments = (stream.moments(own).sortable() for stream, own in steps)
+    return len(distinct(np.concatenate([np.zeros(0, complex), *moments])))
 
 
 def _by_name(view: View, name: str) -> list[Chosen]:
     """The steps that were saved under the name, or that have it as their default name."""
-    simulation = view.simulation(name)
-    own = view.streams_in(simulation) if simulation else []
-    whole = {stream.name: stream for stream in [*own, *view.streams_by_default_name(name)]}
+    own = [*view.streams_in(name), *view.streams_by_default_name(name)]
+    whole = {stream.name: stream for stream in own}
     chosen = [Chosen(stream, None, stream.all_steps()) for stream in whole.values()]
     without_run = name.rpartition("_")[0]
     for stream in view.streams_by_default_name(without_run):
@@ -110,26 +187,27 @@ def _by_sequence(view: View, name: str, first: int, last: int | None) -> list[Ch
     if not 1 <= first <= last <= simulation.last:
         raise BadRequest(f"the stream has steps 1 to {simulation.last}, not {first} to {last}")
     chosen = []
-    for stream in view.streams_in(simulation):
+    for stream in view.streams_in(name):
         numbers = numbers_of(simulation, stream.name, steps := stream.all_steps())
         chosen.append(Chosen(stream, None, steps[(first <= numbers) & (numbers <= last)]))
     return chosen
 
 
-def _by_keys(view: View, request: Request) -> list[Chosen]:
+def _by_keys(view: View, request: Request, left_out: int) -> list[Chosen]:
     streams: dict[str, Stream] = {}
     held: defaultdict[tuple[str, Timing], list[int]] = defaultdict(list)
     low, high = request.base_bounds()
+    bounds = (low, -math.inf), (high, math.inf)
     for number, known, own in view.match(request):
         timing = request.timing(known.variable)
-        for stream in own:
-            if stream.begins[0] <= high and low <= stream.ends[0] and is_asked(request, stream):
+        for stream in own.reaching(*bounds, left_out):
+            if is_asked(request, stream):
                 streams[stream.name] = stream
                 held[stream.name, timing].append(number)
     chosen = []
     for (name, timing), numbers in held.items():
         stream = streams[name]
-        steps = stream.all_steps()
+        steps = stream.steps_between(*bounds)
         if (asked := request.mask(timing, stream.moments(steps))) is not None:
             steps = steps[asked]
         for alike in stream.alike(numbers):

@@ -6,7 +6,8 @@ whatever has changed lately, wherever it came from, so news goes round a cut lin
 
 import asyncio
 import contextlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from typing import Any
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts, Learn
@@ -22,6 +23,7 @@ from cubelake.transport.server import Handlers
 
 FACTS_A_CALL = 50  # of each site and record. Taking them holds up the other site's event loop.
 RECORDS_A_CALL = 50
+Ask = Callable[[str, Call[Any]], Awaitable[Any]]  # calls a site
 
 
 class TakeNews(Call[list[Versions]]):
@@ -40,6 +42,15 @@ class FetchNews(Call[list[tuple[RunRecord, bool]]]):
 
     def needs_format(self) -> int:
         return 3
+
+
+async def relay(ask: Ask, runs: Sequence[RunName], source: str, target: str) -> None:
+    """Gives one site what another knows of these records."""
+    seen, more = await ask(target, TakeNews([RunRecord(run) for run in runs])), True
+    while more:
+        fetched = await ask(source, FetchNews(list(zip(runs, seen, strict=True))))
+        more = any(unfinished for _, unfinished in fetched)
+        seen = await ask(target, TakeNews([news for news, _ in fetched]))
 
 
 class Spreader:
@@ -67,13 +78,7 @@ class Spreader:
         return [site for site in asked if site not in told]
 
     async def relay(self, runs: Sequence[RunName], source: str, target: str) -> None:
-        """Gives one site what another knows of these records."""
-        ask, more = self._asker.ask, True
-        seen = await ask(target, TakeNews([RunRecord(run) for run in runs]))
-        while more:
-            fetched = await ask(source, FetchNews(list(zip(runs, seen, strict=True))))
-            more = any(unfinished for _, unfinished in fetched)
-            seen = await ask(target, TakeNews([news for news, _ in fetched]))
+        await relay(self._asker.ask, runs, source, target)
 
     async def send_changes(self) -> None:
         if self._catalog.ready and self._catalog.format >= 3 and self._gateways.leads():

@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.state.indexed import Saved
@@ -15,15 +14,6 @@ from cubelake.model.field import GRID_FILE_KEY, key_text
 from cubelake.model.moments import Moment
 from cubelake.model.slices import Address
 from cubelake.security.tokens import Projects
-
-WAY_ON = "To replace the run from there on, pass `supersede`"
-
-
-class Files(NamedTuple):
-    """What is known of all the files of one call, which may take several uploads."""
-
-    written: float  # the latest of their modification times
-    last: Moment
 
 
 @dataclass(frozen=True)
@@ -40,7 +30,14 @@ class Terms:
     project: str | None = None
     projects: Projects = ()  # that the writer is a member of
     upload: int = 0  # a hash of the idempotency key, which a retry repeats; 0 if there is none
-    files: Files | None = None
+    job: int = 0  # a hash that is the same in all of one connection's uploads; 0 if there is none
+    attempt: int | None = None
+    replace: bool = False
+    dry_run: bool = False
+
+    @property
+    def may_replace(self) -> bool:
+        return self.supersede or self.replace or self.attempt is not None
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,10 +60,20 @@ class Sorting:
 
     new: list[UploadedField] = field(default_factory=list)
     replayed: list[tuple[UploadedField, Saved]] = field(default_factory=list)
-    differing: list[UploadedField] = field(default_factory=list)  # only with `supersede`
-    # Saved in that step by an earlier attempt at this upload, and since expired or hidden.
+    differing: list[UploadedField] = field(default_factory=list)
+    # Saved in that step by an earlier try at this upload, and since expired or hidden.
     gone: dict[UploadedField, tuple[str, int]] = field(default_factory=dict)
     lost: list[tuple[Address, Saved]] = field(default_factory=list)  # a copy that was sent again
+
+    def save_again(self, keys: set[tuple[int, Moment]]) -> None:
+        """Counts these keys as new, even with unchanged bytes, since the saved ones give way."""
+        again = [*self.differing, *(one for one, _ in self.replayed if one.key in keys)]
+        if not all(one.address for one in again):
+            raise Conflict("a part without the `attempt` repeats a field that the attempt replaces")
+        self.new, self.differing = self.new + again, []
+        self.replayed = [pair for pair in self.replayed if pair[0].key not in keys]
+        resent = {one.address for one in again}
+        self.lost = [pair for pair in self.lost if pair[0] not in resent]
 
 
 def key_of(view: View, one: UploadedField) -> str:
@@ -92,7 +99,7 @@ def by_run(view: View, fields: list[UploadedField]) -> dict[Run, list[UploadedFi
 async def sort_out(
     catalog: Replica, reader: FieldReader, fields: list[UploadedField], terms: Terms
 ) -> Sorting:
-    """Compares the fields with those saved. Other bytes are a Conflict, without `supersede`."""
+    """Compares the fields with those saved."""
     view, sorting = catalog.view, Sorting()
     firsts: dict[tuple[int, Moment], UploadedField] = {}
     pairs: list[tuple[UploadedField, UploadedField | Saved]] = []
@@ -120,9 +127,7 @@ async def sort_out(
         if isinstance(other, UploadedField):
             if differs:
                 raise Conflict(f"two different fields have the key {key_of(view, one)}")
-        elif differs and not terms.supersede:
-            raise Conflict(f"different bytes are already saved for {key_of(view, one)}. {WAY_ON}")
-        elif differs or (terms.supersede and not theirs):
+        elif differs or ((terms.supersede or terms.replace) and not theirs):
             sorting.differing.append(one)
         elif not (theirs or one.address):
             raise Unavailable("a saved field was lost during the upload; send it again")

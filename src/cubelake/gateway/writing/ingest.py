@@ -13,7 +13,7 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.writing import deposits
 from cubelake.gateway.writing.balance import Intake
-from cubelake.gateway.writing.committing.commit import Committer
+from cubelake.gateway.writing.committing.commit import Committer, Order
 from cubelake.gateway.writing.committing.declaring import declare, schedules_of
 from cubelake.gateway.writing.committing.grid_files import accept_grid_files, admit_grid_files
 from cubelake.gateway.writing.committing.owners import find_owners
@@ -34,6 +34,7 @@ from cubelake.security.tokens import check_project, is_member
 
 LONGEST_NAME = 200
 MOST_PARTS = 10_000
+HIGHEST_ATTEMPT = 10**15  # enough for a time in seconds, or a date and time as digits
 
 
 def check_name(kind: str, name: str) -> str:
@@ -78,8 +79,10 @@ class Ingest:
         if declared := [] if schedule is None else read_schedule(schedule):
             is_irregular = any(one.output.irregular for one in declared)
             await self._catalog.require_format(3 if is_irregular else 2, "That schedule")
-        if terms.supersede or (terms.part is not None and not terms.running):
-            await self._catalog.require_format(2, "`supersede`, or sending files in parts,")
+        if terms.may_replace or terms.dry_run:
+            await self._catalog.require_format(3, "`attempt`, `supersede`, `replace` or `dry_run`")
+        if terms.part is not None and not terms.running:
+            await self._catalog.require_format(2, "Sending files in parts")
         if terms.project is not None:
             await self._catalog.require_format(2, "a project")
         upload = self._new_upload(terms, self._uploads)
@@ -89,14 +92,17 @@ class Ingest:
             fields = await upload.receive(self._counted(chunks))
             if terms.running:
                 self._check_one_step(fields)
-            await admit_grid_files(self._catalog, fields, terms)
+            if not terms.dry_run:
+                await admit_grid_files(self._catalog, fields, terms)
             owners = await self._find_owners(fields, terms)
             with self._catalog.pinned():
-                expires = self.expiry(terms.expires)
+                order = Order(fields, terms, owners, self.expiry(terms.expires))
+                if terms.dry_run:
+                    return await self.committer.commit(order) or Receipt(self._nodes.site)
                 if terms.part is None:
-                    receipt = await self.committer.commit(fields, terms, owners, expires)
+                    receipt = await self.committer.commit(order)
                 else:
-                    receipt = await self._new_parts(fields, terms, owners, expires).commit()
+                    receipt = await self._new_parts(order).commit()
             assert receipt
             if terms.part is None:
                 await accept_grid_files(self._catalog, fields, terms)
@@ -144,6 +150,12 @@ class Ingest:
             raise Forbidden(f"this token is not a member of the project {project}")
         if terms.stream is not None:
             check_name("stream", terms.stream)
+        if terms.attempt is not None and not 0 <= terms.attempt <= HIGHEST_ATTEMPT:
+            raise BadRequest(f"`attempt` is a number from 0 to {HIGHEST_ATTEMPT:,}")
+        if terms.replace and (terms.supersede or terms.part is not None):
+            raise BadRequest(
+                "`replace` corrects single fields, so it takes no `supersede` or `part`"
+            )
         if terms.part is None and terms.of is None:
             return
         if terms.part is None or terms.of is None:

@@ -236,7 +236,7 @@ class Upload:
     async def _are_saved(self, prepared: list[Prepared]) -> list[bool]:
         """A key counts only if a node has just read a sound copy. A restart needs every field."""
         view, saved, live = self._catalog.view, [False] * len(prepared), {}
-        for at, one in enumerate([] if self._terms.supersede else prepared):
+        for at, one in enumerate([] if self._terms.may_replace else prepared):
             number = view.numbers.get(one.header.variable.identity)
             moment = one.header.base, one.header.lead
             if number is not None and (found := view.locate(number, moment)):

@@ -1,9 +1,10 @@
 """Each variable's first and last live step, between which a gap is a hole."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable
 
 import numpy as np
 
+from cubelake.catalog.state.spans import ALL_TIME, Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.moments import ROW, Moment
 
@@ -12,22 +13,23 @@ FIRST_LOOK = (
 )
 
 
-def live_ends(streams: Sequence[Stream], variables: list[int]) -> dict[int, bytes]:
+def live_ends(streams: Streams, variables: list[int]) -> dict[int, bytes]:
     """The two moments, packed, of those variables that have a live step in the streams."""
-    live = [stream for stream in streams if stream.expiries]
-    firsts = _outermost(sorted(live, key=lambda stream: stream.begins), variables, latest=False)
-    lasts = _outermost(sorted(live, key=lambda stream: stream.ends)[::-1], variables, latest=True)
+    firsts = _outermost(streams.earliest_first(), variables, latest=False)
+    lasts = _outermost(streams.latest_first(*ALL_TIME), variables, latest=True)
     packed = {(firsts[number], last): b"" for number, last in lasts.items()}
     for (base, lead), last in packed:
         packed[(base, lead), last] = ROW.pack(2, base, last[0] - base, lead, last[1] - lead)
     return {number: packed[firsts[number], last] for number, last in lasts.items()}
 
 
-def _outermost(streams: list[Stream], variables: list[int], *, latest: bool) -> dict[int, Moment]:
+def _outermost(
+    streams: Iterable[Stream], variables: list[int], *, latest: bool
+) -> dict[int, Moment]:
     """`streams` come outermost first, so the first of them nearly always settles it."""
     found: dict[int, Moment] = {}
     outer, inner = (max, min) if latest else (min, max)
-    for stream in streams:
+    for stream in (one for one in streams if one.expiries):
         if len(found) == len(variables):
             reached = inner(found.values())
             if outer(reached, stream.ends if latest else stream.begins) == reached:

@@ -1,6 +1,7 @@
-"""What a result says of its simulations' past: hidden fields, restarts, rivals and its snapshot."""
+"""What a result says of its simulations' past: hidden fields, attempts, rivals and its snapshot."""
 
 import copy
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import islice
@@ -8,17 +9,22 @@ from itertools import islice
 import numpy as np
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.state.stream import EXPIRED, Hiding, Ranges, Stream, sequences_in
+from cubelake.catalog.state.stream import EXPIRED, Stream
+from cubelake.catalog.state.veils import KINDS, SHOWN
 from cubelake.catalog.view import View
 from cubelake.errors import Missing
-from cubelake.gateway.reading.calls import ResultHistory
+from cubelake.gateway.reading.calls import ResultHistory, RunHistory
 from cubelake.grib.naming.streams import simulation_keys, simulation_name
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.protocol.answer import SiteResult
-from cubelake.query.completeness.reasons import Gone
+from cubelake.query import Request
+from cubelake.query.completeness.reasons import MOST_NOTES, Gone
+from cubelake.simulations import attempts
+from cubelake.simulations.record import RunName
 
 MOST_LISTED = 100  # steps of a rival, and series of a snapshot that have expired
+SINCE_THE_SNAPSHOT = "since the snapshot"
 
 
 @dataclass(slots=True)
@@ -31,14 +37,23 @@ class PlannedHistory:
     lapsed: list[Missing] = field(default_factory=list)
 
 
-def history_of(view: View, mark: Mark, result: SiteResult, past: PlannedHistory) -> ResultHistory:
+def history_of(
+    view: View, mark: Mark, request: Request, result: SiteResult, past: PlannedHistory
+) -> ResultHistory:
     """`mark` is where the view stood when the result was planned."""
     history = ResultHistory(str(mark) if view.format >= 2 else "", past.gone, lapsed=past.lapsed)
-    if view.restarts:
-        (low, high), known = past.bounds, (r for name in past.names for r in view.restarts_of(name))
-        applied = (one.restart for one in known if one.entry <= mark.entry)
-        history.restarts = [one for one in applied if one.run is None or low <= one.run <= high]
-    if view.rivals and view.as_of is None:
+    for name in past.names:
+        history.restarts += view.restarts_of(name, mark.entry)
+        run = RunName(name, view.project_by_keys(name) or "")
+        heeded, claims = view.heeded(run, mark.entry), view.record(run).claims
+        if heeded or run.project:
+            latest = attempts.latest_restarts(attempts.claims_in(claims), heeded, past.bounds)
+            history.runs.append(RunHistory(run, heeded, latest.tobytes()))
+    if view.as_of is not None:
+        forgotten = islice(view.forgotten_since(request), MOST_LISTED)
+        gone = [Missing(key, "expired", note=SINCE_THE_SNAPSHOT) for key in forgotten]
+        history.lapsed = history.lapsed + gone
+    elif view.rivals:
         history.rivals = list(islice(_rivals(view, result, past.names), MOST_LISTED))
     return history
 
@@ -72,8 +87,8 @@ class Historian:
         self._splits: dict[tuple[str, bytes], list[tuple[Gone, bytes]]] = {}
 
     def veil(self, streams: list[Stream], variable: int) -> list[Stream]:
-        """Copies in which the steps that are hidden for this variable have expired."""
-        covered = [hiding.covers(variable) for stream in streams for hiding in stream.hidings]
+        """Returns copies in which the steps that are hidden for this variable have expired."""
+        covered = [covers for stream in streams for covers in stream.veiled_with(variable)]
         if (kind := (id(streams), *covered)) not in self._veiled:
             self._veiled[kind] = [_veiled(stream, variable) for stream in streams]
         return self._veiled[kind]
@@ -87,7 +102,7 @@ class Historian:
             lapsed = self._as_of is not None and stream.expired_at > self._as_of
             if lapsed and reason.reason == "expired" and len(self._past.lapsed) < MOST_LISTED:
                 key = {name: value for name, value in variable.key.items() if name not in SOFT_KEYS}
-                self._past.lapsed.append(Missing(key, "expired", note="since the snapshot"))
+                self._past.lapsed.append(Missing(key, "expired", note=SINCE_THE_SNAPSHOT))
 
     def finish(self) -> PlannedHistory:
         if any(reason != "expired" for reason, _ in self._gone):
@@ -95,32 +110,31 @@ class Historian:
         return self._past
 
     def _split(self, stream: Stream, gone: Moments) -> list[tuple[Gone, bytes]]:
-        steps: dict[tuple[str, str], Ranges] = {}  # Several hidings may give one reason.
-        for hiding in stream.hidings:
-            why = hiding.kind, hiding.reason
-            steps[why] = steps.get(why, ()) + hiding.steps
-        parts = []
-        for (kind, note), own in steps.items():
-            hidden = np.isin(gone.sortable(), stream.moments(sequences_in(own)).sortable())
-            parts.append((kind, note, gone[hidden]))
-            gone = gone[~hidden]
+        """Sorts the moments that a veiled stream lacks by their reasons."""
+        steps = stream.steps_between(gone[:1].pairs()[0], gone[-1:].pairs()[0])
+        steps = steps[np.searchsorted(stream.moments(steps).sortable(), gone.sortable())]
+        codes, reasons = stream.veil_codes(None, steps), defaultdict[tuple[str, str], list](list)
+        for code in np.unique(codes).tolist():
+            hiding = None if code % KINDS == SHOWN else stream.hidings[code // KINDS - 1]
+            reasons[(hiding.kind, hiding.reason) if hiding else ("expired", "")].append(code)
+        if len(reasons) > MOST_NOTES:
+            by_kind = defaultdict[tuple[str, str], list](list)
+            for (kind, _), own in reasons.items():
+                by_kind[kind, ""] += own
+            reasons = by_kind
         return [
-            (self._gone.setdefault((reason, note), Gone(reason, note, {})), moments.pack())
-            for reason, note, moments in [*parts, ("expired", "", gone)]
-            if len(moments)
+            (self._gone.setdefault(why, Gone(why[0], why[1], {})), gone[np.isin(codes, own)].pack())
+            for why, own in reasons.items()
         ]
 
 
 def _veiled(stream: Stream, variable: int) -> Stream:
-    """A copy with hidden steps expired. It is renamed, as the cutter caches by name."""
-    covers = [hiding.covers(variable) for hiding in stream.hidings]
-    if not covers:
+    """Returns a copy with hidden steps expired. It is renamed, as the cutter caches by name."""
+    if not stream.veils:
         return stream
-    veiled, expiries = copy.copy(stream), stream.expiry_array().copy()
-    hidings: list[Hiding] = [one for one, own in zip(stream.hidings, covers, strict=True) if own]
-    for hiding in hidings:
-        kept = sequences_in(hiding.steps) - stream.first_kept
-        expiries[kept[(kept >= 0) & (kept < len(expiries))]] = EXPIRED
-    veiled.name, veiled.simulation = f"{stream.name}\n{covers}", stream.source
-    veiled.expiries, veiled.hidings = expiries.tobytes(), tuple(hidings)
+    veiled, codes = copy.copy(stream), stream.veil_codes(variable, np.arange(stream.last + 2))
+    hidden = codes[stream.first_kept : stream.last + 1] % KINDS != SHOWN
+    veiled.name, veiled.simulation = f"{stream.name}\n{stream.veiled_with(variable)}", stream.source
+    veiled.expiries = np.where(hidden, EXPIRED, stream.expiry_array()).tobytes()
+    veiled.veils = ((None, codes.astype("<i4").tobytes()),)
     return veiled

@@ -1,6 +1,7 @@
 """Resolves a request against one catalog state, into a SiteResult and the slices behind it."""
 
 import copy
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
@@ -10,11 +11,11 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.catalog.state.extents import AT, IN_COLUMN, IN_VOLUME
-from cubelake.catalog.state.indexed import Streams
 from cubelake.catalog.state.roster import Roster
+from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known
-from cubelake.catalog.view import Match, View, is_asked
+from cubelake.catalog.view import Match, View, asked_of
 from cubelake.gateway.reading.planning.cuts import Cutter, check_size
 from cubelake.gateway.reading.planning.ends import live_ends
 from cubelake.gateway.reading.planning.history import Historian, PlannedHistory
@@ -150,10 +151,12 @@ class Planner:
     def _narrow(self, streams: Streams) -> Narrowed:
         if id(streams) not in self._candidates:
             # From all of them: a restart that has not reached the times asked still hides those.
-            self._default_names.update(name for s in streams for name in s.default_names)
+            self._default_names.update(
+                name for s in streams.of_each_shape() for name in s.default_names
+            )
             request, (low, high) = self._request, self._bounds
-            allowed = [s for s in streams if is_asked(request, s)] if request.streams else streams
-            near = [copy.copy(s) for s in allowed if s.begins[0] <= high and low <= s.ends[0]]
+            allowed = asked_of(request, streams)
+            near = [*map(copy.copy, allowed.reaching((low, -math.inf), (high, math.inf)))]
             rosters = list(dict.fromkeys(stream.roster for stream in near))
             self._candidates[id(streams)] = Narrowed(
                 allowed[0].source if allowed else None, near, rosters
@@ -167,7 +170,7 @@ def _live_ends(request: Request, matches: list[Match]) -> dict[int, bytes]:
         alike.setdefault(id(match.streams), []).append(match)
     ends: dict[int, bytes] = {}
     for own in alike.values():
-        allowed = [stream for stream in own[0].streams if is_asked(request, stream)]
+        allowed = asked_of(request, own[0].streams)
         ends |= live_ends(allowed, [match.number for match in own])
     return ends
 

@@ -1,6 +1,5 @@
 """Plans that are used again, since analysts ask for the same fields at one place after another."""
 
-import copy
 from dataclasses import dataclass
 
 import msgspec
@@ -24,24 +23,22 @@ def selection_key(request: Request) -> bytes:
 
 
 class Sources:
-    """A copy of all that a plan reads of the catalog. Comparing it is nearly all by identity."""
+    """The version of all that a plan reads of the catalog. It is compared mostly by identity."""
 
     def __init__(self, view: View, variables: list[int]) -> None:
         self._variables = variables
         self._index = view.index
         self._version = view.version_of(variables)
-        self._streams = view.streams_holding(variables)
-        self._copies = list(map(copy.copy, self._streams))
 
     def are_unchanged(self, view: View) -> bool:
         if view.index != self._index:
-            if self._version != view.version_of(self._variables) or self._streams != self._copies:
+            if self._version != view.version_of(self._variables):
                 return False
             self._index = view.index
         return True
 
     def __len__(self) -> int:
-        return len(self._variables) + len(self._streams)
+        return len(self._variables)
 
 
 @dataclass(slots=True)

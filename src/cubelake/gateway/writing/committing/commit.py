@@ -1,45 +1,62 @@
 """Makes uploaded fields visible, unless this site or another holds other bytes for their keys."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import Commit, Restart
-from cubelake.catalog.simulations.hiding import supersedes
-from cubelake.errors import Conflict, Unavailable
+from cubelake.catalog.records import AddFacts, Commit
+from cubelake.errors import Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import Run
-from cubelake.gateway.simulations.comparing import Comparer, Elsewhere, Key, restarts_of
+from cubelake.gateway.simulations.comparing import Comparer, Elsewhere, Key
+from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.writing.committing.owners import Owners
-from cubelake.gateway.writing.committing.restarts import (
-    check_continues,
-    restart_for,
-    superseded_copies,
-)
+from cubelake.gateway.writing.committing.replacing import Replacement, Replacer
 from cubelake.gateway.writing.committing.restoring import Restorer
-from cubelake.gateway.writing.committing.staged import abandon_later, first_steps
 from cubelake.gateway.writing.committing.steps import (
     Step,
     appends_for,
     lengthenings,
     number_steps,
+    planned_receipts,
     receipts,
 )
 from cubelake.gateway.writing.fields import (
-    WAY_ON,
     Sorting,
     Terms,
     UploadedField,
-    by_run,
     digests_of,
-    key_of,
     sort_out,
 )
 from cubelake.membership.nodes import Nodes
 from cubelake.model.slices import VOLUME
 from cubelake.protocol.api import Receipt
+from cubelake.simulations.record import RunName
 
-ATTEMPTS = 20
+TRIES = 20
+
+
+@dataclass
+class Order:
+    """What is to be committed."""
+
+    fields: list[UploadedField]
+    terms: Terms
+    owners: Owners
+    expires: float
+    completes: Sequence[tuple[str, float]] = ()  # the staged steps that the fields are from
+
+
+@dataclass
+class Decision:
+    """What the commit would do to the catalog as it stood after the entry `seen`."""
+
+    seen: int
+    records_seen: list[tuple[RunName, int]]
+    sorting: Sorting
+    others: Elsewhere
+    replacement: Replacement
 
 
 class Committer:
@@ -49,144 +66,147 @@ class Committer:
         nodes: Nodes,
         reader: FieldReader,
         comparer: Comparer,
+        spreader: Spreader,
         restorer: Restorer,
     ) -> None:
         self._catalog, self._nodes, self._reader = catalog, nodes, reader
-        self._comparer, self._restorer = comparer, restorer
+        self._comparer, self._spreader, self._restorer = comparer, spreader, restorer
 
-    async def commit(
-        self,
-        fields: list[UploadedField],
-        terms: Terms,
-        owners: Owners,
-        expires: float,
-        completes: Sequence[tuple[str, float]] = (),
-    ) -> Receipt | None:
-        """Saves the fields as steps. None if someone else settled a step of `completes`."""
-        restored = set[Step]()
-        alone = not (terms.supersede or self._comparer.others or self._catalog.view.restarts)
-        runs = {} if alone else by_run(self._catalog.view, fields)
-        runs = {r._replace(project=owners.by_keys.get(r.name, "")): own for r, own in runs.items()}
-        keys = {run: [one.key for one in own] for run, own in runs.items()}
-        for _ in range(ATTEMPTS):
-            elsewhere = await self._comparer.look_elsewhere(keys, ahead=terms.supersede)
-            seen, restarts_seen = self._catalog.view.index, len(self._catalog.view.restarts)
-            owners.check(self._catalog.view)
-            sorting = await sort_out(self._catalog, self._reader, fields, terms)
-            restarts = await self._settle_rivalry(runs, sorting, terms, elsewhere)
-            replacing = self._replace(sorting, restarts)
-            for sent, lost in sorting.lost:
+    async def commit(self, order: Order) -> Receipt | None:
+        """Saves the fields as steps. Returns None if someone else settled a step of `completes`.
+
+        It decides against the catalog as it stands, and starts again if that changes under it.
+        """
+        runs, restored = order.owners.by_run(self._catalog.view, order.fields), set[Step]()
+        for _ in range(TRIES):
+            decision = await self._decide(order, runs)
+            receipt = await self._begin_receipt(order, decision)
+            if order.terms.dry_run:
+                order.owners.charge(self._catalog.view, self._nodes.site, decision.sorting.new)
+                receipt.steps = planned_receipts(self._catalog.view, decision.sorting)
+                return receipt
+            for sent, lost in decision.sorting.lost:
                 await self._restorer.restore(sent, lost.address)
                 restored.add((lost.stream.name, lost.sequence))
-            view = self._catalog.view
-            unsaved = (one for one in sorting.new if one.key not in replacing)
-            if view.index != seen and any(
-                view.locate(*one.key) or view.saved_by(terms.upload, *one.key) for one in unsaved
-            ):
-                continue  # An earlier attempt was committed while digests were read.
-            if any(s not in view.staged or view.staged[s].begun != at for s, at in completes):
-                return None
-            steps = number_steps(view, sorting.new, terms, replacing)
-            sizes: Counter[int] = Counter()
-            for one in sorting.new:
-                sizes[one.address[VOLUME] if one.address else 0] += one.size
-            if not completes and not sizes.keys() <= view.open_volumes:
-                raise Unavailable("the upload's volume was closed; send the step again")
-            replayed = Counter((saved.stream.name, saved.sequence) for _, saved in sorting.replayed)
-            charges = owners.charge(view, self._nodes.site, sorting.new)
-            record = Commit(
-                appends_for(steps, expires),
-                lengthenings(view, replayed, expires),
-                dict(sizes),
-                completes=next(iter(completes), None),
-                also_completes=list(completes[1:]),
-                restarts=restarts,
-                ownership=owners.for_commit(steps, charges),
-                behind=any(elsewhere.is_ahead(run, own) for run, own in keys.items()),
-            )
-            if view.format >= 2:
-                record.restarts_seen, record.at = restarts_seen, self._nodes.now()
-                record.upload = terms.upload if steps else 0
-            if not (steps or record.lengthen or completes):
-                if len((await self._catalog.sync()).restarts) != restarts_seen:
-                    continue
-            elif not await self._catalog.propose(record):
+            staged = self._catalog.view.staged
+            if self._is_outdated(order, decision):
                 continue
-            counts = replayed + Counter({step: len(members) for step, members in steps.items()})
-            counts.update(sorting.gone.values())
-            told = receipts(self._catalog.view, counts, {*steps, *restored})
-            if restarts and replacing and not completes:
-                firsts = first_steps(sorting.new, owners)
-                await abandon_later(self._catalog, dict.fromkeys(firsts, record.at))
-            if restarts:
-                await self._comparer.tell_others(restarts_of(self._catalog.view, set(runs)))
-            saved_in = {step.stream for step in told if steps and step.status == "saved"}
-            sides = sorted(saved_in - {one.stream for one in fields})
-            size = sum(one.size for one in fields)
-            return Receipt(self._nodes.site, told, sides, len(fields), size)
+            if any(s not in staged or staged[s].begun != at for s, at in order.completes):
+                return None
+            if await self._save(order, decision, runs, receipt, restored):
+                return receipt
         raise Unavailable("other writers kept changing the stream; send the step again")
 
-    async def _settle_rivalry(
-        self,
-        runs: dict[Run, list[UploadedField]],
-        sorting: Sorting,
-        terms: Terms,
-        elsewhere: Elsewhere,
-    ) -> list[Restart]:
-        """The restarts that the upload makes. Conflict if it needs one without `supersede`."""
-        view = self._catalog.view
-        doubled = [one for one in sorting.new if one.key in elsewhere.digests]
-        alike: set[Key] = {one.key for one, _ in sorting.replayed}
-        alike.update(one.key for one in sorting.gone)
+    async def _decide(self, order: Order, runs: dict[Run, list[UploadedField]]) -> Decision:
+        terms, catalog = order.terms, self._catalog
+        keys = {run: [one.key for one in own] for run, own in runs.items()}
+        others = await self._comparer.look_elsewhere(keys, terms.supersede, terms.replace)
+        view = await catalog.current() if terms.may_replace else catalog.view
+        seen, names = view.index, dict.fromkeys(run.of_record for run in runs)
+        records_seen = [(name, view.record_changed(name)) for name in names]
+        order.owners.check(view)
+        sorting = await sort_out(catalog, self._reader, order.fields, terms)
+        rivals = await self._rivals(order.fields, others)
+        site, now = self._nodes.site, self._nodes.now()
+        replacer = Replacer(catalog.view, terms, sorting, others, rivals, site, now)
+        replacement = replacer.decide(runs if catalog.format >= 3 else {})
+        sorting.save_again(replacement.keys)
+        return Decision(seen, records_seen, sorting, others, replacement)
+
+    async def _rivals(self, fields: list[UploadedField], others: Elsewhere) -> dict[Key, list[str]]:
+        """Returns the other sites that hold other bytes for each key."""
+        doubled = [one for one in fields if one.key in others.digests and one.address]
+        rivals = defaultdict(list)
         for one, digest in zip(doubled, await digests_of(self._reader, doubled), strict=True):
-            rivals = [site for site, held in elsewhere.digests[one.key].items() if held != digest]
-            if not rivals:
-                alike.add(one.key)
-            elif not terms.supersede:
-                raise Conflict(
-                    f"{rivals[0]} holds different bytes for {key_of(view, one)}. {WAY_ON}"
-                )
-        restarts = []
-        for run, own in runs.items():
-            keys = [one.key for one in own]
-            if terms.supersede:
-                site, now = self._nodes.site, self._nodes.now()
-                restarts.append(
-                    restart_for(view, run, keys, alike, elsewhere, site, now, terms.files)
-                )
-            elif view.restarts_of(run.name, run.project):
-                news = {one.key: one for one in own if one.key not in alike}
-                await self._refuse_old_run(run, list(news.values()), elsewhere)
-        return [restart for restart in restarts if restart]
+            for site, theirs in others.digests[one.key].items():
+                if theirs != digest:
+                    rivals[one.key].append(site)
+        return dict(rivals)
 
-    async def _refuse_old_run(
-        self, run: Run, news: list[UploadedField], elsewhere: Elsewhere
-    ) -> None:
-        view = self._catalog.view
-        if not news:
-            return
-        first = min(news, key=lambda one: one.moment)
-        check_continues(view, run, first.key, elsewhere)
-        copies = superseded_copies(view, run, [one.key for one in news])
-        if copies and await self._reader.digests(copies) == await digests_of(self._reader, news):
-            raise Conflict(
-                f"these bytes for {key_of(view, first)} have been superseded."
-                " If they belong to the new run too, pass `supersede`"
-            )
+    async def _begin_receipt(self, order: Order, decision: Decision) -> Receipt:
+        """Returns a receipt that says what is about to be hidden, at every site that answers."""
+        size, facts = sum(one.size for one in order.fields), decision.replacement.facts
+        receipt = Receipt(self._nodes.site, fields=len(order.fields), bytes=size)
+        receipt.attempt = decision.replacement.attempt
+        if order.terms.may_replace and facts:
+            urgent = any(added.urgent for added in facts)
+            holders = sorted(decision.others.holders) if urgent else []
+            receipt.hidden = await self._comparer.preview([one.facts for one in facts], holders)
+            receipt.unasked = sorted(decision.others.silent)
+        return receipt
 
-    def _replace(self, sorting: Sorting, restarts: list[Restart]) -> set[Key]:
-        """Counts all fields from a restart on as new, even unchanged ones. Returns their keys."""
-        view = self._catalog.view
-        sent = [*sorting.new, *sorting.differing, *(one for one, _ in sorting.replayed)]
-        replacing = {
-            one.key
-            for restart in restarts
-            for one in sent
-            if supersedes(restart, view.variable(one.variable), one.moment)
-        }
-        again = [*sorting.differing, *(one for one, _ in sorting.replayed if one.key in replacing)]
-        if stuck := [one for one in again if not (one.address and one.key in replacing)]:
-            raise Conflict(f"{key_of(view, stuck[0])} is saved, and cannot be superseded this way")
-        sorting.new += again
-        sorting.replayed = [pair for pair in sorting.replayed if pair[0].key not in replacing]
-        return replacing
+    def _is_outdated(self, order: Order, decision: Decision) -> bool:
+        """Whether an earlier try at this upload was committed while digests were being read."""
+        view, replaced = self._catalog.view, decision.replacement.keys
+        return view.index != decision.seen and any(
+            (one.key not in replaced and view.locate(*one.key))
+            or view.saved_by(order.terms.upload, *one.key)
+            for one in decision.sorting.new
+        )
+
+    async def _save(
+        self,
+        order: Order,
+        decision: Decision,
+        runs: dict[Run, list[UploadedField]],
+        receipt: Receipt,
+        restored: set[Step],
+    ) -> bool:
+        """Proposes the commit, and fills in the receipt. Returns False if it was turned down."""
+        view, sorting = self._catalog.view, decision.sorting
+        steps = number_steps(view, sorting.new, order.terms, decision.replacement.keys)
+        replayed = Counter((saved.stream.name, saved.sequence) for _, saved in sorting.replayed)
+        record = self._record(order, decision, steps, replayed)
+        record.behind = any(
+            decision.others.is_ahead(run, min(one.moment for one in own))
+            for run, own in runs.items()
+        )
+        news = [added.facts.run for added in record.facts if self._is_pressing(added)]
+        if steps or record.lengthen or record.completes or record.facts:
+            if not await self._catalog.propose(record):
+                return False
+        elif not (await self._catalog.sync()).has_records(decision.records_seen):
+            return False
+        counts = replayed + Counter({step: len(members) for step, members in steps.items()})
+        counts.update(sorting.gone.values())
+        receipt.steps = receipts(self._catalog.view, counts, {*steps, *restored})
+        saved_in = {step.stream for step in receipt.steps if steps and step.status == "saved"}
+        receipt.side_streams = sorted(saved_in - {one.stream for one in order.fields})
+        if news:
+            await self._spreader.spread(news)
+        return True
+
+    def _is_pressing(self, added: AddFacts) -> bool:
+        """Whether other sites should hear of the facts before the writer does.
+
+        That a project's simulation has begun is such a fact, since it may move behind a cut.
+        """
+        run = added.facts.run
+        return added.urgent or (bool(run.project) and not self._catalog.view.record(run).sites)
+
+    def _record(
+        self,
+        order: Order,
+        decision: Decision,
+        steps: dict[Step, list[UploadedField]],
+        replayed: Counter[Step],
+    ) -> Commit:
+        view, new, sizes = self._catalog.view, decision.sorting.new, Counter[int]()
+        for one in new:
+            sizes[one.address[VOLUME] if one.address else 0] += one.size
+        if not order.completes and not sizes.keys() <= view.open_volumes:
+            raise Unavailable("the upload's volume was closed; send the step again")
+        charges = order.owners.charge(view, self._nodes.site, new)
+        record = Commit(
+            appends_for(steps, max(order.expires, decision.replacement.expires)),
+            lengthenings(view, replayed, order.expires),
+            dict(sizes),
+            completes=next(iter(order.completes), None),
+            also_completes=list(order.completes[1:]),
+            ownership=order.owners.for_commit(steps, charges),
+        )
+        if view.format >= 2:
+            record.at, record.upload = self._nodes.now(), order.terms.upload if steps else 0
+        if view.format >= 3:
+            record.facts, record.records_seen = decision.replacement.facts, decision.records_seen
+        return record

@@ -1,40 +1,41 @@
-"""Steps from several writers: each part is staged, and whoever finds them all commits."""
+"""Steps from several writers: each part is staged, and whoever finds them all commits.
+
+Every waiting part has the number of its attempt. A part with a higher number discards the others,
+and one with a lower number is refused, so the parts of two attempts never form a step.
+"""
 
 import asyncio
+import dataclasses
 import itertools
 from collections import defaultdict
-from dataclasses import replace
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import STAGED_FIELD, StagePart, Withdraw
+from cubelake.catalog.records import STAGED_FIELD, StagePart
 from cubelake.catalog.state.tables import Staged
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.writing.committing.commit import ATTEMPTS, Committer
-from cubelake.gateway.writing.committing.owners import Owners
+from cubelake.gateway.writing.committing.claiming import RunUpload
+from cubelake.gateway.writing.committing.commit import TRIES, Committer, Order
+from cubelake.gateway.writing.committing.mixtures import MIXED, withdraw_mixtures
 from cubelake.gateway.writing.committing.staged import (
     abandon,
-    abandon_later,
     fields_of,
-    first_steps,
-    overtaken,
+    place_of,
+    project_staged_for,
     step_name,
-    whole_steps,
 )
 from cubelake.gateway.writing.committing.steps import is_there
-from cubelake.gateway.writing.fields import Terms, UploadedField, sort_out
+from cubelake.gateway.writing.fields import UploadedField, key_of, sort_out
 from cubelake.membership.nodes import Nodes
 from cubelake.model.moments import time_key
 from cubelake.model.slices import VOLUME
 from cubelake.node.table import digest
 from cubelake.protocol.api import Receipt, StepReceipt
-
-MIXED = (
-    "it may have had parts of two jobs. Send every part again: with `supersede` if no later step"
-    " is saved, and else without"
-)
+from cubelake.security.tokens import is_member
+from cubelake.simulations import doubt
 
 
 class Parts:
@@ -46,43 +47,157 @@ class Parts:
         nodes: Nodes,
         reader: FieldReader,
         committer: Committer,
-        fields: list[UploadedField],
-        terms: Terms,
-        owners: Owners,
-        expires: float,
+        order: Order,
     ) -> None:
         self._catalog, self._nodes, self._reader = catalog, nodes, reader
-        self._committer, self._terms, self._expires = committer, terms, expires
-        self._fields, self._owners = fields, owners
+        self._committer, self._order, self._terms = committer, order, order.terms
         self._waiting = defaultdict[str, list[UploadedField]](list)  # by step, until settled
-        for one in sorted(fields, key=lambda one: one.moment):
-            self._waiting[step_name(one, owners)].append(one)
-        self._own = {step: self._stage(step, own) for step, own in self._waiting.items()}
         self._staged_once: set[str] = set()
-        self._receipt = Receipt(nodes.site, fields=len(fields), bytes=sum(f.size for f in fields))
+        size = sum(one.size for one in order.fields)
+        self._receipt = Receipt(nodes.site, fields=len(order.fields), bytes=size)
 
     async def commit(self) -> Receipt:
-        await self._catalog.sync()
-        sorting = await sort_out(self._catalog, self._reader, self._fields, self._terms)
-        self._owners.charge(self._catalog.view, self._nodes.site, sorting.new)
-        if self._terms.supersede:
-            firsts = first_steps(sorting.new + sorting.differing, self._owners)
-            await abandon_later(self._catalog, {step: self._restarted(step) for step in firsts})
-        for _ in range(ATTEMPTS):
+        view, order = await self._catalog.sync(), self._order
+        in_doubt = [step for step in view.staged if doubt.is_stand_in(project_staged_for(step))]
+        for one in sorted(order.fields, key=lambda one: one.moment):
+            self._waiting[self._name_of(one, in_doubt)].append(one)
+        sorting = await sort_out(self._catalog, self._reader, order.fields, self._terms)
+        order.owners.charge(self._catalog.view, self._nodes.site, sorting.new)
+        await self._look_for_mixtures(sorting.differing)
+        for _ in range(TRIES):
             await self._settle_those_there()
             await self._stage_or_complete()
             if not self._waiting:
                 return self._receipt
         raise Unavailable("the part could not be staged; send it again")
 
-    def _restarted(self, step: str) -> float:
-        """When the new job's first part of the step came. Each writer sends steps in order."""
-        own, staged = self._own[step], self._catalog.view.staged.get(step)
-        others = staged.parts.values() if staged else ()
-        return min([own.at, *(other.at for other in others if not own.replaces(other))])
+    def _name_of(self, one: UploadedField, in_doubt: list[str]) -> str:
+        """Joins parts that came while their project was in doubt, or before it came to be."""
+        project, place = self._order.owners.project_of(one), (one.stream, one.moment)
+        for step in self._catalog.view.staged if doubt.is_stand_in(project) else in_doubt:
+            theirs = project_staged_for(step)
+            if theirs and place_of(step) == place and is_member(self._terms.projects, theirs):
+                return step
+        is_open = doubt.is_stand_in(project) and step_name(*place, "") in self._catalog.view.staged
+        return step_name(*place, "" if is_open else project)
 
-    def _stage(self, step: str, fields: list[UploadedField]) -> StagePart:
-        terms = self._terms
+    async def _look_for_mixtures(self, differing: list[UploadedField]) -> None:
+        if not differing or self._terms.attempt is not None or self._catalog.format < 3:
+            return
+        changed = set(differing)
+        samples = {s: one for s, own in self._waiting.items() for one in own if one in changed}
+        mixed = await withdraw_mixtures(self._catalog, self._nodes, samples, self._terms)
+        if mixed and not self._terms.supersede:
+            key = key_of(self._catalog.view, differing[0])
+            raise Conflict(f"different bytes were saved for {key}. Its step is withdrawn: {MIXED}")
+
+    async def _settle_those_there(self) -> None:
+        """Settles the steps that are saved already, so that this part is a replay or late."""
+        view, terms = self._catalog.view, self._terms
+        there = [step for step, own in self._waiting.items() if self._is_saved(step, own)]
+        left = [step for step in there if step in view.staged and not _replaces(view.staged[step])]
+        await abandon(self._catalog, [(step, view.staged[step].begun) for step in left])
+        there += [
+            step
+            for step, (first, *_) in self._waiting.items()
+            if step not in there and view.saved_by(terms.upload, *first.key)
+        ]
+        if there:
+            fields = [one for step in there for one in self._waiting[step]]
+            terms = dataclasses.replace(terms, supersede=False)
+            order = dataclasses.replace(self._order, fields=fields, terms=terms)
+            self._settle(there, await self._committer.commit(order))
+
+    def _is_saved(self, step: str, fields: list[UploadedField]) -> bool:
+        """Whether the step is saved, and not by an attempt that this part is to replace."""
+        view, terms, first = self._catalog.view, self._terms, fields[0]
+        if view.is_terminated(first.stream):
+            return True
+        if not is_there(view, first.stream, first.moment):
+            return False
+        if terms.attempt is not None:
+            return all(
+                upload.rank_of(one) == upload.numbered(terms.attempt).rank
+                for upload in self._uploads(fields)
+                for one in upload.fields
+            )
+        return not terms.supersede or (step in self._staged_once and step not in view.staged)
+
+    async def _stage_or_complete(self) -> None:
+        """Stages any part that is not staged yet. Once all are, commits the whole steps."""
+        view, own = self._catalog.view, self._own_parts()
+        await self._refuse_other_bytes(own)
+        begun = {step: view.staged[step] for step in own if step in view.staged}
+        among = {step: staged for step, staged in begun.items() if _is_among(staged, own[step])}
+        self._staged_once.update(among)
+        if unstaged := [step for step in self._waiting if step not in among]:
+            addresses = filter(None, (one.address for s in unstaged for one in self._waiting[s]))
+            if not {address[VOLUME] for address in addresses} <= view.open_volumes:
+                raise Unavailable("the part could not be staged; send it again")
+            taken = await asyncio.gather(*[self._catalog.propose(own[s]) for s in unstaged])
+            self._staged_once.update(itertools.compress(unstaged, taken))
+            return
+        whole = {step: one for step, one in among.items() if len(one.parts) >= own[step].of}
+        pending = [step for step in among if step not in whole]
+        waits = Receipt(self._nodes.site, list(map(self._pending, pending)))
+        waits.attempt = max((own[step].attempt for step in pending), default=0)
+        self._settle(pending, waits)
+        for _, alike in itertools.groupby(whole.items(), lambda pair: _terms_of(pair[1])):
+            steps = dict(alike)
+            self._settle(list(steps), await self._complete(steps))
+
+    def _own_parts(self) -> dict[str, StagePart]:
+        """Returns this writer's part of each waiting step, with the attempt that it belongs to."""
+        parts = {step: self._part_of(step, own) for step, own in self._waiting.items()}
+        if not parts or self._catalog.format < 3:
+            return parts
+        terms, staged = self._terms, self._catalog.view.staged
+        uploads = self._uploads([one for own in self._waiting.values() for one in own])
+        if terms.attempt is not None:
+            for upload in uploads:
+                upload.refuse_if_lower(upload.numbered(terms.attempt))
+            return {s: replace(p, attempt=terms.attempt, named=True) for s, p in parts.items()}
+        current = max((upload.current().number for upload in uploads), default=0)
+        following = max((upload.next_number() for upload in uploads), default=1)
+        opening = {step: part for step, own in staged.items() if (part := _first(own)).supersedes}
+        for step, part in parts.items():
+            if not terms.supersede:
+                part.attempt = self._continued(step, current, opening)
+            elif step in opening and not opening[step].named:
+                part.attempt = opening[step].attempt
+            else:
+                waiting = _first(staged[step]).attempt if step in staged else 0
+                part.attempt = max(following, waiting + 1)
+        return parts
+
+    def _continued(self, step: str, current: int, opening: dict[str, StagePart]) -> int:
+        """Returns the attempt that a part which names none continues.
+
+        That is the one of the parts that wait, unless a higher one has begun since they came.
+        """
+        if staged := self._catalog.view.staged.get(step):
+            theirs = self._uploads(fields_of(step, [first := _first(staged)]))
+            current = max([first.attempt, *(upload.current().number for upload in theirs)])
+            # A part that showed its step to be mixed waits in vain: the other writers are past it.
+            view = self._catalog.view
+            if view.mixed_steps(step, first.part, first.job) and not is_there(
+                view, *place_of(step)
+            ):
+                current += first.supersedes and not first.named
+        (stream, moment), project = place_of(step), project_staged_for(step)
+        for other, part in opening.items():
+            its_stream, its_moment = place_of(other)
+            if (its_stream, project_staged_for(other)) == (stream, project) and its_moment < moment:
+                current = max(current, part.attempt)
+        return current
+
+    def _uploads(self, fields: list[UploadedField]) -> list[RunUpload]:
+        view = self._catalog.view
+        runs = self._order.owners.by_run(view, fields)
+        return [RunUpload(view, run, own) for run, own in runs.items()]
+
+    def _part_of(self, step: str, fields: list[UploadedField]) -> StagePart:
+        terms, format = self._terms, self._catalog.format
         assert terms.part is not None and terms.of is not None
         rows = [(one.variable, *(one.address or (0, 0, 0)), one.size) for one in fields]
         sums = sorted(f"{one.variable}".encode() + (one.digest or b"") for one in fields)
@@ -92,93 +207,56 @@ class Parts:
             terms.of,
             digest=digest(b"".join(sums)),
             fields=np.array(rows, STAGED_FIELD).tobytes(),
-            expires=self._expires,
+            expires=self._order.expires,
             at=self._nodes.now(),
-            upload=terms.upload if self._catalog.format >= 2 else 0,
+            upload=terms.upload if format >= 2 else 0,
             supersedes=terms.supersede,
+            job=terms.job if format >= 3 else 0,
         )
 
-    async def _settle_those_there(self) -> None:
-        """Settles the steps that are saved already, so that this part is a replay or late.
-
-        With `supersede`, a saved step may be the old run's, and is not settled for that alone.
-        """
-        view, supersede = self._catalog.view, self._terms.supersede
-        there = [
-            step
-            for step, (first, *_) in self._waiting.items()
-            if view.is_terminated(first.stream)
-            or (
-                is_there(view, first.stream, first.moment)
-                and (not supersede or (step in self._staged_once and step not in view.staged))
+    async def _refuse_other_bytes(self, own: dict[str, StagePart]) -> None:
+        """If another job sent the waiting part, it is given up, lest this job complete its step."""
+        staged, rivalled = self._catalog.view.staged, dict[str, StagePart]()
+        for step, part in own.items():
+            other = staged[step].parts.get(part.part) if step in staged else None
+            differs = other and other.digest != part.digest and part.fits(other)
+            if other and differs and not part.replaces(other):
+                rivalled[step] = other
+        if rivalled:
+            jobs = {other.job for other in rivalled.values() if not other.named}
+            jobs -= {0, self._terms.job}
+            left = [
+                s for s, one in staged.items() if any(p.job in jobs for p in one.parts.values())
+            ]
+            streams = {place_of(step)[0] for step in rivalled}
+            steps = [(step, staged[step].begun) for step in left if place_of(step)[0] in streams]
+            await abandon(self._catalog, steps)
+            raise Conflict(
+                f"part {self._terms.part} of this step is already saved, with different bytes."
+                " If the job was restarted, send every part again with a higher `attempt`"
             )
-        ]
-        await abandon(self._catalog, [(s, view.staged[s].begun) for s in there if s in view.staged])
-        there += [
-            step
-            for step, (first, *_) in self._waiting.items()
-            if step not in there and view.saved_by(self._terms.upload, *first.key)
-        ]
-        if there:
-            fields = [one for step in there for one in self._waiting[step]]
-            terms = replace(self._terms, supersede=False)
-            self._settle(
-                there, await self._committer.commit(fields, terms, self._owners, self._expires)
-            )
-
-    async def _stage_or_complete(self) -> None:
-        """Stages any part that is not staged yet. Once all are, commits the whole steps."""
-        staged, own = self._catalog.view.staged, self._own
-        begun = [step for step in self._waiting if step in staged]
-        among = {step: staged[step] for step in begun if _is_among(staged[step], own[step])}
-        self._staged_once.update(among)
-        if unstaged := [step for step in self._waiting if step not in among]:
-            addresses = filter(None, (one.address for s in unstaged for one in self._waiting[s]))
-            if not {address[VOLUME] for address in addresses} <= self._catalog.view.open_volumes:
-                raise Unavailable("the part could not be staged; send it again")
-            taken = await asyncio.gather(*[self._catalog.propose(own[s]) for s in unstaged])
-            self._staged_once.update(itertools.compress(unstaged, taken))
-            return
-        whole = {step: one for step, one in among.items() if len(one.parts) >= own[step].of}
-        pending = [step for step in among if step not in whole]
-        for step in filter(self._catalog.view.is_mixable, pending if self._terms.supersede else ()):
-            await self._withdraw_if_differing(step, among[step])
-        self._settle(pending, Receipt(self._nodes.site, list(map(self._pending, pending))))
-        if whole:
-            self._settle(list(whole), await self._complete(whole))
 
     async def _complete(self, steps: dict[str, Staged]) -> Receipt | None:
-        for step, staged in overtaken(self._catalog.view, steps).items():
-            withdrawn = await self._withdraw_if_differing(step, staged)
-            if withdrawn or self._catalog.view.is_mixable(step):  # Every writer is past it.
-                await abandon(self._catalog, [(step, staged.begun)])
-        fields = [one for step, staged in steps.items() for one in fields_of(step, staged)]
-        asked = [part.expires for staged in steps.values() for part in staged.parts.values()]
-        completes = [(step, staged.begun) for step, staged in steps.items()]
+        parts = {step: list(staged.parts.values()) for step, staged in steps.items()}
+        attempt, supersede = _terms_of(next(iter(steps.values())))
+        # The steps are of several writers, so the one that came last speaks for no job.
+        terms = dataclasses.replace(self._terms, attempt=attempt, supersede=supersede, job=0)
+        order = Order(
+            [one for step, own in parts.items() for one in fields_of(step, own)],
+            terms,
+            self._order.owners,
+            max(self._order.expires, *(part.expires for own in parts.values() for part in own)),
+            [(step, staged.begun) for step, staged in steps.items()],
+        )
         try:
-            expires = max(self._expires, *asked)
-            return await self._committer.commit(
-                fields, self._terms, self._owners, expires, completes
-            )
+            return await self._committer.commit(order)
         except Conflict:  # These parts can never make a step, so make way for others.
-            await abandon(self._catalog, completes)
+            await abandon(self._catalog, order.completes)
             raise
-
-    async def _withdraw_if_differing(self, step: str, staged: Staged) -> bool:
-        """Withdraws the saved step if a waiting part has other bytes. Returns whether it did.
-
-        That is the only sign that a part which a dead job had left may have gone into it.
-        """
-        sent = [one for one in fields_of(step, staged) if one.address]
-        sorting = await sort_out(self._catalog, self._reader, sent, Terms(supersede=True))
-        if selections := whole_steps(self._catalog.view, sorting.differing):
-            await self._catalog.propose(Withdraw(selections, MIXED, self._nodes.now()))
-        return bool(selections)
 
     def _settle(self, steps: list[str], receipt: Receipt | None) -> None:
         if receipt:
-            self._receipt.steps += receipt.steps
-            self._receipt.side_streams += receipt.side_streams
+            self._receipt.take(receipt)
             for step in steps:
                 del self._waiting[step]
 
@@ -188,19 +266,37 @@ class Parts:
         return StepReceipt(first.stream, key, "pending", len(self._waiting[step]))
 
 
+def _first(staged: Staged) -> StagePart:
+    return next(iter(staged.parts.values()))
+
+
+def _terms_of(staged: Staged) -> tuple[int | None, bool]:
+    """Returns the attempt that the parts name, if any does, and whether any supersedes."""
+    named = (part.attempt for part in staged.parts.values() if part.named)
+    return next(named, None), any(part.supersedes for part in staged.parts.values())
+
+
+def _replaces(staged: Staged) -> bool:
+    """Whether the parts may be waiting to replace a step that is saved."""
+    return _terms_of(staged) != (None, False)
+
+
 def _is_among(staged: Staged, own: StagePart) -> bool:
     if any(map(own.replaces, staged.parts.values())):
         return False
     for other in staged.parts.values():
-        if other.supersedes and not own.supersedes:
+        if other.attempt > own.attempt:
             raise Conflict(
-                f"part {other.part} of this step came with `supersede`, so this one may be of the"
-                " replaced job. If it is not, pass `supersede` with every part"
+                f"part {other.part} of this step is of attempt {other.attempt}, which has replaced"
+                f" this job's attempt {own.attempt}"
             )
         if other.of != own.of:
             raise Conflict(f"part {other.part} of this step said of={other.of}, not {own.of}")
+        if not own.fits(other):
+            raise Conflict(
+                f"part {other.part} of this step came with `supersede`, so this one may be of the"
+                " replaced job. If it is not, name the job's `attempt` with every part"
+            )
         if {other.part, own.part} == {0, own.of}:
             raise Conflict(f"parts 0 and {own.of} of {own.of}: count parts from 0 or 1, not both")
-        if other.part == own.part and other.digest != own.digest:
-            raise Conflict(f"part {own.part} of this step is already saved, with different bytes")
     return own.part in staged.parts

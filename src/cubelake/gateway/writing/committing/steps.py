@@ -10,26 +10,27 @@ from cubelake.catalog.records import Append, Lengthen
 from cubelake.catalog.simulations.changes import step_key
 from cubelake.catalog.simulations.numbering import has_step, numbers_of, side_stream_name
 from cubelake.catalog.state.extents import EXTENT, add_extent
-from cubelake.catalog.state.stream import EXPIRED, Stream, ranges_of
+from cubelake.catalog.state.spans import FEW, HIDDEN
+from cubelake.catalog.state.stream import EXPIRED, Stream
+from cubelake.catalog.state.veils import ranges_of
 from cubelake.catalog.summaries.listing import termination_notice
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
-from cubelake.gateway.writing.fields import Terms, UploadedField, key_of
-from cubelake.model.moments import Moment, Moments
+from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, key_of
+from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.protocol.api import StepReceipt
 
 Step = tuple[str, int]  # stream and sequence
 
 
 def is_there(view: View, name: str, moment: Moment) -> bool:
-    simulation = view.simulation(name)
-    return simulation is not None and has_step(view.streams_in(simulation), moment)
+    return has_step(view.streams_in(name).reaching(moment, moment, HIDDEN), moment)
 
 
 def number_steps(
     view: View, new: list[UploadedField], terms: Terms, replacing: Container[tuple[int, Moment]]
 ) -> dict[Step, list[UploadedField]]:
-    """Gives each step a stream and a sequence. A restart supersedes the keys `replacing`."""
+    """Gives each step a stream and a sequence. The keys `replacing` are about to be hidden."""
     groups: defaultdict[str, defaultdict[Moment, list[UploadedField]]] = defaultdict(
         lambda: defaultdict(list)
     )
@@ -38,13 +39,11 @@ def number_steps(
     steps: dict[Step, list[UploadedField]] = {}
     for asked, by_moment in sorted(groups.items()):
         name = _unterminated(view, asked, terms)
-        simulation = view.simulation(name)
-        streams = view.streams_in(simulation) if simulation else []
         chosen: Stream | None = None
         added = Counter[str]()
         for moment, members in sorted(by_moment.items()):
             first = members[0]
-            if terms.running and first.key not in replacing and has_step(streams, moment):
+            if terms.running and first.key not in replacing and is_there(view, name, moment):
                 raise Conflict(
                     f"{key_of(view, first)} is new, but {name!r} already has that step: send a"
                     " step in parts, or add variables with `ingest`"
@@ -52,7 +51,7 @@ def number_steps(
             # Staying with one stream keeps its steps evenly spaced. But format 1 announces only
             # the steps of the first.
             if not (chosen and view.format >= 2):
-                chosen = _stream_for(view, name, streams, first)
+                chosen = _stream_for(view, name, first)
             if view.format < 2 and chosen.name != name and (terms.running or terms.stream):
                 raise Conflict(f"{key_of(view, first)} is a backfill, which needs format 2")
             added[chosen.name] += 1
@@ -69,13 +68,22 @@ def _unterminated(view: View, asked: str, terms: Terms) -> str:
     return next(name for name in names if not view.is_terminated(name))
 
 
-def _stream_for(view: View, name: str, streams: list[Stream], first: UploadedField) -> Stream:
+def _stream_for(view: View, name: str, first: UploadedField) -> Stream:
     """Of the streams that end earlier, the latest, preferring one that has the variable."""
-    if fitting := [stream for stream in streams if stream.accepts(first.moment)]:
-        return max(fitting, key=lambda s: (bool(s.roster.seat(first.variable)), s.ends, s.born))
+    streams = view.streams_in(name)
+    earlier = itertools.islice(streams.ending_before(first.moment), 4 * FEW)
+    fitting = None
+    for stream in (one for one in earlier if not one.terminated):
+        if stream.roster.seat(first.variable):
+            return stream
+        fitting = fitting or stream
+    if fitting:
+        return fitting
     if not streams and not view.stream(name):
         return Stream(name)
-    names = (side_stream_name(name, number) for number in itertools.count(1))
+    simulation = view.simulation(name)
+    numbers = itertools.count(len(simulation.streams) if simulation else 1)
+    names = (side_stream_name(name, number) for number in numbers)
     sides = (view.stream(side) or Stream(side) for side in names)
     # At format 1 the site does not know its side streams for what they are.
     return next(side for side in sides if not side.simulation and side.accepts(first.moment))
@@ -135,6 +143,20 @@ def receipts(view: View, counts: Counter[Step], saved: Container[Step]) -> list[
                 if own.status == "saved":
                     other.status, other.sequence = own.status, own.sequence
     return [found[step] for step in sorted(found)]
+
+
+def planned_receipts(view: View, sorting: Sorting) -> list[StepReceipt]:
+    """Returns the receipts of a dry run."""
+    fields = [*sorting.new, *(one for one, _ in sorting.replayed)]
+    counts = Counter((one.stream, one.moment) for one in fields)
+    axes = {(one.stream, one.moment): view.variable(one.variable).axes for one in fields}
+    new = {(one.stream, one.moment) for one in sorting.new}
+    return [
+        StepReceipt(
+            step[0], time_key(axes[step], *step[1]), "planned" if step in new else "replayed", count
+        )
+        for step, count in sorted(counts.items())
+    ]
 
 
 def _by_stream(view: View, steps: Iterable[Step]) -> list[tuple[Stream, list[int]]]:

@@ -1,0 +1,204 @@
+"""What a site does when it takes up a newer format, and the rules that only format 2 has.
+
+A site of format 2 recorded restarts in place of attempts. Those rules must stay exactly as they
+were: stored logs hold such entries, and older gateways go on making them until all are upgraded.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake.catalog.records import Restart
+from cubelake.catalog.rules import revising, scheduling
+from cubelake.catalog.simulations import cursors, epochs, hiding, numbering
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.spans import NO_STREAMS
+from cubelake.catalog.state.tables import Restarted, SimulationRow, Tables
+from cubelake.catalog.state.veils import ranges_of
+from cubelake.grib.naming.streams import run_name, simulation_name
+from cubelake.model.field import GRID_FILE_KEY, Variable, key_text
+from cubelake.model.moments import Moment, time_key
+from cubelake.simulations import attempts
+from cubelake.simulations.attempts import MEMBER_KEY, Attempt, end_of
+from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions, merge
+
+
+def upgrade(state: State, newer: int) -> None:
+    tables = state.tables
+    if tables.format < 2 <= newer:
+        revising.begin(tables)
+        _number_changes(state)
+    if tables.format < 3 <= newer:
+        _make_records(state)
+        scheduling.migrate(state)
+    tables.format = max(tables.format, newer)
+    cursors.drop_useless(tables)
+
+
+def _number_changes(state: State) -> None:
+    """Gives format 1's streams their logs. The steps of side streams become backfills."""
+    tables, samples = state.tables, {}
+    for stream in sorted(tables.streams.values(), key=lambda one: (len(one.name), one.name)):
+        if stream.roster not in samples:
+            variables = (tables.variables[n].variable for n in stream.roster.variables.tolist())
+            samples[stream.roster] = {simulation_name(one): one for one in variables}.values()
+        numbering.enter(state, stream)
+        numbering.learn_names(state, stream, samples[stream.roster])
+        simulation = tables.simulations[stream.simulation]
+        kind = numbering.ChangeKind.BACKFILL if simulation.last else numbering.ChangeKind.STEP
+        place = len(simulation.streams) - 1
+        grown = replace(
+            simulation,
+            last=simulation.last + stream.last,
+            head=max(simulation.head or stream.ends, stream.ends),
+            log=simulation.log
+            + numbering.ONE_ROW.pack(simulation.last + 1, stream.last, place, 1, kind),
+        )
+        state.put_simulation(grown.name, grown)
+        if simulation.last:
+            state.note_change(stream)
+        numbering.share_expiry(state, stream, np.arange(stream.first_kept, stream.last + 1))
+    state.index_streams()
+
+
+def _make_records(state: State) -> None:
+    """Gives each simulation its record. Every restart becomes an attempt that named no number."""
+    tables = state.tables
+    records = records_of(one.restart for one in tables.restarts)
+    for name, streams in sorted(state.by_default_name.items()):
+        for simulation in map(tables.simulations.__getitem__, sorted(streams.sources)):
+            run, shown = RunName(name, simulation.project), [simulation.name] * simulation.published
+            facts = RunRecord(run, frozenset([tables.site]), frozenset(shown))
+            records[run] = merge(records.get(run, facts), facts)
+    for run in sorted(records):
+        state.put_record(run, records[run])
+    heeded: defaultdict[RunName, list[tuple[int, Versions]]] = defaultdict(list)
+    for one in tables.restarts:
+        steps = heeded[RunName(one.restart.name, one.restart.project)]
+        versions = dict(steps[-1][1]) if steps else {}
+        versions[one.restart.site] = max(versions.get(one.restart.site, 0.0), one.restart.issued)
+        steps.append((one.entry, versions))
+    tables.heeded = {run: tuple(steps) for run, steps in heeded.items()}
+    for name, simulation in list(tables.simulations.items()):
+        tables.simulations[name] = with_epochs(state, simulation)
+    own = (one.restart.issued for one in tables.restarts if one.restart.site == tables.site)
+    tables.last_stamp = max(own, default=0.0)
+    tables.restarts = []
+    state.restarts_of.clear()
+
+
+def records_of(restarts: Iterable[Restart]) -> dict[RunName, RunRecord]:
+    """Returns the records that say the same as these restarts. Every site makes the same ones."""
+    by_run: defaultdict[RunName, list[Restart]] = defaultdict(list)
+    for restart in restarts:
+        by_run[RunName(restart.name, restart.project)].append(restart)
+    records = {}
+    for run, own in by_run.items():
+        own.sort(key=lambda one: one.issued)
+        claims = attempts.joined(map(_claims_of, own))
+        versions = {one.site: one.issued for one in own}
+        facts = RunRecord(run, claims=claims.tobytes(), seen=versions, urgent=versions)
+        records[run] = merge(RunRecord(run), facts)
+    return records
+
+
+def _claims_of(restart: Restart) -> attempts.Claims:
+    attempt, members = Attempt(opened=restart.issued), restart.members
+    codes = [attempts.EVERY_MEMBER] if members is None else map(attempts.code_of, members)
+    rows = [attempts.claim_onwards(attempt, code, restart.start, restart.run) for code in codes]
+    claims = attempts.joined(rows).copy()
+    claims["site"] = attempts.code_of(restart.site)
+    claims["stamp"] = restart.issued
+    claims["born"] = restart.issued - math.ulp(restart.issued) * np.arange(len(claims))
+    return claims
+
+
+def with_epochs(state: State, simulation: SimulationRow) -> SimulationRow:
+    """Returns the row with an epoch for each restart. Any of those may have come late."""
+    streams = state.by_simulation.get(simulation.name, NO_STREAMS)
+    names = {name for stream in streams for name in stream.default_names}
+    known = [one for name in sorted(names) for one in state.restarts_of.get(name, ())]
+    rows, late, latest = [], [], 0.0
+    for one in sorted(known, key=lambda one: one.entry):
+        restart, run = one.restart, one.restart.run
+        if restart.project == simulation.project and (
+            run is None or any(stream.begins[0] <= run <= stream.ends[0] for stream in streams)
+        ):
+            latest = max(latest, restart.issued)
+            rows.append((one.logged.get(simulation.name, 0), 0, complex(0, latest)))
+            reach = complex(*restart.start), complex(*end_of(run))
+            late.append((simulation.last, complex(0, restart.issued), *reach))
+    return replace(
+        simulation,
+        epochs=np.array(rows, epochs.EPOCH).tobytes(),
+        late=np.array(late, epochs.LATE).tobytes(),
+    )
+
+
+# Format 2's rules
+
+
+def supersedes(restart: Restart, variable: Variable, moment: Moment) -> bool:
+    """Whether the restart replaces this field at the restart's own site."""
+    reached = restart.start <= moment <= end_of(restart.run) and not restart.only_elsewhere
+    return reached and _is_among(restart, variable)
+
+
+def _is_among(restart: Restart, variable: Variable) -> bool:
+    if restart.members is not None and variable.key.get(MEMBER_KEY) not in restart.members:
+        return False
+    return simulation_name(variable) == restart.name and GRID_FILE_KEY not in variable.key
+
+
+def apply_restart(state: State, restart: Restart) -> bool:
+    """Hides what it replaces. If it comes late, steps saved since a later restart stay."""
+    tables, known = state.tables, state.restarts_of[restart.name]
+    rank = restart.issued, restart.site
+    if any((one.restart.issued, one.restart.site) == rank for one in known):
+        return False
+    later = [
+        one.entry
+        for one in known
+        if (one.restart.run, one.restart.project) == (restart.run, restart.project)
+        and (one.restart.issued, one.restart.site) > rank
+    ]
+    spared = restart.only_elsewhere and (not restart.entry or restart.site == tables.site)
+    selections = [] if spared else _restarted_fields(state, restart, min(later, default=None))
+    axes = tables.streams[selections[-1].stream].axes if selections else ("date", "time")
+    reason = f"restarted at {restart.site} from {key_text(time_key(axes, *restart.start))}"
+    streams = state.by_default_name.get(restart.name, NO_STREAMS)
+    logged = _last_changes(tables, restart, (stream.source for stream in streams))
+    replaced = hiding.hide(state, selections, "superseded", reason)
+    if not later:
+        touched = sorted({number for one in selections for number in one.variables or ()})
+        scheduling.note_restart(state, touched, restart.start, end_of(restart.run)[0])
+    restart = replace(restart, entry=restart.entry or state.index)
+    tables.restarts.append(restarted := Restarted(restart, state.index, replaced, logged))
+    known.append(restarted)
+    return True
+
+
+def _restarted_fields(state: State, restart: Restart, until: int | None) -> list[FieldSelection]:
+    """Returns the fields that the restart reaches, of those that were saved before that entry."""
+    tables, selections = state.tables, []
+    for stream in state.by_default_name.get(restart.name, NO_STREAMS):
+        steps = stream.steps_between(restart.start, end_of(restart.run))
+        steps = steps if until is None else steps[steps <= stream.last_at(until - 1)]
+        if len(steps) and tables.simulations[stream.source].project == restart.project:
+            numbers = stream.roster.variables.tolist()
+            among = [n for n in numbers if _is_among(restart, tables.variables[n].variable)]
+            selections.append(FieldSelection(stream.name, ranges_of(steps), frozenset(among)))
+    return selections
+
+
+def _last_changes(tables: Tables, restart: Restart, names: Iterable[str]) -> dict[str, int]:
+    """Returns the last change of each simulation concerned. Other forecast runs are left out."""
+    own = restart.name if restart.run is None else run_name(restart.name, restart.run)
+    return {
+        name: tables.simulations[name].last
+        for name in names
+        if name == own or restart.run is None or not name.startswith(restart.name + "_")
+    }

@@ -1,0 +1,95 @@
+"""The rules by which the parts of a step wait for each other."""
+
+from typing import TypeVar
+
+import numpy as np
+
+from cubelake.catalog import records as r
+from cubelake.catalog.rules.volumes import close
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.tables import JobSeen, Staged, Tables
+
+K = TypeVar("K")
+V = TypeVar("V")
+REMEMBERED = 10_000  # steps that several jobs made, and jobs
+
+
+def stage(state: State, record: r.StagePart) -> bool:
+    fields = np.frombuffer(record.fields, r.STAGED_FIELD)
+    if not state.open_volumes.issuperset(set(fields["volume"].tolist()) - {0}):
+        return False
+    variables = fields["variable"].tolist()
+    if not all(state.tables.variables[number].variable.key for number in variables):
+        return False  # One was forgotten during the upload.
+    staged = state.tables.staged.setdefault(record.step, Staged(record.at, {}))
+    kept = {number: part for number, part in staged.parts.items() if not record.replaces(part)}
+    if record.part in kept or not all(map(record.fits, kept.values())):
+        return False
+    if len(kept) < len(staged.parts):  # Begun anew, so that no commit of the old parts follows.
+        unstage(state, record.step, staged.begun)
+        staged = state.tables.staged[record.step] = Staged(record.at, kept)
+    staged.parts[record.part] = record
+    if record.job:
+        seen = state.tables.jobs.get(record.job, JobSeen(state.index, 0))
+        _remember(state.tables.jobs, record.job, seen._replace(last=state.index))
+    return True
+
+
+def unstage(state: State, step: str, begun: float) -> list[int] | None:
+    """Drops a staged step. Returns the volumes of its parts, or None if it has gone already."""
+    staged = state.tables.staged.get(step)
+    if staged is None or staged.begun != begun:
+        return None
+    del state.tables.staged[step]
+    fields = np.frombuffer(b"".join(part.fields for part in staged.parts.values()), r.STAGED_FIELD)
+    volumes = np.unique(fields["volume"]).tolist()
+    state.note_shrunk(set(volumes) - state.open_volumes)
+    return volumes
+
+
+def abandon(state: State, record: r.Abandon) -> bool:
+    touched = unstage(state, record.step, record.begun)
+    close(state, touched or [])  # Only a closed volume gives up fields that no commit named.
+    return touched is not None
+
+
+def note_makers(state: State, step: str) -> None:
+    """Remembers who made a step that is now whole, if its parts named no attempt."""
+    tables, parts = state.tables, state.tables.staged[step].parts
+    tables.mixable.pop(step, None)
+    tables.makers.pop(step, None)
+    if any(part.named for part in parts.values()):
+        return
+    if sum(part.supersedes for part in parts.values()) > 1:
+        _remember(tables.mixable, step, None)
+    jobs = {number: part.job for number, part in parts.items() if part.job in tables.jobs}
+    if len(set(jobs.values())) > 1:
+        _remember(tables.makers, step, jobs)
+    for job in jobs.values():
+        if not tables.jobs[job].first_step:
+            tables.jobs[job] = tables.jobs[job]._replace(first_step=state.index)
+
+
+def mixed_steps(tables: Tables, step: str, part: int, sender: int) -> list[str]:
+    """Returns the saved steps that are shown to be of two jobs, now that a part has come again
+    with other bytes.
+
+    Parts that all came with `supersede` may always be of a dead job and of its restart. Otherwise
+    the part's first writer must have fallen silent before another of the step's writers began. That
+    alone is true of any writers that take turns, so it also needs one of two signs: the other
+    writer has now sent this part too, or the first writer used to work without it.
+    """
+    makers = tables.makers.get(step, {})
+    if first := tables.jobs.get(makers.get(part, 0)):
+        for job in set(makers.values()) & tables.jobs.keys():
+            began = tables.jobs[job].first
+            if first.last < began and (job == sender or first.first_step < began):
+                return [own for own, others in tables.makers.items() if others == makers]
+    return [step] if step in tables.mixable else []
+
+
+def _remember(table: dict[K, V], key: K, value: V) -> None:
+    table.pop(key, None)
+    table[key] = value
+    if len(table) > REMEMBERED:
+        del table[next(iter(table))]

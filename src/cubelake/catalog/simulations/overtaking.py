@@ -1,0 +1,95 @@
+"""Which of this site's fields an attempt replaces.
+
+A field belongs to the attempt that its step belonged to when it was saved, and it is hidden once
+that step passes to a higher one. So no stored field needs to say whose it is.
+"""
+
+from collections import defaultdict
+
+import numpy as np
+
+from cubelake.catalog.rules import scheduling
+from cubelake.catalog.simulations import epochs, hiding
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.spans import NO_STREAMS, SUPERSEDED, Bound
+from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.veils import ranges_of
+from cubelake.grib.naming.streams import simulation_name
+from cubelake.model.field import GRID_FILE_KEY, key_text
+from cubelake.model.moments import time_key
+from cubelake.simulations import attempts
+from cubelake.simulations.attempts import Claims
+from cubelake.simulations.record import FieldSelection, RunName
+
+
+def overtaken(state: State, run: RunName, before: Claims, new: Claims) -> list[FieldSelection]:
+    """Returns the fields whose steps the new claims take from a lower attempt.
+
+    Those that are withdrawn are among them.
+    """
+    selections = []
+    for stream in _streams_reached(state, run, new):
+        steps = stream.steps_between(*_bounds(new))
+        steps = stream.without_withdrawals().unhidden(None, steps)
+        times = stream.moments(steps).sortable()
+        for member, variables in _members(state, stream, run.name).items() if len(steps) else ():
+            ranks = attempts.ranks_at(new, member, times)
+            if ranks.any() and (lost := ranks > attempts.ranks_at(before, member, times)).any():
+                selections.append(FieldSelection(stream.name, ranges_of(steps[lost]), variables))
+    return selections
+
+
+def hide_overtaken(state: State, run: RunName, before: Claims, new: Claims, site: str) -> None:
+    """Hides them, for one attempt after another. `site` made the new claims."""
+    for rank in np.unique(new["rank"]) if run.name in state.by_default_name else ():
+        own = attempts.chosen(new, new["rank"] == rank)
+        selections, restarts = overtaken(state, run, before, own), attempts.is_open_ended(own).any()
+        if selections:
+            reason = _reason(state.tables.streams[selections[0].stream], own, site)
+            hiding.hide(state, selections, "superseded", reason, rank)
+        if restarts and rank >= before["rank"].max(initial=0):  # No later attempt's steps stay.
+            (base, lead), last = _bounds(own)
+            variables = sorted({number for one in selections for number in one.variables or ()})
+            scheduling.note_restart(state, variables, (int(base), int(lead)), last[0])
+        if (selections or restarts) and site != state.tables.site:
+            _note_if_late(state, run, own, rank)
+
+
+def _note_if_late(state: State, run: RunName, claims: Claims, rank: np.complex128) -> None:
+    streams = state.by_default_name[run.name]
+    for name in sorted(streams.sources):
+        simulation = state.tables.simulations[name]
+        if rank < epochs.current(simulation) and state.by_simulation[name].reaches(
+            *_bounds(claims)
+        ):
+            late = epochs.with_late(simulation, rank, claims["first"].min(), claims["last"].max())
+            state.put_simulation(name, late)
+
+
+def _reason(stream: Stream, claims: Claims, site: str) -> str:
+    if not attempts.is_open_ended(claims).any():
+        return f"replaced by attempt {claims['number'].max()} at {site}"
+    base, lead = _bounds(attempts.chosen(claims, attempts.is_open_ended(claims)))[0]
+    return f"restarted at {site} from {key_text(time_key(stream.axes, int(base), int(lead)))}"
+
+
+def _bounds(claims: Claims) -> tuple[Bound, Bound]:
+    first, last = complex(claims["first"].min()), complex(claims["last"].max())
+    return (first.real, first.imag), (last.real, last.imag)
+
+
+def _streams_reached(state: State, run: RunName, claims: Claims) -> list[Stream]:
+    streams = state.by_default_name.get(run.name, NO_STREAMS)
+    near = streams.reaching(*_bounds(claims), SUPERSEDED) if len(claims) else []
+    return [one for one in near if state.tables.simulations[one.source].project == run.project]
+
+
+def _members(state: State, stream: Stream, name: str) -> dict[int, frozenset[int]]:
+    """Returns the stream's variables of that simulation, by member."""
+    found: defaultdict[int, list[int]] = defaultdict(list)
+    for number in stream.roster.variables.tolist():
+        variable = state.tables.variables[number].variable
+        is_own = len(stream.default_names) == 1 or simulation_name(variable) == name
+        if is_own and GRID_FILE_KEY not in variable.key:
+            found[attempts.member_of(variable)].append(number)
+    return {member: frozenset(numbers) for member, numbers in found.items()}

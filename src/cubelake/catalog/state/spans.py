@@ -1,0 +1,186 @@
+"""Finds the streams that reach into some times, without running Python for each of the others.
+
+Every backfill or restart that goes back in time can open a stream, so one simulation may have
+thousands. Their first and last moments are therefore also kept in arrays.
+"""
+
+import math
+from collections.abc import Iterable, Iterator, Sequence
+
+import numpy as np
+
+from cubelake.catalog.state.stream import Stream
+from cubelake.model.arrays import Ints
+
+Bound = tuple[float, float]  # a moment, or one with an infinite part
+ALL_TIME = (-math.inf, -math.inf), (math.inf, math.inf)
+FEW = 8  # streams, which are quicker to go through one by one
+
+# How much of a stream is hidden. A buried one is hidden whole, and a later such stream has the
+# same steps, so reads need not look at it even to say why a field is missing.
+HIDDEN, BURIED, SUPERSEDED, TERMINATED = 1, 2, 4, 8
+
+
+class Spans:
+    """A slot for each stream of the site."""
+
+    def __init__(self) -> None:
+        self.slots: dict[str, int] = {}
+        self.streams: list[Stream | None] = []
+        self.begins, self.ends = np.zeros(64, complex), np.zeros(64, complex)
+        self.flags = np.zeros(64, np.uint8)
+        self.shapes = np.zeros(64, np.int64)  # equal where all the same variables have every step
+        self.changed, self.live_bytes = np.zeros(64, np.int64), np.zeros(64, np.int64)
+        self._latest_hidden: dict[tuple[object, ...], int] = {}
+
+    def slot_of(self, stream: Stream) -> int:
+        if (slot := self.slots.setdefault(stream.name, len(self.streams))) == len(self.streams):
+            self.streams.append(stream)
+            if slot == len(self.flags):
+                for column in "begins", "ends", "flags", "shapes", "changed", "live_bytes":
+                    setattr(self, column, np.tile(getattr(self, column), 2))
+        return slot
+
+    def note(self, stream: Stream) -> None:
+        """Takes up a change of the stream."""
+        slot, flags = self.slot_of(stream), TERMINATED * stream.terminated
+        self.begins[slot], self.ends[slot] = complex(*stream.begins), complex(*stream.ends)
+        shape = hash(stream.roster.variables.tobytes()) if len(stream.tracks) == 1 else ~slot
+        self.shapes[slot], self.changed[slot] = shape, stream.changed
+        self.live_bytes[slot] = stream.live_bytes
+        if _is_hidden(stream):
+            flags |= HIDDEN | SUPERSEDED * _is_hidden(stream.without_withdrawals())
+            steps = stream.source, stream.stretches, stream.last, shape
+            earlier = self._latest_hidden.get(steps, slot)
+            self.flags[earlier] |= BURIED * (self.flags[earlier] & HIDDEN)
+            self._latest_hidden[steps] = slot
+        self.flags[slot] = flags
+
+    def forget(self, names: Iterable[str]) -> None:
+        for name in names:
+            self.streams[self.slots.pop(name)] = None
+        kept = self._latest_hidden.items()
+        self._latest_hidden = {steps: slot for steps, slot in kept if self.streams[slot]}
+
+
+def _is_hidden(stream: Stream) -> bool:
+    ends_hidden = stream.is_hidden(None, stream.last)
+    return ends_hidden and not len(stream.unhidden(None, stream.all_steps()))
+
+
+class Streams(Sequence[Stream]):
+    """Some streams, such as all those of a variable. Which ones never changes."""
+
+    __slots__ = "_slots", "_spans", "_streams", "sources"
+
+    def __init__(self, streams: Iterable[Stream] = (), spans: Spans | None = None) -> None:
+        """Without `spans` they may be copies, and are gone through one by one."""
+        self._streams, self._spans = tuple(streams), spans
+        self._slots = np.array([*map(spans.slot_of, self._streams)] if spans else [], np.int64)
+        self.sources = frozenset(stream.source for stream in self._streams)  # their simulations
+
+    def __len__(self) -> int:
+        return len(self._streams)
+
+    def __iter__(self) -> Iterator[Stream]:
+        return iter(self._streams)
+
+    def __getitem__(self, place):  # type: ignore[no-untyped-def]
+        return self._streams[place]
+
+    def plus(self, streams: Iterable[Stream], spans: Spans) -> "Streams":
+        both = Streams(streams, spans)
+        both._streams, both.sources = self._streams + both._streams, self.sources | both.sources
+        both._slots = np.concatenate([self._slots, both._slots])
+        return both
+
+    def of_sources(self, names: Iterable[str]) -> "Streams":
+        """Those that belong to these simulations."""
+        if (kept := frozenset(names)) >= self.sources:
+            return self
+        return Streams((one for one in self._streams if one.source in kept), self._spans)
+
+    @property
+    def any_terminated(self) -> bool:
+        if self._spans is None or len(self) <= FEW:
+            return any(stream.terminated for stream in self._streams)
+        return bool((self._spans.flags[self._slots] & TERMINATED).any())
+
+    @property
+    def last_changed(self) -> int:
+        """The last entry that touched any of them."""
+        if self._spans is None or len(self) <= FEW:
+            return max((stream.changed for stream in self._streams), default=0)
+        return int(self._spans.changed[self._slots].max())
+
+    @property
+    def live_bytes(self) -> int:
+        if self._spans is None or len(self) <= FEW:
+            return sum(stream.live_bytes for stream in self._streams)
+        return int(self._spans.live_bytes[self._slots].sum())
+
+    def earliest_first(self) -> Iterator[Stream]:
+        """Those that begin first come first. Streams in which all is hidden may be left out."""
+        if self._spans is None or len(self) <= FEW:
+            return iter(sorted(self._streams, key=lambda one: one.begins))
+        places = self._places(self._spans, *ALL_TIME, HIDDEN)
+        return self._by_rank(places, -self._spans.begins[self._slots[places]])
+
+    def of_each_shape(self) -> list[Stream]:
+        """One of each kind, where streams of a kind have the same variables in all their steps."""
+        if self._spans is None or len(self) <= FEW:
+            return list(self._streams)
+        shapes, found = self._spans.shapes[self._slots], []
+        places = np.arange(len(shapes))
+        while len(places):
+            found.append(self._streams[places[0]])
+            places = places[shapes[places] != shapes[places[0]]]
+        return found
+
+    def reaching(self, first: Bound, last: Bound, without: int = BURIED) -> list[Stream]:
+        """Those that begin by `last` and end from `first` on.
+
+        Streams with a flag of `without` may be left out.
+        """
+        if self._spans is None or len(self) <= FEW:
+            return [one for one in self._streams if one.begins <= last and first <= one.ends]
+        return [
+            self._streams[at] for at in self._places(self._spans, first, last, without).tolist()
+        ]
+
+    def reaches(self, first: Bound, last: Bound) -> bool:
+        """Whether any of them does, however much of it is hidden."""
+        if self._spans is None or len(self) <= FEW:
+            return bool(self.reaching(first, last))
+        return bool(len(self._places(self._spans, first, last, 0)))
+
+    def latest_first(self, first: Bound, last: Bound, without: int = HIDDEN) -> Iterator[Stream]:
+        """As `reaching`, but those that end last come first, and each is found only if wanted."""
+        if self._spans is None or len(self) <= FEW:
+            yield from sorted(self.reaching(first, last), key=lambda one: one.ends, reverse=True)
+            return
+        places = self._places(self._spans, first, last, without)
+        yield from self._by_rank(places, self._spans.ends[self._slots[places]])
+
+    def ending_before(self, moment: Bound) -> Iterator[Stream]:
+        """Those that could take a step at that moment, the latest first."""
+        if self._spans is None or len(self) <= FEW:
+            earlier = (one for one in self._streams if one.ends < moment)
+            return iter(sorted(earlier, key=lambda one: (one.ends, one.born), reverse=True))
+        places = np.flatnonzero(self._spans.ends[self._slots] < complex(*moment))
+        return self._by_rank(places, self._spans.ends[self._slots[places]])
+
+    def _places(self, spans: Spans, first: Bound, last: Bound, without: int) -> Ints:
+        slots = self._slots
+        near = (spans.begins[slots] <= complex(*last)) & (spans.ends[slots] >= complex(*first))
+        return np.flatnonzero(near & (spans.flags[slots] & without == 0))
+
+    def _by_rank(self, places: Ints, ranks: np.ndarray) -> Iterator[Stream]:
+        """The highest come first."""
+        if len(places):  # The first is usually enough, and needs no sorting.
+            yield self._streams[places[highest := ranks.argmax()]]
+            order = np.argsort(ranks)[::-1]
+            yield from map(self._streams.__getitem__, places[order[order != highest]])
+
+
+NO_STREAMS = Streams()

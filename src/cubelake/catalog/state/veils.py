@@ -1,0 +1,89 @@
+"""Which of a stream's fields are hidden, and why.
+
+A stream keeps a list of its hidings, for snapshots and reasons. Beside it are its veils: for each
+set of variables, an array that gives the last hiding of each step. Reads use only those, so they
+cost the same however many hidings there have been.
+"""
+
+import bisect
+import math
+from collections.abc import Iterable
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from cubelake.model.arrays import Ints, aranges
+
+Ranges = tuple[tuple[int, int], ...]  # of sequences: first and last, ascending
+Variables = frozenset[int] | None  # None for whole steps
+Veils = tuple[tuple[Variables, bytes], ...]  # int32 codes, by sequence
+
+# A code is a hiding's number, counted from 1, times KINDS, plus its kind. 0 is no hiding.
+SHOWN, WITHDRAWN, SUPERSEDED, KINDS = 0, 1, 2, 4
+_KIND = {"reinstated": SHOWN, "withdrawn": WITHDRAWN, "superseded": SUPERSEDED}
+
+
+def ranges_of(sequences: Ints) -> Ranges:
+    if not len(sequences):
+        return ()
+    leaps = np.flatnonzero(np.diff(sequences) != 1)
+    firsts, lasts = sequences[np.append(0, leaps + 1)], sequences[np.append(leaps, -1)]
+    return tuple(zip(firsts.tolist(), lasts.tolist(), strict=True))
+
+
+def sequences_in(ranges: Ranges) -> Ints:
+    first, last = np.array(ranges, np.int64).reshape(-1, 2).T
+    return aranges(first, last + 1 - first)
+
+
+class Hiding(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):
+    """Fields that answers leave out from some entry on, or that they have again."""
+
+    steps: Ranges
+    variables: Variables
+    entry: int
+    kind: Literal["withdrawn", "superseded", "reinstated"]
+    reason: str
+    rivalled: Ranges = ()  # steps of the stream for which another site had other bytes then
+
+    def has_step(self, sequence: int) -> bool:
+        at = bisect.bisect_right(self.steps, (sequence, math.inf))
+        return at > 0 and sequence <= self.steps[at - 1][1]
+
+
+def drawn(veils: Veils, hidings: Iterable[Hiding], earlier: int) -> Veils:
+    """Returns the veils after these further hidings, which so many came before."""
+    packed, codes = dict(veils), dict[Variables, np.ndarray]()
+    for number, hiding in enumerate(hidings, earlier + 1):
+        if (own := codes.get(hiding.variables)) is None:
+            own = np.frombuffer(packed.get(hiding.variables, b""), "<i4").copy()
+        # The last code stays 0, and stands for all later steps.
+        if (lacking := hiding.steps[-1][1] + 2 - len(own)) > 0:
+            own = np.append(own, np.zeros(lacking, "<i4"))
+        for first, last in hiding.steps:
+            own[first : last + 1] = number * KINDS + _KIND[hiding.kind]
+        codes[hiding.variables] = own
+    return tuple((packed | {variables: own.tobytes() for variables, own in codes.items()}).items())
+
+
+def codes_at(veils: Veils, variable: int | None, sequences: Ints) -> Ints:
+    """Returns the code that decides each of a variable's fields, or with None, each whole step.
+
+    A field that was hidden before the rest of its step keeps its own reason.
+    """
+    whole = own = np.zeros(len(sequences), np.int64)
+    for variables, packed in veils:
+        if variables is None or variable is None or variable in variables:
+            codes = np.frombuffer(packed, "<i4").take(sequences, mode="clip")
+            if variables is None:
+                whole = codes
+            else:  # A step is no longer hidden whole once any of its variables is reinstated.
+                shown = codes % KINDS == SHOWN
+                own = np.maximum(own, codes * shown if variable is None else codes)
+    return np.where(own % KINDS != SHOWN, own, np.maximum(own, whole))
+
+
+def without_withdrawals(veils: Veils) -> Veils:
+    arrays = ((variables, np.frombuffer(packed, "<i4")) for variables, packed in veils)
+    return tuple((own, (codes * (codes % KINDS == SUPERSEDED)).tobytes()) for own, codes in arrays)

@@ -1,0 +1,122 @@
+"""What an upload replaces, here and at other sites, and whether it may. No I/O."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake.catalog.records import AddFacts
+from cubelake.catalog.state.veils import ranges_of
+from cubelake.catalog.view import View
+from cubelake.errors import Conflict
+from cubelake.gateway.simulations.calls import Place, Run
+from cubelake.gateway.simulations.comparing import Elsewhere, Key
+from cubelake.gateway.writing.committing.claiming import RunUpload
+from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, key_of
+from cubelake.simulations import attempts
+from cubelake.simulations.record import FieldSelection, RunRecord, Withdrawal
+
+WAY_ON = (
+    "To correct only these fields, pass `replace`. If the job was restarted, pass a higher"
+    " `attempt`, or `supersede` to hide all of the run from this step on"
+)
+REPLACED = "replaced by a correction"
+
+
+@dataclass
+class Replacement:
+    facts: list[AddFacts] = field(default_factory=list)  # for the simulations' records
+    keys: set[Key] = field(default_factory=set)  # of the upload, whose saved fields give way
+    attempt: int = 0  # the highest number among the upload's simulations
+    expires: float = 0.0  # the latest expiry of a corrected field
+
+
+class Replacer:
+    """Decides one upload, against one state of the catalog."""
+
+    def __init__(
+        self,
+        view: View,
+        terms: Terms,
+        sorting: Sorting,
+        others: Elsewhere,
+        rivals: dict[Key, list[str]],
+        site: str,
+        now: float,
+    ) -> None:
+        """`rivals` are the other sites that hold other bytes for each key."""
+        self._view, self._terms, self._sorting, self._others = view, terms, sorting, others
+        self._rivals, self._site, self._now = rivals, site, now
+        self._changed = {one.key for one in sorting.differing} | rivals.keys()
+        self._sent_before = {one.key for one, _ in sorting.replayed}
+        self._sent_before.update(one.key for one in sorting.gone)
+        self._unchanged = (self._sent_before | others.digests.keys()) - self._changed
+        self._found = Replacement()
+
+    def decide(self, runs: dict[Run, list[UploadedField]]) -> Replacement:
+        """Raises Conflict if the upload may not replace a field that it has other bytes for."""
+        for run, fields in runs.items():
+            if fields := [one for one in fields if one not in self._sorting.gone]:
+                self._decide_run(RunUpload(self._view, run, fields))
+        for one in [*self._sorting.differing, *self._sorting.new]:
+            if one.key in self._changed and one.key not in self._found.keys:
+                raise Conflict(f"{self._holding(one)} {key_of(self._view, one)}. {WAY_ON}")
+        return self._found
+
+    def _holding(self, one: UploadedField) -> str:
+        if sites := self._rivals.get(one.key):
+            return f"{sites[0]} holds different bytes for"
+        return "different bytes are already saved for"
+
+    def _decide_run(self, upload: RunUpload) -> None:
+        terms, others, found = self._terms, self._others, self._found
+        attempt = upload.choose_attempt(terms, self._changed, self._unchanged, others, self._now)
+        if attempt is None:
+            claims, reaches_others = upload.claims_to_continue(others), False
+        else:
+            upload.refuse_if_lower(attempt)
+            claims = upload.claims_for(attempt, onwards=terms.supersede)
+            found.keys |= {one.key for one in upload.fields if upload.rank_of(one) != attempt.rank}
+            reaches_others = bool(others.silent) or upload.run in others.overlapping
+            reaches_others = reaches_others and not attempt.job  # It has claimed them onwards.
+            reaches_others |= upload.is_new(attempt)
+            reaches_others |= bool(attempts.is_open_ended(claims).any())
+        found.attempt = max(found.attempt, (attempt or upload.current()).number)
+        orders = self._corrections(upload.fields) if terms.replace else ()
+        facts = RunRecord(upload.run.of_record, frozenset([self._site]), claims=claims.tobytes())
+        if orders:
+            facts = replace(facts, withdrawals={self._site: orders})
+        if len(claims) or orders or self._site not in self._view.record(facts.run).sites:
+            urgent = reaches_others and bool(len(claims))
+            urgent = urgent or any(order.site != self._site for order in orders)
+            found.facts.append(AddFacts(facts, self._site, self._now, urgent))
+
+    def _corrections(self, fields: list[UploadedField]) -> tuple[Withdrawal, ...]:
+        """Returns the orders that hide, at each site, the fields with other bytes than these."""
+        view, found = self._view, self._found
+        places: defaultdict[str, list[Place]] = defaultdict(list)
+        differing = {one.key for one in self._sorting.differing}
+        for key in sorted({one.key for one in fields} & self._changed - found.keys):
+            if key not in self._sent_before:
+                found.keys.add(key)
+            if key in differing and (saved := view.locate(*key)):
+                places[self._site].append(Place(saved.stream.name, saved.sequence, key[0]))
+                found.expires = max(found.expires, saved.stream.expiry(saved.sequence))
+            for site in self._rivals.get(key, ()):
+                places[site].append(self._others.places[key, site])
+        marks = self._others.marks | {self._site: str(view.mark())}
+        return tuple(
+            Withdrawal("superseded", site, marks[site], _selections(own), REPLACED)
+            for site, own in places.items()
+        )
+
+
+def _selections(places: list[Place]) -> tuple[FieldSelection, ...]:
+    steps: defaultdict[tuple[str, int], list[int]] = defaultdict(list)
+    for stream, sequence, variable in places:
+        steps[stream, variable].append(sequence)
+    alike = defaultdict(list)
+    for (stream, variable), own in steps.items():
+        alike[stream, ranges_of(np.sort(own))].append(variable)
+    return tuple(FieldSelection(*where, frozenset(own)) for where, own in alike.items())

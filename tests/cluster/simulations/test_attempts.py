@@ -1,0 +1,209 @@
+"""Attempts, corrections and their undoing, through real sites."""
+
+import json
+import time
+
+import pytest
+
+import cubelake
+from tests.cluster.simulations.test_simulations import changes, date, everything, refusal, send
+from tests.lake import BOX, PARAMS, Simulation, eventually
+
+
+@pytest.fixture
+def lake(shared_cluster):
+    return shared_cluster.connect("orca")
+
+
+def versions(expver, count=2):
+    return [Simulation(expver, seed=seed) for seed in range(count)]
+
+
+def hidden(receipt):
+    return [(one.site, one.steps, one.fields, one.first["date"]) for one in receipt.hidden]
+
+
+@pytest.mark.parametrize(("expver", "site"), [("a001", "orca"), ("a002", "lynx")])
+def test_a_higher_attempt_replaces_the_steps_that_it_writes_and_no_others(lake, expver, site):
+    first, second = versions(expver)
+    lake.ingest(first.steps(range(6)), attempt=1)
+    receipt = lake.ingest(second.steps([1, 3], ["2t"]), site, attempt=2)
+    assert (receipt.attempt, hidden(receipt)) == (2, [("orca", 2, 4, date(1))])
+    assert refusal(lake, first.request([1])) == {("superseded", f"replaced by attempt 2 at {site}")}
+    assert not lake.ingest(second.steps([1, 3]), site, attempt=2).hidden
+    with pytest.raises(cubelake.Conflict, match="belongs to attempt 2"):
+        lake.ingest(first.steps([3]), attempt=1)
+    with pytest.raises(cubelake.Conflict, match="different bytes"):
+        lake.ingest(first.steps([3]), attempt=2)
+    assert send(lake, first, 6, attempt=1) == "saved"  # The two jobs run side by side.
+    assert send(lake, second, 7, site=site) == "saved"  # It continues the current attempt.
+    with pytest.raises(cubelake.Conflict, match="belongs to attempt 2"):
+        send(lake, first, 7, attempt=1)
+    first.check_readable(lake, [0, 2, 4, 5, 6])
+    second.check_readable(lake, [1, 3, 7])
+
+
+def test_the_parts_of_two_attempts_never_form_a_step(lake):
+    first, second = versions("a003")
+
+    def part(run, day, number, **terms):
+        return send(lake, run, day, [PARAMS[number]], part=number, of=2, **terms)
+
+    assert [part(first, 0, n, attempt=1) for n in (0, 1)] == ["pending", "saved"]
+    assert [part(first, day, 0, attempt=1) for day in (1, 2)] == ["pending"] * 2
+    assert [part(second, day, 1, attempt=2) for day in (0, 1)] == ["pending"] * 2
+    first.check_readable(lake, [0])
+    with pytest.raises(cubelake.Conflict, match="of attempt 2"):
+        part(first, 1, 1, attempt=1)
+    assert [part(second, day, 0, attempt=2) for day in (0, 1)] == ["saved"] * 2
+    assert part(second, 1, 0, attempt=2) == "replayed"
+    assert [part(second, 2, n) for n in (1, 0)] == ["pending", "saved"]
+    second.check_readable(lake, range(3))
+
+
+@pytest.mark.parametrize(("expver", "apart"), [("a004", False), ("a005", True)])
+def test_a_step_of_two_jobs_that_name_no_attempt_goes_once_that_shows(
+    shared_cluster, expver, apart
+):
+    (old, new), lake = versions(expver), shared_cluster.connect("orca")
+    dead, restart = ([shared_cluster.connect("orca") for _ in range(1 + apart)] for _ in range(2))
+
+    def part(job, run, day, number):
+        return send(job[number % len(job)], run, day, [PARAMS[number]], part=number, of=2)
+
+    assert [part(dead, old, *step) for step in ((0, 0), (0, 1), (1, 0))][1:] == ["saved", "pending"]
+    assert part(restart, new, 1, 1) == "saved"
+    for day in 0, 1:
+        with pytest.raises(cubelake.Conflict, match="different bytes"):
+            part(restart, new, day, 0)
+    old.check_readable(lake, [0])
+    ((reason, note),) = refusal(lake, new.request([1]))
+    assert reason == "withdrawn" and "two jobs" in note
+
+
+def test_a_waiting_part_is_given_up_once_another_job_sends_it_with_other_bytes(
+    lake, shared_cluster
+):
+    (old, new), restart = versions("a006"), shared_cluster.connect("orca")
+    send(lake, old, 0, PARAMS[:1], part=0, of=2)
+    with pytest.raises(cubelake.Conflict, match="different bytes"):
+        send(restart, new, 0, PARAMS[:1], part=0, of=2)
+    assert send(restart, new, 0, PARAMS[1:], part=1, of=2) == "pending"
+
+
+@pytest.mark.parametrize(("expver", "site"), [("a007", "orca"), ("a008", "lynx")])
+def test_replace_corrects_only_the_fields_that_differ(lake, expver, site):
+    run, fixed = versions(expver)
+    name = lake.ingest(run.steps(range(3))).steps[0].stream
+    before = lake.download(everything(run))
+    with pytest.raises(cubelake.Conflict, match="pass `replace`"):
+        lake.ingest(fixed.field(1), site)
+    receipt = lake.ingest(fixed.field(1) + run.field(2), site, replace=True)
+    assert hidden(receipt) == [("orca", 1, 1, date(1))]
+    fixed.check_readable(lake, [1], ["2t"])
+    run.check_readable(lake, [0, 2])
+    run.check_readable(lake, [1], ["msl"])
+    assert changes(lake, name)[3:5] == [("withdrawn", 1), ("backfill", 1)]
+    assert lake.download(everything(run), as_of=before.snapshot) == before
+    assert not lake.ingest(fixed.field(1), site, replace=True).hidden
+
+
+def test_a_dry_run_says_what_the_real_one_hides(
+    lake, shared_cluster, run_cli, tmp_path, monkeypatch
+):
+    old, new = versions("a009")
+    name = lake.ingest(old.steps(range(4))).steps[0].stream
+    lake.ingest(old.steps([4]), "lynx")
+    monkeypatch.setattr("cubelake.client.write.ingest.BATCH_FIELDS", 1)
+    dry = lake.ingest(new.steps([2, 3]), supersede=True, dry_run=True)
+    assert hidden(dry) == [("orca", 2, 4, date(2)), ("lynx", 1, 2, date(4))]
+    assert [step.status for step in dry.steps] == ["planned"] * 2
+    assert hidden(lake.withdraw(old.request([0]), "a slip", dry_run=True)) == [
+        ("orca", 1, 2, date(0))
+    ]
+    (file := tmp_path / "restart.grib").write_bytes(new.steps([2, 3]))
+    command = "ingest", shared_cluster, file, "--site", "orca", "--attempt", 3, "--supersede"
+    assert f"Would hide 4 fields in 2 steps of {name}" in run_cli(*command, "--dry-run").stdout
+    old.check_readable(lake, range(5))
+    assert len(changes(lake, name)) == 5
+    said = json.loads(run_cli(*command, "--json").stdout)
+    assert (said["attempt"], [one["fields"] for one in said["hidden"]]) == (3, [4, 2])
+
+
+def test_a_withdrawal_at_one_site_can_be_undone(lake, shared_cluster, run_cli):
+    run = Simulation("a010")
+    name = lake.ingest(run.steps(range(3))).steps[0].stream
+    lake.ingest(run.steps([0]), "lynx")
+    run_cli("withdraw", shared_cluster, name, "--site", "orca", "--reason", "moved")
+    assert {key["date"] for key in lake.keys({"expver": "a010"})} == {date(0)}
+    during = lake.download(everything(run))
+    assert lake.reinstate(run.request([1, 2]), dry_run=True).steps == 2
+    assert lake.reinstate(run.request([2], ["2t"])).shown[0].fields == 1
+    assert refusal(lake, run.request([2])) == {("withdrawn", "moved")}
+    assert "Reinstated 5 fields in 3 steps" in run_cli("reinstate", shared_cluster, name).stdout
+    assert lake.reinstate(name).steps == 0
+    run.check(lake.extract(run.request(range(3), site="orca"), feature=BOX), range(3))
+    assert lake.download(everything(run), as_of=during.snapshot) == during
+    heard = changes(lake, name)
+    assert heard[-5:] == [
+        ("withdrawn", 1),
+        ("withdrawn", 2),
+        ("step", 2),
+        ("backfill", 1),
+        ("backfill", 2),
+    ]
+
+
+def test_a_withdrawal_that_is_held_up_spares_the_step_that_was_saved_since(lake):
+    wrong, right = versions("a011")
+    lake.ingest(wrong.steps(range(2)))
+    order = {"selector": wrong.request([1]), "reason": "wrong forcing"}
+    order["as_of"] = lake.call("POST", "/v1/withdrawals", order | {"dry_run": True})["snapshot"]
+    lake.call("POST", "/v1/withdrawals", order)
+    lake.ingest(right.steps([1]))
+    assert lake.call("POST", "/v1/withdrawals", order)["hidden"] == []
+    right.check_readable(lake, [1])
+
+
+def test_free_gives_back_whole_steps_unless_they_are_reinstated_in_time(make_cluster):
+    lake, run = make_cluster(settings={"keep_aside": 4.0}).connect(), Simulation()
+    expires = lake.ingest(run.steps(range(4)), project="p", expires="9d").steps[0].expires
+    use = lake.status()["projects"][0]["bytes"]
+    lake.withdraw(run.request([0]), "spin-up")
+    lake.withdraw(run.request([3], ["2t"]), "units", free=True)
+    assert lake.withdraw(run.request([0, 1, 2]), "spin-up", free=True).free_at < time.time() + 5
+    lake.reinstate(run.request([2]))
+    eventually(lambda: lake.status()["projects"][0]["bytes"] <= use // 2)
+    assert lake.reinstate({"expver": "0001"}).steps == 1
+    run.check_readable(lake, [2, 3])
+    assert lake.ls().sites[0].streams[0].first_expiry == expires
+
+
+def test_projects_and_publications_hold_across_a_cut(make_cluster):
+    cluster = make_cluster(sites=["orca", "lynx"])
+    private, published, public = (Simulation(expver) for expver in ("0001", "0002", "0003"))
+
+    def acting(role, site, *projects):
+        admin = cluster.connect(site)
+        return admin.with_token(admin.issue_token("ana", role, site, projects=projects)["token"])
+
+    orca, lynx = acting("write", "orca", "p1"), acting("write", "lynx", "p1", "p2")
+    outsider, member = acting("read", "lynx"), acting("read", "lynx", "p1")
+
+    def days(reader, run):
+        keys = reader.keys({"expver": run.expver, "param": "2t"}, partial=True)
+        return sorted(int(key["date"]) - 19900101 for key in keys)
+
+    cluster.links.cut("orca", "lynx")
+    orca.ingest(private.steps([0, 1, 2]), project="p1")
+    orca.publish(orca.ingest(published.steps([0]), project="p1").steps[0].stream, "orca")
+    lynx.ingest(Simulation("0001", seed=1).steps([1]), supersede=True)
+    lynx.ingest(published.steps([1]), project="p1")
+    lynx.ingest(public.steps([0]))
+    assert days(lynx, private) == [1] and days(lynx, public) == [0]
+    assert not any(days(one, run) for one in (outsider, member) for run in (private, public))
+    cluster.links.heal("orca", "lynx")
+    eventually(lambda: days(outsider, public) == [0] and days(outsider, published) == [0, 1])
+    eventually(lambda: days(member, private) == [0, 1])
+    lynx.ingest(private.steps([2]))
+    assert days(member, private) == [0, 1, 2] and not days(outsider, private)

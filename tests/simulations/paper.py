@@ -1,0 +1,92 @@
+"""A site's real catalog and its rules for writers, with no servers."""
+
+from cubelake.catalog import records
+from cubelake.catalog.rules.apply import apply
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.view import View
+from cubelake.gateway.simulations import selecting
+from cubelake.gateway.simulations.calls import StepQuery
+from cubelake.gateway.simulations.comparing import Elsewhere
+from cubelake.gateway.writing.committing.replacing import Replacer
+from cubelake.gateway.writing.committing.steps import appends_for, number_steps
+from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, by_run
+from cubelake.model.field import GridSpec, Variable
+from cubelake.model.moments import DAY, time_key
+from cubelake.query import parse_request
+from cubelake.simulations.record import RunName, RunRecord, Withdrawal, news_since
+
+NAME = "0001"
+RUN = RunName(NAME)
+VARIABLES = [
+    Variable({"expver": NAME, "number": member, "param": "167", "gridspec": "g"}, ("date",))
+    for member in "12"
+]
+
+
+def date(day):
+    return time_key(("date",), day * DAY, 0)["date"]
+
+
+class Site:
+    """Each variable is an ensemble member, and every upload has new bytes."""
+
+    def __init__(self, name, skew=0.0, variables=VARIABLES):
+        self.name, self.skew, self.state = name, skew, State()
+        self.view = View(self.state)
+        self.apply(records.Upgrade(3))
+        self.apply(records.Identify("lake", name))
+        self.apply(records.Define(variables, [GridSpec("g", "healpix", 12)]))
+
+    def apply(self, record):
+        self.state.index += 1
+        return apply(self.state, record)
+
+    def save(self, day, now, *, restart=False, behind=False, members=(0, 1), **terms):
+        """As a writer would that can ask no other site. Returns the number of its attempt."""
+        now, terms, view = now + self.skew, Terms(supersede=restart, **terms), self.view
+        volume = self.apply(records.Open(["n"], "g", 0))
+        fields = [UploadedField(n, NAME, (day * DAY, 0), (volume, n, 0), 1, None) for n in members]
+        sorting, others = Sorting(), Elsewhere(silent=["elsewhere"])
+        for one in fields:
+            (sorting.differing if view.locate(*one.key) else sorting.new).append(one)
+        if restart:  # A restart has other bytes for a step that is saved somewhere.
+            others.latest = {
+                (run, n): (day * DAY, 0) for run in by_run(view, fields) for n in members
+            }
+        found = Replacer(view, terms, sorting, others, {}, self.name, now).decide(
+            by_run(view, fields)
+        )
+        appends = appends_for(number_steps(view, fields, terms, found.keys), 1e9)
+        commit = records.Commit(appends, [], {volume: len(fields)}, at=now, behind=behind)
+        commit.facts, commit.records_seen = found.facts, [(RUN, view.record_changed(RUN))]
+        assert self.apply(commit)
+        self.apply(records.Close([volume]))
+        return found.attempt
+
+    def order(self, purpose, days, now, /, **keys):
+        """Returns the order that a caller would give who looked at this site now."""
+        query = StepQuery(
+            request=parse_request({"expver": NAME, "date": [*map(date, days)]} | keys)
+        )
+        chosen = selecting.select(self.view, query, hidden=purpose == "reinstate")
+        found = selecting.describe(self.view, chosen, purpose, self.view.mark(), self.name)
+        kind = "withdrawn" if purpose == "withdraw" else "reinstated"
+        orders = [Withdrawal(kind, self.name, found.mark, own, "wrong") for _, own in found.fields]
+        facts = RunRecord(RUN, withdrawals={self.name: tuple(orders)})
+        return records.AddFacts(facts, self.name, now + self.skew)
+
+    def withdraw(self, days, now, **keys):
+        self.apply(self.order("withdraw", days, now, **keys))
+
+    def reinstate(self, days, now, **keys):
+        self.apply(self.order("reinstate", days, now, **keys))
+
+    def holds(self, day, member=0):
+        return self.view.locate(member, (day * DAY, 0))
+
+    @property
+    def record(self):
+        return self.view.record(RUN)
+
+    def hear(self, other, most=None):
+        self.apply(records.Learn(news_since(other.record, self.record.seen, most)))

@@ -1,0 +1,80 @@
+"""Whatever sites hear of each other and when, each step ends up with its highest attempt."""
+
+import contextlib
+import itertools
+import random
+
+import pytest
+
+from cubelake.catalog.state.indexed import State
+from cubelake.errors import Conflict
+from tests.simulations.paper import Site
+
+DAYS, MEMBERS = range(1, 9), (0, 1)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_every_site_ends_with_only_the_highest_attempt_of_each_step_and_member(seed):
+    dice, sites = random.Random(seed), [Site(name) for name in ("kestrel", "orca", "lynx")]
+    highest, saved = dict.fromkeys(itertools.product(DAYS, MEMBERS), 0), {}
+    for now in range(100, 150):
+        site, day, attempt = dice.choice(sites), dice.choice(DAYS), dice.randint(1, 6)
+        members, restart = dice.choice([(0,), (1,), (0, 1)]), dice.random() < 0.15
+        if dice.random() < 0.3:
+            site.hear(dice.choice(sites), dice.choice([1, None]))
+            continue
+        with contextlib.suppress(Conflict):
+            site.save(day, now, attempt=attempt, restart=restart, members=members)
+            saved |= {(site, day, member): attempt for member in members}
+            for step in itertools.product(DAYS[day - 1 :] if restart else [day], members):
+                highest[step] = max(highest[step], attempt)
+    for site, other in itertools.product(sites, sites):
+        site.hear(other)
+    assert sites[0].record == sites[1].record == sites[2].record
+    for (site, day, member), attempt in saved.items():
+        assert bool(site.holds(day, member)) == (attempt == highest[day, member])
+    for site in sites:
+        assert State(1, site.state.index, site.state.pack()).tables.runs == site.state.tables.runs
+
+
+def test_of_two_attempts_that_opened_on_both_sides_of_a_cut_the_later_wins():
+    orca, lynx = Site("orca"), Site("lynx")
+    assert [orca.save(1, now, restart=True) for now in (1, 2, 3)] == [1, 2, 3]
+    assert lynx.save(1, 4, restart=True) == 1
+    orca.hear(lynx)
+    lynx.hear(orca)
+    assert lynx.holds(1) and not orca.holds(1)
+    assert orca.save(1, 5, restart=True) == 4
+    with pytest.raises(Conflict, match="belongs to attempt 4"):
+        orca.save(2, 6, attempt=3)
+
+
+def test_an_order_that_comes_late_spares_what_was_saved_or_reinstated_since():
+    site = Site("orca")
+    for day in 1, 2, 3:
+        site.save(day, day)
+    late = site.order("withdraw", [1, 2, 3], 4)
+    site.withdraw([1, 2], 5)
+    site.save(1, 6)
+    site.reinstate([2], 7)
+    site.apply(late)
+    assert [bool(site.holds(day)) for day in (1, 2, 3)] == [True, True, False]
+
+
+def test_only_fields_that_nothing_has_replaced_are_reinstated():
+    site = Site("orca")
+    for day in 1, 2, 3, 4:
+        site.save(day, day)
+    site.save(1, 5, attempt=1, members=[0])
+    site.withdraw([1, 2, 3, 4], 6)
+    site.save(2, 7, members=[0])
+    corrected = site.holds(2).address
+    site.save(3, 8, attempt=2, restart=True, members=[1])
+    site.withdraw([3], 9)
+    site.reinstate([1, 2, 3, 4], 10)
+    assert site.holds(2).address == corrected
+    sequences = [
+        [(one := site.holds(d, m)) and one.stream.name for d in (1, 3, 4)] for m in MEMBERS
+    ]
+    assert sequences[0][0] != "0001" and sequences[0][1:] == ["0001", "0001"]
+    assert sequences[1][0] == "0001" and sequences[1][1] != "0001" and sequences[1][2] is None

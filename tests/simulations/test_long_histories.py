@@ -1,0 +1,98 @@
+"""A step, a read and a new subscription run no more Python after a long history than at first.
+
+Work is counted as lines run. What NumPy does within one call is not counted.
+"""
+
+import sys
+
+import pytest
+
+from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.gateway.following.calls import Followed
+from cubelake.gateway.following.sources import SourceReader, names_of
+from cubelake.gateway.reading.planning.history import history_of
+from cubelake.gateway.reading.planning.plan import Planner
+from cubelake.query import parse_request
+from tests.simulations.paper import NAME, Site, date
+
+HISTORY, EARLY, START, BATCH = 10_000, 100, 20_000, 50
+
+
+def restart(site, number):
+    """Each goes back by a step, in turn with `supersede` and with a number."""
+    terms = {"restart": True} if number % 2 else {"attempt": 2 * number}
+    site.save(START + (number - 1) // 2, number, **terms)
+
+
+def restart_in_place(site, number):
+    site.save(START, number, restart=True)
+
+
+def withdraw(site, number):
+    """A step and its withdrawal: in turn of one member, and of all."""
+    site.save(START + number, number)
+    site.withdraw([START + number], number, **({"number": 1} if number % 2 else {}))
+
+
+def backfill(site, number):
+    site.save(START - number, number)
+
+
+def lines_run(work):
+    count = 0
+
+    def trace(frame, event, argument):
+        nonlocal count
+        count += event == "line"
+        return trace
+
+    before = sys.gettrace()
+    sys.settrace(trace)
+    try:
+        work()
+    finally:
+        sys.settrace(before)
+    return count
+
+
+def read(site):
+    request = parse_request({"expver": NAME, "date": f"{date(START - 5)}/to/{date(START + 5)}"})
+    plan = Planner(site.view, site.name, request, 10**6).plan()
+    history_of(site.view, site.view.mark(), request, plan.site_result, plan.past)
+    assert sum(plan.site_result.rows.values())
+
+
+def subscribe(site):
+    followed = Followed(request=parse_request({"expver": NAME}))
+    (name,) = names_of(site.view, followed)
+    for in_full in False, True:
+        source = SourceReader(site.view, followed, in_full=in_full).read(name, Bookmark(), BATCH)
+        assert len(source.entries) == BATCH
+
+
+def costs(site, change, number):
+    subscribe(site)  # A gateway reads each change once, for all its subscribers.
+    return {
+        "step": lines_run(lambda: change(site, number)),
+        "read": lines_run(lambda: read(site)),
+        "subscription": lines_run(lambda: subscribe(site)),
+    }
+
+
+@pytest.mark.parametrize("change", [restart, restart_in_place, withdraw, backfill])
+def test_nothing_costs_more_than_twice_as_much(change):
+    orca, lynx = Site("orca"), Site("lynx")
+    lynx.save(START - 5, 0.5)
+    for number in range(1, HISTORY + 1):
+        if number == EARLY:
+            first = costs(orca, change, number)
+        else:
+            change(orca, number)
+        if number < HISTORY // 2 and number % 10 == 0:  # After that, the other site is silent.
+            lynx.hear(orca)
+    pages = []
+    while lynx.record.lacks(orca.record.seen):
+        pages.append(lines_run(lambda: lynx.hear(orca, 50)))
+    assert max(pages, default=0) <= 2 * min(pages[:-1], default=0)
+    last = costs(orca, change, HISTORY + 2)
+    assert all(last[what] <= 2 * first[what] for what in first), (first, last)
