@@ -9,7 +9,7 @@ import pytest
 from checks.promises import record as r
 from checks.promises.census import take_census
 from checks.promises.judge import History, Promise, judge
-from checks.promises.judge.gaps import Gap
+from checks.promises.judge.gaps import Gap, unlisted_holes
 from checks.promises.judge.oracle import Oracle
 from checks.promises.judge.progress import judge_progress
 from checks.promises.workload.fields import make_field
@@ -80,6 +80,12 @@ def test_right_answers_pass(rules, sent):
 
 def test_half_a_step(rules, sent):
     assert "half a step is delivered" in rules(download(10.2, sent[:1]))
+
+
+def test_a_hole_in_a_daily_series_must_be_listed():
+    delivered = [r.Key(1, 1, 167, day) for day in (0, 1, 3, 5)] + [r.Key(1, 1, 151, 9)]
+    gap = Gap.of(Missing({"date": "20000103", "param": "167"}, "absent", 1))
+    assert list(unlisted_holes(delivered, [gap])) == [r.Key(1, 1, 167, 4)]
 
 
 def test_a_step_from_the_future(rules, sent):

@@ -131,7 +131,7 @@ def test_a_long_run_with_one_base_is_selected_by_valid_year_and_month():
 
 def test_a_few_scattered_steps_show_no_schedule():
     lake = Lake().add(variable(RUNS), forecast("2000-01-01", [0, 3, 6, 9, 48]))
-    assert counts(lake, "step=all") == []
+    assert counts(lake, "step=all") == counts(lake, "valid=../to/..") == []
     assert counts(lake, "step=0/to/48") == [("absent", 12)]
 
 
@@ -273,6 +273,7 @@ def test_irregular_makes_nothing_due_but_what_is_listed():
     [
         (variable(), JANUARY[:1], "not yet known"),
         (variable(), SIX_HOURLY[1:], "every=6h"),
+        (variable(), JANUARY[::9][:2], "every=9d so far"),
         (variable(), every("2000-01-01T06", 9, hours=12), "every=12h, time=0600"),
         (variable(), every("2000-01-01T12", 9, days=7), "every=7d, time=1200"),
         (variable("year month"), monthly(2000, 1)[:1], "every=1mo"),

@@ -1,6 +1,7 @@
 """Reads an answer's list of missing keys, with a parser of the judge's own."""
 
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from math import prod
 
@@ -31,6 +32,17 @@ class Gap:
 
     def covers(self, key: Key) -> bool:
         return key.is_within(self.axes)
+
+
+def unlisted_holes(delivered: Iterable[Key], gaps: list[Gap]) -> Iterator[Key]:
+    """The days within a series that are neither delivered nor missing, if it shows itself daily."""
+    days_of: defaultdict[tuple[int, int, int], set[int]] = defaultdict(set)
+    for key in delivered:
+        days_of[key[:3]].add(key.day)
+    for series, days in days_of.items():
+        if any(day + 1 in days for day in days):
+            holes = (Key(*series, day) for day in range(min(days), max(days)) if day not in days)
+            yield from (key for key in holes if not any(gap.covers(key) for gap in gaps))
 
 
 def _values(text: str | None, number: Callable[[str], int]) -> frozenset[int] | None:

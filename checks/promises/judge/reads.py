@@ -8,7 +8,7 @@ import numpy as np
 
 from checks.promises.judge.findings import Breach, Finding, Promise
 from checks.promises.judge.front_ends import judge_denial
-from checks.promises.judge.gaps import Gap
+from checks.promises.judge.gaps import Gap, unlisted_holes
 from checks.promises.judge.history import AFTERSHOCK, History, Step
 from checks.promises.judge.rivals import REFUSALS, judge_choice, judge_refusal
 from checks.promises.record import Key, Read, digest_values
@@ -67,6 +67,9 @@ class _Answer:
         if self.history.has_rivals(self.read.selection):
             yield from self._rivals()
         yield from self._whole_steps()
+        if self.read.verb != "keys" and not self.read.selection.days:
+            for key in unlisted_holes(self.keys | self.unknown, self.gaps):
+                yield Promise.NEVER_SILENT, "`all` passes over a hole", key
         for key in [*self.sent, *self._never_sent()]:
             gaps = [gap for gap in self.gaps if gap.covers(key)]
             if key not in self.keys:

@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from checks.promises.judge.findings import Breach, Finding, Promise
-from checks.promises.judge.gaps import Gap
+from checks.promises.judge.gaps import Gap, unlisted_holes
 from checks.promises.judge.history import AFTERSHOCK, History
 from checks.promises.judge.simulations.timeline import Timeline, Version
 from checks.promises.record import Call, Change, Fetch, Key, digest
@@ -79,6 +79,8 @@ class _Answer:
         keys = Counter(self._key(*field) for field in self._got)
         if twice := [key for key, count in keys.items() if count > 1]:
             yield Promise.SNAPSHOT, "a key is delivered twice", twice
+        for key in () if self._fetch.days else unlisted_holes(keys, self._gaps):
+            yield Promise.NEVER_SILENT, "`all` passes over a hole", key
         own = self._timeline.simulation
         for param, day in itertools.product(self._fetch.params or (), self._fetch.days or ()):
             key = Key(own.generation, own.realization, param, day)

@@ -24,6 +24,7 @@ from cubelake.query.completeness.reasons import with_reasons
 from cubelake.security.tokens import Projects
 
 SERIES_JUDGED_ON_THE_LOOP = 500  # more could hold up other requests for over 10 ms
+FIELDS_JUDGED_ON_THE_LOOP = 250_000  # likewise
 KEPT_BYTES = 16 << 20
 
 
@@ -120,7 +121,8 @@ class Judge:
         )
         heard = {name: self._summaries.last_heard(name) for name in evidence.silent}
         work = partial(rule, evidence, sighted, heard)
-        slow = count > SERIES_JUDGED_ON_THE_LOOP
+        fields = sum(rows for result in evidence.site_results for rows in result.rows.values())
+        slow = count > SERIES_JUDGED_ON_THE_LOOP or fields > FIELDS_JUDGED_ON_THE_LOOP
         ruling = await self._threads.run(work) if slow else work()
         if said and ruling == WHOLE and whole.size < KEPT_BYTES // 4:
             self._whole[key] = whole

@@ -25,6 +25,7 @@ class ValidTimes:
         self, request: Request, given: dict[str, Axis], window: Window, series: Timetable
     ) -> None:
         self._series, self._dating, self._given = series, series.dating, given
+        self._is_everything = window.spans == ((EARLIEST, LATEST),) and not given
         self._by_year = request.valid is None  # The window is that of the years asked.
         self._open = [name for name in series.axes if name in request.axes and name not in given]
         self._delivered = self._dating.valid_times(series.delivered)
@@ -45,7 +46,7 @@ class ValidTimes:
         """Dates, times and steps that hold every time due. None if nothing but holes is due."""
         series, given = self._series, self._given
         is_dated = "date" in series.axes or "year" in series.axes
-        is_free = len(self._open) == len(series.axes) and not self._by_year
+        is_free = self._is_everything or (len(self._open) == len(series.axes) and not self._by_year)
         if is_free or not is_dated or not self._window.spans or series.schedule.empty:
             return None
         if self._run is None:
@@ -117,7 +118,7 @@ class ValidTimes:
         if has_schedule or series.schedule.declared or is_monthly or "time" not in series.axes:
             return []
         spans, days = (
-            () if self._open or self._by_year else self._window.spans,
+            () if self._open or self._by_year or self._is_everything else self._window.spans,
             self._delivered // DAY,
         )
         firsts = [first for first, _ in spans if first % DAY or first // DAY not in days]

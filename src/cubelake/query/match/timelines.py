@@ -79,15 +79,10 @@ def among(moments: Moments, others: Moments) -> Flags:
         return np.zeros(len(moments), bool)
     if np.array_equal(moments.base, others.base) and np.array_equal(moments.lead, others.lead):
         return np.ones(len(moments), bool)
-    if not (moments.lead.any() or others.lead.any()):
-        if (others.base[1:] >= others.base[:-1]).all():
-            return (
-                others.base.take(others.base.searchsorted(moments.base), mode="clip")
-                == moments.base
-            )
-        return np.isin(moments.base, others.base)
-    # As complex numbers they are exact, and something that NumPy can sort.
-    return np.isin(moments.base + 1j * moments.lead, others.base + 1j * others.lead)
+    has_leads = moments.lead.any() or others.lead.any()
+    sought, known = (own.sortable() if has_leads else own.base for own in (moments, others))
+    known = np.sort(known, kind="stable")  # They are nearly always in order already.
+    return known.take(known.searchsorted(sought), mode="clip") == sought
 
 
 def _start(moments: Moments) -> int:

@@ -122,4 +122,5 @@ def axis_of(values: Ints) -> Axis:
 
 
 def check_count(count: int) -> None:
-    check_limit(count, MAX_MOMENTS, "times for each variable by its schedule, which `ls` shows")
+    what = "times for each variable by its schedule, which `ls` shows and `declare` corrects"
+    check_limit(count, MAX_MOMENTS, what)

@@ -52,7 +52,11 @@ def _shown(records: frozenset[bytes], axes: tuple[str, ...], dating: Dating) -> 
         if last >= schedule.first // DAY
         for text in texts
     ]
-    return "; ".join(parts), bool(schedule.declared)
+    *_, (_, _, as_shown) = schedule.all_rules(axes, dating)
+    *_, (_, _, if_cautious) = schedule.rules(axes, dating, FIRST_DAY, LAST_DAY, cautious=True)
+    return "; ".join(parts) + " so far" * (as_shown != if_cautious and not schedule.declared), bool(
+        schedule.declared
+    )
 
 
 def _text(rule: Rule, schedule: Schedule, axes: tuple[str, ...]) -> str:
