@@ -75,7 +75,7 @@ class Site:
             site_result.timelines.append(live[np.array([0, -1])].pack() if len(live) else b"")
             variable, *origin = joined(request, variable)
             site_result.series.append(
-                SeriesRows(variable, f"s{number}", at, at + 1, at // 3, 0, -1, *origin, at + 2)
+                SeriesRows(variable, f"s{number}", at, at + 1, at // 3, 0, -1 - (at + 2), *origin)
             )
             site_result.cadences.append(cadence)
         return site_result

@@ -5,11 +5,13 @@ from functools import reduce
 from itertools import permutations
 from random import Random
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from cubelake.errors import BadRequest
-from cubelake.query import Schedule
+from cubelake.model.field import Variable
+from cubelake.query import Schedule, parse_request
 from cubelake.query.parse.schedules import read_schedule
 from cubelake.query.schedules import steps
 from cubelake.query.schedules.wording import describe
@@ -319,3 +321,26 @@ def test_a_step_costs_and_keeps_no_more_after_a_long_run(monkeypatch):
     after = schedule.with_steps(Schedule.of(as_moments(forecast("2000-01-01", [100_000]))))
     assert after.lead_bounds[1] == 100_000 * 3600 and max(unpacked) == 1
     assert len(after.pack()) < 120
+
+
+def test_a_result_survives_a_gateway_of_format_2_byte_for_byte():
+    """A site checks that a reduction was planned for exactly the bytes that it sent."""
+
+    class Series(msgspec.Struct, array_like=True, omit_defaults=True):
+        variable: Variable
+        stream: str
+        timeline: int
+        expired: int
+        cadence: int
+        row: int
+        context: int = -1
+        precedence: int = 0
+        own_keys: dict[str, str] | None = None
+
+    result = Lake().add(variable(), JANUARY).sites["kestrel"].site_result(parse_request("date=all"))
+    sent = msgspec.msgpack.encode(result.series)
+    [relayed] = msgspec.msgpack.decode(sent, type=list[Series])
+    assert msgspec.msgpack.encode([relayed]) == sent and relayed.context < 0 < result.series[0].ends
+    theirs = msgspec.to_builtins(result, builtin_types=[bytes]) | {"contexts": [(b"a", b"")]}
+    packed = msgspec.msgpack.encode(theirs)
+    assert msgspec.msgpack.encode(msgspec.msgpack.decode(packed, type=type(result))) == packed

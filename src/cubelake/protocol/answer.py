@@ -62,10 +62,17 @@ class SeriesRows(msgspec.Struct, array_like=True, omit_defaults=True):
     expired: int  # in SiteResult.timelines: the moments asked for that have expired
     cadence: int  # in SiteResult.cadences
     row: int  # the first
-    unused: int = -1  # keeps the places that the later fields have in format 2
+    context: int = -1  # -1 less the place of `ends`. From 0 up, it is in SiteResult.contexts.
     precedence: int = 0  # under `join`: of two series that hold a time, the lower is taken
     own_keys: dict[str, str] | None = None  # under `join`: the stored values that it replaced
-    ends: int = 0  # in SiteResult.timelines: its first and last live step at the site, or 0
+
+    @property
+    def ends(self) -> int:
+        """In SiteResult.timelines: its first and last live step at the site. 0 if not known.
+
+        It has no field of its own, since gateways of format 2 must relay results byte for byte.
+        """
+        return max(-1 - self.context, 0)
 
 
 class Reach(msgspec.Struct, array_like=True):
@@ -85,6 +92,7 @@ class SiteResult(msgspec.Struct, tag="share"):
     series: list[SeriesRows] = []
     timelines: list[bytes] = []  # Moments.pack()
     cadences: list[bytes] = []  # Schedule.pack()
+    contexts: list[tuple[bytes, bytes]] = []  # Sites of format 2 need theirs relayed.
     holes: list[Sighting] = []  # members or levels that are not stored, though siblings are
     rows: dict[str, int] = {}  # of each grid's matrix, by gridspec
     cells: dict[str, Cells] = {}  # by gridspec; empty unless values follow

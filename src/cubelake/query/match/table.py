@@ -13,7 +13,7 @@ from cubelake.protocol.api import Sighting
 from cubelake.query.parse.spelling import canonical_key
 
 T = TypeVar("T", bound=Hashable)
-_STOCK = attrgetter("timeline", "expired", "cadence", "ends", "precedence")
+_STOCK = attrgetter("timeline", "expired", "cadence", "context", "precedence")
 
 
 class Column(NamedTuple, Generic[T]):

@@ -80,8 +80,8 @@ def among(moments: Moments, others: Moments) -> Flags:
     if np.array_equal(moments.base, others.base) and np.array_equal(moments.lead, others.lead):
         return np.ones(len(moments), bool)
     has_leads = moments.lead.any() or others.lead.any()
-    sought, known = (own.sortable() if has_leads else own.base for own in (moments, others))
-    known = np.sort(known, kind="stable")  # They are nearly always in order already.
+    sought, held = (own.sortable() if has_leads else own.base for own in (moments, others))
+    known = np.sort(held, kind="stable")  # They are nearly always in order already.
     return known.take(known.searchsorted(sought), mode="clip") == sought
 
 

@@ -49,7 +49,7 @@ def inferred_steps(packed: bytes, cautious: bool) -> Axis:
     if cautious and repeats.sum() == 1 and distances[0] > DAY:
         strides = np.gcd(distances, DAY)
     has_shown = repeats[distances == distances.min()].sum() >= REPEATS
-    if not (cautious or has_shown or (repeats * distances // strides).sum() <= 2 * repeats.sum()):
+    if not (cautious or has_shown or (repeats * distances // strides).sum() < 2 * repeats.sum()):
         strides = distances
     opens = np.flatnonzero(np.diff(strides, prepend=0))
     lasts = np.append(starts[opens[1:]], starts[-1] + distances[-1] * repeats[-1])

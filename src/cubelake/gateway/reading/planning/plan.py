@@ -116,7 +116,7 @@ class Planner:
         if self._request.join:
             variable, precedence, own_keys = joined(self._request, variable)
         seats = {roster: seat for roster in rosters if (seat := roster.seat(number))}
-        rest = -1, precedence, own_keys, self._cutter.place_of(self._ends.get(number, b""))
+        rest = -1 - self._cutter.place_of(self._ends.get(number, b"")), precedence, own_keys
         cadence = self._cadences.setdefault(known.cadence, len(self._cadences))
         grid, announced = variable.key["gridspec"], len(result.series)
         if self._request.by_valid_time or not (timing := self._timings.get(variable.axes)):
