@@ -120,6 +120,23 @@ def test_a_lost_catalog_is_rebuilt_from_the_nodes(make_cluster, catalog):
     assert lake.ingest(RUN.steps([5])).steps[0].sequence == 6
 
 
+def test_etcd_names_the_member_that_it_waits_for_after_a_power_cut(make_cluster):
+    cluster, lost = make_cluster(catalog="etcd", gateways=1), "kestrel-catalog-2"
+    lake = cluster.connect(timeouts=IMPATIENT)
+    lake.ingest(RUN.steps(range(3)))
+    cluster.kill(*cluster.names())
+    shutil.rmtree(cluster.data(lost))
+    cluster.start(*(name for name in cluster.names() if name != lost), wait=False)
+
+    def names_it():
+        with pytest.raises(cubelake.Unavailable) as refusal:
+            lake.status()
+        return f"waits for {lost}." in str(refusal.value)
+
+    eventually(names_it)
+    RUN.check_readable(cluster.up().connect(), range(3))
+
+
 def test_an_old_copy_of_the_embedded_catalog_hides_nothing(make_cluster, tmp_path):
     cluster = make_cluster()
     lake, sqlite = cluster.connect(), cluster.folder / cluster.config.sites["kestrel"].sqlite

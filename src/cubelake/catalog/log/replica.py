@@ -11,7 +11,7 @@ import logging
 import math
 import zlib
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from typing import NoReturn, Protocol
 
 import msgspec
@@ -27,7 +27,7 @@ from cubelake.catalog.older_formats import format_needed
 from cubelake.catalog.records import Record
 from cubelake.catalog.rules.apply import HalfApplied, apply_entry
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.stores.base import ENTRY_LIMIT, Checkpoint, LogStore, Page
+from cubelake.catalog.stores.base import ENTRY_LIMIT, Checkpoint, LogStore, Page, StoreSilent
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, CubelakeError, TooLarge, Unavailable
 from cubelake.host.process import Background, halt
@@ -70,6 +70,7 @@ class Replica:
         self.log_replicas = log_replicas
         self.store_read_at = -math.inf  # when the last read of it that succeeded began
         self.shortcut: Shortcut | None = None
+        self.explain_silence: Callable[[], Awaitable[str | None]] | None = None  # of the store
         self._read_wait = read_wait
         self._trusted = False  # until the store has been compared with the nodes
         self._owes_era = True  # since it last came to be trusted
@@ -438,6 +439,8 @@ class Replica:
         return checkpoint
 
     async def _note(self, error: Exception) -> None:
+        if isinstance(error, StoreSilent) and self.explain_silence:
+            error = Unavailable(await self.explain_silence() or str(error))
         if str(error) != self.trouble:
             unforeseen = None if isinstance(error, Unavailable) else error
             log.warning("catalog: %s", error, exc_info=unforeseen)

@@ -7,10 +7,14 @@ outcome, and may still take effect later. An empty store refuses everything but 
 from abc import ABC, abstractmethod
 from dataclasses import dataclass, field
 
-from cubelake.errors import TooLarge
+from cubelake.errors import TooLarge, Unavailable
 
 ENTRY_LIMIT = 4 << 20  # bytes
 STOPPED = 1 << 62  # a head that no entry follows, and that every reader takes for damage
+
+
+class StoreSilent(Unavailable):
+    """None of a remote store's members gave an answer."""
 
 
 def check_entry(entry: bytes) -> None:

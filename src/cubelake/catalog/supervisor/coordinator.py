@@ -12,8 +12,9 @@ import time
 from cubelake.catalog.supervisor.calls import Found, GetStatus, Halt, Resume, Status
 from cubelake.catalog.supervisor.member import Member
 from cubelake.catalog.supervisor.plan import FoundCluster, ResumeCluster, Wait, majority, make_plan
+from cubelake.config import SiteConfig
 from cubelake.errors import Unavailable
-from cubelake.transport import Peer
+from cubelake.transport import Credentials, Peer
 
 STATUS_WAIT = 1.0
 ORDER_WAIT = 30.0
@@ -31,6 +32,22 @@ async def statuses(peers: list[Peer]) -> list[Status | None]:
             return None
 
     return await asyncio.gather(*map(ask, peers))
+
+
+def supervisors_of(site: SiteConfig, credentials: Credentials) -> list[Peer]:
+    return [Peer(one.name, one.host, one.control_port, credentials) for one in site.members]
+
+
+async def name_awaited(peers: list[Peer]) -> str | None:
+    """Returns what a cluster without a quorum waits for, if that is a silent supervisor."""
+    answers = await statuses(peers)
+    silent = [peer.name for peer, status in zip(peers, answers, strict=True) if not status]
+    if not silent or any(status.serving for status in answers if status):
+        return None
+    return (
+        f"no member of its etcd serves, and it waits for {', '.join(silent)}."
+        " If a member's machine is lost for good, start it on an empty folder at the same address"
+    )
 
 
 class Coordinator:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.supervisor.coordinator import statuses
+from cubelake.catalog.supervisor.coordinator import statuses, supervisors_of
 from cubelake.catalog.view import View
 from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Unavailable
@@ -28,7 +28,7 @@ from cubelake.protocol.status import (
 from cubelake.runtime import runtime
 from cubelake.security import tls
 from cubelake.security.tokens import Identity, is_member
-from cubelake.transport import Credentials, Peer
+from cubelake.transport import Credentials
 
 CATALOG_WAIT = 1.0
 STEPS_FORECAST_AFRESH = 50_000
@@ -56,10 +56,7 @@ class Reporter:
         self._forecast: float | None = None  # of when the site will be full
         self._forecast_until = 0.0
         self._certificate_end = tls.certificate_end(gateways.config, gateways.name)
-        self._supervisors = [
-            Peer(member.name, member.host, member.control_port, credentials)
-            for member in section.members
-        ]
+        self._supervisors = supervisors_of(section, credentials)
 
     async def status(self, janitor: Janitor, ingest_lag: float, reader: Identity) -> SiteStatus:
         available, members, _ = await asyncio.gather(

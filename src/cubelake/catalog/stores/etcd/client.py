@@ -11,6 +11,7 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
+from cubelake.catalog.stores.base import StoreSilent
 from cubelake.catalog.stores.etcd.wire import ErrorReply, EtcdReply, Header, Json, TokenReply
 from cubelake.config import LakeConfig
 from cubelake.errors import Unavailable
@@ -110,7 +111,7 @@ class EtcdClient:
             async with asyncio.timeout(self._time_limit * stretch):
                 return await first_of(attempts, hedging)
         except (TimeoutError, Unavailable):
-            raise Unavailable(f"the site's etcd cannot be used: {trouble}") from None
+            raise StoreSilent(f"the site's etcd cannot be used: {trouble}") from None
 
     async def call_member(
         self,
