@@ -1,14 +1,17 @@
-"""The two tutorials, followed as written. The analyst's sample is cut to two years."""
+"""The tutorials, followed as written. The analyst's sample is cut to two years."""
 
 import os
 import re
 import subprocess
 import sys
+from datetime import datetime
 from pathlib import Path
 
 import pandas
 import pytest
 import xarray
+
+from cubelake.grib.synthetic import climate_field
 
 ROOT = Path(__file__).parent.parent
 
@@ -49,6 +52,16 @@ def test_the_analyst(follow, tmp_path):
         assert rain.sizes["time"] == 24 and (rain["avg_tprate"] > 0).all()
     cities = pandas.read_csv(ROOT / "examples" / "cities.csv")
     assert len(pandas.read_csv(tmp_path / "cities.csv")) == 2 * len(cities)
+
+
+def test_the_modeller(follow, tmp_path):
+    printed = follow("tutorial-modeller.md")
+    assert "belongs to attempt 2" in printed and "Reinstated 6 fields in 3 steps" in printed
+    seeds = [1, 1, 1, 1, 3, 1, 1, 2, 2, 2]
+    assert (tmp_path / "january.grib2").read_bytes() == b"".join(
+        climate_field("icon", "2t", datetime(2030, 1, day), seed=seed, keys={"expver": "0002"})
+        for day, seed in enumerate(seeds, 1)
+    )
 
 
 def test_the_operator(follow, tmp_path):

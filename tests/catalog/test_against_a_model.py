@@ -10,7 +10,7 @@ from cubelake.catalog.entries import encode_entry
 from cubelake.catalog.rules.apply import apply_entry
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.summaries.listing import list_streams
+from cubelake.catalog.summaries.listing import list_streams, tally
 from cubelake.catalog.view import View
 from cubelake.gateway.reading.planning.plan import Planner
 from cubelake.gateway.writing.committing.steps import appends_for
@@ -131,7 +131,7 @@ def test_plans_follow_the_model(seed):
             {key for key in expired if key[1] in asked},
         )
         stream = site.state.tables.streams["s"]
-        assert list_streams("s", stream.last, [stream], ({}, {})).fields == len(live)
+        assert list_streams("s", stream.last, [tally(stream)], ({}, {})).fields == len(live)
         for key in dice.sample(sorted(expiry), min(5, len(expiry))):
             saved = site.state.locate(key[0], (key[1], 0))
             assert (saved and saved.address) == live.get(key)

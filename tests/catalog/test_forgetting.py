@@ -12,6 +12,7 @@ from cubelake.gateway.writing.committing.steps import appends_for
 from cubelake.gateway.writing.fields import UploadedField
 from cubelake.model.field import Variable
 from cubelake.protocol.api import StreamListing
+from cubelake.query import parse_request
 
 
 def variable(name):
@@ -61,3 +62,24 @@ def test_other_gateways_drop_a_forgotten_stream_once():
     heard.take(Summarize(1, 2, 16), summary(3, "a", b""))
     heard.take(Summarize(1, 1), summary(3, "", trace))  # a slower call, begun earlier
     assert list(heard.streams) == ["b", "a"]
+
+
+def test_a_snapshot_knows_what_it_had_of_the_streams_that_were_forgotten():
+    state = State()
+    apply(state, records.Upgrade(3))
+    state.index = before = 1
+    state.index += 1
+    volume, then = write(state, "gone", 3, 1.0), state.index - 1
+    for record in records.Expire(2.0), records.Close([volume]), records.Drop(volume):
+        assert apply(state, record)
+    apply(state, records.Forget(["gone"]))
+
+    def lapsed(entry, **keys):
+        view = View(State(0, state.index, state.pack())).narrowed(as_of=entry)
+        return [key["expver"] for key in view.forgotten_since(parse_request(keys))]
+
+    for keys in {"expver": "all"}, {"param": "2t", "date": "19700104"}, {"source": "gone"}:
+        assert lapsed(then, **keys) == ["gone"]
+        assert lapsed(before, **keys) == lapsed(state.index, **keys) == []
+    for keys in {"expver": "other"}, {"date": "19700105"}, {"source": "other"}, {"model": "icon"}:
+        assert lapsed(then, **keys) == []

@@ -13,7 +13,7 @@ from cubelake.catalog.rules.migration import supersedes
 from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.veils import ranges_of
-from cubelake.catalog.summaries.listing import list_streams
+from cubelake.catalog.summaries.listing import list_streams, tally
 from cubelake.catalog.view import View
 from cubelake.gateway.reading.planning.plan import Planner
 from cubelake.gateway.simulations.calls import StepQuery
@@ -135,7 +135,9 @@ def test_every_snapshot_and_the_log_follow_the_model(seed):
         for entry in dice.sample(sorted(past), min(3, len(past))):
             assert site.read(entry) == past[entry]
         if simulation := site.view.simulation(NAME):
-            listed = list_streams(NAME, 0, site.view.streams_in(simulation.name), ({}, {}))
+            listed = list_streams(
+                NAME, 0, [*map(tally, site.view.streams_in(simulation.name))], ({}, {})
+            )
             assert (listed.fields, listed.steps) == (len(live), len({day for _, day in live}))
     numbers = Bookmark().unheard(site.view.last_change(NAME))
     told = [(one.kind, one.key, one.reason, one.epoch) for one in site.view.changes(NAME, numbers)]

@@ -18,6 +18,7 @@ from tests.compatibility.store_format_2 import (
     SCHEDULED,
 )
 from tests.compatibility.test_stored_clusters import GLOBE, canonical, total, unpacked
+from tests.lake import eventually
 
 
 def check_fields(lake, expected):
@@ -71,3 +72,17 @@ def test_it_reads_back_whole_though_a_folder_is_lost(make_cluster, lost):
         lake = cluster.up(settings={"sealing": True}).connect()
         lake.seal()
         check_fields(lake, expected)
+
+
+def test_its_restarts_withdrawals_and_projects_become_records(make_cluster):
+    lake = unpacked(ARCHIVE, make_cluster).up().connect()
+    eventually(lambda: lake.status()["catalog"]["format"] == 3)
+    heard = list(lake.subscribe("climate", timeout=0))[-1].position
+    assert lake.reinstate(NEW.request([7, 8])).shown[0].steps == 1
+    NEW.check_readable(lake, range(5, 9))
+    assert lake.ingest(OLD.steps([6]), stream="climate", attempt=1).hidden[0].fields == 2
+    OLD.check_readable(lake, [4, 6])
+    events = lake.subscribe("climate", after=heard, timeout=0)
+    assert [event.kind for event in events] == ["step", "withdrawn", "backfill"]
+    lake.publish("embargoed")
+    EMBARGOED.check_readable(lake.with_token(lake.issue_token("ana", "read")["token"]), [0, 1])

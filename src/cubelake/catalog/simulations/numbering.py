@@ -27,7 +27,7 @@ from cubelake.model.moments import Moment
 # The first change's number, how many there are, the stream's place, and its first sequence.
 LOG_ROW = np.dtype([(name, "<i4") for name in ("number", "count", "place", "sequence", "kind")])
 ONE_ROW = struct.Struct("<5i")  # the same, one at a time
-_SIDE_STREAM = re.compile(r"(.+)\.side[1-9][0-9]*", re.DOTALL)
+_SIDE_STREAM = re.compile(r"(.+)\.side([1-9][0-9]*)", re.DOTALL)
 
 Steps = list[tuple[Stream, Ints]]
 
@@ -200,17 +200,25 @@ def read_log(tables: Tables, simulation: SimulationRow, first: int, last: int) -
 def numbers_of(simulation: SimulationRow, stream: str, sequences: Ints) -> Ints:
     """The numbers of the changes that saved these steps of one of its streams."""
     rows = np.frombuffer(simulation.log, LOG_ROW)
-    place = simulation.streams.index(stream)
+    place = _place_of(simulation, stream)
     own = np.flatnonzero((rows["place"] == place) & (rows["kind"] < ChangeKind.WITHDRAWAL))
     rows = rows[own[np.searchsorted(rows["sequence"][own], sequences, "right") - 1]]
     return rows["number"] + sequences - rows["sequence"]
+
+
+def _place_of(simulation: SimulationRow, stream: str) -> int:
+    """A side stream's number is nearly always its place, which saves a search."""
+    side = _SIDE_STREAM.fullmatch(stream)
+    place = int(side[2]) if side else 0
+    is_there = simulation.streams[place : place + 1] == (stream,)
+    return place if is_there else simulation.streams.index(stream)
 
 
 def _with_changes(simulation: SimulationRow, changes: list[Logged]) -> SimulationRow:
     """A change lengthens the log's last row if it continues it, and else begins a new one."""
     log = bytearray(simulation.log)
     names = {change.stream.name for change in changes}
-    places = {name: simulation.streams.index(name) for name in names}
+    places = {name: _place_of(simulation, name) for name in names}
     for number, (kind, stream, sequence) in enumerate(changes, simulation.last + 1):
         place = places[stream.name]
         if log:

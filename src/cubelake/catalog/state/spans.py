@@ -171,9 +171,14 @@ class Streams(Sequence[Stream]):
         return self._by_rank(places, self._spans.ends[self._slots[places]])
 
     def _places(self, spans: Spans, first: Bound, last: Bound, without: int) -> Ints:
-        slots = self._slots
-        near = (spans.begins[slots] <= complex(*last)) & (spans.ends[slots] >= complex(*first))
-        return np.flatnonzero(near & (spans.flags[slots] & without == 0))
+        places = np.flatnonzero(spans.flags[self._slots] & without == 0)
+        slots = self._slots[places]
+        # Bases alone rule out most, and are far quicker to compare.
+        near = (spans.begins.real[slots] <= last[0]) & (spans.ends.real[slots] >= first[0])
+        places, slots = places[near], slots[near]
+        return places[
+            (spans.begins[slots] <= complex(*last)) & (spans.ends[slots] >= complex(*first))
+        ]
 
     def _by_rank(self, places: Ints, ranks: np.ndarray) -> Iterator[Stream]:
         """The highest come first."""

@@ -2,14 +2,17 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import chain
+from typing import NamedTuple
 
 import numpy as np
 
 from cubelake.catalog.state.stream import STRETCH_ROW, Stream
 from cubelake.catalog.view import View
 from cubelake.model.arrays import distinct, without
-from cubelake.model.moments import time_key
+from cubelake.model.moments import Moment, time_key
 from cubelake.protocol.api import StreamListing
+from cubelake.simulations.attempts import Times
 
 StreamKeys = tuple[dict[str, list[str]], dict[str, str]]
 
@@ -33,37 +36,61 @@ def keys_of(view: View, numbers: Iterable[int]) -> StreamKeys:
     return dict(keys), {one.key["param"]: one.short_name for one in variables}
 
 
-def list_streams(name: str, last: int, streams: list[Stream], keys: StreamKeys) -> StreamListing:
-    """The streams as one listing. Where steps are gone, bytes are estimated from the mean."""
-    live = [s.readable(None, np.arange(s.first_kept, s.last + 1)) for s in streams]
-    pairs = list(zip(streams, live, strict=True))
-    expiries = np.concatenate([s.expiry_array()[own - s.first_kept] for s, own in pairs])
-    ends = [s.moment(int(at)) for s, own in pairs if len(own) for at in own[[0, -1]]]
-    ends = ends or [moment for stream in streams for moment in (stream.begins, stream.ends)]
-    steps = len(expiries)
-    expired = streams[0].last - int(np.count_nonzero(streams[0].expiry_array()))
-    if len(streams) > 1:
-        shown = distinct(np.concatenate([s.moments(own).sortable() for s, own in pairs]))
-        gone = np.concatenate([_expired_moments(stream) for stream in streams])
-        steps, expired = len(shown), len(without(gone, shown))
-    axes = tuple(axis for axis in streams[0].axes if all(axis in s.axes for s in streams))
-    fields = [_readable_fields(stream) for stream in streams]
-    sizes = (s.live_bytes * n // s.live_fields for s, n in zip(streams, fields, strict=True) if n)
+class Tally(NamedTuple):
+    """What one stream adds to a listing."""
+
+    changed: int  # the stream's, when it was counted
+    axes: tuple[str, ...]
+    span: tuple[Moment, Moment]
+    shown: Times  # the steps that can be read
+    expired: Times
+    expiries: tuple[float, ...]  # the first and the last, if any step can be read
+    fields: int
+    bytes: int  # estimated from the mean, where steps are gone
+    longest_lead: int
+
+
+def tally(stream: Stream) -> Tally:
+    live = stream.readable(None, np.arange(stream.first_kept, stream.last + 1))
+    expiries, fields = stream.expiry_array()[live - stream.first_kept], _readable_fields(stream)
+    return Tally(
+        stream.changed,
+        stream.axes,
+        (stream.begins, stream.ends),
+        stream.moments(live).sortable(),
+        _expired_moments(stream),
+        (float(expiries.min()), float(expiries.max())) if len(live) else (),
+        fields,
+        stream.live_bytes * fields // stream.live_fields if fields else 0,
+        _longest_lead(stream),
+    )
+
+
+def list_streams(name: str, last: int, tallies: list[Tally], keys: StreamKeys) -> StreamListing:
+    """Returns the streams of these tallies as one listing."""
+    _, axes, spans, shown, expired, expiries, fields, sizes, leads = zip(*tallies, strict=True)
+    steps, gone = shown[0], expired[0]
+    if len(tallies) > 1:
+        steps = distinct(np.concatenate(shown))
+        gone = without(np.concatenate(expired), steps)
+    ends = [(int(at.real), int(at.imag)) for at in (*steps[:1], *steps[-1:])]
+    ends = ends or [*chain.from_iterable(spans)]
+    shared = tuple(axis for axis in axes[0] if all(axis in own for own in set(axes)))
     values, short_names = keys
     return StreamListing(
         name=name,
         keys=values,
         names=short_names,
-        first=time_key(axes, *min(ends)),
-        last=time_key(axes, *max(ends)),
-        steps=steps,
-        expired_steps=expired,
+        first=time_key(shared, *min(ends)),
+        last=time_key(shared, *max(ends)),
+        steps=len(steps),
+        expired_steps=len(gone),
         sequence=last,
         fields=sum(fields),
         bytes=sum(sizes),
-        first_expiry=float(expiries.min()) if steps else None,
-        last_expiry=float(expiries.max()) if steps else None,
-        longest_lead=max(map(_longest_lead, streams)),
+        first_expiry=min(chain.from_iterable(expiries), default=None),
+        last_expiry=max(chain.from_iterable(expiries), default=None),
+        longest_lead=max(leads),
     )
 
 

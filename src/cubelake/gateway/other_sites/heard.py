@@ -58,7 +58,8 @@ class Heard:
                 del self.streams[name], self.members[name], self.extents[name]
                 self.simulation_of.pop(name, None)
                 self.projects.pop(name, None)
-            self.wholes = {name: self.wholes[name] for name in self.simulation_of.values()}
+            kept = set(self.simulation_of.values())
+            self.wholes = {name: one for name, one in self.wholes.items() if name in kept}
 
     def hidden_from(self, projects: Projects) -> set[str]:
         """The names of the streams that a reader in these projects may not see."""

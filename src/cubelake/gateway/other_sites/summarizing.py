@@ -6,12 +6,13 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from cachetools import LRUCache
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Owner
 from cubelake.catalog.state.roster import Roster
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.summaries.listing import StreamKeys, keys_of, list_streams
+from cubelake.catalog.summaries.listing import StreamKeys, Tally, keys_of, list_streams, tally
 from cubelake.catalog.summaries.times import TimeExtent, extents_of, is_uniform, pack_members
 from cubelake.catalog.view import View
 from cubelake.grib.naming.streams import is_operational_forecast
@@ -21,6 +22,7 @@ from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
 CHANGES_A_CALL = 200
+MANY_STREAMS, SIMULATIONS_TALLIED = 32, 64
 
 
 class Shaped(NamedTuple):
@@ -64,6 +66,7 @@ class Summarizer:
         self._described: View | None = None
         self._shapes = weakref.WeakKeyDictionary[Roster, Shaped]()
         self._pages: dict[tuple[int, frozenset[str]], tuple[int, bytes]] = {}
+        self._tallies = LRUCache[str, dict[str, Tally]](SIMULATIONS_TALLIED)
         self.handlers: Handlers = {Summarize: self._summarize}
 
     async def _summarize(self, call: Summarize, body: memoryview) -> Summary:
@@ -72,6 +75,7 @@ class Summarizer:
             self._described = view
             self._shapes.clear()
             self._pages.clear()
+            self._tallies.clear()
         view = view if call.with_projects else view.narrowed(())
         since = call.index if call.generation == view.generation else -1
         streams = [(stream.changed, stream) for stream in view.streams_changed_since(since)]
@@ -86,27 +90,37 @@ class Summarizer:
                 if (owner := view.owner_by_name(stream.name)) and owner.project:
                     summary.projects[stream.name] = owner
                 keys, summary.members[stream.name], by_run, same_axes = self._shape(view, stream)
-                listed = list_streams(stream.name, view.last_change(stream.name), [stream], keys)
+                listed = list_streams(
+                    stream.name, view.last_change(stream.name), [tally(stream)], keys
+                )
                 summary.streams.append(listed)
-                if stream.source not in summary.simulation_of.values():
-                    self._add_whole(view, stream.source, summary)
+                if len(siblings := view.streams_in(stream.source)) > 1:
+                    summary.simulation_of |= dict.fromkeys(
+                        (siblings[0].name, stream.name), stream.source
+                    )
                 if listed.steps and not (same_axes and is_uniform(stream, listed.steps)):
                     summary.extents[stream.name] = extents_of(stream, by_run)
                 await pacer.rest()
+        for name in dict.fromkeys(summary.simulation_of.values()):
+            if view.streams_in(name):  # It may have been forgotten during a pause.
+                summary.wholes.append(await self._whole(view, name, pacer))
         for index, page in pages:
             if index <= summary.index:
                 summary.sightings[page] = self._page(view, page)
                 await pacer.rest()
         return summary
 
-    @staticmethod
-    def _add_whole(view: View, name: str, summary: Summary) -> None:
-        if (simulation := view.simulation(name)) and len(simulation.streams) > 1:
-            streams = list(view.streams_in(name))
-            numbers = np.unique(np.concatenate([stream.roster.variables for stream in streams]))
-            keys = keys_of(view, numbers.tolist())
-            summary.wholes.append(list_streams(name, simulation.last, streams, keys))
-            summary.simulation_of |= {stream.name: name for stream in streams}
+    async def _whole(self, view: View, name: str, pacer: Pacer) -> StreamListing:
+        """Lists a simulation's streams as one. It counts again only those that have changed."""
+        streams, last = view.streams_in(name), view.last_change(name)
+        rosters = [stream.roster.variables for stream in streams.of_each_shape()]
+        keys = keys_of(view, np.unique(np.concatenate(rosters)).tolist())
+        kept = self._tallies.setdefault(name, {}) if len(streams) > MANY_STREAMS else {}
+        for stream in streams:
+            if stream.name not in kept or kept[stream.name].changed != stream.changed:
+                kept[stream.name] = tally(stream)
+                await pacer.rest()
+        return list_streams(name, last, [kept[stream.name] for stream in streams], keys)
 
     def _shape(self, view: View, stream: Stream) -> Shaped:
         if stream.roster not in self._shapes:
