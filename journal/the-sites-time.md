@@ -33,11 +33,15 @@ forwards, and on a site of two machines 20 s of one slow clock would have stoppe
 would also have been given an expiry in the past. So a jump is doubted in both directions. Expiry takes the earlier of vote and count,
 and new expiries are counted from the later.
 
+A review of the first version reported two holes. Eight jumps of 50 minutes, 3 s apart, were each believed, so steps with five hours to live
+were deleted. The note now carries the sum of the small jumps, which fades by a tenth of a second each second. And nodes were told no time during a doubt,
+so what they put aside got a stale stamp, and was freed as soon as the doubt ended. A node without news now stamps by the later of its own clock and its count.
+
 ## What it costs
 
 - A site that was off for more than an hour cannot be told from one whose clocks jumped. Its steps expire late by the length of the outage,
   for `keep_aside` or until `cubelake accept-clocks`. It took no steps while it was off, so this needs no extra space.
-- A jump of less than an hour is believed at once, and can expire a step that much too early.
+- Jumps of less than an hour in all are believed at once, and can expire a step that much too early. So are clocks that all run less than a tenth too fast.
 - The log gets one entry every ten minutes.
 - Until a site has format 3, the note is only in each gateway's memory. A jump of most machines across a restart is then believed.
 

@@ -95,6 +95,7 @@ def test_calls_that_succeed_get_described_answers(schema, headers, cluster):
         ("POST", "/v1/admin/tokens", {"body": {"subject": "ana"}}),
         ("POST", "/v1/admin/revocations", {"body": {"subject": "ana"}}),
         ("POST", "/v1/admin/drain", {"body": {"node": "kestrel-node-1", "drain": False}}),
+        ("POST", "/v1/admin/accept-clocks", {}),
     ]
     for method, path, parts in calls:
         response = (

@@ -110,6 +110,26 @@ def test_a_second_jump_is_doubted_for_as_long_as_the_first(monkeypatch):
         assert site.clock.surely_passed() == pytest.approx(site.true_time, abs=1)
 
 
+def test_small_jumps_add_up(monkeypatch):
+    site = Site(monkeypatch, 1)
+    for count in range(1, 100):
+        site.errors = [count * 0.8 * JUMP]
+        site.run(3)
+        assert site.true_time - 1 <= site.clock.surely_passed() <= site.true_time + JUMP + 60
+    site.errors = [0]
+    site.run(3)
+    assert site.clock.surely_passed() == site.true_time and not site.note.jump
+
+
+def test_short_outages_that_are_days_apart_delay_nothing(monkeypatch):
+    site = Site(monkeypatch, 1)
+    for _ in range(5):
+        site.elapsed += JUMP / 2
+        site.restart()
+        assert site.clock.surely_passed() == site.true_time
+        site.run(DAY)
+
+
 def test_a_minority_of_machines_tells_no_time_to_expire_by():
     clock = SiteClock(lambda: [[EPOCH] * 9, [], []], lambda: ClockNote(EPOCH), DAY)
     assert clock.passed_by_most() is clock.surely_passed() is None

@@ -17,6 +17,7 @@ from cubelake.node.copies.volume import volume_files
 from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.removal import USUAL_VOLUMES, Remover
 from cubelake.node.table import AT_POSITION, ROW_BYTES
+from cubelake.runtime import Runtime
 from tests.node.test_failing_disks import SIZE, field
 
 SOURCE = Path(cubelake.__file__).parent
@@ -108,6 +109,17 @@ def test_the_site_s_clocks_say_when_it_has_been_kept_long_enough(disk):
         remover.free()
         assert len(list((disk.root / "aside").iterdir())) == left
     assert disk.used == 0
+
+
+@pytest.mark.parametrize(("own_clock", "since"), [(0, 1500), (9000, 9000)])
+def test_an_old_word_of_the_site_s_time_shortens_no_stay(disk, monkeypatch, own_clock, since):
+    remover, elapsed = Remover(disk, Settings()), [0]
+    monkeypatch.setattr(Runtime, "monotonic", lambda _: elapsed[0])
+    monkeypatch.setattr(Runtime, "wall_time", lambda _: own_clock)
+    remover.note_time(1000)
+    elapsed[0] = 500
+    remover.delete(1, Delete([1], 0, "surplus"))
+    assert [kept.since for kept in remover.kept()] == [since]
 
 
 def test_a_field_whose_row_is_damaged_keeps_its_bytes(disk):

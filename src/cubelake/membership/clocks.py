@@ -7,6 +7,7 @@ clocks. This count is the *steady time*. A vote that is far from it is a *jump*,
 expires because of a jump until it has lasted for `keep_aside`, or an operator accepts it.
 """
 
+import math
 import statistics
 from collections.abc import Callable, Collection
 
@@ -16,6 +17,7 @@ from cubelake.runtime import runtime
 
 JUMP = 3600.0  # A smaller difference is believed at once, so that a short outage delays nothing.
 NOTE_EVERY = 600.0
+FORGIVEN = 0.1  # Small jumps add up, and each second takes this much off their sum.
 
 
 class ClockNote(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -24,6 +26,7 @@ class ClockNote(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     time: float
     jump: float = 0.0  # how far the vote was ahead of it, if the vote was in doubt
     since: float = 0.0  # the steady time at which that jump was first seen
+    believed: float = 0.0  # the sum of the small jumps that were believed lately
 
 
 def judge_vote(last: ClockNote, elapsed: float, voted: float, wait: float) -> ClockNote:
@@ -32,9 +35,12 @@ def judge_vote(last: ClockNote, elapsed: float, voted: float, wait: float) -> Cl
     jump = voted - steady
     is_same_jump = last.jump != 0 and abs(jump - last.jump) <= JUMP
     since = last.since if is_same_jump else steady
-    if abs(jump) <= JUMP or steady - since >= wait:
+    believed = math.copysign(max(0.0, abs(last.believed) - FORGIVEN * elapsed), last.believed)
+    if abs(believed + jump) <= JUMP:
+        return ClockNote(voted, believed=believed + jump)
+    if steady - since >= wait:
         return ClockNote(voted)
-    return ClockNote(steady, jump, since)
+    return ClockNote(steady, jump, since, believed)
 
 
 class SiteClock:

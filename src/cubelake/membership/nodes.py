@@ -212,9 +212,9 @@ class Nodes:
         """Does once for each round of heartbeats what concerns all the nodes."""
         self._round_due = runtime().monotonic() + self._settings.heartbeat / 2
         self.note_gone_disks()
-        # Nodes free what they keep aside by this time, so they get none that is in doubt.
+        # Nodes time what they keep aside by this, so they get none that may be about to leap ahead.
         note = self.clock.judged()
-        self._time_for_nodes = note.time if note and not note.jump else None
+        self._time_for_nodes = note.time if note and note.jump <= 0 else None
 
     async def _beat(self, node: NodeLink, timeout: float) -> None:
         """A node leaves its disk untouched until a heartbeat says that the disk is accepted."""

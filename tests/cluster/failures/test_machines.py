@@ -44,7 +44,7 @@ def await_upkeep(lake, day):
     eventually(lambda: lake.status()["catalog"]["live_steps"] < max(live, 3))
 
 
-def test_one_machine_s_clock_deletes_nothing_and_spares_no_token(site_on):
+def test_one_machine_s_clock_deletes_nothing(site_on):
     cluster, boot = site_on(1, 1, 2, 3)
     lake = cluster.connect()
     lake.ingest(RUN.steps(range(2)))

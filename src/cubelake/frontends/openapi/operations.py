@@ -36,6 +36,10 @@ class IssuedToken(TypedDict):
     expires: float
 
 
+class AcceptedTime(TypedDict):
+    time: float
+
+
 class Reloaded(TypedDict):
     """`config` is a fingerprint, equal at gateways that read the same file."""
 
@@ -146,6 +150,8 @@ OPERATIONS = [
               example={"subject": "ana"}),
     Operation("drain", "POST", "/v1/admin/drain", "admin",
               "Move a node's copies elsewhere", DrainOrder, DrainOrder),
+    Operation("acceptClocks", "POST", "/v1/admin/accept-clocks", "admin",
+              "Believe the site's clocks after a jump", AcceptedTime),
     Operation("seal", "POST", "/v1/admin/seal", "admin",
               "Seal now whatever can be. Repeat it until nothing waits", SealProgress, SealOrder),
     Operation("reload", "POST", "/v1/admin/reload", "admin",

@@ -32,6 +32,7 @@ log = logging.getLogger(__name__)
 
 ASIDE = "aside"
 DAY = 86400.0
+TIME_IS_NEWS_FOR = 60.0
 USUAL_VOLUMES = 16  # a day, which never stop a clean-up, whatever share of the disk they are
 PERMIT_LAPSES = 3600.0  # after the last thing that it let through
 AT_ONCE = ("expired", "replaced")
@@ -81,6 +82,7 @@ class Remover:
         self._settings = settings
         self._aside = list_aside(disk.root)
         self._site_time: float | None = None
+        self._told_at = 0.0  # that time, by the monotonic clock
         self._permitted_until = 0.0
         self._lock = runtime().reentrant_lock()
         disk.aside_bytes = sum(one.bytes for one in self._aside.values())
@@ -91,7 +93,7 @@ class Remover:
 
     def note_time(self, passed_by_most: float) -> None:
         """The site's clocks say when something has been kept long enough, not this node's alone."""
-        self._site_time = passed_by_most
+        self._site_time, self._told_at = passed_by_most, runtime().monotonic()
 
     @_unavailable_on_failure()
     def release(self, call: Release) -> None:
@@ -236,7 +238,13 @@ class Remover:
         self._disk.aside_bytes -= self._aside.pop(folder).bytes
 
     def _now(self) -> float:
-        return self._site_time or runtime().wall_time()
+        """Without news of the site's time it errs late, so that nothing is freed too soon."""
+        if self._site_time is None:
+            return runtime().wall_time()
+        age = runtime().monotonic() - self._told_at
+        if age < TIME_IS_NEWS_FOR:
+            return self._site_time
+        return max(self._site_time + age, runtime().wall_time())
 
 
 def _without(entries: Ints, others: Ints) -> Ints:
