@@ -8,7 +8,6 @@ from typing import TypeVar
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.flow.hedging import Hedging, first_of
 from cubelake.membership.gateways import GatewayLink, Gateways
-from cubelake.membership.link import look_for_restarts
 from cubelake.transport import Call, Reply
 from cubelake.transport.server import Handlers
 
@@ -66,7 +65,7 @@ class Routes:
             routes = [Route(self, None), *(Route(self, link) for link in links[:1])]
         else:
             if not links:
-                await look_for_restarts(self._gateways.by_site[name])
+                await self._gateways.look_for_starts(name)
                 links = self._gateways.partners(name)
             routes = [Route(self, link) for link in links]
         if not routes:
