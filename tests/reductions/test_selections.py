@@ -96,6 +96,10 @@ def test_months_and_years_of_one_long_run_go_by_valid_time(lake):
     request = load(lake, "long-run", fields)
     [january] = lake.extract(request | {"month": 1}).series()
     assert january.values.ravel().tolist() == [1] * 62
+    [later] = lake.extract(request | {"year": 2021, "month": 1}).series()
+    assert np.array_equal(later.times, pd.date_range("2021-01-01", "2021-01-31"))
+    by_valid_time = {"case": "long-run", "valid": "20200101/to/20210210", "feature": POINT}
+    assert reduced(lake, by_valid_time | {"month": 1}, "overall-mean") == {"2020-01-01": 1}
 
 
 @pytest.mark.parametrize("since_the_start", [True, False])

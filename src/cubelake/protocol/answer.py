@@ -158,8 +158,8 @@ class Basis(msgspec.Struct, tag="basis"):
     lacking: bool = False  # some key that was asked for is not delivered
 
 
-class Format3Basis(Basis, tag="basis3"):
-    """One from which an older process would make another plan. It cannot read this."""
+class Format3Basis(Basis, tag="basis of format 3, which needs a newer cubelake"):
+    """One from which an older process would make another plan. Its error shows the tag."""
 
 
 class End(msgspec.Struct, tag="end"):

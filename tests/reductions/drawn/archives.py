@@ -70,6 +70,8 @@ def draw_archive(seed):
     values = _weather(KINDS[kind][0], random, (len(own), members, len(latitude)))
     if random.random() < 0.3:
         values[..., random.random(len(latitude)) < 0.1] = np.nan
+    elif KINDS[kind][0] in ("state", "rate") and random.random() < 0.3:
+        values[random.random(values.shape) < 0.002] = np.nan
     continues = (own.since < own.begin).to_numpy()
     emptied = None
     if kind == "totals since the start" and random.random() < 0.25:

@@ -35,6 +35,8 @@ def draw_question(archive, random):
     stages[0] |= {"utc_offset": offset} if offset else {}
     days = _days(archive, stages[-1], random) if random.random() < 0.8 else None
     months, hours = _months(archive, days, random), _hours(archive, random)
+    if days and stages[-1]["period"] in ("day", "month") and random.random() < 0.15:
+        stages.append({"time": "anomaly", "baseline": _text(days), "period": "all"})
     points, box, linear = _place(archive, random)
     if box and random.random() < 0.6:
         weighable = archive.grid != "rotated_ll"
@@ -53,6 +55,10 @@ def selector(archive):
         {} if archive.kind == "monthly rain" else {"time": "all", "step": "all"}
     )
     return {"expver": archive.name} | every | ({"number": "all"} if archive.members > 1 else {})
+
+
+def _text(days):
+    return "{:%Y%m%d}/to/{:%Y%m%d}".format(*days)
 
 
 def _one(random, choices):
@@ -133,7 +139,7 @@ def _place(archive, random):
     if random.random() < 0.4:
         reach = 3 if archive.grid in ("regular_ll", "rotated_ll") else 12
         return None, tuple(map(float, [*points[0] - reach, *points[0] + reach])), False
-    plain = archive.grid in ("regular_ll", "global_ll") and not np.isnan(archive.added[0]).any()
+    plain = archive.grid in ("regular_ll", "global_ll") and not np.isnan(archive.added).any()
     return (
         points,
         None,
@@ -144,14 +150,17 @@ def _place(archive, random):
 def _request(archive, question, random):
     request = selector(archive)
     if question.days:
-        by_valid_time = archive.kind in ONE_RUN or random.random() < 0.3
+        first, last = question.days
+        by_years = first.is_year_start and last.is_year_end and random.random() < 0.7
+        by_valid_time = not by_years and (archive.kind in ONE_RUN or random.random() < 0.3)
         if by_valid_time:
             request = {
                 key: own for key, own in request.items() if key not in ("date", "time", "step")
             }
-        request["valid" if by_valid_time else "date"] = "{:%Y%m%d}/to/{:%Y%m%d}".format(
-            *question.days
-        )
+        if by_years:
+            request["year"] = f"{first.year}/to/{last.year}"
+        else:
+            request["valid" if by_valid_time else "date"] = _text(question.days)
     request |= {"month": question.months} if question.months else {}
     request |= {"time": question.hours} if question.hours else {}
     request |= {"interpolation": "linear"} if question.linear else {}

@@ -85,6 +85,8 @@ def _is_senseless(holds, stages):
             return True
         if statistic == "sum" and holds == "daily amount":
             return True
+        if statistic == "anomaly":
+            continue
         if statistic in ("sum", "total", "count"):
             holds = "amount"
         elif statistic in ("std", "trend", *COUNTS) or (
@@ -130,7 +132,11 @@ def _run(archive, question, rows, taken, values, verdict):
         over, name = next(iter(stage.items()))
         if name in COUNTS:
             data = _meets(data.clip(0) if at == from_zero else data, stage)
-        if over == "time":
+        if name == "anomaly":
+            lengths = xr.DataArray(np.ones(len(seconds)) if equally else seconds, dims="time")
+            data = data - _statistic(data, "mean", lengths, False)
+            whole = whole & whole.all() & rows.held[rows.asked].all()
+        elif over == "time":
             lengths = np.ones(len(seconds)) if equally else seconds
             factor = seconds / unit if unit and name == "total" else None
             labels = _labels(pd.DatetimeIndex(data.time.values), stage)
