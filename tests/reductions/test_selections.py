@@ -57,6 +57,12 @@ def test_noons_make_whole_months(lake, years):
     assert means == {"2020-01-01": 15 * 24 + 12, "2020-02-01": 45 * 24 + 12}
 
 
+def test_counts_of_noons_add_up(lake, years):
+    noons = years | {"time": 12, "date": "20200101/to/20200131"}
+    counts = [{"time": "count", "above": 0, "period": "day"}, "monthly-total"]
+    assert reduced(lake, noons, counts) == {"2020-01-01": 31}
+
+
 def test_hours_of_the_day_count_equally_and_make_no_total(lake):
     rate = {"paramId": 3059}
     request = load(lake, "hours", [field(hour, rate, hour % 24) for hour in range(72)])

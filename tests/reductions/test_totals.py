@@ -8,7 +8,8 @@ import pytest
 
 import cubelake
 from cubelake.client.read.frames import FrameReader
-from cubelake.protocol.answer import CONTENT_TYPE, Basis
+from cubelake.protocol.answer import Basis
+from cubelake.protocol.tiles import TILES_HEADER
 from cubelake.reductions.planning import plan_reduction
 from tests import gribs
 from tests.frontends.conftest import Http
@@ -97,7 +98,8 @@ def test_an_older_process_gets_only_plans_that_it_would_make_too(shared_cluster,
     def basis_of(reduce):
         with Http(shared_cluster) as http:
             body = {"request": request | {"reduce": reduce}}
-            answer = http.post("/v1/extract", json=body, headers={"Accept": CONTENT_TYPE})
+            answer = http.post("/v1/extract", json=body, headers={TILES_HEADER: "4"})
+        assert answer.ok, answer.text
         reader = FrameReader(io.BytesIO(answer.content))
         frames = [frame for frame, length in reader if reader.read(length) is not None]
         return next(frame for frame in frames if isinstance(frame, Basis))
@@ -109,6 +111,16 @@ def test_an_older_process_gets_only_plans_that_it_would_make_too(shared_cluster,
         msgspec.msgpack.decode(msgspec.msgpack.encode(newer), type=Basis)
     with pytest.raises(cubelake.Unavailable, match="must be upgraded"):
         plan_reduction(Basis(*msgspec.structs.astuple(newer)))
+
+
+def test_a_gap_in_a_running_total_is_named_and_spoils_only_its_own_day(lake):
+    request = load(lake, "holed", [total(0, 0, step) for step in range(6, 73, 6) if step != 36])
+    with pytest.raises(cubelake.Incomplete, match="step=36"):
+        lake.extract(request, reduce="daily-max")
+    [peaks] = lake.extract(request, partial=True, reduce="daily-max").series()
+    assert (peaks.values[::2, 0].tolist(), peaks.whole.tolist()) == ([6, 18], [True, False, True])
+    [sums] = lake.extract(request, partial=True, reduce="daily-sum").series()
+    assert sums.values[:, 0].tolist() == [24, 48, 72]
 
 
 def test_evaporation_may_go_either_way(lake):

@@ -35,6 +35,10 @@ def judge(archive, question):
         and rows.index.isin([archive.first - 1, archive.stop]).any()
     ):
         verdict.excuses.add("incomplete")  # A month that was asked for is stored only in part.
+    *earlier, last = [stage for stage in question.stages if "time" in stage]
+    monthly_anomaly = last["time"] == "anomaly" and earlier[-1]["period"] == "month"
+    if monthly_anomaly and not pd.date_range(*question.days).is_month_start.any():
+        verdict.excuses.add("no baseline")
     taken = rows.index[rows.asked & rows.held]
     if verdict.reasons >= {"senseless"} or not len(taken):
         verdict.excuses |= {"incomplete", "falls"}  # It may find these first.
@@ -272,4 +276,5 @@ def _trend(data, times):
     years = times.to_period("Y")
     passed = (times - years.start_time) / ((years + 1).start_time - years.start_time)
     years = xr.DataArray((times.year - times.year[0] + passed).to_numpy(), dims="time")
-    return (xr.cov(data, years, "time") / years.var(ddof=1)).values
+    slope = xr.cov(data, years, "time") / years.var(ddof=1)
+    return slope.where(data.notnull().all("time")).values

@@ -14,7 +14,7 @@ import xarray as xr
 
 import cubelake
 from cubelake.local import LocalCluster
-from tests.reductions.drawn.archives import draw_archive
+from tests.reductions.drawn.archives import RUNNING, draw_archive
 from tests.reductions.drawn.interfaces import Interfaces
 from tests.reductions.drawn.questions import draw_question
 from tests.reductions.drawn.referee import judge
@@ -22,6 +22,7 @@ from tests.reductions.drawn.referee import judge
 SHAPE = {"sites": ["kestrel", "orca"], "nodes": 3, "gateways": 1}
 SETTINGS = {"threads": 2, "silence": 20, "site_deadline": 60}
 CAUSES = {"senseless": ("means nothing", "has no total"), "falls": ("its packing explains",)}
+CAUSES["no baseline"] = ("must be among the dates",)
 
 
 class Trial:
@@ -63,10 +64,18 @@ class Trial:
         if reason == "incomplete" and verdict.values is not None and "falls" not in verdict.excuses:
             for series in self.lake.extract(self.question.request, partial=True).series():
                 times = verdict.values.get_index("time")
-                at = times.get_indexer(series.times[series.whole])
+                whole = series.whole
+                if self._bridges_gaps():
+                    whole = whole & np.isin(series.times, times[verdict.whole])
+                at = times.get_indexer(series.times[whole])
                 assert (at >= 0).all() and verdict.whole[at].all(), "a period is wrongly whole"
-                self._compare(series, verdict, series.whole, at)
+                self._compare(series, verdict, whole, at)
         return [f"refused: {reason}"]
+
+    def _bridges_gaps(self):
+        """A running total's sum needs no step inside its period, as the referee's does."""
+        first = next(stage["time"] for stage in self.question.stages if "time" in stage)
+        return first in ("sum", "total") and self.archive.kind in RUNNING
 
     def _compare(self, series, verdict, rows, expected_rows):
         values, expected = series.values[rows], verdict.values.values[expected_rows]

@@ -134,7 +134,7 @@ class _Planner:
         )
         self._in_key_order, self._unchanged = cache(in_key_order), cache(_unchanged)
         self._successive: dict[tuple[Times, str], Grouping] = {}
-        self._checked: set[tuple[Times, Meaning]] = set()
+        self._checked: dict[tuple[Times, Meaning], Grouping] = {}
         # Differences of an area's mean are its differences' mean, which is far less to subtract.
         first = self._stage(0)
         self._differences_at = int(first.over == "area" and {*first.statistics} <= {"mean", "sum"})
@@ -232,9 +232,10 @@ class _Planner:
     def _over_period(self, track: InputSeries, at: int) -> Made:
         stage, grouping = self._stage(at), self._by_period(track.times, at)
         is_first, accrual = track.times.utc_offset is None, track.meaning.accrual
-        if is_first and (alike := (track.times, track.meaning)) not in self._checked:
-            self._checked.add(alike)
-            sense.check_lengths(track, stage, grouping)
+        if is_first:
+            if (alike := (track.times, track.meaning)) not in self._checked:
+                self._checked[alike] = sense.comparable(track, stage, grouping, self._basis.lacking)
+            grouping = self._checked[alike]
         factors = dict(grouping.factors)
         if SECONDS in factors and accrual == "per_day":
             factors[SECONDS], self.has_new_factors = factors[SECONDS] / DAY, True
@@ -304,8 +305,9 @@ def _range_asked(basis: Basis, stored: list[InputSeries]) -> periods.Range:
     """Some hours of each day can stand for its mean or its peak, but not for what it adds up to."""
     reduction = basis.reduction
     taken = {name for stage in reduction.stages if joins_steps(stage) for name in stage.statistics}
-    has_totals = any(track.meaning.accrual == "total" for track in stored)
-    hours = () if "total" in taken or ("sum" in taken and has_totals) else reduction.hours
+    accruals = {track.meaning.accrual for track in stored} - {"none"}
+    adds_up = ("total" in taken and accruals) or ("sum" in taken and "total" in accruals)
+    hours = () if adds_up else reduction.hours
     selected = reduction.months, hours, reduction.spans
     return periods.Range(reduction.dates_given, basis.lacking, *selected)
 

@@ -3,6 +3,10 @@
 What the numbers themselves allow is decided in `model/measures.py`.
 """
 
+from dataclasses import replace
+
+import numpy as np
+
 from cubelake.errors import BadRequest
 from cubelake.model.arrays import distinct
 from cubelake.model.measures import duration_words
@@ -17,19 +21,33 @@ def common_length(times: Times) -> str:
     return words.pop() if len(words) == 1 else ""
 
 
-def check_lengths(track: InputSeries, stage: Stage, grouping: Grouping) -> None:
-    """Of the first stage over time, whose inputs may cover stretches of different lengths."""
+def comparable(track: InputSeries, stage: Stage, grouping: Grouping, lacking: bool) -> Grouping:
+    """The first stage's grouping over time. Raises BadRequest if its inputs' lengths spoil it.
+
+    Where fields are `lacking`, a gap in a running total may be why one stretch is longer. Such
+    a period is then not whole, and the refusal or the mark names the fields that are missing.
+    """
     compared = track.times[grouping.takes[(grouping.sizes > 1).repeat(grouping.sizes)]]
-    if compared.are_instants or common_length(compared):
-        return
+    if compared.are_instants or common_length(compared) or not (cause := _spoilt(track, stage)):
+        return grouping
+    if not lacking:
+        raise BadRequest(cause)
+    lengths = (track.times.end - track.times.begin)[grouping.takes]
+    longest = np.maximum.reduceat(lengths, grouping.sizes.cumsum() - grouping.sizes)
+    whole = grouping.times.whole & (longest == lengths.min())
+    return grouping._replace(times=replace(grouping.times, whole=whole))
+
+
+def _spoilt(track: InputSeries, stage: Stage) -> str | None:
     name, asked = track.variable.short_name, set(stage.statistics)
     if track.meaning.accrual == "total" and (wrong := asked - {"sum", "total"}):
-        raise BadRequest(
+        return (
             f"reduce: the totals of {name} cover stretches of different lengths, so their"
             f" {min(wrong)} means nothing. Sum them first, as in daily-sum/monthly-mean"
         )
     if track.meaning.statistic == "mean" and "sum" in asked:
-        raise BadRequest(
+        return (
             f"reduce: the means of {name} cover stretches of different lengths, so their sum"
             " means nothing. Take their mean, or for a rate their total"
         )
+    return None
