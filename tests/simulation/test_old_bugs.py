@@ -30,3 +30,10 @@ def test_it_finds_a_bug_whose_fix_is_taken_out(bug, fault, options, finding):
     status, report = simulate("--bug", bug, "--fault", fault, *PLAIN, *options.split())
     assert status == 1
     assert finding in report
+
+
+def test_with_the_fixes_those_faults_of_machines_break_nothing():
+    faults = ["--fault=clock-jump", "--fault=snapshot-rollback", "--fault=fill-site"]
+    status, report = simulate(*faults, *PLAIN, *FOUR_NODES_ON_THREE_MACHINES.split())
+    assert status == 0, report
+    assert all(f"{fault.removeprefix('--fault=')} at " in report for fault in faults)

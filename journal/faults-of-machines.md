@@ -1,0 +1,54 @@
+# Faults of whole machines
+
+## The problem
+
+Version 0.2 went through over 5,000 simulated seeds, and still had three faults that lost data or space under default settings. One machine's
+wrong clock deleted every field, a restored snapshot lost acknowledged steps, and a full site never got its expired space back.
+The checks could not have found any of them, however many seeds they ran.
+
+| Fault | What the checks assumed |
+| --- | --- |
+| The clock | Each process had a clock of its own, and only one was ever wrong |
+| The snapshot | A restore was a copy, which gives files new inodes. That was also how the lake recognised one |
+| The full site | Something else filled a disk for a few seconds, and then gave the room back |
+| None yet | Timers were short and the clean-up had no brake, so the defaults never met a random fault |
+
+## Choices
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| How does a run say which processes share a machine? | By host and `domain` in the config, as `federation init` does | The lake must learn it from the same place as in a deployment. Loopback has enough addresses |
+| Which layout? | The gateways and two nodes on the first of three machines | It has most of the processes and a minority of the machines. The embedded catalog needs the gateways together anyway |
+| Every seed, or some? | Half share machines | The other half keeps every older fault as it was |
+| How is a snapshot restored? | Old bytes are written in place. The simulator also gives each file its old identity | A real run cannot set a change time, so only unchanged files keep theirs there |
+| How is a site filled? | Its nodes get a `capacity`, and its own fields use it up | That needs no privilege, and freed bytes come back. The simulated disk's room only ever counted down |
+| When? | After the sweep | The workload's own expiries would free whole stripes, and so lend the room whose lack is the fault. The price is that no other site's fault meets a full site |
+| How is space judged under default brakes? | An operator's `cleanup --go-on --free` comes before the census | The census then stays as strict as with short timers. Excusing all that is kept aside would have hidden leaks |
+| How long is a fault held under a `repair_after` of 600 s? | At most about 35 s | Otherwise one fault takes the whole run. So no seed waits out the default |
+
+Of ten seeds, four have short timers, one has no sealing, three have the default brakes and two have every default timer.
+
+## What they find
+
+Each new fault was first run on the servers of 5957533, with only the gateway's start changed.
+Then each fix was taken out again, by `--bug`. `tests/simulation/test_old_bugs.py` keeps those three runs.
+
+| Fault | Run | Before the fix | With the fix taken out |
+| --- | --- | --- | --- |
+| `clock-jump`, shared machines | Seed 3, 30 s | 144 steps expire early, and 376 times the last copy of a live field is gone | Steps expire early |
+| `snapshot-rollback` | Seed 1, 30 s | An acknowledged step is lost, 14 times | The same rule |
+| `fill-site` | Seed 1, 10 s | 72 of 72 expired fields stay on the disks | The site does not recover |
+
+Seeds 1 and 2 draw five nodes a site. There the first machine has no majority of the processes, and a first try at taking out the clock's fix deleted nothing.
+It still refused good tokens and gave wrong expiries, which other rules caught. The test names a seed that draws four nodes.
+
+## Wrong guesses
+
+- The first full site had 8 MiB beyond what its nodes used. On real processes the workload's large fields make large stripes, so the new reserve for sealing took all of that.
+  The site was full before the fault had written anything that could expire, and the run failed. The fault now raises the capacity until the status shows 6 MiB free on each node.
+- With the default `keep_aside`, two expired fields stayed on a full site. A refused try of an upload had left them, and such bytes are rightly kept aside. They are excused only there.
+
+## Runs
+
+Before this entry was written, 37 new seeds of 70 to 100 s kept every promise. Ten of them were kept to faults of machines, clocks, disks and links.
+That is weak evidence: version 0.2 broke a rule in about one longer seed of 400.

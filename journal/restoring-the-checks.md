@@ -1,0 +1,64 @@
+# Restoring the fault checks
+
+An audit of the history from 5a6c5d5 to 5957533 listed 19 places where a fault check had been made weaker. This entry says what became of each.
+"As strict" compares today's check with the one before it was weakened.
+
+| # | Weakened in | What was done | Commit | As strict? |
+| --- | --- | --- | --- | --- |
+| 1 | 46b3864: gateways were warmed | A gateway starts both its ecCodes processes before it opens its port. `warming.py` is gone. [Below](#seed-714) | 8f1151e, 4134d7d | Yes |
+| 2 | d7b5533, abe602f, 18e9af3: any delay of a resend was excused while a third disk hung | Each try is recorded. From 10 s after the hang began, each must be refused within 2 s. `hung-third-disk` causes the case on purpose. [Below](#the-third-disk) | 4134d7d, 590c28d | As the audit asks. The first rule had no excuse at all. Prompt refusals of reads are now excused too (seed 63700) |
+| 3 | 93054c4, 1822907: the slow node's test | A mark carries the seconds that the write took, and the slowest node is left out first. The test has four nodes, the default threshold and its first assertion | a696305 | Yes. It still turns sealing off, to count copies: see row 15 |
+| 4 | 83cf74f: a site rested after five kinds of slip | The sleep is deleted | 4134d7d | Yes |
+| 5 | 53a27d5, 271b3e3: refusals in an outage left the 50% share | A refused write needs an outage of its own site, or a hung or failing disk there. `storage_full` needs a full disk there. Before, any fault in the site would do | 4134d7d | Stricter for each call. Refusals during an outage still do not count against the share, as the audit allows |
+| 6 | f6cd0c1: so did subscribers' refusals, and faults began later | Every refused call needs a fault that can part it from a site that it needed. Faults begin 5 s after the workload again. The first 20 s no longer excuse calling a site unreachable | 4134d7d | As in row 5. A bare HTTP call that the end of the run catches still gets the 20 s of every other call |
+| 7 | 4cdf8e2: any fault anywhere excused a refused `Follow` | The fault must be able to part the entry site from some site, by `may_part` | 4134d7d | Stricter than it ever was |
+| 8 | 7f3f5ae, 271b3e3: simulated sites rested 3 s | 1 s in every seed | 4134d7d | Yes |
+| 9 | ecebaf2: brief steps were not replayed, contradicted or overlapped | All three are back. A step that is saved anew is owed for its new lifetime. In such a stream, receipts and events must agree on each number's day. Other bytes may be saved only for a step that may have expired | 7752110, 8b0bbf7 | Yes, given that an expired key may now be saved again. A brief step is contradicted only on its own grid, and a stream that was renumbered is not extended |
+| 10 | c5ca531, 543dccd, 53843b5: a replaced step could go untold, or come late, near any fault | It may come late only if a fault could part its own site from the subscriber when the later step was heard | 216d216 | **No.** This is the least that the audit asks. The lake still does not wait for a silent site in these two cases, and any fitting reading of the events still passes |
+| 11 | 4b9e1d0: a lone reachable day could be whole or not | It must be whole if its own stream has another step, or if the entry site had 6 calm seconds to hear of one and no fault since. It must not be if no other step had been sent. For `Extend`, the rules already allowed one verdict, which a test now shows | 028023f, 216d216 | **Nearly.** Both verdicts pass where the record cannot tell whether the gateway had the summary |
+| 12 | e1ac473: any `conflict` ended "a step cannot be saved" | Only one for which a rival exists | 4134d7d | Yes |
+| 13 | 929bd8f, db0de0a, fd8c845, c5ca531: narrow exemptions | Nothing, as the audit says | | Unchanged |
+| 14 | 4badc0a: no brake on the clean-up | Half the seeds have the default `cleanup_share`, `keep_aside` and `repair_after`. [How](faults-of-machines.md) | 4134d7d | Yes |
+| 15 | 3f85d0d, 3d419d8, e566f4b, 93054c4: sealing was off in about 20 tests | `tests/cluster/failures/test_sealed_faults.py` has 14 tests on shards, among them the hung disk, lost fields and a node that is given up | 83751d9, c5c56e4 | Yes, for the faults that those cover |
+| 16 | 35b1b81: space was awaited | `seal` waits for replaced stripes, and the test asserts the space at once | 83751d9 | Yes |
+| 17 | 5551ea7: one worker on two cores | Two workers | 32f7e87 | Yes. TWOCORES |
+| 18 | c69417a, 9e64345, 4db2492, c7f81cf, 8f510e6: planted bugs got an easier lake | All 11 bugs against the promises are planted in real processes again, with two gateways and the tests' usual timers. In the simulator they no longer get a 12 s cut or slow heartbeats. One seed in ten never seals | 028023f | Yes, with two remarks. The real runs hold three or four bugs each, and each must be named by its own rule. Three old bugs of copies are still planted with sealing off, which ordinary seeds now draw too |
+| 19 | 57c05d2: an install could take 143 MiB | The limit is 142 again. The wheel has no C sources or debugging symbols, and the map's data is gzipped | 32f7e87, b152af8 | Yes. INSTALL |
+
+One more change came with row 9. The sweep's poll of a stream now asks until a reply is empty, since a reply may end before a step that was saved again.
+It must still hear every step.
+
+## Seed 714
+
+On 66ae98d a write took 18.8 s during a hung disk, of which the hang explained 4.5 s. The guess had been the cold start of a restarted gateway, but no log proved it.
+
+We ran the seed on that commit again, with a line for each call that waited over 0.3 s for an ecCodes process. Real processes do not repeat, so the faults are the same and their timing is not.
+
+SEED714
+
+A gateway had two pools, one to name fields and one to try decoding, and each started its first process at its first call. So one upload could wait for two starts in a row,
+at a gateway that had called itself healthy.
+
+| Option | Verdict |
+| --- | --- |
+| Start them with the gateway, and answer 503 on `/v1/health` meanwhile | Not enough. Clients ask for health only after a gateway has failed them |
+| **Open the clients' port only once both are ready** | Chosen. Clients go to the other gateway meanwhile. The processes start while the catalog loads |
+| One pool for both jobs | Not tried. A long decoding would hold up naming |
+
+It costs a gateway that never takes an upload two idle processes, of 180 and 70 MB resident, and about a second at its start. A process that crashes is replaced at once.
+The test lets no process start once the gateway is healthy, and fails without the fix.
+
+Nodes still start their ecCodes processes at the first large field that a client sends them. In the same run that took up to 12 s. A site has hundreds of nodes, so we left it.
+
+## The third disk
+
+The audit asked the lake to refuse a resend as soon as the disk that it needs is marked. It turned out that it already did. The 15.1 s of seed 10095 were probably the Python client,
+which tries for 20 s and says nothing. With each try recorded, one resend was first refused 9.0 s after the hang began. Its next 31 tries were refused at once,
+and it was saved when the disk came back. So the cure was in the check, which now tells a prompt refusal from a delay.
+
+Two seeds with only `hung-disk` and `empty-two-disks` had 41 such faults, and passed. To be sure of meeting the case, `hung-third-disk` resends a step itself.
+
+## Slow nodes
+
+A write that takes ten times as long as its fastest copy, and over 0.25 s, marks its node for a minute. With two of four nodes marked, too few were left, so the marks were ignored
+and steps stayed on a node that took 8 s. Raising the threshold, as the test did, only moves the problem. Ranking the marks needs no second threshold.
