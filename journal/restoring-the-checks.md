@@ -34,7 +34,13 @@ On 66ae98d a write took 18.8 s during a hung disk, of which the hang explained 4
 
 We ran the seed on that commit again, with a line for each call that waited over 0.3 s for an ecCodes process. Real processes do not repeat, so the faults are the same and their timing is not.
 
-SEED714
+| Cores of a busy machine | Verdict | Calls that found no process ready | Median wait | Longest |
+| --- | --- | --- | --- | --- |
+| Three | Passed | 55 | 3.0 s | 14.3 s |
+| Two | **Failed** by the same rule | 49 | 4.6 s | 17.0 s |
+
+In the second run `lynx-gateway-1` was restarted 11 s before the disk hung, and had passed its health check. Two writes then took 31 s.
+That gateway's first calls waited 15 s for a process to name their fields, and then 9 to 10 s for one to decode them. The hang accounts for no more than the other 7 s.
 
 A gateway had two pools, one to name fields and one to try decoding, and each started its first process at its first call. So one upload could wait for two starts in a row,
 at a gateway that had called itself healthy.
@@ -48,7 +54,7 @@ at a gateway that had called itself healthy.
 It costs a gateway that never takes an upload two idle processes, of 180 and 70 MB resident, and about a second at its start. A process that crashes is replaced at once.
 The test lets no process start once the gateway is healthy, and fails without the fix.
 
-Nodes still start their ecCodes processes at the first large field that a client sends them. In the same run that took up to 12 s. A site has hundreds of nodes, so we left it.
+Nodes still start their ecCodes processes at the first large field that a client sends them. In the first run that took up to 12 s. A site has hundreds of nodes, so we left it.
 
 ## The third disk
 
