@@ -46,7 +46,9 @@ It still refused good tokens and gave wrong expiries, which other rules caught. 
 
 - The first full site had 8 MiB beyond what its nodes used. On real processes the workload's large fields make large stripes, so the new reserve for sealing took all of that.
   The site was full before the fault had written anything that could expire, and the run failed. The fault now raises the capacity until the status shows 6 MiB free on each node.
-- With the default `keep_aside`, two expired fields stayed on a full site. A refused try of an upload had left them, and such bytes are rightly kept aside. They are excused only there.
+- With the default `keep_aside`, two expired fields stayed on a full site. A refused try of an upload had left them, and such bytes are rightly kept aside. In seed 810001 the clean-up's
+  brake held such bytes in place. With default brakes the fault now looks only at shards, where the acknowledged fields are.
+- We thought that a subscriber who names a stream's site needs only that site. In seed 810001 the run had begun at another, for which it rightly waited.
 
 ## Runs
 

@@ -6,7 +6,7 @@ An audit of the history from 5a6c5d5 to 5957533 listed 19 places where a fault c
 | # | Weakened in | What was done | Commit | As strict? |
 | --- | --- | --- | --- | --- |
 | 1 | 46b3864: gateways were warmed | A gateway starts both its ecCodes processes before it opens its port. `warming.py` is gone. [Below](#seed-714) | 8f1151e, 4134d7d | Yes |
-| 2 | d7b5533, abe602f, 18e9af3: any delay of a resend was excused while a third disk hung | Each try is recorded. From 10 s after the hang began, each must be refused within 2 s. `hung-third-disk` causes the case on purpose. [Below](#the-third-disk) | 4134d7d, 590c28d | As the audit asks. The first rule had no excuse at all. Prompt refusals of reads are now excused too (seed 63700) |
+| 2 | d7b5533, abe602f, 18e9af3: any delay of a resend was excused while a third disk hung | Each try is recorded. From 13 s after the hang began, each must be refused within 2 s. `hung-third-disk` causes the case on purpose. [Below](#the-third-disk) | 4134d7d, 590c28d | As the audit asks. The first rule had no excuse at all. Prompt refusals of reads are now excused too (seed 63700) |
 | 3 | 93054c4, 1822907: the slow node's test | A mark carries the seconds that the write took, and the slowest node is left out first. The test has four nodes, the default threshold and its first assertion | a696305 | Yes. It still turns sealing off, to count copies: see row 15 |
 | 4 | 83cf74f: a site rested after five kinds of slip | The sleep is deleted | 4134d7d | Yes |
 | 5 | 53a27d5, 271b3e3: refusals in an outage left the 50% share | A refused write needs an outage of its own site, or a hung or failing disk there. `storage_full` needs a full disk there. Before, any fault in the site would do | 4134d7d | Stricter for each call. Refusals during an outage still do not count against the share, as the audit allows |
@@ -21,9 +21,9 @@ An audit of the history from 5a6c5d5 to 5957533 listed 19 places where a fault c
 | 14 | 4badc0a: no brake on the clean-up | Half the seeds have the default `cleanup_share`, `keep_aside` and `repair_after`. [How](faults-of-machines.md) | 4134d7d | Yes |
 | 15 | 3f85d0d, 3d419d8, e566f4b, 93054c4: sealing was off in about 20 tests | `tests/cluster/failures/test_sealed_faults.py` has 14 tests on shards, among them the hung disk, lost fields and a node that is given up | 83751d9, c5c56e4 | Yes, for the faults that those cover |
 | 16 | 35b1b81: space was awaited | `seal` waits for replaced stripes, and the test asserts the space at once | 83751d9 | Yes |
-| 17 | 5551ea7: one worker on two cores | Two workers | 32f7e87 | Yes. TWOCORES |
+| 17 | 5551ea7: one worker on two cores | Two workers | 32f7e87 | Yes. The promise checks, planted bugs and recovery tests passed side by side on two cores of a busy machine: 22 tests, one run. The whole suite was not run that way |
 | 18 | c69417a, 9e64345, 4db2492, c7f81cf, 8f510e6: planted bugs got an easier lake | All 11 bugs against the promises are planted in real processes again, with two gateways and the tests' usual timers. In the simulator they no longer get a 12 s cut or slow heartbeats. One seed in ten never seals | 028023f | Yes, with two remarks. The real runs hold three or four bugs each, and each must be named by its own rule. Three old bugs of copies are still planted with sealing off, which ordinary seeds now draw too |
-| 19 | 57c05d2: an install could take 143 MiB | The limit is 142 again. The wheel has no C sources or debugging symbols, and the map's data is gzipped | 32f7e87, b152af8 | Yes. INSTALL |
+| 19 | 57c05d2: an install could take 143 MiB | The limit is 142 again. The wheel has no C sources or debugging symbols, and the map's data is gzipped | 32f7e87, b152af8 | Yes. The largest install, on the lowest versions, went from 143.2 to 141.6 MiB |
 
 One more change came with row 9. The sweep's poll of a stream now asks until a reply is empty, since a reply may end before a step that was saved again.
 It must still hear every step.
@@ -61,6 +61,9 @@ Nodes still start their ecCodes processes at the first large field that a client
 The audit asked the lake to refuse a resend as soon as the disk that it needs is marked. It turned out that it already did. The 15.1 s of seed 10095 were probably the Python client,
 which tries for 20 s and says nothing. With each try recorded, one resend was first refused 9.0 s after the hang began. Its next 31 tries were refused at once,
 and it was saved when the disk came back. So the cure was in the check, which now tells a prompt refusal from a delay.
+
+The bound for marking the disk was 10 s at first, taken from the short timers. Under the default ones seed 810066 marked it after 10.5 s, and refused 0.07 s later.
+The bound is now what those timers allow.
 
 Two seeds with only `hung-disk` and `empty-two-disks` had 41 such faults, and passed. To be sure of meeting the case, `hung-third-disk` resends a step itself.
 

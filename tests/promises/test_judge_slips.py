@@ -160,7 +160,7 @@ def test_a_hang_just_after_two_other_disks_were_lost_excuses_only_prompt_refusal
     assert not rules(*third, download(30, [], *unreachable))
     assert rule in rules(hung, download(30, [], *unreachable))
     assert rule in rules(*third, download(30, [], *unreachable, end=33))
-    for refusals in ([], [*range(23, 32)], [21, 24, *range(25, 32)]):
+    for refusals in ([], [*range(26, 32)], [21, 24, *range(27, 32)]):
         assert rule in rules(*third, msgspec.structs.replace(slow, refused_at=refusals))
     for other in (loss([site, "b"], 1), loss(["far", "b", "c"], 1), loss([site, "b", "c"], 21)):
         assert rule in rules(other, hung, slow)

@@ -27,7 +27,8 @@ def had_to_be_refused(history: History, call: Call) -> bool:
     if isinstance(call, Write):
         return _stops_write(history, call, faults)
     outages = [fault for fault in faults if fault.outage]
-    return bool(_needed_in_vain(history, call)) and _parts_it_from_its_sites(history, call, outages)
+    needs_a_site = silent_sites(call) or (isinstance(call, Listen) and call.error == "unavailable")
+    return bool(needs_a_site) and _parts_it_from_its_sites(history, call, outages)
 
 
 def silent_sites(call: Call) -> set[str]:
@@ -47,20 +48,22 @@ def _stops_write(history: History, write: Write, faults: list[Fault]) -> bool:
     )
 
 
-def _needed_in_vain(history: History, call: Call) -> set[str]:
-    """The sites that it is known to have needed."""
-    if isinstance(call, Listen) and call.error == "unavailable":
-        return {history.streams[call.stream].site}
-    return silent_sites(call)
+def _sites_of_run(history: History, stream: int) -> set[str]:
+    run = history.streams[stream].generation, history.streams[stream].realization
+    return {
+        one.site for one in history.streams.values() if (one.generation, one.realization) == run
+    }
 
 
 def _parts_it_from_its_sites(history: History, call: Call, faults: list[Fault]) -> bool:
-    """From each site that it is known to have needed, or else from any."""
+    """From each site that it calls unreachable, or else from any."""
 
     def parted_from(site: str) -> Iterator[bool]:
         entries = [entry] if (entry := getattr(call, "entry", None)) else history.run.sites
         return (fault.may_part(one, site) for fault in faults for one in entries)
 
-    if needed := _needed_in_vain(history, call):
+    if isinstance(call, Listen):  # It waits for every site that holds a part of its run.
+        return any(any(parted_from(site)) for site in _sites_of_run(history, call.stream))
+    if needed := silent_sites(call):
         return all(any(parted_from(site)) for site in needed)
     return any(any(parted_from(site)) for site in history.run.sites)
