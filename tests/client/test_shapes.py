@@ -13,6 +13,7 @@ import shapefile
 import shapely
 
 from cubelake import BadRequest, TooLarge
+from cubelake.client.inputs.features import load_feature
 from cubelake.geometry import parse_feature
 from cubelake.geometry.areas import Outline
 from tests.client.test_features import parsed, sent
@@ -315,3 +316,27 @@ def test_points_keep_their_ids_in_every_kind_of_file(tmp_path, table, names, ids
     for points in map(parsed, [frame, *files]):
         assert points.names == list(map(str, table[names]))
         assert points.ids == (ids and list(map(str, table[ids])))
+
+
+def test_a_shapefile_that_was_edited_in_place_has_only_its_present_shapes(tmp_path):
+    TOWNS.to_file(path := tmp_path / "towns.shp")
+    shapes, index = bytearray(path.read_bytes()), bytearray(path.with_suffix(".shx").read_bytes())
+    index[100:104] = (len(shapes) // 2).to_bytes(4)  # The first town is moved, and saved anew.
+    shapes += shapes[100:112] + np.array([12.0, 50.0], "<f8").tobytes()
+    shapes[24:28] = (len(shapes) // 2).to_bytes(4)
+    path.write_bytes(shapes)
+    path.with_suffix(".shx").write_bytes(index)
+    assert parsed(path).coordinates.tolist() == [[50, 12], [51.76, 19.46]]
+    table = bytearray(path.with_suffix(".dbf").read_bytes())
+    table[int.from_bytes(table[8:10], "little")] = ord("*")
+    path.with_suffix(".dbf").write_bytes(table)
+    assert geopandas.read_file(path).city.tolist() == parsed(path).names == ["Łódź"]
+    assert parsed(path).coordinates.tolist() == [[51.76, 19.46]]
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "cp1252"])
+def test_a_shapefiles_titles_are_in_its_encoding(tmp_path, encoding):
+    basins = geopandas.GeoDataFrame({"Gewässer": ["Rhône"]}, geometry=[shapely.box(4, 43, 8, 47)])
+    basins.set_crs(4326).to_file(tmp_path / "basins.shp", encoding=encoding)
+    [basin] = load_feature(tmp_path / "basins.shp", ["Gewässer"])["features"]
+    assert basin["properties"] == {"Gewässer": "Rhône"}

@@ -85,4 +85,4 @@ def test_models_on_different_grids_share_stations_and_regions(lake, tmp_path):
     assert means.dims == ("time", "model") and means.notnull().all()
     assert means.time[0] == np.datetime64(DAYS[0])
     both = lake.extract(MODELS | BOX | {"grid": "4/4"}).to_xarray()["2t"]
-    assert both.dims == ("model", "time", "latitude", "longitude") and both.notnull().all()
+    assert both.dims == ("time", "model", "latitude", "longitude") and both.notnull().all()

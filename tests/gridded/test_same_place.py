@@ -273,3 +273,57 @@ def test_a_map_fills_its_area_and_has_coasts(lake, tmp_path):
         request("reduced", area="global"), reduce={"time": "count", "period": "all", "above": 290}
     )
     assert warm.plot(tmp_path / "a.svg").read_text().count(warm.series()[0].reduced.words) == 1
+
+
+@pytest.mark.parametrize("name", ["healpix", "lambert"])
+@pytest.mark.parametrize("cut", [None, EUROPE, {"type": "position", "points": [[49, -1], [50, 3]]}])
+def test_a_views_longitudes_can_be_replaced(lake, name, cut):
+    view = lake.open_dataset(request(name), feature=cut)
+    turned = view.assign_coords(longitude=(view.longitude + 180) % 360 - 180)
+    assert turned.longitude.min() < 0 and turned["2t"].variable.equals(view["2t"].variable)
+    assert "latitude" not in view["2t"].drop_vars("latitude").coords
+
+
+def test_a_failed_selection_has_no_say_in_the_next(lake):
+    view = lake.open_dataset(request("healpix"))["2t"]
+    with pytest.raises(KeyError) as kept_alive:
+        view.sel(longitude=slice(0, 10), time="1966-10-14")
+    band = view.sel(latitude=slice(40, 50))
+    assert kept_alive.tb and band.longitude.max() > 350
+
+
+def test_interp_refuses_longitudes_that_it_would_have_to_take_round(lake):
+    view = lake.open_dataset(request("regular"))["2t"].isel(time=0)
+    for own in (view, view + 0, pickle.loads(pickle.dumps(view)), view[20:30, 130:150]):
+        with pytest.raises(BadRequest, match=r"does not go round.*slice\(-79, -69\)"):
+            own.interp(latitude=40.7, longitude=-74)
+    with pytest.raises(BadRequest, match="does not go round"):
+        view.interp(latitude=51.5, longitude=359.9)
+    around = view.sel(longitude=slice(-79, -69))
+    assert around.interp(latitude=40.7, longitude=-74) == pytest.approx(smooth(40.7, -74), abs=0.02)
+    assert around.interp(latitude=40.7, longitude=10).isnull()  # as outside any Dataset
+
+
+def test_a_client_that_cannot_read_points_off_the_grid_is_refused_them(lake, assets, monkeypatch):
+    monkeypatch.setattr("cubelake.client.net.exchange.STRAYS_HEADER", "Unknown")
+    with pytest.raises(BadRequest, match=r"outside a regional grid.*Sydney.* upgrade"):
+        lake.extract(request("lambert"), partial=True, feature=assets)
+
+
+def test_a_reanalysis_whose_runs_overlap_keeps_its_time_axis_in_a_view(lake):
+    era = {"class": "ea", "expver": "0042", "dataDate": 20200101}
+    fields = [
+        gribs.message(era | {"type": "an", "paramId": 167, "dataTime": 100 * hour})
+        for hour in range(0, 24, 3)
+    ]
+    for hour in (6, 18):
+        for end in range(0, 13, 3):
+            keys = era | {"paramId": 228228, "dataTime": 100 * hour, "stepRange": f"0-{end}"}
+            fields.append(gribs.message(keys, values=np.full(496, float(hour * end))))
+    lake.ingest(fields)
+    view = lake.open_dataset({"class": "ea", "expver": "0042"})
+    point = view.sel(latitude=48.86, longitude=2.35, method="nearest")
+    assert point["2t"].resample(time="1D").count().sum("step").values.tolist() == [8, 0]
+    evening = point.tp.sel(time="2020-01-01T18").dropna("step")
+    assert evening.values.tolist() == [0, 72]
+    assert evening.reference_time.dt.hour.values.tolist() == [18, 6]

@@ -1,5 +1,6 @@
 """How a client tells the gateways which encodings of tiles it reads."""
 
 TILES_HEADER = "Cubelake-Tiles"  # its newest
+STRAYS_HEADER = "Cubelake-Strays"  # It reads the columns of points that are off a grid.
 FIRST_TILES = 3  # Every client reads those up to this.
 NEWEST_TILES = 4

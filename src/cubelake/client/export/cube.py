@@ -30,9 +30,14 @@ class KeyAxis:
 
 
 class TimeAxes:
-    """One axis of valid times, or for several runs with several steps, one for each."""
+    """One axis of valid times, or for several runs with several steps, one for each.
 
-    def __init__(self, series: list[Series], runs_apart: bool, by_valid_time: bool) -> None:
+    With `keeps_time`, a reanalysis whose runs overlap has valid times and steps.
+    """
+
+    def __init__(
+        self, series: list[Series], runs_apart: bool, by_valid_time: bool, keeps_time: bool = False
+    ) -> None:
         self.forecast = is_forecast(series)
         bases = np.concatenate([each.forecast.base for each in series])
         leads = np.concatenate([each.forecast.lead for each in series])
@@ -42,28 +47,42 @@ class TimeAxes:
         one_run_a_time = bool((bases[first][position] == bases).all())
         in_line = one_run_a_time and len(self._times) == len(self.bases)
         variables = [] if runs_apart or in_line else by_quantity(series)
-        by_valid_time = by_valid_time or _has_analyses_between_runs(variables)
-        if by_valid_time and variables and all(map(_runs_share_no_time, variables)):
+        is_reanalysis = _has_analyses_between_runs(variables)
+        if (
+            (by_valid_time or is_reanalysis)
+            and variables
+            and all(map(_runs_share_no_time, variables))
+        ):
             in_line, self.forecast = True, self.forecast and one_run_a_time
         self._square = len(self.bases) > 1 and len(self.leads) > 1 and (runs_apart or not in_line)
-        self.dimensions = ("reference_time", "step") if self._square else ("time",)
-        self.shape = (len(self.bases), len(self.leads)) if self._square else (len(self._times),)
+        self._of_runs = self._square and not (keeps_time and is_reanalysis)
+        self.dimensions: tuple[str, ...] = ("time",)
+        self.shape: tuple[int, ...] = (len(self._times),)
+        self.starts, self.steps = bases[first], leads[first]  # along their dimensions
+        if self._of_runs:
+            self.dimensions, self.starts = ("reference_time", "step"), self.bases
+        elif self._square:
+            self.dimensions = ("time", "step")
+            self.starts = np.subtract.outer(self._times, self.leads)
+        if self._square:
+            self.shape, self.steps = (len(self.starts), len(self.leads)), self.leads
         self.size = math.prod(self.shape)
-        self.starts = self.bases if self._square else bases[first]  # along their dimension
-        self.steps = self.leads if self._square else leads[first]
 
     @property
     def valid(self) -> NDArray[np.datetime64]:
-        seconds = np.add.outer(self.bases, self.leads) if self._square else self._times
+        seconds = np.add.outer(self.bases, self.leads) if self._of_runs else self._times
         return seconds.astype("datetime64[s]")
 
     def positions(self, series: Series) -> Ints:
         """In the flattened axes."""
         own = series.forecast
+        if self._of_runs:
+            rows = np.searchsorted(self.bases, own.base)
+        else:
+            rows = np.searchsorted(self._times, own.base + own.lead)
         if not self._square:
-            return np.searchsorted(self._times, own.base + own.lead)
-        runs = np.searchsorted(self.bases, own.base)
-        return runs * len(self.leads) + np.searchsorted(self.leads, own.lead)
+            return rows
+        return rows * len(self.leads) + np.searchsorted(self.leads, own.lead)
 
 
 class CellAxis:
@@ -96,6 +115,7 @@ class Cube:
         runs_apart: bool = False,
         by_valid_time: bool = False,
         shared: bool = False,
+        keeps_time: bool = False,
     ) -> None:
         """With `runs_apart`, the time axes always hold every step of every run.
 
@@ -103,7 +123,7 @@ class Cube:
         With `shared`, every grid's columns are the same points, regions or interpolated cells.
         """
         self.time, self.cells = (
-            TimeAxes(series, runs_apart, by_valid_time),
+            TimeAxes(series, runs_apart, by_valid_time, keeps_time),
             CellAxis(series, shared),
         )
         self.variables = by_quantity(series)

@@ -49,11 +49,11 @@ def to_dataset(
     return labelled(result, cube, places, fill)
 
 
-def cube_of(result: Extraction) -> Cube:
+def cube_of(result: Extraction, for_a_view: bool = False) -> Cube:
     series = result.series()
     at_points = result.feature is not None and is_points(result.feature)
     shared = at_points or bool(series[0].region or series[0].interpolation)
-    return Cube(series, by_valid_time=result.by_valid_time, shared=shared)
+    return Cube(series, by_valid_time=result.by_valid_time, shared=shared, keeps_time=for_a_view)
 
 
 def labelled(result: Extraction, cube: Cube, places: Places, fill: Filler) -> xr.Dataset:
@@ -296,16 +296,17 @@ def _typed(labels: list[str]) -> NDArray:
 
 def _time_coordinates(cube: Cube) -> Coordinates:
     time = cube.time
+    along_time = ("time",) if "time" in time.dimensions else time.dimensions
     coordinates: Coordinates = {
-        "time": (time.dimensions, time.valid, {"standard_name": "time"} | A_TIME)
+        "time": (along_time, time.valid, {"standard_name": "time"} | A_TIME)
     }
     if time.forecast:
         for name, seconds, dtype, standard_name, more in (
             ("reference_time", time.starts, "datetime64[s]", "forecast_reference_time", A_TIME),
             ("step", time.steps, "timedelta64[s]", "forecast_period", {}),
         ):
-            along = name if name in time.dimensions else "time"
+            along = name if name in time.dimensions else time.dimensions
             values = seconds.astype(dtype)
-            placed = (along, values) if len(distinct(values)) > 1 else ((), values[0])
+            placed = (along, values) if len(distinct(values.ravel())) > 1 else ((), values[0])
             coordinates[name] = (*placed, {"standard_name": standard_name} | more)
     return coordinates

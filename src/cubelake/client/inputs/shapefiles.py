@@ -16,6 +16,8 @@ from cubelake.client.inputs.layers import Layer
 from cubelake.errors import BadRequest
 
 _MAGIC = (9994).to_bytes(4)
+_HEADER_BYTES = 100
+_DELETED = b"*"
 _LANGUAGE_DRIVER_AT = 29  # the byte of a .dbf that names its code page
 _LANGUAGE_DRIVERS = {
     437: "01 09 0b 0d 0f 11 15 18 19 1b",
@@ -87,15 +89,20 @@ def _read(part: Part, path: Path) -> Layer:
     # The header counts 16-bit words. pyshp would only warn, and read a basin without its end.
     if content[:4] != _MAGIC or 2 * int.from_bytes(content[24:28]) > len(content):
         raise BadRequest(f"{path} is cut short, or is no shapefile")
-    shapes = shapefile.Reader(shp=io.BytesIO(content)).shapes()
+    table, page = part(".dbf") or b"", part(".cpg") or b""
+    shapes = _live_shapes(content, part(".shx"), table)
     geometries = [shape.__geo_interface__ if len(shape.points) else None for shape in shapes]
     system = (part(".prj") or b"").decode("utf-8-sig", "replace").strip() or None
-    table, page = part(".dbf") or b"", part(".cpg") or b""
 
     def reader(encoding: str, errors: str) -> shapefile.Reader:
         return shapefile.Reader(dbf=io.BytesIO(table), encoding=encoding, encodingErrors=errors)
 
-    titles = [field[0] for field in reader("ascii", "replace").fields[1:]] if table else []
+    def titles_in(encoding: str) -> list[str]:
+        return [field[0] for field in reader(encoding, "surrogateescape").fields[1:]]
+
+    titles = titles_in("ascii") if table else []
+    if not "".join(titles).isascii():
+        titles = titles_in(_encoding(page, table[_LANGUAGE_DRIVER_AT], path))
 
     def column(title: str) -> list[Any]:
         encoding = _encoding(page, table[_LANGUAGE_DRIVER_AT], path)
@@ -107,6 +114,21 @@ def _read(part: Part, path: Path) -> Layer:
         return [_whole(value, encoding, path) for value in values]
 
     return Layer(geometries, system, titles, column)
+
+
+def _live_shapes(content: bytes, index: bytes | None, table: bytes) -> list[Any]:
+    """An editor leaves old shapes in the file: the .shx passes them by, or the .dbf marks them."""
+    if index:  # pyshp wants the records in order, and end to end.
+        words = struct.iter_unpack(">II", index[_HEADER_BYTES:])
+        body = b"".join(content[2 * start : 2 * (start + size) + 8] for start, size in words)
+        length = ((_HEADER_BYTES + len(body)) // 2).to_bytes(4)
+        content = content[:24] + length + content[28:_HEADER_BYTES] + body
+    shapes = shapefile.Reader(shp=io.BytesIO(content)).shapes()
+    if not table:
+        return shapes
+    first, size = struct.unpack_from("<HH", table, 8)  # where its records begin, and their size
+    marks = table[first::size]
+    return [shape for row, shape in enumerate(shapes) if marks[row : row + 1] != _DELETED]
 
 
 def _encoding(page: bytes, language_driver: int, path: Path) -> str:

@@ -4,19 +4,19 @@ xarray's own index takes a longitude for a plain number, so that the nearest to 
 0 to 358 is 0. It also finds a nearest row or column for a place that is far outside the view.
 """
 
-import threading
-import weakref
 from collections.abc import Hashable, Mapping
-from functools import cached_property
 from typing import Any, Self
 
 import numpy as np
+import pandas as pd
 import xarray as xr
 from xarray.core.indexing import IndexSelResult
 from xarray.indexes import PandasIndex
 
 from cubelake.client.export.places import EAST
 from cubelake.client.lazy.ground import OutsideView
+from cubelake.client.lazy.pairing import Half
+from cubelake.errors import BadRequest
 from cubelake.geometry.patches import SAME_PLACE
 from cubelake.geometry.selection import grids
 from cubelake.geometry.sphere import tidy
@@ -24,7 +24,6 @@ from cubelake.model.arrays import Floats, Ints
 from cubelake.model.field import GridSpec
 
 _SINGLE_PRECISION = 3e-5  # degrees
-_selecting = threading.local()
 
 
 class _AlignsAsPandasIndex(type):
@@ -63,6 +62,13 @@ class AxisIndex(PandasIndex, metaclass=_AlignsAsPandasIndex):
         made.spec, made.is_longitude = self.spec, self.is_longitude
         return made
 
+    def create_variables(self, variables: Mapping[Any, xr.Variable] | None = None) -> Any:
+        made = super().create_variables(variables)
+        if self.is_longitude:
+            for own in made.values():
+                own._data.array = _Longitudes._simple_new(self.index.values, self.index.name)
+        return made
+
     def sel(
         self, labels: dict[Any, Any], method: str | None = None, tolerance: Any = None
     ) -> IndexSelResult:
@@ -78,7 +84,7 @@ class AxisIndex(PandasIndex, metaclass=_AlignsAsPandasIndex):
         if method not in (None, "nearest"):
             return super().sel({name: _like(label, self._turned(asked))}, method, tolerance)
         if method == "nearest" and tolerance is None:
-            return _Columns(self, name, label) if self.is_longitude else _Rows(self, name, label)
+            return Half(self, label, _nearest)
         slack = tolerance or _SINGLE_PRECISION * (asked.dtype == np.float32)
         return IndexSelResult(self.indexers(name, label, _degrees(label), slack))
 
@@ -143,35 +149,45 @@ class AxisIndex(PandasIndex, metaclass=_AlignsAsPandasIndex):
         return result
 
 
-class _Columns(IndexSelResult):
-    """The columns of some longitudes. It lives only until its call of `sel` returns."""
+class _Longitudes(pd.Index):
+    """xarray's `interp` does not go round, and would give NaN for -74 on a grid from 0 to 358.
 
-    def __init__(self, index: AxisIndex, name: Hashable, label: Any) -> None:
-        super().__init__(index.indexers(name, label, index.centres(None, _degrees(label))))
-        self.label = label
-        _selecting.columns = weakref.ref(self)
-
-
-class _Rows(IndexSelResult):
-    """The rows of some latitudes, which are worked out when xarray has asked all its indexes.
-
-    On a sphere, which of two rows is nearer depends on the longitude too. xarray gives an index
-    only its own label, so the longitudes are taken from the _Columns of the same call.
+    It asks no index, but it does ask the coordinate for the columns nearest to its least and its
+    greatest longitude. That is where such a call is refused.
     """
 
-    def __init__(self, index: AxisIndex, name: Hashable, label: Any) -> None:
-        super().__init__({})
-        del self.dim_indexers
-        self._index, self._name, self._label = index, name, label
+    def get_indexer(self, target: Any, method: Any = None, *more: Any, **options: Any) -> Any:
+        if method == "nearest" and len(self) > 1 and len(target):
+            _refuse_going_round(np.sort(self.values), np.min(target), np.max(target))
+        return pd.Index(self.values).get_indexer(target, method, *more, **options)
 
-    @cached_property
-    def dim_indexers(self) -> dict:  # type: ignore[override]
-        columns = _selecting.columns() if hasattr(_selecting, "columns") else None
-        longitude = None
-        if columns and _are_pairs(self._label, columns.label):
-            longitude = _degrees(columns.label)
-        centres = self._index.centres(_degrees(self._label), longitude)
-        return self._index.indexers(self._name, self._label, centres)
+
+def _refuse_going_round(held: Floats, least: float, greatest: float) -> None:
+    """Raises if some longitudes lie among those `held` only when taken round the globe."""
+    west, east = held[0], held[-1]
+    is_closed = west + 360 - east <= np.diff(held).max() + SAME_PLACE
+    if is_closed:
+        goes_round = least < west or greatest > east
+    else:
+        goes_round = any(least + turn <= east and greatest + turn >= west for turn in (-360, 360))
+    if goes_round:
+        raise BadRequest(
+            f"xarray's `interp` does not go round the globe: the view's longitudes run from"
+            f" {west:g} to {east:g}, and it was asked for {least:g} to {greatest:g}. First select"
+            f" around them, as with sel(longitude=slice({least - 5:g}, {greatest + 5:g})), or open"
+            ' the view with a `grid`, or with points and interpolation="linear"'
+        )
+
+
+def _nearest(half: Half) -> dict:
+    """On a sphere, which of two rows is nearer depends on the longitude too."""
+    index, degrees, other = half.index, _degrees(half.label), half.other
+    if index.is_longitude:
+        centres = index.centres(None, degrees)
+    else:
+        is_paired = other and _are_pairs(half.label, other.label)
+        centres = index.centres(degrees, _degrees(other.label) if other and is_paired else None)
+    return index.indexers(index.index.name, half.label, centres)
 
 
 def _are_pairs(latitude: Any, longitude: Any) -> bool:

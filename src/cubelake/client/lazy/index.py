@@ -7,6 +7,7 @@ listed in an error, since the nearest cell that the view does have may be anywhe
 import math
 from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -15,6 +16,7 @@ import xarray as xr
 from xarray.core.indexing import IndexSelResult
 
 from cubelake.client.lazy.ground import HorizontalAxes, OutsideView
+from cubelake.client.lazy.pairing import Half
 from cubelake.geometry.patches import nearest_within, positions_in
 from cubelake.model.arrays import Floats, Ints
 
@@ -23,36 +25,37 @@ _USAGE = 'give both latitude and longitude with method="nearest", or, along `cel
 
 @dataclass(frozen=True, eq=False, repr=False)
 class CellIndex(xr.Index):
-    """It follows selections of cells, so a view can be narrowed step by step."""
+    """Of the latitudes or of the longitudes, which have one each.
+
+    It follows selections of cells, so a view can be narrowed step by step.
+    """
 
     ground: HorizontalAxes
-    coordinates: dict[Hashable, xr.Variable]  # the latitudes, then the longitudes
+    name: Hashable
+    coordinate: xr.Variable
+    is_longitude: bool
     taken: tuple[Ints | None, ...]  # what is left of each of the ground's axes; None for all
 
     @classmethod
     def from_variables(
         cls, variables: Mapping[Any, xr.Variable], *, options: Mapping[str, Any]
     ) -> "CellIndex":
-        return cls(options["ground"], dict(variables), (None,) * len(options["ground"].shape))
-
-    @property
-    def _latitude(self) -> xr.Variable:
-        return next(iter(self.coordinates.values()))
+        [(name, coordinate)], ground = variables.items(), options["ground"]
+        return cls(ground, name, coordinate, name == "longitude", (None,) * len(ground.shape))
 
     def create_variables(self, variables: Mapping[Any, xr.Variable] | None = None) -> Any:
-        made = {name: own.copy(deep=False) for name, own in self.coordinates.items()}
-        for name, given in (variables or {}).items():
-            made[name].attrs, made[name].encoding = dict(given.attrs), dict(given.encoding)
-        return made
+        made = self.coordinate.copy(deep=False)
+        if given := [*(variables or {}).values()]:
+            made.attrs, made.encoding = dict(given[0].attrs), dict(given[0].encoding)
+        return {self.name: made}
 
     def _copy(self, deep: bool = True, memo: object = None) -> "CellIndex":
         return replace(self)  # Nothing in it ever changes.
 
     def rename(self, name_dict: Mapping[Any, Any], dims_dict: Mapping[Any, Any]) -> "CellIndex":
-        renamed = {name_dict.get(name, name): own for name, own in self.create_variables().items()}
-        for own in renamed.values():
-            own.dims = tuple(dims_dict.get(name, name) for name in own.dims)
-        return replace(self, coordinates=renamed)
+        renamed = self.coordinate.copy(deep=False)
+        renamed.dims = tuple(dims_dict.get(name, name) for name in renamed.dims)
+        return replace(self, name=name_dict.get(self.name, self.name), coordinate=renamed)
 
     def isel(self, indexers: Mapping[Any, Any]) -> "CellIndex | None":
         """None once a dimension is dropped or replaced, as it is by a selection of points."""
@@ -61,10 +64,9 @@ class CellIndex(xr.Index):
             is_list = np.ndim(chosen) == 1 and getattr(chosen, "dims", (name,)) == (name,)
             if not (is_list or isinstance(chosen, slice)):
                 return None
-            axis = self._latitude.dims.index(name)
+            axis = self.coordinate.dims.index(name)
             taken[axis] = self._positions(axis)[np.asarray(chosen) if is_list else chosen]
-        coordinates = {name: own.isel(indexers) for name, own in self.coordinates.items()}
-        return CellIndex(self.ground, coordinates, tuple(taken))
+        return replace(self, coordinate=self.coordinate.isel(indexers), taken=tuple(taken))
 
     @classmethod
     def concat(
@@ -76,53 +78,63 @@ class CellIndex(xr.Index):
         first = indexes[0]
         if any(own.ground.name != first.ground.name for own in indexes):
             raise ValueError("call drop_indexes(['latitude', 'longitude']) on views that differ")
-        axis, taken = first._latitude.dims.index(dim), list(first.taken)
+        axis, taken = first.coordinate.dims.index(dim), list(first.taken)
         joined = [xr.Variable(dim, own._positions(axis)) for own in indexes]
         taken[axis] = xr.Variable.concat(joined, dim, positions).values
-        coordinates = {
-            name: xr.Variable.concat([own.coordinates[name] for own in indexes], dim, positions)
-            for name in first.coordinates
-        }
-        return cls(first.ground, coordinates, tuple(taken))
+        coordinate = xr.Variable.concat([own.coordinate for own in indexes], dim, positions)
+        return replace(first, coordinate=coordinate, taken=tuple(taken))
 
     def equals(self, other: xr.Index, *, exclude: object = None) -> bool:
         if not isinstance(other, CellIndex):
             return False
-        if exclude and set(self._latitude.dims) & set(exclude):  # type: ignore[call-overload]
+        if exclude and set(self.coordinate.dims) & set(exclude):  # type: ignore[call-overload]
             return other.ground.name == self.ground.name
         if other.ground.name == self.ground.name and all(
             ours is theirs or np.array_equal(self._positions(axis), other._positions(axis))
             for axis, (ours, theirs) in enumerate(zip(self.taken, other.taken, strict=True))
         ):
             return True
-        return all(map(xr.Variable.equals, self.coordinates.values(), other.coordinates.values()))
+        return self.coordinate.equals(other.coordinate)
 
     def to_pandas_index(self) -> pd.Index:
         """Libraries such as xclim look through `indexes`, which fails if one has none."""
-        return pd.RangeIndex(math.prod(self._latitude.shape))
+        return pd.RangeIndex(math.prod(self.coordinate.shape))
 
     def sel(
         self, labels: dict[Any, Any], method: str | None = None, tolerance: float | None = None
     ) -> IndexSelResult:
-        north, east = (labels.get(name, slice(None)) for name in self.coordinates)
-        slices, dimensions = isinstance(north, slice) + isinstance(east, slice), self._latitude.dims
+        select = partial(self._select, method=method, tolerance=tolerance)
+        return Half(self, labels[self.name], select)
+
+    def _select(self, half: Half, method: str | None, tolerance: float | None) -> dict:
+        """If both coordinates are given, the latitudes answer for both."""
+        if self.is_longitude and half.other:
+            return {}
+        rest = half.other.label if half.other else slice(None)
+        north, east = (rest, half.label) if self.is_longitude else (half.label, rest)
+        slices, dimensions = (
+            isinstance(north, slice) + isinstance(east, slice),
+            self.coordinate.dims,
+        )
         if slices == 2 and len(dimensions) == 1:
-            return IndexSelResult({dimensions[0]: self._inside(north, east)})
-        if slices or method != "nearest":
+            return {dimensions[0]: self._inside(north, east)}
+        if slices or not half.other or method != "nearest":
             raise ValueError(_USAGE)
         north, east = xr.broadcast(*map(_labelled, (north, east)))
         latitude, longitude = (own.values.ravel().astype(float) for own in (north, east))
-        places = self._find(latitude, longitude, tolerance)
-        found = np.unravel_index(places.reshape(north.shape), self._latitude.shape)
+        places = self._find(half.other.index, latitude, longitude, tolerance)
+        found = np.unravel_index(places.reshape(north.shape), self.coordinate.shape)
         indexers = [north.copy(data=own) if north.ndim else int(own) for own in found]
-        return IndexSelResult(dict(zip(dimensions, indexers, strict=True)))
+        return dict(zip(dimensions, indexers, strict=True))
 
-    def _find(self, latitude: Floats, longitude: Floats, tolerance: float | None) -> Ints:
+    def _find(
+        self, longitudes: "CellIndex", latitude: Floats, longitude: Floats, tolerance: float | None
+    ) -> Ints:
         """Each point's place along the flattened axes. Raises OutsideView if one has none."""
         places = np.full(len(latitude), -1)
         real = (np.abs(latitude) <= 90) & np.isfinite(longitude)
         if tolerance is not None:
-            north, east = (own.values.ravel() for own in self.coordinates.values())
+            north, east = (own.coordinate.values.ravel() for own in (self, longitudes))
             places[real] = nearest_within((north, east), latitude[real], longitude[real], tolerance)
         elif real.any():
             places[real] = self._among_taken(self.ground.nearest(latitude[real], longitude[real]))
@@ -139,7 +151,7 @@ class CellIndex(xr.Index):
         held = (places >= 0) & (np.min(along, axis=0) >= 0)
         found = np.full(len(places), -1)
         if held.any():
-            found[held] = np.ravel_multi_index([own[held] for own in along], self._latitude.shape)
+            found[held] = np.ravel_multi_index([own[held] for own in along], self.coordinate.shape)
         return found
 
     def _positions(self, axis: int) -> Ints:

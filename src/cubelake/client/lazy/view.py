@@ -72,7 +72,7 @@ class LazyView:
         ground: HorizontalAxes
         if spec and not self._cut and not needs_coordinates(spec):
             result, ground = self._result(listed), Whole(spec)
-            cube, places = cube_of(result), ground.places()
+            cube, places = cube_of(result, for_a_view=True), ground.places()
         else:
             cut = self._cut or {"area": "global"}
             cells = {name: self._probe(each, cut) for name, each in grids.items()}
@@ -82,7 +82,7 @@ class LazyView:
                 for p in fragments
             )
             result = self._result(merge(placed))
-            cube = cube_of(result)
+            cube = cube_of(result, for_a_view=True)
             if len(cube.cells.parts) > 1:
                 raise _several(grids)
             places = places_of(result, cube.cells)
@@ -163,7 +163,9 @@ def _tiles(places: Places) -> dict[str, int]:
 
 def _indexed(dataset: xr.Dataset, places: Places, ground: HorizontalAxes) -> xr.Dataset:
     if "latitude" not in places.sizes:
-        return dataset.set_xindex(["latitude", "longitude"], CellIndex, ground=ground)
+        for name in ("latitude", "longitude"):
+            dataset = dataset.set_xindex(name, CellIndex, ground=ground)
+        return dataset
     for name in places.sizes:
         dataset = dataset.drop_indexes(name).set_xindex(name, AxisIndex, spec=ground.spec)
     return dataset

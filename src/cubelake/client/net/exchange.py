@@ -10,7 +10,7 @@ import msgspec
 from cubelake.client.net.connection import NETWORK_ERRORS, Endpoint
 from cubelake.errors import CubelakeError, Overloaded, Problem, Unauthorized, Unavailable
 from cubelake.model.arrays import Buffer
-from cubelake.protocol.tiles import NEWEST_TILES, TILES_HEADER
+from cubelake.protocol.tiles import NEWEST_TILES, STRAYS_HEADER, TILES_HEADER
 
 T = TypeVar("T")
 JOIN_BELOW = 1 << 18  # copying a chunk this small is cheaper than two more system calls
@@ -39,7 +39,7 @@ class Exchange:
             raise self._lost(error) from error
         http = self._connection.http
         http.putrequest(method, endpoint.prefix + target)
-        for name, value in {**headers, TILES_HEADER: str(NEWEST_TILES)}.items():
+        for name, value in {**headers, TILES_HEADER: str(NEWEST_TILES), STRAYS_HEADER: "1"}.items():
             http.putheader(name, value)
         if body is None:
             http.putheader("Transfer-Encoding", "chunked")

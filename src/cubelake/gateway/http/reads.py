@@ -7,7 +7,7 @@ import re
 import msgspec
 from aiohttp import web
 
-from cubelake.errors import BadRequest, CubelakeError, Unavailable
+from cubelake.errors import BadRequest, CubelakeError, Missing, Unavailable
 from cubelake.gateway.coordinator.answer import Answer
 from cubelake.gateway.coordinator.reduced_answer import ReducedAnswer
 from cubelake.gateway.coordinator.site_stream import SiteOrder
@@ -25,7 +25,7 @@ from cubelake.gateway.http.outlet import ResponseOutlet
 from cubelake.gateway.reading.calls import Want
 from cubelake.protocol.answer import CONTENT_TYPE, End, Failure, frame_head
 from cubelake.protocol.api import Query
-from cubelake.protocol.tiles import FIRST_TILES, NEWEST_TILES, TILES_HEADER
+from cubelake.protocol.tiles import FIRST_TILES, NEWEST_TILES, STRAYS_HEADER, TILES_HEADER
 from cubelake.query import parse_request
 from cubelake.security.tokens import Identity
 from cubelake.transport import LongLink
@@ -106,6 +106,15 @@ async def _read_order(request: web.Request, reader: Identity, want: Want) -> Sit
     return SiteOrder(parsed, want, reader.subject, partial, reader.sees, tiles, whole=whole)
 
 
+def _refuse_strays(missing: list[Missing]) -> None:
+    if strays := [entry for entry in missing if "point" in entry.key]:
+        raise BadRequest(
+            f"{len(strays):,} of the points are outside a regional grid, the first being"
+            f" {strays[0]}. This client is too old to read an answer with such points: upgrade it"
+            " with pip, or leave them out. Other programs can ask for format=json, csv or netcdf"
+        )
+
+
 def _newest_tiles(request: web.Request) -> int:
     try:
         return min(max(int(request.headers[TILES_HEADER]), FIRST_TILES), NEWEST_TILES)
@@ -133,6 +142,8 @@ async def _answer(request: web.Request, want: Want) -> web.StreamResponse:
         async with asyncio.timeout(request.app[GATEWAY].settings.request_deadline):
             answer = await _open_answer(request, want)
             try:
+                if want == "values" and STRAYS_HEADER not in request.headers:
+                    _refuse_strays(answer.cost().missing)
                 if (frames := answer.whole()) is not None:  # in one write with its headers
                     body = b"".join([*frames, _last_frame(answer.end())])
                     response = web.Response(body=body, headers=FRAMES)
