@@ -140,6 +140,16 @@ def test_a_withdrawal_breaks_the_bar_and_its_reason_is_shown(page, cluster):
     expect(page.locator("#notice")).to_contain_text("Not found: there is no simulation named")
 
 
+def test_dates_that_a_withdrawal_shortens_come_with_its_reason(page, cluster):
+    lake = cluster.connect()
+    lake.ingest([coarse("2t", day, "0013") for day in DAYS])
+    choose_only(page, "0013")
+    lake.withdraw({"expver": "0013", "date": "19900110/to/19900112"}, reason="blew up")
+    expect(page.get_by_label("To", exact=True)).to_have_value("1990-01-09")
+    expect(page.locator("#notice")).to_contain_text("withdrawn (blew up), 1 field: date=19900110")
+    assert len(values(page)) == 9
+
+
 @pytest.mark.parametrize("ending", ["revoked", "signed out"])
 def test_the_next_user_finds_nothing_of_the_last(browser, cluster, ending):  # noqa: F811
     admin, expver = cluster.connect(), ending[:4]

@@ -1,5 +1,5 @@
 // Asks for a series, and shows it or the lake's reason for refusing.
-// A job is { query, simulations, place, show }: the request, and what the form said beside it.
+// A job is { query, simulations, place, show, beyond }: the request, and what the form said beside it.
 
 import * as api from "./api.js";
 import { $ } from "./dom.js";
@@ -48,6 +48,15 @@ async function ask(isNew) {
   const mayPass = outcome instanceof Error && PASSING.includes(outcome.code ?? "unavailable");
   if (mayPass || outcome.missing?.some(({ reason }) => PASSING.includes(reason))) last.retryAt = Date.now() + RETRY_AFTER;
   if (isNew) $("outcome").scrollIntoView({ block: "nearest" });
+  if (outcome.series?.length && !outcome.partial) tellOfWithdrawnEnds(last.job);
+}
+
+/** The dates that nobody typed end where the stored fields do, which may be because the rest was withdrawn. */
+async function tellOfWithdrawnEnds(job) {
+  const { reduce, feature, ...request } = job.query.request;
+  const costs = await Promise.all(job.beyond.map((valid) => api.cost({ ...request, valid }).catch(() => ({ missing: [] }))));
+  const notes = costs.flatMap(({ missing }) => missing).filter(({ reason }) => reason === "withdrawn");
+  if (notes.length && job === last.job) aboutAnswer({ kind: "note", lead: "These dates are whole. Steps next to them were withdrawn:", lines: missingLines(notes, job.query) });
 }
 
 function conclude(outcome, job) {

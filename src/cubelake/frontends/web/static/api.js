@@ -36,6 +36,8 @@ export const simulations = async (options) =>
 
 export const place = async (feature) => (await call("v1/place", { method: "POST", body: JSON.stringify({ feature }) })).json();
 
+export const cost = async (request) => (await call("v1/cost", { method: "POST", body: JSON.stringify({ request }) })).json();
+
 export const extract = (query, format, signal) =>
   call(`v1/extract?format=${format}`, { method: "POST", body: JSON.stringify(query), signal });
 

@@ -91,7 +91,7 @@ export function follow(simulations, place, isSpelled) {
   const { keys, differing } = chooseSimulations(simulations);
   const parameters = chooseParameter(simulations);
   const asked = chooseKeys(parameters, keys, isSpelled);
-  const { valid, span, isBackwards, isStored } = chooseDates(parameters);
+  const { valid, span, beyond, isBackwards, isStored } = chooseDates(parameters);
   const [{ dated }] = simulations;
   $("dates").hidden = !dated;
   // The lake takes several runs of a forecast for one series, so their statistics would be pooled.
@@ -105,7 +105,7 @@ export function follow(simulations, place, isSpelled) {
   const times = dated ? { ...Object.fromEntries(beyondTheRun), valid } : Object.fromEntries(parameters[0].axes.map((axis) => [axis, ALL]));
   const reduce = reduction(show, place);
   const request = { ...keys, param, ...asked, match: "exact", ...times, ...(reduce && { reduce }), feature: place.feature };
-  return { job: { query: { request, partial: state.partial }, simulations, place, show } };
+  return { job: { query: { request, partial: state.partial }, simulations, place, show, beyond: dated ? beyond : [] } };
 }
 
 $("choices").addEventListener("submit", (event) => event.preventDefault());

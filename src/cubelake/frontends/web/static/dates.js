@@ -34,17 +34,19 @@ function endsOfMonths({ first, last }) {
   return { from: monthStart(from, 1), to: monthStart(to, 1) };
 }
 
-/** Shows the dates. Returns them as the key `valid`, and as the span of time that their fields stand for. */
+/** Shows the dates. Returns them as the key `valid`, as the span of time that their fields stand for, and what lies just `beyond` the ends that nobody typed. */
 export function chooseDates(parameters) {
   const stored = { first: 1000 * Math.min(...parameters.map(({ first }) => first)), last: 1000 * Math.max(...parameters.map(({ last }) => last)) };
   const isSeasonal = parameters.every(({ axes, keys }) => !axes.includes("step") && keys.every(({ fcmonth }) => fcmonth));
   const byEnd = parameters.every(({ dated_by_end }) => dated_by_end);
   const { from, to } = isSeasonal ? endsOfMonths(stored) : endsOfDays(stored, byEnd);
   const spacing = 1000 * Math.max(...parameters.map((each) => each.spacing));
+  const reach = Math.max(spacing, words.DAY);
   $("all-dates").hidden = !state.from && !state.to;
   return {
     valid: `${isoTime(from)}/to/${isoTime(to)}`,
     span: { start: from - spacing + !byEnd, end: to + !byEnd * spacing },
+    beyond: [!state.from && [from - reach, from - MINUTE], !state.to && [to + MINUTE, to + reach]].filter(Boolean).map((ends) => ends.map(isoTime).join("/to/")),
     isBackwards: from > to,
     isStored: from >= stored.first && to <= stored.last,
   };
