@@ -192,7 +192,7 @@ def test_a_step_lost_from_the_middle_of_a_day_is_missing(http, cluster):
         ("position", {}, "needs `coords`"),
         ("position", {"coords": "POINT(2"}, "not valid WKT"),
         ("position", {"coords": "POINT EMPTY"}, "finite"),
-        ("position", {"coords": "POINT(2 95)"}, "95"),
+        ("position", {"coords": "POINT(2 95)"}, "95; in WKT the longitude comes first"),
         ("area", {"coords": PARIS}, "POLYGON"),
         ("position", {"coords": PARIS, "datetime": "soon"}, "ISO 8601"),
         ("position", {"coords": PARIS, "datetime": "1991-01-01/1990-01-01"}, "before it starts"),

@@ -304,6 +304,13 @@ def test_interp_refuses_longitudes_that_it_would_have_to_take_round(lake):
     assert around.interp(latitude=40.7, longitude=10).isnull()  # as outside any Dataset
 
 
+def test_reindex_gives_no_far_cell(lake):
+    view = lake.open_dataset(request("regular"))["2t"].isel(time=0)
+    places = {"latitude": [40.7], "longitude": [-74.0, 151.2]}
+    west = view.sel(longitude=slice(200, 300)).reindex(places, method="nearest")
+    assert west[0, 0] == view.sel(**NEW_YORK) and west[0, 1].isnull()
+
+
 def test_a_client_that_cannot_read_points_off_the_grid_is_refused_them(lake, assets, monkeypatch):
     monkeypatch.setattr("cubelake.client.net.exchange.STRAYS_HEADER", "Unknown")
     with pytest.raises(BadRequest, match=r"outside a regional grid.*Sydney.* upgrade"):
@@ -327,3 +334,17 @@ def test_a_reanalysis_whose_runs_overlap_keeps_its_time_axis_in_a_view(lake):
     evening = point.tp.sel(time="2020-01-01T18").dropna("step")
     assert evening.values.tolist() == [0, 72]
     assert evening.reference_time.dt.hour.values.tolist() == [18, 6]
+
+
+def test_a_minimum_in_grib1_is_labelled_as_one(lake):
+    keys = {"expver": "0043", "paramId": 202, "timeRangeIndicator": 2, "P1": 0, "P2": 6}
+    lake.ingest(gribs.message(keys, edition=1))
+    coldest = lake.open_dataset({"expver": "0043"})["mn2t"]
+    assert coldest.cell_methods == "time: minimum"
+
+
+def test_a_transposed_view_gives_one_value(lake):
+    view = lake.open_dataset(request("regular"))["2t"]
+    assert view.T[143, 25, 1] == view.T.sel(**NEW_YORK)[1] == view[1, 25, 143]
+    with pytest.raises(IndexError):
+        view.T[180, 25, 1]

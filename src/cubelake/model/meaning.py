@@ -77,6 +77,8 @@ def _meaning(dating: Dating, step_type: str, name: str, units: str, *values: str
     key, name = dict(zip(_KEYS, values, strict=True)), name.lower()
     step_type = step_type.removesuffix(ACROSS_RUNS)
     statistic, quantity = _statistic(step_type, dating), _quantity(name, units.lower())
+    if statistic == "max" and name.startswith("minimum "):
+        statistic = "min"  # GRIB1 has one code for both extremes, which ecCodes calls `max`.
     if quantity == "unknown" and statistic in ("total", "mean"):
         quantity = "number"  # Its writer has added it up already.
     is_spread = not _SPREADS.isdisjoint([key["derived"], key["type"], step_type])

@@ -63,11 +63,19 @@ class AxisIndex(PandasIndex, metaclass=_AlignsAsPandasIndex):
         return made
 
     def create_variables(self, variables: Mapping[Any, xr.Variable] | None = None) -> Any:
-        made = super().create_variables(variables)
+        made: Any = super().create_variables(variables)
         if self.is_longitude:
             for own in made.values():
                 own._data.array = _Longitudes._simple_new(self.index.values, self.index.name)
         return made
+
+    def reindex_like(self, other: Any, method: Any = None, tolerance: Any = None) -> Any:
+        """`nearest` goes round, and reaches no further than one step beyond the view."""
+        if method != "nearest" or not self.spec or len(self.index) < 2:
+            return super().reindex_like(other, method, tolerance)
+        step = np.diff(np.sort(self.index.values)).max()
+        reach = step if tolerance is None else tolerance
+        return {self.dim: self._within(_degrees(other.index), reach)}
 
     def sel(
         self, labels: dict[Any, Any], method: str | None = None, tolerance: Any = None

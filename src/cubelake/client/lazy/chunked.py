@@ -5,6 +5,7 @@ Dask alone asks for each chunk apart, and takes listed cells out of whole chunks
 
 from functools import partial
 from itertools import product
+from numbers import Integral
 from operator import getitem
 from typing import Any, NamedTuple, Self
 
@@ -37,7 +38,7 @@ class Selectable(xr.Variable):
 
     def __getitem__(self, key: Any) -> Self:
         if (lazy := self._origin()) is None:
-            return super().__getitem__(key)
+            return self._unchunked(key)
         selected: Any = xr.Variable(self.dims, lazy)[key]
         if not selected.ndim:  # as xarray opens a scalar: lazy, without chunks
             return type(self)((), selected._data, self.attrs, self.encoding)
@@ -61,6 +62,15 @@ class Selectable(xr.Variable):
     @values.setter
     def values(self, values: Any) -> None:
         self.data = values
+
+    def _unchunked(self, key: Any) -> Self:
+        """xarray fails to take one value out of a lazy array that was transposed."""
+        try:
+            return super().__getitem__(key)
+        except IndexError:
+            if not (isinstance(key, tuple) and all(isinstance(at, Integral) for at in key)):
+                raise
+        return super().__getitem__(tuple([at] for at in key)).load().squeeze(self.dims[: len(key)])
 
     def _origin(self) -> Any:
         origin = getattr(self._data, "cubelake_origin", None)
