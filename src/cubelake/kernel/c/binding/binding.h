@@ -6,7 +6,7 @@
 
 #include "fields/extract.h"
 
-extern PyMethodDef sheet_methods[], tls_methods[];
+extern PyMethodDef coder_methods[], sheet_methods[], tls_methods[];
 
 static inline PyObject *fail(const char *cause) {
     PyErr_SetString(PyExc_ValueError, cause);

@@ -12,8 +12,6 @@ enum {
 };
 
 #define LONGEST_INTERVAL 4096
-#define SEGMENT_BLOCKS 64    /* no zero run is longer */
-#define REST_OF_SEGMENT 4    /* the run code that means "to the end of the segment" */
 #define LARGEST_PAIR_CODE 90 /* ecCodes refuses larger second-extension codes */
 #define LONGEST_SCAN (1u << 28) /* bytes; keeps bit counts within 32 bits */
 

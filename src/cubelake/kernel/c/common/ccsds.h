@@ -6,6 +6,8 @@
 #define CCSDS_LARGEST_BLOCK 256
 #define USUAL_BLOCK 32
 #define CCSDS_RUN_BITS 6 /* holds CcsdsState.zero_blocks */
+#define SEGMENT_BLOCKS 64 /* no zero run is longer */
+#define REST_OF_SEGMENT 4 /* the run code that means "to the end of the segment" */
 
 typedef struct {
     unsigned bits;
