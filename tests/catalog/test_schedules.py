@@ -84,3 +84,12 @@ def test_a_snapshot_is_held_to_the_schedule_that_its_steps_had():
     assert lacking(state, raw, whole) == []
     assert lacking(state, raw, holed) == [("167", 1)]
     assert sum(count for _, count in lacking(state, raw)) == 11
+
+
+def test_a_variable_s_ends_are_found_wherever_they_lie_in_its_streams():
+    state, days = site(), every("2000-01-01", 300)
+    write(state, [(variable(param=1), days), (variable(param=2), days[20:22] + days[23:25])])
+    write(state, [(variable(param=2), days[17:18])], "backfill")
+    assert lacking(state, "param=2, date=all") == [("2", 3)]
+    assert lacking(state, "param=all, date=20000119") == [("2", 1)]
+    assert lacking(state, "param=all, date=20000126") == []

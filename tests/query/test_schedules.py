@@ -131,6 +131,23 @@ def test_a_long_run_with_one_base_is_selected_by_valid_year_and_month():
         assert counts(holed, f"{raw}, month=1") == [("absent", 1)]
 
 
+def test_monthly_means_are_asked_for_by_any_of_their_keys():
+    lake = Lake().add(variable("year month"), monthly(2000, 1)[:5])
+    for raw in "date=all", "month=all", "year=2000, month=all", "month=2":
+        assert counts(lake, raw) == []
+    assert missing(lake, "year=all, month=1/to/12", "month") == [("6/to/12/by/1",)]
+    holed = Lake().add(variable("year month"), monthly(2000, 1)[:5] + monthly(2000, 2)[6:])
+    assert missing(holed, "date=all", "year", "month") == [("2000", "6")]
+    assert (
+        counts(Lake().add(variable("year month"), monthly(2000, 1)[:1], schedule="1mo"), {}) == []
+    )
+
+
+def test_a_listed_date_needs_a_field_though_none_is_scheduled():
+    lake = Lake().add(variable(), every("2000-01-01T06", 9, hours=36))
+    assert missing(lake, "date=20000102/20000103, time=all", "date") == [("20000103",)]
+
+
 def test_a_few_scattered_steps_show_no_schedule():
     lake = Lake().add(variable(RUNS), forecast("2000-01-01", [0, 3, 6, 9, 48]))
     assert counts(lake, "step=all") == counts(lake, "valid=../to/..") == []

@@ -10,6 +10,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.errors import BadRequest
 from cubelake.model.arrays import Ints, distinct
@@ -19,7 +20,7 @@ from cubelake.query.completeness.timetable import ANY, Timetable, days_between
 from cubelake.query.completeness.valid_times import ValidTimes
 from cubelake.query.match.timelines import among, united
 from cubelake.query.parse.spelling import shorten
-from cubelake.query.request import Request, Timing
+from cubelake.query.request import CALENDAR_AXES, Request, Timing
 from cubelake.query.schedules.rules import axis_of
 from cubelake.query.selection import ALL, Axis, column, day_column, days_of_years, first_days
 from cubelake.query.window import Window, time_text
@@ -58,16 +59,20 @@ class _Asked:
             for name, axis in request.axes.items()
             if not axis.every and (name in series.axes or name not in ("time", "step"))
         }
+        self._gives_dates = bool(self.closed.keys() & {"date", "year"})
         self._dimensions = series.axes  # by which missing keys are spelled
         if "year" in series.axes and "date" in self.closed:
             self._dimensions = ("date", *(n for n in series.axes if n in ("time", "step")))
 
     def close_left_out(self, names: Iterable[str]) -> list[str]:
         """Gives those of the axes that were left out their one value, and returns their names."""
-        left_out = [name for name in names if name not in self._request.axes]
+        given = {*self._request.axes, *(CALENDAR_AXES if "date" in self._request.axes else ())}
+        left_out = [name for name in names if name not in given]
         for name in left_out:
             if only := self._only_value(name):
                 self.closed[name] = only
+        if not self._gives_dates:  # Otherwise all that is declared on those dates is due.
+            self._request = replace(self._request, axes=self._request.axes | self.closed)
         return left_out
 
     def cover_axes(self) -> Coverage:
@@ -149,7 +154,7 @@ class _Asked:
             return NOTHING
         due = series.undelivered(self._masked(series.scheduled(*self._axes(), declared=True)))
         is_due = ~among(due, series.expired)
-        if not self.closed.keys() & {"date", "year"}:
+        if not self._gives_dates:
             first, last = (end[0] for end in series.ends or [(0, 0), (-1, 0)])
             is_due &= (first <= due.base) & (due.base <= last)
         return due[is_due]
@@ -157,19 +162,18 @@ class _Asked:
     def _axes(self) -> tuple[Axis, Axis, Axis]:
         """The dates, times and steps asked. Open dates are those of all that was ever saved."""
         closed, series, schedule = self.closed, self._series, self._series.schedule
-        dates = closed.get("date")
-        if dates is None and "year" in closed and "date" not in series.axes:
-            dates = Axis(spans=(days_of_years(closed["year"]),))
-        dates = dates or days_between(schedule.first, max(schedule.first, schedule.last))
-        if "date" not in closed and "date" not in series.axes:
-            dates = Axis(axis_of(self._listed_months(dates)).progressions, dates.spans)
+        saved = days_between(schedule.first, max(schedule.first, schedule.last))
+        dates = closed.get("date", saved)
+        if "date" not in (*closed, *series.axes) and closed.keys() & {*CALENDAR_AXES}:
+            years = closed.get("year") or axis_of(day_column("year", np.array(saved.bounds)))
+            dates = Axis(axis_of(self._listed_months(years)).progressions, (days_of_years(years),))
         return dates, closed.get("time", ANY), closed.get("step", ANY)
 
-    def _listed_months(self, dates: Axis) -> Ints:
+    def _listed_months(self, years: Axis) -> Ints:
         """The first days of the years or months that are listed, for a series that has no dates."""
         if "month" not in self._series.axes:
-            return first_days((self.closed.get("year", ANY).listed - 1970) * 12)
-        first, last = day_column("year", np.array(dates.bounds)).tolist()
+            return first_days((years.listed - 1970) * 12)
+        first, last = years.bounds
         months = np.add.outer(np.arange(first, last + 1) * 12, self.closed.get("month", ANY).listed)
         return first_days(months.ravel() - 1970 * 12 - 1)
 

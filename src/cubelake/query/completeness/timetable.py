@@ -103,8 +103,8 @@ class Timetable:
                 np.append(listed_times, times.spans)
             )  # All that is surely meant
         due_days, due = np.concatenate(days), np.concatenate(runs)
-        extra = [due[:0]]
-        if len(listed_days) and len(listed_days := without(listed_days, due_days)):
+        extra, taken = [due[:0]], due // DAY if times.every else due_days
+        if len(listed_days) and len(listed_days := without(listed_days, taken)):
             usual = rule.times[times.contains(rule.times)]
             extra.append(bases_of(listed_days, np.union1d(usual, listed_times)))
         are_all_due = len(runs) == 1 and len(due) == len(due_days) * len(listed_times)

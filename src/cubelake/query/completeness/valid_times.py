@@ -46,7 +46,8 @@ class ValidTimes:
         """Dates, times and steps that hold every time due. None if nothing but holes is due."""
         series, given = self._series, self._given
         is_dated = "date" in series.axes or "year" in series.axes
-        is_free = self._is_everything or (len(self._open) == len(series.axes) and not self._by_year)
+        is_open = "date" in self._open or len(self._open) == len(series.axes)
+        is_free = self._is_everything or (is_open and not self._by_year)
         if is_free or not is_dated or not self._window.spans or series.schedule.empty:
             return None
         if self._run is None:

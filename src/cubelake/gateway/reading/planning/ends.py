@@ -8,9 +8,7 @@ from cubelake.catalog.state.spans import ALL_TIME, Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.moments import ROW, Moment
 
-FIRST_LOOK = (
-    16  # steps at an end of a stream. The rest are looked at only if none of these is live.
-)
+FIRST_LOOK = 16  # steps at an end of a stream. Each further look takes that many times more.
 
 
 def live_ends(streams: Streams, variables: list[int]) -> dict[int, bytes]:
@@ -45,10 +43,10 @@ def _end_of(stream: Stream, variable: int, latest: bool) -> Moment | None:
     edge = last if latest else first
     if not stream.hidings and stream.expiry(edge) and stream.address(variable, edge):
         return stream.moment(edge)  # the usual case
-    near = (
-        (max(first, last - FIRST_LOOK), last) if latest else (first, min(last, first + FIRST_LOOK))
-    )
-    for low, high in (near, (first, last)):
-        if len(steps := stream.readable(variable, np.arange(low, high + 1))):
+    count = 1
+    while count <= last - first or count == 1:
+        count *= FIRST_LOOK
+        near = np.arange(min(count, last + 1 - first))
+        if len(steps := stream.readable(variable, last - near[::-1] if latest else first + near)):
             return stream.moment(int(steps[-1 if latest else 0]))
     return None

@@ -1,0 +1,88 @@
+# Schedules are recorded, and requests only subtract
+
+## The problem
+
+The judge worked a cadence out at every request, from each series' times within 31 days of those asked. A
+sparser spell counted as a change of cadence once it had lasted 32 days. Two wrong answers followed, both
+marked complete:
+
+- Output was 6-hourly, and from February to April only its midnights arrived. March had a whole mean of 31 fields
+  out of 124, though a request for January to May called the same March a gap.
+- `all` meant "what is stored". With a summer absent, a yearly mean came to 280 K for 283, and the lazy view
+  ignored even a declared schedule.
+
+[What is due](what-is-due.md) had argued that no rule can tell thinning from loss, since both send the same bytes.
+That is true, so the writer has to say which it was. The lake takes it for a loss until then.
+
+## What is recorded, and where
+
+| Part | Kept | Why there |
+| --- | --- | --- |
+| Declared | In the simulation's record, as a list of dated orders that merges in any order | It reaches sites that were cut off, and variables that do not exist yet |
+| Inferred | With each variable at each site, as strides that a commit updates | Parameters of one run differ in cadence, and a commit must not wait for other sites |
+
+Applying a record copies its orders to the variables. So a site's result carries one packed schedule for each series, as it
+carried a cadence before, and the read path needs no new look-up. The judge merges the sites' records by the rule that ingest uses.
+
+## "Inferred once" cannot be taken literally
+
+One-month jobs that run side by side begin with the first of January, February and March. Frozen at that point, the schedule is
+monthly for good, and no lost hour is ever missed.
+
+| Option | Fails on |
+| --- | --- |
+| Freeze the first spacing that repeats | The jobs above, and a run that turns denser: its holes are never due |
+| One greatest common divisor over all steps | Daily output that turns 6-hourly in March spoils January |
+| **Steps that fit change nothing. One that does not narrows the spacing from its upload on** | A single stray step makes everything after it look incomplete, until a writer declares the schedule |
+
+We took the third, because its failure is a refusal and the first's is a wrong answer. Waiting for three strays before narrowing
+was considered and dropped: it needs state that does not merge between sites. The old spacing is kept for the time before only if it
+had lasted four intervals and was not monthly. It first changed by whole days, which put false holes in the morning of a change.
+
+The result depends on the order of uploads, on purpose. A sparse January that comes first and by itself is a cadence. The same January in
+one upload with denser months, or as a backfill, is a gap. Stored lakes do not say how they were uploaded, so the migration replays
+them in time order, which keeps whole what was whole.
+
+## Forecasts
+
+Under `all`, steps had never been checked, and three kinds of real run would have been refused.
+
+- Runs at 00 and 06 UTC differ in length. So the longest step is recorded by time of day. That alone would excuse a short run that crashed among
+  runs that follow each other, as ERA5's do, so every run must also last until the next begins.
+- Steps widen with lead. That is still accepted, but only within 16 days. Otherwise a climate run with one base and a growing step could
+  lose its hours evenly, just as before.
+- One sample file has steps 0, 3, 6, 9 and 48, and a test of the lazy view has 0, 6 and 24. A few leads that fill no more than half of any even spacing are
+  now no schedule. A range still fills them in.
+
+## The command in a refusal
+
+It is worded from the steps around the holes: their own spacing, else their times of day, else `irregular` for those dates. Each
+candidate is tried on the same request before it is printed, and the first that leaves no hole wins. The first version took the step on each
+side of the holes as part of the new spacing, and so offered `irregular` for output that moved from 6-hourly to noon. Trying candidates on a million
+random gaps took 5 s where the judge takes 0.4, so such a request goes straight to `irregular`.
+
+## What went wrong
+
+- A hole needs each series' first and last live step, even outside the times asked. They were first sent in a new last field of a series, which
+  older readers ignore. But a site checks a reduction's basis byte for byte, and an older gateway drops the field as it relays. Every
+  reduction across both releases failed. No test saw it: it took two sites that ran different releases. The ends now go in an old field, as a negative number.
+- The old and the new judge were run on 3,000 random lakes and requests. Besides the intended differences, that found `date=all` refused
+  for monthly means, a left-out month that made the whole year due, and `year=all, month=1/to/12` passing on five months.
+- A snapshot cannot simply use today's schedule. A later backfill narrows it, and would make holes in an answer that was whole. So under `as_of`, if the
+  variable has changed since, the rule of ingest is replayed on the snapshot's steps.
+
+## What it costs
+
+CPU time on a busy machine. The first two rows are medians of 300 requests for 8 series of 30 years, each with new dates.
+
+| | Before | After |
+| --- | --- | --- |
+| Planning the main job at one site | 0.53 ms | 0.57 ms |
+| Judging it | 0.64 ms | 0.74 ms |
+| Adding a step to a schedule, once for all variables that share it | 0.025 ms | 0.052 ms |
+
+A long run with one base used to unpack all its leads at every step. It now lengthens the last stretch in place.
+
+We expected the code to shrink by a third, and it did not. `query/completeness` went from 1,911 lines to about 1,480, and the times nearby are no
+longer sent. But the inference moved rather than vanished, to about 680 lines in `query/schedules`, and declaring, wording, the migration and the
+printed command are new. Holding members and levels to each other stayed too: without it, a member that lacks a level is whole again.
