@@ -52,6 +52,24 @@ def test_a_full_site_frees_what_has_expired_and_repairs(make_cluster):
     RUN.check_readable(lake, saved[::3])
 
 
+def test_a_full_site_of_three_frees_without_a_lost_node_and_has_three_copies_again(make_cluster):
+    settings = {"seal_after": 1, "repair_after": 2}
+    cluster = make_cluster(SkippingCluster, nodes=3, capacity=CAPACITY, settings=settings)
+    lake = cluster.connect()
+    kept = fill(lake, itertools.count())[::3]
+    cluster.kill("kestrel-node-1")
+    cluster.expire_brief_steps()
+    eventually(lambda: max(used(lake)[1:]) < 0.75 * CAPACITY)
+    lake.ingest(RUN.steps([1000]))
+
+    shutil.rmtree(cluster.data("kestrel-node-1"))
+    cluster.start("kestrel-node-1")
+    eventually(lambda: len(set(used(lake))) == 1 and is_mended(lake))
+    lake.seal()
+    cluster.kill("kestrel-node-2", "kestrel-node-3")
+    RUN.check_readable(lake, [*kept, 1000])
+
+
 def test_a_failed_job_leaves_no_scratch_file_open(make_cluster):
     """It has no name and counts as no field, yet takes its room of the file system."""
     cluster = make_cluster(nodes=4)

@@ -12,6 +12,7 @@ from cubelake.catalog.view import View
 from cubelake.gateway.upkeep.sealing.job import SealJob
 from cubelake.gateway.upkeep.sealing.plan import Unit
 from cubelake.layout import SiteHealth
+from cubelake.layout.sealed import StripeCode
 from cubelake.node.calls import SEALING_ROOM
 
 
@@ -53,6 +54,15 @@ def builders(health: SiteHealth, size: int, promised: Counter[str]) -> list[str]
         if disk.writable
         and disk.free + disk.for_sealing - promised[disk.name] > SEALING_ROOM * size
     ]
+
+
+def without_lost_disks(code: StripeCode, health: SiteHealth, least_copies: int) -> StripeCode:
+    """Returns fewer copies if too few disks are left for the code, as ingest would make.
+
+    Otherwise a full site of three disks could free nothing after losing one.
+    """
+    left = sum(not health.is_gone(name) for name in health.disks)
+    return StripeCode(1, left - 1) if least_copies <= left < code.shards else code
 
 
 def is_nearly_full(health: SiteHealth, copies: int) -> bool:

@@ -310,7 +310,10 @@ class Sealer:
     def _code_for(self, units: list[Unit], health: SiteHealth) -> StripeCode:
         """Room that running jobs have taken comes back, and is no reason for a narrower code."""
         held, size = room.held_now(self._catalog.view, units), sum(unit.bytes for unit in units)
-        return site_code(room.for_shards(health, held, {}), self._nodes.copies, size)
+        code = site_code(room.for_shards(health, held, {}), self._nodes.copies, size)
+        if self._is_full and all(unit.number in self._dead_since for unit in units):
+            return room.without_lost_disks(code, health, self._nodes.least_copies)
+        return code
 
     def _shard_disks(
         self, family: int, code: StripeCode, size: int, health: SiteHealth
