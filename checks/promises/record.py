@@ -21,6 +21,7 @@ from cubelake.errors import Missing
 FIRST_DATE = date(2000, 1, 1)
 LARGE_GENERATION = 254  # holds the fields of several megabytes, and no others
 DISK_DEADLINE = 15.0  # seconds that a hung or failing disk may cost a call, or go unmarked
+SECOND_RUN = -1  # in place of an attempt, for the run that another is joined with
 _LENGTH = struct.Struct("<I")
 
 
@@ -234,14 +235,15 @@ class Change(Entry):
 
     simulation: int
     number: int
-    kind: Literal["step", "backfill", "restart", "withdrawal"]
+    kind: Literal["step", "backfill", "restart", "withdrawal", "reinstatement", "publication"]
     site: str
-    days: list[int]  # one, unless it is a withdrawal
+    days: list[int]  # one, unless it is a withdrawal or a publication
     at: float
-    messages: dict[int, bytes] = {}  # by parameter
+    messages: dict[int, bytes] = {}  # by parameter. A reinstatement has those that it brings back.
     supersede: bool = False
     attempt: int | None = None
     only_at_site: bool = False  # a withdrawal that does not wait for the others
+    names_project: bool = True  # The first step must.
 
     @property
     def reason(self) -> str:
@@ -292,6 +294,28 @@ class Follow(Call, kw_only=True):
     name: str | None  # None if it follows a selector
     after: str | None
     events: list[Told] = []
+
+
+class JobStep(Call, kw_only=True):
+    """One of several attempts at a run sends a step, until it is saved or refused."""
+
+    run: int
+    attempt: int
+    site: str
+    day: int
+    messages: dict[int, bytes]  # by parameter. A job that dies sends only its first part.
+    saved: bool = False
+
+
+class JobRead(Call, kw_only=True):
+    """A download of such a run, which may be partial, and may be joined with a second run."""
+
+    run: int
+    entry: str
+    keys: list[Key]
+    joined: bool
+    digests: list[int] = []
+    missing: list[Missing] = []
 
 
 class Pry(Call, kw_only=True):
@@ -437,6 +461,8 @@ AnyEntry = (
     | Send
     | Fetch
     | Follow
+    | JobStep
+    | JobRead
     | Pry
     | Grant
     | Revoke

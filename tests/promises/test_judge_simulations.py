@@ -21,10 +21,12 @@ def rules_broken_by(heard, *faults, changes=CHANGES):
     timeline = Timeline(Simulation(id=0, moves=True, restarts=True, roams=False, **own))
     for number, (kind, site, day) in enumerate(changes):
         what = {"kind": kind, "site": site, "days": [day], "messages": {167: b""}}
+        if kind == "withdrawal":
+            what |= {"messages": {}, "only_at_site": True}
         timeline.add(Change(simulation=0, number=number, at=number, **what))
         timeline.sends[number].append(Send(simulation=0, change=number, end=number + 0.5))
     events = [
-        Told(10.0, sequence, kind, int(day), site, False, None, "")
+        Told(10.0, sequence, kind, int(day), site, False, "mistake 2", "")
         for sequence, (kind, day, site) in enumerate(map(str.split, heard.split(",")), 1)
     ]
     who = {"simulation": 0, "subscriber": "one", "entry": "lynx", "name": None, "after": None}
@@ -54,33 +56,35 @@ def test_a_breach_is_found(right, wrong, rule):
     assert rules_broken_by(RIGHT.replace(right, wrong)) == [rule]
 
 
-def test_a_replaced_step_is_left_out_only_if_its_site_may_have_been_silent():
+CUT = Fault(kind="cut-link", targets=["orca", "lynx"], start=0.0, end=9.0)
+
+
+def test_no_fault_excuses_a_step_that_a_restart_replaced():
     heard = "step 1 kestrel, step 2 kestrel, backfill 0 orca"
-    assert rules_broken_by(heard) == ["a step is announced at the wrong site"]
-    elsewhere = Fault(kind="cut-link", targets=["kestrel", "lynx"], start=0.0, end=9.0)
-    assert rules_broken_by(heard, elsewhere) == ["a step is announced at the wrong site"]
-    cut = Fault(kind="cut-link", targets=["orca", "lynx"], start=0.0, end=9.0)
-    assert not rules_broken_by(heard, cut)
-    for lacking in "step 2 kestrel, backfill 0 orca", "step 1 kestrel, step 2 kestrel":
-        assert "is never announced" in rules_broken_by(lacking, cut)[0]
+    assert rules_broken_by(heard, CUT) == ["a step is announced at the wrong site"]
 
 
-def test_a_replacing_step_comes_late_only_if_its_site_may_have_been_silent():
+def test_no_fault_excuses_a_step_that_comes_late():
     changes = [("step", "kestrel", 1), ("restart", "orca", 1), ("step", "kestrel", 2)]
     heard = "step 1 kestrel, withdrawn 1 kestrel, step 2 kestrel, backfill 1 orca"
-    cut = Fault(kind="cut-link", targets=["orca", "lynx"], start=0.0, end=9.0)
-    assert not rules_broken_by(heard, cut, changes=changes)
-    elsewhere = Fault(kind="cut-link", targets=["kestrel", "lynx"], start=0.0, end=9.0)
-    broken = rules_broken_by(heard, elsewhere, changes=changes)
+    broken = rules_broken_by(heard, CUT, changes=changes)
     assert broken == ["a simulation's steps are announced out of order"]
 
 
-def test_a_site_may_save_a_day_again_that_was_left_out():
-    changes = [("step", "kestrel", 1), ("step", "orca", 2), ("restart", "kestrel", 1)]
-    changes.append(("step", "orca", 2))
-    heard = "step 1 kestrel, withdrawn 1 kestrel, step 1 kestrel, step 2 orca"
-    cut = Fault(kind="cut-link", targets=["orca", "lynx"], start=0.0, end=9.0)
-    assert not rules_broken_by(heard, cut, changes=changes)
-    assert rules_broken_by(heard, changes=changes)
-    early = "step 1 kestrel, step 2 orca, withdrawn 1 kestrel, step 1 kestrel"
-    assert rules_broken_by(early, cut, changes=changes)
+def test_only_a_step_that_a_silent_site_saved_and_withdrew_is_left_out():
+    changes = [("step", "kestrel", 1), ("step", "orca", 2), ("withdrawal", "orca", 2)]
+    changes.append(("step", "kestrel", 2))
+    heard = "step 1 kestrel, step 2 kestrel"
+    assert not rules_broken_by(heard, CUT, changes=changes)
+    elsewhere = Fault(kind="cut-link", targets=["kestrel", "lynx"], start=0.0, end=9.0)
+    assert rules_broken_by(heard, elsewhere, changes=changes)
+    assert rules_broken_by("step 1 kestrel", CUT, changes=changes)
+
+
+def test_a_reinstated_step_is_announced_again():
+    changes = [("step", "kestrel", 1), ("step", "orca", 2), ("withdrawal", "kestrel", 1)]
+    changes.append(("reinstatement", "kestrel", 1))
+    heard = "step 1 kestrel, step 2 orca, withdrawn 1 kestrel"
+    assert not rules_broken_by(f"{heard}, backfill 1 kestrel", changes=changes)
+    broken = rules_broken_by(heard, changes=changes)
+    assert broken == ["a reinstatement of a simulation is never announced"]

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator
 from checks.promises import record
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import History
-from checks.promises.record import Census, Change, Found, Read, StoredFile, Stream
+from checks.promises.record import Census, Change, Found, JobStep, Read, StoredFile, Stream
 from checks.promises.stripes import Kept, Stripes, shard_in
 
 COPIES = 3
@@ -67,7 +67,8 @@ class _Owed:
             for digest, m in sent
             if m.stream in streams
         }
-        changed = (grib for change in history.all(Change) for grib in change.messages.values())
+        changed = [grib for change in history.all(Change) for grib in change.messages.values()]
+        changed += [grib for step in history.all(JobStep) for grib in step.messages.values()]
         self.room |= {record.digest(grib): len(grib) * BYTES_PER_LIVE_BYTE for grib in changed}
 
 
@@ -113,7 +114,7 @@ def _space(history: History, censuses: list[Census], room: int) -> Iterator[Find
             fixed = sum(size for name, size in FIXED_FILES.items() if name.fullmatch(file.path))
             used[f"{census.node}/{file.path}"] = max(0, file.disk_bytes - fixed)
     steps = sum(bool(step.parts_sent) for step in history.steps.values())
-    steps += len(history.all(Change))
+    steps += len(history.all(Change)) + len(history.all(JobStep))
     overhead = BYTES_PER_NODE + BYTES_PER_STEP * steps // len(history.run.sites)
     allowed = room + overhead * len(censuses)
     if used.total() > allowed:

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from checks.promises.judge.gaps import Gap
 from checks.promises.judge.history import AFTERSHOCK, History
-from checks.promises.record import Call, Fault, Fetch, Listen, Read, Write
+from checks.promises.record import Call, Fault, Fetch, JobRead, Listen, Read, Write
 
 FILLING = ("full-disk", "fill-site")
 BAD_DISKS = ("hung-disk", "failing-disk")  # hardware.py says which calls these may cost
@@ -35,7 +35,7 @@ def silent_sites(call: Call) -> set[str]:
     """Those that an answer calls unreachable. An `as_of` repeats what its first answer said."""
     if isinstance(call, Fetch) and call.as_of:
         return set()
-    gaps = map(Gap.of, call.missing) if isinstance(call, Read | Fetch) else ()
+    gaps = map(Gap.of, call.missing) if isinstance(call, Read | Fetch | JobRead) else ()
     return {site for gap in gaps if gap.reason == "unreachable" for site in gap.sites if site}
 
 

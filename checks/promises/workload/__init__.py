@@ -14,6 +14,7 @@ from checks.promises.workload import (
     audience,
     changes,
     front_ends,
+    jobs,
     large,
     periods,
     readers,
@@ -74,6 +75,8 @@ def run_workload(
     embargoed = f"project-{clients.expver}"
     writing["own-steps"] = scripted.read_own_steps
     writing["every-way"] = partial(scripted.change_in_every_way, board=board, project=embargoed)
+    writing["jobs"] = jobs.run_jobs
+    writing["published"] = partial(scripted.publish, board=board, project=f"brief-{clients.expver}")
     for name, project in {"open": None, "embargoed": embargoed}.items():
         writing[f"changes-{name}"] = partial(changes.write_changes, board=board, project=project)
     for name in ("first", "second"):

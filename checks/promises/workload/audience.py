@@ -135,7 +135,7 @@ def live(
 
 
 def pry(clients: Clients, dice: random.Random, pace: float, board: Board) -> None:
-    """A reader who is in another project."""
+    """A reader who is in another project. What is published, it must be given as anyone is."""
     subject, outsider = f"check-{clients.expver}-outsider", None
     while not outsider and clients.rest(dice, pace):
         with clients.calling(Grant(subject=subject)):
@@ -146,7 +146,10 @@ def pry(clients: Clients, dice: random.Random, pace: float, board: Board) -> Non
     questions += [partial(_ask_outright, verb=verb) for verb in OUTRIGHT]
     unasked = questions.copy()
     while outsider and clients.rest(dice, 2 * pace):
-        if secret := [run for run in board.runs if run.name and run.simulation.project]:
+        of_projects = [run for run in board.runs if run.name and run.simulation.project]
+        if published := [run for run in of_projects if run.published]:
+            fetch(outsider, dice, dice.choice(published[-2:]).simulation, None, None)
+        if secret := [run for run in of_projects if not run.published]:
             for ask in unasked or dice.choices(questions):  # At first, all of them.
                 ask(outsider, dice, dice.choice(dice.choice([secret[-2:], secret])))
             unasked = []

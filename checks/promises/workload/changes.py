@@ -41,6 +41,7 @@ class Running:
     first: int = FIRST_DAY
     last: int = FIRST_DAY  # that was ever sent
     finished: bool = False
+    published: bool = False
 
 
 @dataclass
@@ -72,11 +73,14 @@ def begin(
     board: Board,
     project: str | None,
     habits: Habits | None = None,
+    *,
+    is_to_be_published: bool = False,
 ) -> Running:
     with clients.lock:
         number = len(board.runs)
         generation, realization = divmod(number, REALIZATIONS)
-        expver = ("s" if project else "q") + clients.expver[1:]
+        letter = "r" if is_to_be_published else "s" if project else "q"
+        expver = letter + clients.expver[1:]
         simulation = Simulation(
             id=number,
             expver=expver,
@@ -109,14 +113,24 @@ def send(clients: Clients, dice: random.Random, simulation: Simulation, change: 
 
 def _send_once(clients: Clients, simulation: Simulation, change: Change) -> str | None:
     lake = clients.lakes[change.site]
+    selector = simulation.selector() | {"date": list(map(date_text, change.days))}
+    selector |= {"site": change.site} if change.only_at_site else {}
     if change.kind == "withdrawal":
-        selector = simulation.selector() | {"date": list(map(date_text, change.days))}
-        selector |= {"site": change.site} if change.only_at_site else {}
         lake.withdraw(selector, change.reason)
-        return None
+    elif change.kind == "reinstatement":
+        lake.reinstate(selector)
+    elif change.kind == "publication":
+        lake.publish(simulation.selector())
+    else:
+        return _upload(clients, simulation, change)
+    return None
+
+
+def _upload(clients: Clients, simulation: Simulation, change: Change) -> str:
+    lake, project = clients.lakes[change.site], simulation.project if change.names_project else None
     if change.kind == "backfill":  # Only files may add a variable to a step.
         grib = b"".join(change.messages.values())
-        receipt = lake.ingest(grib, None, f"{KEPT}s", simulation.name, project=simulation.project)
+        receipt = lake.ingest(grib, None, f"{KEPT}s", simulation.name, project=project)
         return receipt.steps[0].stream
     if change.supersede and change.attempt is None:  # Each is a new job, not one that was replaced.
         lake = lake.with_token(clients.target.admin_token)
@@ -125,7 +139,7 @@ def _send_once(clients: Clients, simulation: Simulation, change: Change) -> str 
         expires=f"{KEPT}s",
         attempt=change.attempt,
         supersede=change.supersede,
-        project=simulation.project,
+        project=project,
     ) as step:
         for message in change.messages.values():
             step.put(message)
@@ -144,6 +158,8 @@ class Author:
         self._live: dict[int, str] = {}  # by day, its site
         self._holes: dict[int, str] = {}  # withdrawn days, before the last live one
         self._widened: set[int] = set()
+        self._saves: dict[int, Change] = {}  # by day, the latest
+        self._reinstatable: dict[int, Change] = {}  # those that were withdrawn, and not replaced
         self._restarted_at: str | None = None
         # Every other simulation with the same habits numbers its attempts.
         self._attempt = 1 if sum(divmod(run.simulation.id, len(HABITS))) % 2 else None
@@ -153,6 +169,7 @@ class Author:
         self._clients.recorder.add(change)
         call = send(self._clients, self._dice, self._run.simulation, change)
         self._run.name = self._run.name or call.name
+        self._run.published |= change.kind == "publication" and not call.error
         return not call.error
 
     def next_change(self) -> Change:
@@ -160,6 +177,7 @@ class Author:
             return self._step()
         choices = [self._step] * 4 + [self._move] * 2 + [self.withdraw, self._widen, self.precede]
         choices += [self.restart] * 2 * self._run.simulation.restarts
+        choices += [self.reinstate] * bool(self._reinstatable)
         return self._dice.choice(choices + [self._refill] * bool(self._holes))()
 
     def _may_move(self) -> bool:
@@ -200,10 +218,23 @@ class Author:
         days = self._dice.choice([later[-2:], later[-1:], [self._dice.choice(later)]])
         sites = {day: self._live[day] for day in days}
         self._holes |= sites
+        self._reinstatable |= {day: self._saves[day] for day in days if day not in self._widened}
         self._forget(days)
         alone = len(set(sites.values())) == 1 and self._dice.random() < 0.6
         site = sites[days[0]] if alone else self._clients.pick_entry(self._dice)
         return self._change("withdrawal", site, days, only_at_site=alone)
+
+    def reinstate(self) -> Change:
+        day, saved = self._reinstatable.popitem()
+        self._live[day] = saved.site
+        self._holes.pop(day, None)
+        alone = self._dice.random() < 0.6
+        return self._change(
+            "reinstatement", saved.site, [day], messages=saved.messages, only_at_site=alone
+        )
+
+    def publish(self) -> Change:
+        return self._change("publication", self._clients.pick_entry(self._dice), [])
 
     def _widen(self) -> Change:
         if not (narrow := sorted(self._live.keys() - self._widened)):
@@ -235,9 +266,16 @@ class Author:
             key.param: fields.make_field(own.expver, key, *self._form, self._noise) for key in keys
         }
         attempt = None if kind == "backfill" else self._attempt
-        return self._change(
-            kind, site, [day], messages=messages, supersede=supersede, attempt=attempt
+        change = self._change(kind, site, [day], messages=messages, supersede=supersede)
+        change.attempt, change.names_project = (
+            attempt,
+            change.number == 1 or self._dice.random() < 0.5,
         )
+        for replaced in range(day, (self._run.last if supersede else day) + 1):
+            self._reinstatable.pop(replaced, None)
+        if params == PARAMS:
+            self._saves[day] = change
+        return change
 
     def _change(self, kind: Any, site: str, days: list[int], **rest: Any) -> Change:
         self._count += 1

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from checks.promises.workload import audience
-from checks.promises.workload.changes import PARAMS, Author, Board, Habits, begin
+from checks.promises.workload.changes import HABITS, PARAMS, Author, Board, Habits, begin
 from checks.promises.workload.clients import Clients
 from checks.promises.workload.readers import read, whole_stream
 from checks.promises.workload.subscribers import poll
@@ -43,7 +43,7 @@ def read_own_steps(clients: Clients, dice: random.Random, pace: float) -> None:
 def change_in_every_way(
     clients: Clients, dice: random.Random, pace: float, board: Board, project: str
 ) -> None:
-    """A run moves and comes back, and is backfilled, restarted and withdrawn from."""
+    """A run moves and comes back, and is backfilled, restarted, withdrawn from and reinstated."""
     run = begin(clients, dice, board, project, Habits(moves=True, restarts=True))
     author, simulation = Author(clients, dice, run), run.simulation
     home, away = (dice.sample(list(clients.lakes), len(clients.lakes)) * 2)[:2]
@@ -59,6 +59,20 @@ def change_in_every_way(
         if not author.make(change()):
             return
         audience.fetch(clients, dice, simulation, None, None)
+    if not author.make(author.reinstate()):
+        return
+    audience.fetch(clients, dice, simulation, None, None)
     if before.snapshot and before.fields:
         audience.repeat(clients, dice, before)
     run.finished = True
+
+
+def publish(clients: Clients, dice: random.Random, pace: float, board: Board, project: str) -> None:
+    """A project's runs move and restart, and each is published half way."""
+    while clients.rest(dice, pace):
+        run = begin(clients, dice, board, project, HABITS[-1], is_to_be_published=True)
+        author = Author(clients, dice, run)
+        for decide in [*[author.next_change] * 5, author.publish, *[author.next_change] * 5]:
+            if not author.make(decide()) or not clients.rest(dice, pace):
+                return
+        run.finished = True

@@ -8,13 +8,15 @@ from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import AFTERSHOCK, History
 from checks.promises.judge.simulations.answers import judge_answers
 from checks.promises.judge.simulations.events import judge_subscriber
-from checks.promises.judge.simulations.timeline import timelines_of
+from checks.promises.judge.simulations.jobs import judge_jobs
+from checks.promises.judge.simulations.timeline import Timeline, timelines_of
 from checks.promises.record import Follow, Pry, Send, Simulation
 
 
 def judge_simulations(history: History) -> Iterator[Finding]:
     timelines = timelines_of(history)
     yield from judge_answers(history, timelines)
+    yield from judge_jobs(history)
     subscribers: dict[str, list[Follow]] = defaultdict(list)
     for life in history.all(Follow):
         subscribers[life.subscriber].append(life)
@@ -25,8 +27,17 @@ def judge_simulations(history: History) -> Iterator[Finding]:
             detail = f"{send}; {timelines[send.simulation]}"
             yield Finding(Promise.PROGRESS, "a sound change is refused", detail, send.start)
     for pry in history.all(Pry):
-        if pry.found or _secrets_in(pry, timelines[pry.simulation].simulation):
+        own = timelines[pry.simulation]
+        of_project = [
+            t for t in timelines.values() if t.simulation.project == own.simulation.project
+        ]
+        is_named = _secrets_in(pry, own.simulation) and all(_is_private(t, pry) for t in of_project)
+        if is_named or (pry.found and _is_private(own, pry)):
             yield Finding(Promise.ACCESS, "an outsider learns of a project", str(pry), pry.start)
+
+
+def _is_private(timeline: Timeline, pry: Pry) -> bool:
+    return not any(c.kind == "publication" and c.at < pry.end for c in timeline.changes)
 
 
 def _secrets_in(pry: Pry, simulation: Simulation) -> bool:

@@ -51,6 +51,7 @@ class _Answer:
         self._asked = [
             (version, param)
             for version in timeline.versions
+            if version.change.at < fetch.end  # A reinstated version has an earlier one's bytes.
             for param in version.change.messages
             if version.day in (fetch.days or [version.day]) and param in (fetch.params or [param])
         ]

@@ -1,0 +1,117 @@
+"""Judges attempts that write side by side: for each step the highest wins, and none is mixed."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from checks.promises.judge.findings import Finding, Promise
+from checks.promises.judge.gaps import Gap
+from checks.promises.judge.history import AFTERSHOCK, History
+from checks.promises.record import SECOND_RUN, Call, JobRead, JobStep, Key, digest
+
+
+def judge_jobs(history: History) -> Iterator[Finding]:
+    steps: dict[tuple[int, int], list[JobStep]] = defaultdict(list)  # by run and day
+    for step in history.all(JobStep):
+        steps[step.run, step.day].append(step)
+    for step in history.all(JobStep):
+        rivals = steps[step.run, step.day]
+        for promise, rule in _upload_breaches(history, step, rivals):
+            yield Finding(promise, rule, f"{_describe([step])}, of {_describe(rivals)}", step.start)
+    known = {digest(grib) for step in history.all(JobStep) for grib in step.messages.values()}
+    for read in (read for read in history.all(JobRead) if not read.error):
+        if not known.issuperset(read.digests) or len(set(read.digests)) < len(read.digests):
+            rule = "a field is delivered twice, or with unknown bytes"
+            yield Finding(Promise.EXACT, rule, str(read), read.start)
+        for day in sorted({key.day for key in read.keys}):
+            keys, rivals = [key for key in read.keys if key.day == day], steps[read.run, day]
+            for promise, rule in _Day(history, read, keys, rivals).breaches():
+                got = [step.attempt for step in rivals if _fields_of(step, read)]
+                detail = (
+                    f"through {read.entry} from {read.start:.2f} to {read.end:.2f} came attempts "
+                    f"{got} of {_describe(rivals)}; missing {list(map(str, read.missing))}"
+                )
+                yield Finding(promise, rule, detail, read.start)
+
+
+def _upload_breaches(
+    history: History, step: JobStep, rivals: list[JobStep]
+) -> Iterator[tuple[Promise, str]]:
+    higher = [other for other in rivals if other.attempt > step.attempt != SECOND_RUN]
+    if step.error == "conflict" and not any(other.start < step.end for other in higher):
+        yield Promise.SAVED, "an attempt is refused, though no higher one has begun that step"
+    for other in higher:
+        is_late = step.saved and other.saved and other.end < step.start
+        if is_late and not _may_be_parted(history, step, step.site, other.site):
+            yield Promise.SNAPSHOT, "an attempt is saved after a higher one"
+
+
+class _Day:
+    """What one answer says of one step."""
+
+    def __init__(
+        self, history: History, read: JobRead, keys: list[Key], steps: list[JobStep]
+    ) -> None:
+        self._history, self._read, self._keys = history, read, keys
+        self._steps = [step for step in steps if read.joined or step.attempt != SECOND_RUN]
+        self._got = +Counter({step.attempt: _fields_of(step, read) for step in steps})
+        self._gaps = [gap for gap in map(Gap.of, read.missing) if any(map(gap.covers, keys))]
+        owed = [step for step in self._steps if step.saved and step.end < read.start]
+        self._owed = max(owed, key=lambda step: step.attempt, default=None)
+
+    def breaches(self) -> Iterator[tuple[Promise, str]]:
+        delivered = [step for step in self._steps if step.attempt in self._got]
+        if len(self._got) > 1:
+            yield Promise.SNAPSHOT, "a step is delivered from two attempts"
+        elif len(delivered) < len(self._got):
+            yield Promise.EXACT, "a field is delivered that was not sent or not asked for"
+        elif delivered:
+            yield from self._delivered(delivered[0])
+        else:
+            yield from self._left_out()
+
+    def _delivered(self, step: JobStep) -> Iterator[tuple[Promise, str]]:
+        owed, read = self._owed, self._read
+        if self._got[step.attempt] < len(self._keys):
+            yield Promise.SNAPSHOT, "half a step is delivered"
+        if not owed or step.attempt >= owed.attempt:
+            return
+        is_named = any(Gap.of(missing).names_silent(owed.site) for missing in read.missing)
+        if step.attempt == SECOND_RUN:
+            if not is_named:
+                yield Promise.NEVER_SILENT, "a join passes over a step of its first run unmarked"
+            return
+        # A site that is cut off serves the attempts that it knows, also to the clients of a site
+        # whose own gateways are down.
+        faults = [] if read.final else self._history.faults_near(read, AFTERSHOCK)
+        is_cut_off = is_named or any(fault.may_part(read.entry, owed.site) for fault in faults)
+        if not (is_cut_off and _may_be_parted(self._history, owed, owed.site, step.site)):
+            yield Promise.SNAPSHOT, "a lower attempt is delivered after a higher one was saved"
+
+    def _left_out(self) -> Iterator[tuple[Promise, str]]:
+        owed, read = self._owed, self._read
+        if not all(any(gap.covers(key) for gap in self._gaps) for key in self._keys):
+            yield Promise.NEVER_SILENT, "a key is neither delivered nor listed"
+        elif owed and (read.final or all(gap.reason != "unreachable" for gap in self._gaps)):
+            # Sites are not read at one instant, so a higher attempt may have hidden it meanwhile.
+            higher = (step for step in self._steps if step.attempt > owed.attempt)
+            is_racing = any(step.start < read.end and read.start < step.end for step in higher)
+            if not (is_racing and any(gap.reason == "superseded" for gap in self._gaps)):
+                yield Promise.SNAPSHOT, "an acknowledged step of an attempt is left out"
+
+
+def _fields_of(step: JobStep, read: JobRead) -> int:
+    return sum(digest(grib) in read.digests for grib in step.messages.values())
+
+
+def _may_be_parted(history: History, call: Call, one: str, other: str) -> bool:
+    faults = [] if call.final else history.faults_near(call, AFTERSHOCK)
+    return one != other and any(fault.may_part(one, other) for fault in faults)
+
+
+def _describe(steps: list[JobStep]) -> str:
+    return ", ".join(
+        f"[run {step.run} day {step.day} attempt {step.attempt} at {step.site} with "
+        f"{len(step.messages)} fields from {step.start:.2f} to {step.end:.2f}: "
+        f"{step.message or ('saved' if step.saved else 'pending')}]"
+        for step in steps
+    )

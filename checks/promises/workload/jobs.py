@@ -1,0 +1,133 @@
+"""Numbered attempts at one run, which write side by side at any sites, and those who read it.
+
+A second run fills the same days, as a scenario would, so that the two can be joined.
+"""
+
+import itertools
+import random
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import numpy as np
+
+from checks.promises import record
+from checks.promises.record import JobRead, JobStep, Key, date_text
+from checks.promises.workload import fields
+from checks.promises.workload.changes import PARAMS, REALIZATIONS
+from checks.promises.workload.clients import Clients
+from checks.promises.workload.writers import KEPT, RETRY_PAUSE
+from cubelake import Overloaded, StorageFull, Unavailable
+
+DAYS = range(6)
+ATTEMPTS = range(1, 4)
+
+
+def run_jobs(clients: Clients, dice: random.Random, pace: float) -> None:
+    for run in itertools.takewhile(lambda _: clients.rest(dice, pace), itertools.count()):
+        form = dice.choice(fields.SMALL_GRIDS), dice.choice(fields.PACKINGS)
+        _Job(clients, dice, run, record.SECOND_RUN, form).write(DAYS[2:], pace / 8)
+        jobs = [_Job(clients, dice, run, attempt, form) for attempt in ATTEMPTS]
+        with ThreadPoolExecutor(len(jobs)) as threads:
+            writing = [threads.submit(job.live, pace) for job in jobs]
+            while not all(job.done() for job in writing) and clients.rest(dice, pace / 4):
+                read_jobs(clients, dice, run, joined=dice.random() < 0.4)
+            for job in writing:
+                job.result()
+
+
+def sweep_jobs(clients: Clients, dice: random.Random, entries: Sequence[record.Entry]) -> None:
+    for run in sorted({e.run for e in entries if isinstance(e, JobStep) and e.saved}):
+        for joined in (False, True):
+            read_jobs(clients, dice, run, joined=joined)
+
+
+def read_jobs(clients: Clients, dice: random.Random, run: int, *, joined: bool) -> None:
+    first = 0 if clients.final else dice.choice(DAYS)
+    days = list(DAYS[first : None if clients.final else dice.randint(first + 1, len(DAYS))])
+    key = _key(run, PARAMS[0], first)
+    request: dict[str, Any] = dict(fields.SHARED_KEYS if dice.random() < 0.7 else {})
+    request |= {"generation": key.generation, "realization": key.realization}
+    request |= {"expver": _expver(clients, 1), "param": PARAMS, "date": list(map(date_text, days))}
+    if joined:
+        both = [_expver(clients, attempt) for attempt in (1, record.SECOND_RUN)]
+        request |= {"expver": both, "join": "expver"}
+    keys = [_key(run, param, day) for day in days for param in PARAMS]
+    call = JobRead(run=run, entry=clients.pick_entry(dice), keys=keys, joined=joined)
+    with clients.calling(call):
+        answer: Any = clients.lakes[call.entry].download(request, partial=True)
+        call.digests, call.missing = list(map(record.digest, answer.messages())), answer.missing
+
+
+class _Job:
+    """It stays at one site, and sends each step whole or in one part for each parameter."""
+
+    def __init__(
+        self, clients: Clients, dice: random.Random, run: int, attempt: int, form: tuple[str, str]
+    ) -> None:
+        self._clients, self._run, self._attempt, self._form = clients, run, attempt, form
+        self._dice = random.Random(dice.random())
+        self._noise = np.random.default_rng(dice.getrandbits(64))
+        self._site, self._in_parts = clients.pick_entry(dice), dice.random() < 0.6
+
+    def live(self, pace: float) -> None:
+        """Any attempt may be the first to start. Some die in the middle of their last step."""
+        first = self._dice.choice(DAYS[:3])
+        days = DAYS[first : first + self._dice.randint(3, len(DAYS))]
+        if self._clients.rest(self._dice, pace):
+            self.write(days, pace / 2, dies=self._in_parts and self._dice.random() < 0.5)
+
+    def write(self, days: range, pace: float, *, dies: bool = False) -> None:
+        for day in days:
+            self._save(day, PARAMS[:1] if dies and day == days[-1] else PARAMS)
+            if not self._clients.rest(self._dice, pace):
+                return
+
+    def _save(self, day: int, params: list[int]) -> None:
+        """Until it is saved, or refused with a conflict."""
+        expver = _expver(self._clients, self._attempt)
+        messages = {
+            param: fields.make_field(expver, _key(self._run, param, day), *self._form, self._noise)
+            for param in params
+        }
+        call = JobStep(
+            run=self._run, attempt=self._attempt, site=self._site, day=day, messages=messages
+        )
+        with self._clients.calling(call):
+            while True:
+                try:
+                    call.saved = self._send(messages)
+                    if call.saved or params != PARAMS or not self._rest():
+                        break
+                except (Overloaded, StorageFull, Unavailable):
+                    if not self._rest():
+                        raise
+
+    def _rest(self) -> bool:
+        return self._clients.rest(self._dice, RETRY_PAUSE)
+
+    def _send(self, messages: dict[int, bytes]) -> bool:
+        """Whether a receipt says that the step is saved."""
+        uploads = [[grib] for grib in messages.values()] if self._in_parts else [messages.values()]
+        statuses = set()
+        for part, gribs in enumerate(uploads):
+            parts: dict[str, Any] = {"part": part, "of": len(PARAMS)} if self._in_parts else {}
+            attempt = None if self._attempt == record.SECOND_RUN else self._attempt
+            lake = self._clients.lakes[self._site]
+            with lake.step(expires=f"{KEPT}s", attempt=attempt, **parts) as step:
+                for grib in gribs:
+                    step.put(grib)
+            assert step.receipt
+            statuses.add(step.receipt.steps[0].status)
+            if self._in_parts and not part:  # so that other attempts' parts come in between
+                self._clients.rest(self._dice, RETRY_PAUSE)
+        return statuses != {"pending"}
+
+
+def _expver(clients: Clients, attempt: int) -> str:
+    return ("k" if attempt == record.SECOND_RUN else "j") + clients.expver[1:]
+
+
+def _key(run: int, param: int, day: int) -> Key:
+    generation, realization = divmod(run, REALIZATIONS)
+    return Key(generation + 1, realization + 1, param, day)

@@ -1,0 +1,66 @@
+"""Constructed records of two attempts at one step, and of a second run that is joined to them."""
+
+import pytest
+
+from checks.promises.judge import History
+from checks.promises.judge.simulations.jobs import judge_jobs
+from checks.promises.record import SECOND_RUN, Fault, JobRead, JobStep, Key, Run, digest
+from cubelake.errors import Missing
+
+PARAMS = (167, 151)
+CUT = Fault(kind="cut-link", targets=["orca", "lynx"], start=0.0, end=50.0)
+
+
+def step(attempt, site, at, **outcome):
+    messages = {param: f"{attempt} {param}".encode() for param in PARAMS}
+    outcome = outcome or {"saved": True}
+    where = {"run": 0, "day": 0, "attempt": attempt, "site": site}
+    return JobStep(start=at, end=at + 1, messages=messages, **where, **outcome)
+
+
+def read(*attempts, gap=None, joined=False):
+    """The attempt of each field that came, and the reason given for the others."""
+    digests = [digest(f"{n} {param}".encode()) for n, param in zip(attempts, PARAMS, strict=False)]
+    missing = [Missing({"date": "20000101"}, gap, 2, "lynx")] if gap else []
+    keys = [Key(1, 1, param, 0) for param in PARAMS]
+    asked = {"run": 0, "entry": "orca", "keys": keys, "joined": joined}
+    return JobRead(start=30, end=31, digests=digests, missing=missing, **asked)
+
+
+def rules(*entries):
+    run = Run(seed=0, expver="test", sites=["orca", "lynx"], start=0, seconds=60, wall_offset=0)
+    return [finding.rule for finding in judge_jobs(History([run, *entries]))]
+
+
+SAVED = step(SECOND_RUN, "orca", 1), step(1, "orca", 5), step(2, "lynx", 10)
+LOWER = "a lower attempt is delivered after a higher one was saved"
+
+
+@pytest.mark.parametrize(
+    ("entries", "rule"),
+    [
+        ([read(2, 2), read(2, 2, joined=True)], None),
+        ([read(1, 2), CUT], "a step is delivered from two attempts"),
+        ([read(2), CUT], "half a step is delivered"),
+        ([read(1, 1)], LOWER),
+        ([read(1, 1), CUT], None),
+        ([read(gap="unreachable")], None),
+        ([read(gap="superseded")], "an acknowledged step of an attempt is left out"),
+        ([read()], "a key is neither delivered nor listed"),
+        ([read(-1, -1)], "a field is delivered that was not sent or not asked for"),
+        ([read(-1, -1, joined=True), CUT], "a join passes over a step of its first run unmarked"),
+        ([read(-1, -1, joined=True, gap="unreachable"), CUT], None),
+    ],
+)
+def test_the_highest_attempt_is_delivered_whole(entries, rule):
+    assert rules(*SAVED, *entries) == ([rule] if rule else [])
+
+
+def test_only_a_lower_attempt_is_refused_and_only_a_cut_lets_it_in():
+    higher = step(2, "lynx", 10)
+    assert not rules(higher, step(1, "orca", 20, error="conflict"))
+    assert rules(higher, step(1, "orca", 20)) == ["an attempt is saved after a higher one"]
+    assert not rules(higher, step(1, "orca", 20), CUT)
+    assert rules(higher, step(1, "lynx", 20), CUT) == ["an attempt is saved after a higher one"]
+    refused = ["an attempt is refused, though no higher one has begun that step"]
+    assert rules(higher, step(3, "orca", 20, error="conflict")) == refused
