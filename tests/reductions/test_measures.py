@@ -57,6 +57,7 @@ def test_units_say_per_what_and_whether_they_are_of_a_difference(
     ("variable", "words", "cause"),
     [
         (HEAT, "yearly-total", "has no total"),
+        (variable("Sunshine duration", "s"), "daily-total", "has no total"),
         (RAIN, "monthly-mean/yearly-total", "has no total"),
         (RATE, "daily-max/monthly-total", "has no total"),
         (RAIN_BY_HOUR, "yearly-total", "has no total"),

@@ -123,6 +123,14 @@ def test_a_gap_in_a_running_total_is_named_and_spoils_only_its_own_day(lake):
     assert sums.values[:, 0].tolist() == [24, 48, 72]
 
 
+def test_no_difference_bridges_the_months_that_are_left_out(lake):
+    request = load(lake, "bridged", [total(0, 0, 24 * day) for day in range(1, 70)])
+    local = {"time": "sum", "period": "month", "utc_offset": -6}
+    result = lake.extract(request | {"month": "1/3"}, partial=True, reduce=local)
+    assert result.series()[0].values[0, 0] == 24 * sum(range(2, 32))
+    assert any("cannot be split" in (entry.note or "") for entry in result.missing)
+
+
 def test_evaporation_may_go_either_way(lake):
     request = load(lake, "evaporation", running(np.outer([-1, -3, -2], np.ones(CELLS)), 260259))
     [days] = lake.extract(request, reduce="daily-sum").series()
@@ -175,6 +183,7 @@ def test_a_parameter_without_an_id_is_known_by_the_table(lake):
     ("reduce", "units", "kind"),
     [
         ("daily-mean", "K", "on_scale"),
+        ("daily-sum", "K", "unknown"),
         ("daily-std", "K", "difference"),
         ("overall-trend", "K year-1", "difference"),
         ({"time": "anomaly", "baseline": "20200101/to/20200102"}, "K", "difference"),

@@ -121,8 +121,8 @@ def _accrual(
     is_amount = statistic == "total" or (piles_up and _AMOUNT_UNITS.fullmatch(units.lower()))
     if is_amount and (stream in DAILY_MEAN_STREAMS or step_type == MEAN_OF_DAILY_TOTALS):
         return "per_day"
-    if statistic == "total" or (is_amount and statistic == "instant"):
+    if statistic == "total":
         return "total"
-    # The mean of totals whose length is not stated, or the greatest rate, adds up to nothing.
+    # An amount whose period is not stated, or the greatest rate, adds up to nothing.
     is_rate = statistic in ("instant", "mean") and units_times_seconds(units)
     return "per_second" if is_rate else "none"

@@ -193,6 +193,9 @@ def _over_time(measure: Measure, statistic: str, period: str) -> Measure:
         name = _TOTALS.get(measure.standard_name, "")
         return replace(measure, units=units, standard_name=name, accrual="total", per=period)
     if statistic in ("sum", "total"):
-        return replace(measure, accrual="total", per=period if measure.accrual == "total" else "")
+        if measure.accrual == "total":
+            return replace(measure, per=period)
+        # A sum of temperatures is no temperature.
+        return replace(measure, standard_name="", accrual="total", per="")
     stays_a_rate = statistic == "mean" and measure.accrual != "total"
     return measure if stays_a_rate else replace(measure, accrual="none")

@@ -25,7 +25,7 @@ def in_key_order(times: Times) -> Grouping:
 def successive(
     track: InputSeries, unit: Unit | None, utc_offset: int, spans: tuple[tuple[int, int], ...]
 ) -> Grouping:
-    """`unit` is that of the first stage's periods. What begins outside `spans` is left out."""
+    """`unit` is that of the first stage's periods. What reaches outside `spans` is left out."""
     times, statistic = track.times, track.meaning.statistic
     rows = np.arange(len(times))
     apart = (times.begin[1:] >= times.end[:-1]) & (times.end[1:] > times.end[:-1])
@@ -47,7 +47,10 @@ def successive(
     elif continues.any():  # The longest of such extremes holds the others.
         kept, continues = ~np.roll(continues, -1), np.zeros_like(continues)
     if spans:
-        kept &= np.ravel(spans).searchsorted(begin, "right") % 2 == 1
+        edges = np.ravel(spans)
+        span = edges.searchsorted(begin, "right")
+        # A difference that ends in another span would hold all that fell between the two.
+        kept &= (span % 2 == 1) & (edges.searchsorted(own.end) <= span)
     at = np.flatnonzero(kept)
     at = at[_order(-own.begin[at], own.end[at], begin[at])]
     # A run may give one stretch twice: from its own total, and from those since the start.
