@@ -242,3 +242,8 @@ def test_a_new_site_of_three_machines_gets_etcd(tmp_path, site, members):
 def test_a_site_keeps_the_catalog_that_it_has(tmp_path, first, members):
     catalog_hosts(tmp_path, gateways=["a"], nodes=list(first))
     assert catalog_hosts(tmp_path, gateways=["a"], nodes=list("edba")) == members
+
+
+def test_a_domain_that_one_node_names_is_that_of_its_whole_machine(tmp_path):
+    site = init(tmp_path).config.sites["orca"]
+    assert [site.domain_of(node) for node in site.nodes] == ["a.test", "rack-2", "rack-2"]

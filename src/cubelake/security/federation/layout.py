@@ -78,9 +78,12 @@ class _Planner:
     def _place(self, kind: type, site: str, role: str, entries: list[str | Host]) -> list:
         wishes = _named(f"{site}-{role}", entries)
         inherited = self._folders_to_keep(site, wishes) if kind is NodeConfig else {}
+        # A machine fails as a whole, so the domain that one of its nodes names is the others' too.
+        domains = {wish.host: wish.domain for _, wish in reversed(wishes) if wish.domain}
         placed = []
         for name, wish in wishes:
-            storage = {"domain": wish.domain or wish.host, "capacity": wish.capacity}
+            domain = wish.domain or domains.get(wish.host, wish.host)
+            storage = {"domain": domain, "capacity": wish.capacity}
             placed.append(
                 kind(
                     name=name,
