@@ -318,6 +318,15 @@ class JobRead(Call, kw_only=True):
     missing: list[Missing] = []
 
 
+class JobFollow(Call, kw_only=True):
+    """One life of such a run's one subscriber. The next resumes from its last position."""
+
+    run: int
+    entry: str
+    after: str | None
+    events: list[Told] = []
+
+
 class Pry(Call, kw_only=True):
     """Someone outside a simulation's project asks about it."""
 
@@ -463,6 +472,7 @@ AnyEntry = (
     | Follow
     | JobStep
     | JobRead
+    | JobFollow
     | Pry
     | Grant
     | Revoke

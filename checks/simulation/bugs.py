@@ -12,6 +12,7 @@ from checks.promises import bugs
 from checks.simulation.machine.install import rebind
 from checks.simulation.machine.scheduler import current
 from cubelake.catalog.log import belief
+from cubelake.catalog.simulations import hiding, overtaking
 from cubelake.config import SiteConfig
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
@@ -26,6 +27,7 @@ from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.files import write_at
 from cubelake.node.storage.label import DiskLabel
 from cubelake.node.storage.room import Reserves, Room
+from cubelake.simulations import attempts
 
 
 def _never_seal() -> None:
@@ -107,6 +109,22 @@ def snapshots_are_believed() -> None:
     rebind(belief.doubt_after_restart, lambda waiting: None)
 
 
+def keep_lower_attempts() -> None:
+    """Only `supersede` hides what a lower attempt saved at another site."""
+    hide = overtaking.hide_overtaken
+
+    def hide_here(state: Any, run: Any, before: Any, new: Any, site: str) -> None:
+        if site == state.tables.site or attempts.is_open_ended(new).any():
+            hide(state, run, before, new, site)
+
+    rebind(hide, hide_here)
+
+
+def reinstate_nothing() -> None:
+    """A reinstatement is confirmed, and changes nothing."""
+    hiding._reinstate = lambda *_: None
+
+
 _OLD = (
     dropped_repairs,
     overlapping_repairs,
@@ -116,6 +134,5 @@ _OLD = (
     clocks_vote_by_process,
     snapshots_are_believed,
 )
-BUGS: dict[str, Callable[[], None]] = {
-    bug.__name__: bug for bug in (*_OLD, unsynced_shards, dropped_shard_repairs)
-} | bugs.BUGS
+_PLANTED = unsynced_shards, dropped_shard_repairs, keep_lower_attempts, reinstate_nothing
+BUGS: dict[str, Callable[[], None]] = {bug.__name__: bug for bug in (*_OLD, *_PLANTED)} | bugs.BUGS

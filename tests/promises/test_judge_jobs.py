@@ -1,10 +1,21 @@
 """Constructed records of two attempts at one step, and of a second run that is joined to them."""
 
 import pytest
+from msgspec.structs import replace
 
 from checks.promises.judge import History
 from checks.promises.judge.simulations.jobs import judge_jobs
-from checks.promises.record import SECOND_RUN, Fault, JobRead, JobStep, Key, Run, digest
+from checks.promises.record import (
+    SECOND_RUN,
+    Fault,
+    JobFollow,
+    JobRead,
+    JobStep,
+    Key,
+    Run,
+    Told,
+    digest,
+)
 from cubelake.errors import Missing
 
 PARAMS = (167, 151)
@@ -46,6 +57,7 @@ LOWER = "a lower attempt is delivered after a higher one was saved"
         ([read(1, 1), CUT], None),
         ([read(gap="unreachable")], None),
         ([read(gap="superseded")], "an acknowledged step of an attempt is left out"),
+        ([replace(read(), error="conflict"), CUT], "two attempts conflict"),
         ([read()], "a key is neither delivered nor listed"),
         ([read(-1, -1)], "a field is delivered that was not sent or not asked for"),
         ([read(-1, -1, joined=True), CUT], "a join passes over a step of its first run unmarked"),
@@ -64,3 +76,25 @@ def test_only_a_lower_attempt_is_refused_and_only_a_cut_lets_it_in():
     assert rules(higher, step(1, "lynx", 20), CUT) == ["an attempt is saved after a higher one"]
     refused = ["an attempt is refused, though no higher one has begun that step"]
     assert rules(higher, step(3, "orca", 20, error="conflict")) == refused
+
+
+@pytest.mark.parametrize(
+    ("heard", "rule"),
+    [
+        ("step orca, withdrawn orca, step lynx", None),
+        ("step lynx", None),
+        ("step orca", "the highest attempt's step is never announced"),
+        ("step orca, backfill lynx", "a step and its withdrawal are announced out of turn"),
+        (
+            "step lynx, withdrawn lynx, step lynx",
+            "a change is announced again, or before it is made",
+        ),
+    ],
+)
+def test_a_subscriber_ends_with_the_highest_attempt(heard, rule):
+    events = [
+        Told(30.0, sequence, kind, 0, site, False, None, "")
+        for sequence, (kind, site) in enumerate(map(str.split, heard.split(",")), 1)
+    ]
+    life = JobFollow(run=0, entry="orca", after=None, events=events, final=True)
+    assert rules(*SAVED, life) == ([rule] if rule else [])

@@ -15,3 +15,15 @@ def test_one_run_finds_it(bug):
     _, report = simulate("--seconds", seconds, "--bug", bug, "--fault", "cut-link", *PLAIN)
     promise, rule = RULES[BUGS[bug]]
     assert f"BROKEN, {promise}: {rule} (" in report, report
+
+
+@pytest.mark.parametrize(
+    ("bug", "rule"),
+    [
+        ("keep_lower_attempts", "two attempts conflict"),
+        ("reinstate_nothing", "a reinstatement of a simulation is never announced"),
+    ],
+)
+def test_one_run_finds_a_bug_of_attempts_or_reinstating(bug, rule):
+    _, report = simulate("--seconds", 15, "--bug", bug, "--fault", "cut-link", *PLAIN)
+    assert f": {rule} (" in report, report

@@ -15,6 +15,7 @@ from checks.promises.record import (
     Fault,
     Follow,
     Healed,
+    JobFollow,
     Knock,
     Listen,
     Pry,
@@ -106,7 +107,8 @@ def is_served(history: History, call: Call) -> bool:
         isinstance(call, Listen) and call.server_sent and call.events
     ):
         return True
-    if isinstance(call, Follow) and call.error == "unavailable":  # It must wait for a silent site.
+    if isinstance(call, Follow | JobFollow) and call.error == "unavailable":
+        # It must wait for a silent site.
         return bool(call.events) or has_a_cause(history, call)
     if isinstance(call, Summary) and call.periods:
         return True

@@ -12,7 +12,17 @@ from urllib.parse import urlencode
 import msgspec
 
 from checks.promises import record
-from checks.promises.record import Fetch, Follow, Grant, Pry, Simulation, Told, date_text, day_of
+from checks.promises.record import (
+    Fetch,
+    Follow,
+    Grant,
+    JobFollow,
+    Pry,
+    Simulation,
+    Told,
+    date_text,
+    day_of,
+)
 from checks.promises.workload.changes import PARAMS, Board, Running, send
 from checks.promises.workload.clients import Clients
 from checks.promises.workload.fields import SHARED_KEYS
@@ -122,16 +132,23 @@ def live(
     call = Follow(
         simulation=simulation.id, subscriber=subscriber, entry=entry, name=name, after=after
     )
+    return hear(clients, call, name or simulation.selector(), most)
+
+
+def hear(
+    clients: Clients, call: Follow | JobFollow, followed: str | dict[str, Any], most: int | None
+) -> str | None:
+    """Returns the position that it reached."""
     with clients.calling(call):
-        events = clients.lakes[entry].subscribe(
-            name or simulation.selector(), after=after, timeout=0 if clients.final else QUIET
+        events = clients.lakes[call.entry].subscribe(
+            followed, after=call.after, timeout=0 if clients.final else QUIET
         )
         for e in itertools.islice(events, most):
             day, now = day_of(e.key["date"]), time.monotonic()
             call.events.append(
                 Told(now, e.sequence, e.kind, day, e.site, e.expired, e.reason, e.position)
             )
-    return call.events[-1].position if call.events else after
+    return call.events[-1].position if call.events else call.after
 
 
 def pry(clients: Clients, dice: random.Random, pace: float, board: Board) -> None:

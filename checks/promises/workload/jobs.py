@@ -6,14 +6,15 @@ A second run fills the same days, as a scenario would, so that the two can be jo
 import itertools
 import random
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
 
 from checks.promises import record
-from checks.promises.record import JobRead, JobStep, Key, date_text
+from checks.promises.record import JobFollow, JobRead, JobStep, Key, date_text
 from checks.promises.workload import fields
+from checks.promises.workload.audience import hear
 from checks.promises.workload.changes import PARAMS, REALIZATIONS
 from checks.promises.workload.clients import Clients
 from checks.promises.workload.writers import KEPT, RETRY_PAUSE
@@ -28,11 +29,12 @@ def run_jobs(clients: Clients, dice: random.Random, pace: float) -> None:
         form = dice.choice(fields.SMALL_GRIDS), dice.choice(fields.PACKINGS)
         _Job(clients, dice, run, record.SECOND_RUN, form).write(DAYS[2:], pace / 8)
         jobs = [_Job(clients, dice, run, attempt, form) for attempt in ATTEMPTS]
-        with ThreadPoolExecutor(len(jobs)) as threads:
+        with ThreadPoolExecutor(len(jobs) + 1) as threads:
             writing = [threads.submit(job.live, pace) for job in jobs]
+            following = threads.submit(_follow, clients, dice.random(), run, jobs, writing)
             while not all(job.done() for job in writing) and clients.rest(dice, pace / 4):
                 read_jobs(clients, dice, run, joined=dice.random() < 0.4)
-            for job in writing:
+            for job in (*writing, following):
                 job.result()
 
 
@@ -40,6 +42,30 @@ def sweep_jobs(clients: Clients, dice: random.Random, entries: Sequence[record.E
     for run in sorted({e.run for e in entries if isinstance(e, JobStep) and e.saved}):
         for joined in (False, True):
             read_jobs(clients, dice, run, joined=joined)
+    saved = {e.run for e in entries if isinstance(e, JobStep) and e.saved and e.attempt in ATTEMPTS}
+    positions = {
+        e.run: e.events[-1].position for e in entries if isinstance(e, JobFollow) and e.events
+    }
+    for run in sorted(saved):
+        _hear(clients, dice, run, positions.get(run))
+
+
+def _follow(
+    clients: Clients, seed: float, run: int, jobs: list["_Job"], writing: list[Future[None]]
+) -> None:
+    """From when the run has a step, since a selector that matches nothing is an error."""
+    dice, after = random.Random(seed), None
+    while not all(job.done() for job in writing) and clients.rest(dice, RETRY_PAUSE):
+        if any(job.has_saved for job in jobs):
+            after = _hear(clients, dice, run, after)
+
+
+def _hear(clients: Clients, dice: random.Random, run: int, after: str | None) -> str | None:
+    key = _key(run, PARAMS[0], 0)
+    selector = {"generation": key.generation, "realization": key.realization}
+    call = JobFollow(run=run, entry=clients.pick_entry(dice), after=after)
+    most = None if clients.final else dice.choice([1, 3, 100])
+    return hear(clients, call, selector | {"expver": _expver(clients, 1)}, most)
 
 
 def read_jobs(clients: Clients, dice: random.Random, run: int, *, joined: bool) -> None:
@@ -69,6 +95,7 @@ class _Job:
         self._dice = random.Random(dice.random())
         self._noise = np.random.default_rng(dice.getrandbits(64))
         self._site, self._in_parts = clients.pick_entry(dice), dice.random() < 0.6
+        self.has_saved = False
 
     def live(self, pace: float) -> None:
         """Any attempt may be the first to start. Some die in the middle of their last step."""
@@ -102,6 +129,7 @@ class _Job:
                 except (Overloaded, StorageFull, Unavailable):
                     if not self._rest():
                         raise
+        self.has_saved |= call.saved
 
     def _rest(self) -> bool:
         return self._clients.rest(self._dice, RETRY_PAUSE)

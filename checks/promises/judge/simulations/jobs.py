@@ -6,18 +6,57 @@ from collections.abc import Iterator
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.gaps import Gap
 from checks.promises.judge.history import AFTERSHOCK, History
-from checks.promises.record import SECOND_RUN, Call, JobRead, JobStep, Key, digest
+from checks.promises.record import SECOND_RUN, Call, JobFollow, JobRead, JobStep, Key, digest
+
+Steps = dict[tuple[int, int], list[JobStep]]  # by run and day
 
 
 def judge_jobs(history: History) -> Iterator[Finding]:
-    steps: dict[tuple[int, int], list[JobStep]] = defaultdict(list)  # by run and day
+    steps: Steps = defaultdict(list)
     for step in history.all(JobStep):
         steps[step.run, step.day].append(step)
     for step in history.all(JobStep):
         rivals = steps[step.run, step.day]
         for promise, rule in _upload_breaches(history, step, rivals):
             yield Finding(promise, rule, f"{_describe([step])}, of {_describe(rivals)}", step.start)
+    yield from _judge_reads(history, steps)
+    for run in sorted({life.run for life in history.all(JobFollow)}):
+        lives = [life for life in history.all(JobFollow) if life.run == run]
+        own = [s for s in history.all(JobStep) if s.run == run and s.attempt != SECOND_RUN]
+        if breach := next(_event_breaches(lives, own), None):
+            heard = [f"{e.kind} {e.day} {e.site}" for life in lives for e in life.events]
+            yield Finding(
+                Promise.EXACTLY_ONCE, breach, f"{heard}, of {_describe(own)}", lives[0].start
+            )
+
+
+def _event_breaches(lives: list[JobFollow], steps: list[JobStep]) -> Iterator[str]:
+    """Jobs side by side have no order. But each step comes once, and the winner's is the last."""
+    standing: dict[int, str] = {}  # by day, its site
+    unheard = Counter((step.day, step.site) for step in steps)
+    for sequence, event in enumerate((event for life in lives for event in life.events), 1):
+        if event.sequence != sequence:
+            yield "a simulation's events are not counted from 1"
+        if (event.kind == "withdrawn") != (event.day in standing):
+            yield "a step and its withdrawal are announced out of turn"
+        if event.kind == "withdrawn":
+            standing.pop(event.day, None)
+            continue
+        standing[event.day] = event.site
+        unheard[event.day, event.site] -= 1
+        if unheard[event.day, event.site] < 0:
+            yield "a change is announced again, or before it is made"
+    for step in steps if lives[-1].final and not lives[-1].error else ():
+        winners = {s.site for s in steps if s.day == step.day and s.attempt >= step.attempt}
+        if step.saved and standing.get(step.day) not in winners:
+            yield "the highest attempt's step is never announced"
+
+
+def _judge_reads(history: History, steps: Steps) -> Iterator[Finding]:
     known = {digest(grib) for step in history.all(JobStep) for grib in step.messages.values()}
+    for read in history.all(JobRead):
+        if read.error == "conflict":
+            yield Finding(Promise.SNAPSHOT, "two attempts conflict", str(read), read.start)
     for read in (read for read in history.all(JobRead) if not read.error):
         if not known.issuperset(read.digests) or len(set(read.digests)) < len(read.digests):
             rule = "a field is delivered twice, or with unknown bytes"
