@@ -176,6 +176,10 @@ class View(StorageView):
         return all(self.record_changed(run) == entry for run, entry in seen)
 
     def heeded(self, run: RunName, entry: int | None = None) -> Versions:
+        """The last urgent facts of the record that the site had applied, now or by that entry."""
+        if self.format < 3:
+            restarts = self.restarts_of(run.name, self.index if entry is None else entry)
+            return migration.records_of(restarts).get(run, RunRecord(run)).urgent
         return recording.heeded(self._tables, run, entry)
 
     @property

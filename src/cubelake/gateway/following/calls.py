@@ -53,10 +53,10 @@ class Entry(msgspec.Struct, array_like=True):
     stream: str = ""  # in full: names its stream's shape
     partial: bool = False  # a withdrawal of only some variables
     undone_by: int = 0  # in full: the withdrawal of a hidden step
-    undone_at: float | None = None  # the time of that, if known
+    undone_at: float | None = None  # Only gateways of format 2 set or read it.
     rivalled: bool = False  # a withdrawal of other bytes than another site has
     named: int = 0
-    undone_in: Epoch = (0, 0.0)
+    undone: Reach | None = None  # of the withdrawal `undone_by`, if that is known
 
     @property
     def epoch(self) -> Epoch:

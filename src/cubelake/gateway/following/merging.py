@@ -141,9 +141,8 @@ class Told:
             return False
         if any(own & log.variables[entry.stream] for own in others.values()):
             return True
-        undone = entry.undone_in, entry.undone_at or 0.0
-        others_reach = (other.reach for other in self._logs if other is not log)
-        return entry.undone_at is not None and any(undone <= reach for reach in others_reach)
+        reaches = (other.reach for other in self._logs if other is not log)
+        return entry.undone is not None and any(entry.undone <= reach for reach in reaches)
 
     def _add(self, log: Log, stream: str, moment: Moment) -> None:
         holders = self._steps[moment]

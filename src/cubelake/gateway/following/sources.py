@@ -146,8 +146,8 @@ class SourceReader:
             entry.stream = self._shape_of(source, change.stream) if change.stream else ""
             if entry.hidden and entry.kind != "withdrawn":
                 entry.undone_by = undone_by = int(log["undone_by"][entry.number])
-                entry.undone_in, at = reach_of(undone_by)
-                entry.undone_at = at if at or log["opens"][undone_by] else None
+                reach = reach_of(undone_by)
+                entry.undone = reach if reach[1] or log["opens"][undone_by] else None
 
     def _shape_of(self, source: SiteSource, stream: Stream) -> str:
         """Returns a name for the stream's shape, under which the source has its variables."""

@@ -110,6 +110,13 @@ class Tell(Call[None]):
     rivals: list[NoteRivals] = []
 
 
+class ListRestarts(Call[tuple[int, list[Restart]]]):
+    """A site of format 2 asks this every few seconds. It hears of attempts once it is upgraded."""
+
+    generation: int
+    heard: int
+
+
 class StepQuery(msgspec.Struct):
     """Some steps, by a name or a selector."""
 

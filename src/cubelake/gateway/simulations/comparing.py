@@ -23,6 +23,7 @@ from cubelake.gateway.simulations.calls import (
     FindOwners,
     Held,
     Holder,
+    ListRestarts,
     Place,
     Preview,
     Run,
@@ -95,6 +96,7 @@ class Comparer:
             FindOwners: self._find_owners,
             Preview: self._preview,
             Tell: self._take_news,
+            ListRestarts: self._list_no_restarts,
         }
 
     @property
@@ -262,6 +264,9 @@ class Comparer:
     async def _take_news(self, call: Tell, body: memoryview) -> None:
         await self._current()
         await self._propose([one for one in call.rivals if not self._catalog.view.has_noted(one)])
+
+    async def _list_no_restarts(self, call: ListRestarts, body: memoryview) -> tuple[int, list]:
+        return call.generation, []
 
 
 def _held(view: View, span: Span) -> Held:
