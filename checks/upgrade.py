@@ -27,7 +27,7 @@ from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster
 from cubelake.protocol.formats import NEWEST_FORMAT
 
-RELEASE = "5a6c5d5"
+RELEASE = "5957533"
 OLD_STREAMS, OLD_STEPS = 12, 20
 SETTLE_WAIT = 120.0
 BOX = {"type": "boundingbox", "points": [[10, 10], [40, 60]]}
@@ -136,7 +136,7 @@ def settle(cluster: LocalCluster) -> None:
 def upgrade(cluster: LocalCluster, names: list[str]) -> None:
     with cluster.connect() as lake:
         for name in names:
-            assert lake.status()["catalog"].get("format", 1) == 1 or (
+            assert lake.status()["catalog"]["format"] < NEWEST_FORMAT or (
                 cluster.config.locate(name)[1] == "catalog"
             ), "the site took up the new format too soon"
             cluster.stop(name)
@@ -178,7 +178,8 @@ def main(catalog: str, order: str, nodes: int, seed: int, release: Path | None) 
             random.Random(seed).shuffle(names)
         cluster.start(*names, env={"PYTHONPATH": str(source)})
         with cluster.connect() as lake:
-            assert "format" not in lake.status()["catalog"], f"{source} is not the earlier release"
+            began_at = lake.status()["catalog"]["format"]
+            assert began_at < NEWEST_FORMAT, f"{source} is not the earlier release"
         with Load(cluster, seed) as load:
             upgrade(cluster, names)
             time.sleep(5)

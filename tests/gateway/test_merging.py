@@ -328,3 +328,17 @@ def test_a_step_saved_later_does_not_vouch_for_the_first_one():
     subscriber = Subscriber()
     subscriber.poll(sites, [lynx])
     assert subscriber.catch_up(sites)[0] == ("step", date(1), "lynx")
+
+
+def test_a_restart_that_is_heard_after_a_step_of_its_own_attempt_still_comes_first():
+    orca, lynx = Site("orca"), Site("lynx")
+    for day in 1, 2:
+        orca.save(day, day, attempt=1)
+    lynx.save(2, 3, attempt=2, restart=True)
+    orca.save(3, 4, attempt=2)
+    for events in heard_in_each_order(orca, lynx):
+        assert events[2:] == [
+            ("withdrawn", date(2), "orca"),
+            ("step", date(2), "lynx"),
+            ("step", date(3), "orca"),
+        ]

@@ -207,3 +207,13 @@ def test_projects_and_publications_hold_across_a_cut(make_cluster):
     eventually(lambda: days(member, private) == [0, 1])
     lynx.ingest(private.steps([2]))
     assert days(member, private) == [0, 1, 2] and not days(outsider, private)
+
+
+def test_steps_that_are_in_doubt_at_one_site_still_keep_other_bytes_out_of_another(make_cluster):
+    cluster = make_cluster(sites=["kestrel", "orca", "lynx"])
+    (run, rival), admin = versions("0001"), cluster.connect("kestrel")
+    member = admin.with_token(admin.issue_token("ana", "write", "kestrel", projects=["p"])["token"])
+    cluster.links.cut("kestrel", "orca")
+    member.ingest(run.steps([0]))
+    with pytest.raises(cubelake.Conflict, match="kestrel holds different bytes"):
+        admin.ingest(rival.steps([0]), "lynx")

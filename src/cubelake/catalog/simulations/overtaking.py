@@ -44,6 +44,8 @@ def hide_overtaken(state: State, run: RunName, before: Claims, new: Claims, site
     for rank in np.unique(new["rank"]) if run.name in state.by_default_name else ():
         own = attempts.chosen(new, new["rank"] == rank)
         selections, restarts = overtaken(state, run, before, own), attempts.is_open_ended(own).any()
+        is_news = (selections or restarts) and site != state.tables.site
+        late_for = _late_for(state, run, own, rank) if is_news else []
         if selections:
             reason = _reason(state.tables.streams[selections[0].stream], own, site)
             hiding.hide(state, selections, "superseded", reason, rank)
@@ -51,19 +53,23 @@ def hide_overtaken(state: State, run: RunName, before: Claims, new: Claims, site
             (base, lead), last = _bounds(own)
             variables = sorted({number for one in selections for number in one.variables or ()})
             scheduling.note_restart(state, variables, (int(base), int(lead)), last[0])
-        if (selections or restarts) and site != state.tables.site:
-            _note_if_late(state, run, own, rank)
+        for simulation in map(state.tables.simulations.__getitem__, late_for):
+            late = epochs.with_late(simulation, rank, own["first"].min(), own["last"].max())
+            state.put_simulation(simulation.name, late)
 
 
-def _note_if_late(state: State, run: RunName, claims: Claims, rank: np.complex128) -> None:
-    streams = state.by_default_name[run.name]
-    for name in sorted(streams.sources):
-        simulation = state.tables.simulations[name]
-        if rank < epochs.current(simulation) and state.by_simulation[name].reaches(
-            *_bounds(claims)
-        ):
-            late = epochs.with_late(simulation, rank, claims["first"].min(), claims["last"].max())
-            state.put_simulation(name, late)
+def _late_for(state: State, run: RunName, claims: Claims, rank: np.complex128) -> list[str]:
+    """Returns the simulations whose logs have gone past the place of these claims.
+
+    A restart comes before every step of its own attempt too.
+    """
+    restarts, names = attempts.is_open_ended(claims).any(), []
+    for name in sorted(state.by_default_name[run.name].sources):
+        epoch = epochs.current(state.tables.simulations[name])
+        is_late = rank <= epoch if restarts else rank < epoch
+        if is_late and state.by_simulation[name].reaches(*_bounds(claims)):
+            names.append(name)
+    return names
 
 
 def _reason(stream: Stream, claims: Claims, site: str) -> str:

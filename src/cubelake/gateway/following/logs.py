@@ -59,11 +59,11 @@ class Logs:
 
     async def _look(self, call: Look, body: memoryview) -> Looked:
         view = (await self._catalog.current()).narrowed(call.projects)
-        names, pacer = names_of(view, call.followed), Pacer()
-        # A gateway's first look at a long log reads it in turns. No pause follows the last.
-        while call.in_full and not all(view.whole_log(name)[1] for name in names):
-            await pacer.rest()
-            names = names_of(view, call.followed)
+        pacer = Pacer()
+        for name in names_of(view, call.followed) if call.in_full else ():
+            while not view.whole_log(name)[1]:  # A gateway's first look at a long log takes turns.
+                await pacer.rest()
+        names = names_of(view, call.followed)
         for name, heard in call.bookmarks.items():
             last = view.last_change(name)
             if heard.furthest > last and (last or name == call.followed.name):

@@ -101,23 +101,7 @@ async def sort_out(
 ) -> Sorting:
     """Compares the fields with those saved."""
     view, sorting = catalog.view, Sorting()
-    firsts: dict[tuple[int, Moment], UploadedField] = {}
-    pairs: list[tuple[UploadedField, UploadedField | Saved]] = []
-    for one in fields:
-        first = firsts.setdefault(one.key, one)
-        saved, earlier = view.locate(*one.key), view.saved_by(terms.upload, *one.key)
-        if first is not one:
-            pairs.append((one, first))
-        elif earlier and not (saved and (saved.stream.name, saved.sequence) == earlier):
-            sorting.gone[one] = earlier
-        elif saved:
-            pairs.append((one, saved))
-        elif one.address is None:
-            raise Unavailable(
-                "a saved key expired or was withdrawn during the upload; send it again"
-            )
-        else:
-            sorting.new.append(one)
+    pairs = _pair_up(view, fields, terms.upload, sorting)
     sides = [(_source(one), _source(other)) for one, other in pairs]
     addresses = sorted({side for pair in sides for side in pair if isinstance(side, tuple)})
     digests = dict(zip(addresses, await reader.digests(addresses), strict=True))
@@ -142,6 +126,30 @@ async def sort_out(
         elif digest != digests[saved.address]:
             raise Unavailable("another writer has just restored a field; send it again")
     return sorting
+
+
+def _pair_up(
+    view: View, fields: list[UploadedField], upload: int, sorting: Sorting
+) -> list[tuple[UploadedField, UploadedField | Saved]]:
+    """Returns each field that has another with its key, and sorts the rest as new or gone."""
+    firsts: dict[tuple[int, Moment], UploadedField] = {}
+    pairs: list[tuple[UploadedField, UploadedField | Saved]] = []
+    for one in fields:
+        first = firsts.setdefault(one.key, one)
+        saved, earlier = view.locate(*one.key), view.saved_by(upload, *one.key)
+        if first is not one:
+            pairs.append((one, first))
+        elif earlier and not (saved and (saved.stream.name, saved.sequence) == earlier):
+            sorting.gone[one] = earlier
+        elif saved:
+            pairs.append((one, saved))
+        elif one.address is None:
+            raise Unavailable(
+                "a saved key expired or was withdrawn during the upload; send it again"
+            )
+        else:
+            sorting.new.append(one)
+    return pairs
 
 
 async def digests_of(reader: FieldReader, fields: list[UploadedField]) -> list[bytes | None]:

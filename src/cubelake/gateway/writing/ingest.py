@@ -28,7 +28,7 @@ from cubelake.model.arrays import Buffer
 from cubelake.protocol.api import Receipt
 from cubelake.protocol.deposits import Permit
 from cubelake.query import parse_expiry
-from cubelake.query.parse.schedules import read_schedule
+from cubelake.query.parse.schedules import SchedulePart, read_schedule
 from cubelake.runtime import runtime
 from cubelake.security.tokens import check_project, is_member
 
@@ -75,16 +75,8 @@ class Ingest:
         self, chunks: AsyncIterator[bytes], terms: Terms, schedule: str | None = None
     ) -> Receipt:
         self._check(terms)
-        receipt = None
-        if declared := [] if schedule is None else read_schedule(schedule):
-            is_irregular = any(one.output.irregular for one in declared)
-            await self._catalog.require_format(3 if is_irregular else 2, "That schedule")
-        if terms.may_replace or terms.dry_run:
-            await self._catalog.require_format(3, "`attempt`, `supersede`, `replace` or `dry_run`")
-        if terms.part is not None and not terms.running:
-            await self._catalog.require_format(2, "Sending files in parts")
-        if terms.project is not None:
-            await self._catalog.require_format(2, "a project")
+        receipt, declared = None, [] if schedule is None else read_schedule(schedule)
+        await self._require_format(terms, declared)
         upload = self._new_upload(terms, self._uploads)
         self._uploads.add(upload)
         brought = self.intake.total
@@ -118,6 +110,19 @@ class Ingest:
         finally:
             self._uploads.remove(upload)
             upload.finish(committed=receipt is not None)
+
+    async def _require_format(self, terms: Terms, declared: list[SchedulePart]) -> None:
+        require = self._catalog.require_format
+        if declared:
+            await require(
+                3 if any(one.output.irregular for one in declared) else 2, "That schedule"
+            )
+        if terms.may_replace or terms.dry_run:
+            await require(3, "`attempt`, `supersede`, `replace` or `dry_run`")
+        if terms.part is not None and not terms.running:
+            await require(2, "Sending files in parts")
+        if terms.project is not None:
+            await require(2, "a project")
 
     async def permit(self, header: Buffer, size: int, terms: Terms) -> Permit:
         """Lets a writer send a field to the node that suits its header. It is named later."""
