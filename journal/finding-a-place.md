@@ -33,10 +33,15 @@ guess was that this sliver could be left, and documented. Then the first compari
 it twice in 56 grids, once at 63.744° between rows at 62.5° and 65°. So the rows are now worked out
 last, when xarray merges its indexes' answers, from the longitudes of the same call.
 
-On other grids the index now follows `isel`. That has one cost: xarray refuses to replace one of an
-index's two coordinates, so `assign_coords(longitude=...)` needs `drop_indexes` first, as it already
-did on a whole view. Of some 40 other operations on six kinds of view, none that worked before fails, but for
-a point whose own row had been dropped.
+On other grids the index now follows `isel`. It was first one index over both coordinates, but xarray refuses
+to replace one of an index's two, so `assign_coords(longitude=...)` broke on narrowed views. Each coordinate now
+has its own, and they meet as rows and columns do. A traceback can keep half of a failed call alive, so two halves
+pair only if the same frame of xarray asked for them.
+
+`interp` asks no index, so it cannot be made to go round, short of patching xarray. Its linear and nearest
+methods do ask the coordinate for the columns around their targets, and are refused there. Its cubic ones ask
+nothing, and still give NaN. `reindex` gave a far column too, and now goes round. `coarsen` builds a
+plain index, and offers no way in.
 
 ## A point off a regional grid
 
@@ -46,7 +51,7 @@ coordinates, and is listed.
 
 The site sends the point's column as a number past the last real one. The obvious -1 was rejected: the
 last release's client would index with it, and give the last cell's values. With a number past the end it
-raises an error, which was checked with that client. A site does this only for an entry gateway that says it
+raises an IndexError, so a client now says in a header that it reads such answers, and others are refused by name. A site does this only for an entry gateway that says it
 lists such points, so an older gateway never passes NaN on unmarked, and no format gate is needed.
 
 A test with a statistic found a mistake: any missing entry made the plan think that fields were lacking,
@@ -72,6 +77,9 @@ The best title won, so `id,city` gave two assets called Paris. Preferring the un
 renamed the stations of files that worked. Points now carry both, as `station` and `id`.
 
 Two station files and two GeoJSON files were saved again in 214 ways. None was misread silently.
+Four real outlines, which GDAL saved as shapefiles and GeoPackages in some 25 reference systems, gave the means of their
+GeoJSON, but for Russia in Robinson's projection, which was refused at the map's edge. Files that were then edited in place
+did not: a basin marked as deleted in the `.dbf` still counted, silently, and so would an old outline that only the `.shx` passes by.
 
 ## Maps
 
