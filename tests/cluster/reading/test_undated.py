@@ -62,3 +62,6 @@ def test_a_range_does_not_pass_over_undated_fields_in_silence(make_cluster):
     assert len(cut("0002", date=february, reduce="monthly-mean")) == 1
     assert lake.download({"expver": "0001", "date": across})
     assert len(lake.call("GET", "/edr/collections")["collections"]) == 2
+    undated = [key["undated"] for key in map(dict, lake.keys()) if "undated" in key]
+    lake.withdraw({"expver": "0001", "undated": undated}, reason="no such days")
+    assert len(cut(date=across)) == 4

@@ -6,6 +6,7 @@ from datetime import date
 import numpy as np
 from msgspec.structs import replace
 
+from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View, is_asked
 from cubelake.errors import BadRequest
 from cubelake.model.field import SOFT_KEYS, UNDATED_KEY
@@ -26,14 +27,19 @@ def refuse_passing_over(view: View, request: Request) -> None:
         return
     keys = {name: values for name, values in request.keys.items() if name not in _FROM_TIMES}
     wider = replace(request, keys=keys | {UNDATED_KEY: KeyValues(crossed)}, axes={})
-    for _, known, streams in view.match(wider):
-        if any(is_asked(request, stream) for stream in streams):
+    for number, known, streams in view.match(wider):
+        if any(is_asked(request, stream) and _holds(stream, number) for stream in streams):
             raise BadRequest(
                 f"these dates pass over fields such as undated={known.variable.key[UNDATED_KEY]},"
                 " whose date or step cannot be put on the calendar, so the answer would lack them."
                 " They can only be downloaded, with `date=all,undated=all`. To leave them out,"
                 " list the dates one by one in `date`, and reduce by no period but `day` or `all`"
             )
+
+
+def _holds(stream: Stream, variable: int) -> bool:
+    """Fields that were withdrawn, or have expired, are in nobody's way."""
+    return len(stream.readable(variable, stream.all_steps())) > 0
 
 
 def _crosses(request: Request, stated: str) -> bool:
