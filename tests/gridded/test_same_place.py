@@ -348,3 +348,14 @@ def test_a_transposed_view_gives_one_value(lake):
     assert view.T[143, 25, 1] == view.T.sel(**NEW_YORK)[1] == view[1, 25, 143]
     with pytest.raises(IndexError):
         view.T[180, 25, 1]
+
+
+def test_monthly_means_by_hour_of_the_day_are_listed_as_filling_no_period(lake):
+    keys = {"class": "ea", "stream": "mnth", "type": "an", "expver": "0044", "paramId": 167}
+    lake.ingest(
+        gribs.message(keys | {"dataDate": 20200001 + 100 * month, "dataTime": hour}, edition=1)
+        for month in (1, 2, 3)
+        for hour in (0, 1200)
+    )
+    [run] = lake.simulations(name="ea_mnth_an_0044").simulations
+    assert run.parameters[0].periods == []

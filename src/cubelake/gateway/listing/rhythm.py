@@ -50,6 +50,8 @@ def describe_rhythm(parameter: Parameter, groups: set[VariableGroup]) -> None:
 
 def _fills(group: VariableGroup, span: int) -> bool:
     dating, spacing = group.dating, _spacing(group)
+    if dating.calendar_month == 0 and 0 < spacing < DAY:
+        return False  # Monthly means by hour of the day overlap, since each covers its month.
     if dating.from_start:
         return spacing <= span
     if not dating.has_period:
