@@ -261,10 +261,8 @@ class View(StorageView):
         """Each variable's latest readable moment within those bounds, on whatever grid."""
         numbers, knowns = self._state.numbers, self._tables.variables
         names = sorted({simulation_name(variable) for variable in variables})
-        shapes = (
-            one for name in names for one in self.streams_by_default_name(name).of_each_shape()
-        )
-        rosters = {stream.roster for stream in shapes}
+        kinds = (one for name in names for one in self.streams_by_default_name(name).of_each_kind())
+        rosters = {stream.roster for stream in kinds}
         held = {number for roster in rosters for number in roster.variables.tolist()}
         grids = sorted({knowns[number].variable.key["gridspec"] for number in held})
         series = [
@@ -333,11 +331,11 @@ class View(StorageView):
     def runs_in_doubt(self) -> list[RunName]:
         stand_ins = sorted(filter(doubt.is_stand_in, self._state.by_project))
         names = ((name, one) for one in stand_ins for name in self._state.by_project[one])
-        shapes = (
-            (s, one) for name, one in names for s in self._state.by_simulation[name].of_each_shape()
+        kinds = (
+            (s, one) for name, one in names for s in self._state.by_simulation[name].of_each_kind()
         )
         return sorted(
-            {RunName(name, one) for stream, one in shapes for name in stream.default_names}
+            {RunName(name, one) for stream, one in kinds for name in stream.default_names}
         )
 
     def project_by_keys(self, default_name: str) -> str | None:

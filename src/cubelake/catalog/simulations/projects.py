@@ -81,7 +81,7 @@ def _change_owner(state: State, simulation: SimulationRow) -> None:
     streams = numbering.streams_of(state, simulation.name)
     for stream in streams:
         state.note_change(stream)
-    for stream in streams.of_each_shape():
+    for stream in streams.of_each_kind():
         state.note_reshaped(stream.roster.variables)
 
 
@@ -105,7 +105,7 @@ def variables_behind(state: State, closed: frozenset[str]) -> frozenset[int]:
         if len(state.scoped) >= SCOPES_KEPT:
             state.scoped = {}
         names = {name for project in closed for name in state.unpublished[project]}
-        rosters = {s.roster for name in names for s in state.by_simulation[name].of_each_shape()}
+        rosters = {s.roster for name in names for s in state.by_simulation[name].of_each_kind()}
         numbers = {number for roster in rosters for number in roster.variables.tolist()}
         state.scoped[closed] = frozenset(state.held_only_by(numbers, names.__contains__))
     return state.scoped[closed]

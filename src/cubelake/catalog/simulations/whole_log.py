@@ -73,13 +73,11 @@ class WholeLog:
     def by_shape(self, numbers: Ints) -> list[tuple[Stream, Ints]]:
         """Groups changes whose streams have the same variables, with one of those streams."""
         spans, slots = self._state.spans, self["slot"][numbers] - 1
-        shapes, groups = spans.shapes[slots], []
-        while len(numbers):
-            alike = shapes == shapes[0]
-            if stream := spans.streams[slots[0]]:
-                groups.append((stream, numbers[alike]))
-            numbers, slots, shapes = numbers[~alike], slots[~alike], shapes[~alike]
-        return groups
+        order = np.argsort(shapes := spans.shapes[slots], kind="stable")
+        groups = np.split(order, np.flatnonzero(np.diff(shapes[order])) + 1) if len(order) else []
+        return [
+            (stream, numbers[own]) for own in groups if (stream := spans.streams[slots[own[0]]])
+        ]
 
     def _read(self, simulation: SimulationRow) -> None:
         first, work = self.last + 1, 0

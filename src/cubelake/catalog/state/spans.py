@@ -29,7 +29,8 @@ class Spans:
         self.streams: list[Stream | None] = []
         self.begins, self.ends = np.zeros(64, complex), np.zeros(64, complex)
         self.flags = np.zeros(64, np.uint8)
-        self.shapes = np.zeros(64, np.int64)  # equal where all the same variables have every step
+        self.kinds = np.zeros(64, np.int64)  # equal for streams of the same variables
+        self.shapes = np.zeros(64, np.int64)  # likewise, if those all have every step
         self.changed, self.live_bytes = np.zeros(64, np.int64), np.zeros(64, np.int64)
         self._latest_hidden: dict[tuple[object, ...], int] = {}
 
@@ -37,7 +38,7 @@ class Spans:
         if (slot := self.slots.setdefault(stream.name, len(self.streams))) == len(self.streams):
             self.streams.append(stream)
             if slot == len(self.flags):
-                for column in "begins", "ends", "flags", "shapes", "changed", "live_bytes":
+                for column in "begins", "ends", "flags", "kinds", "shapes", "changed", "live_bytes":
                     setattr(self, column, np.tile(getattr(self, column), 2))
         return slot
 
@@ -45,7 +46,8 @@ class Spans:
         """Takes up a change of the stream."""
         slot, flags = self.slot_of(stream), TERMINATED * stream.terminated
         self.begins[slot], self.ends[slot] = complex(*stream.begins), complex(*stream.ends)
-        shape = hash(stream.roster.variables.tobytes()) if len(stream.tracks) == 1 else ~slot
+        self.kinds[slot] = kind = hash(stream.roster.variables.tobytes())
+        shape = kind if len(stream.tracks) == 1 else ~slot
         self.shapes[slot], self.changed[slot] = shape, stream.changed
         self.live_bytes[slot] = stream.live_bytes
         if _is_hidden(stream):
@@ -126,16 +128,13 @@ class Streams(Sequence[Stream]):
         places = self._places(self._spans, *ALL_TIME, HIDDEN)
         return self._by_rank(places, -self._spans.begins[self._slots[places]])
 
-    def of_each_shape(self) -> list[Stream]:
-        """One of each kind, where streams of a kind have the same variables in all their steps."""
+    def of_each_kind(self) -> list[Stream]:
+        """At least one stream for each set of variables that any of them has."""
         if self._spans is None or len(self) <= FEW:
             return list(self._streams)
-        shapes, found = self._spans.shapes[self._slots], []
-        places = np.arange(len(shapes))
-        while len(places):
-            found.append(self._streams[places[0]])
-            places = places[shapes[places] != shapes[places[0]]]
-        return found
+        kinds = self._spans.kinds[self._slots]
+        places = [0] if (kinds == kinds[0]).all() else np.unique(kinds, return_index=True)[1]
+        return [self._streams[place] for place in places]
 
     def reaching(self, first: Bound, last: Bound, without: int = BURIED) -> list[Stream]:
         """Those that begin by `last` and end from `first` on.

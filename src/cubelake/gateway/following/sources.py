@@ -61,8 +61,8 @@ class SourceReader:
         return source
 
     def _describe(self, name: str, heard: Bookmark) -> SiteSource:
-        view, shapes = self._view, self._view.streams_in(name).of_each_shape()
-        defaults = sorted({default for stream in shapes for default in stream.default_names})
+        view, kinds = self._view, self._view.streams_in(name).of_each_kind()
+        defaults = sorted({default for stream in kinds for default in stream.default_names})
         project = (view.owner_by_name(name) or OPEN).project
         runs = [RunName(default, project) for default in defaults]
         is_forecast = any(name.startswith(default + "_") for default in defaults)

@@ -113,7 +113,7 @@ class Summarizer:
     async def _whole(self, view: View, name: str, pacer: Pacer) -> StreamListing:
         """Lists a simulation's streams as one. It counts again only those that have changed."""
         streams, last = view.streams_in(name), view.last_change(name)
-        rosters = [stream.roster.variables for stream in streams.of_each_shape()]
+        rosters = [stream.roster.variables for stream in streams.of_each_kind()]
         keys = keys_of(view, np.unique(np.concatenate(rosters)).tolist())
         kept = self._tallies.setdefault(name, {}) if len(streams) > MANY_STREAMS else {}
         for stream in streams:

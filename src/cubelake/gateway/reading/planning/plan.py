@@ -152,7 +152,7 @@ class Planner:
         if id(streams) not in self._candidates:
             # From all of them: a restart that has not reached the times asked still hides those.
             self._default_names.update(
-                name for s in streams.of_each_shape() for name in s.default_names
+                name for s in streams.of_each_kind() for name in s.default_names
             )
             request, (low, high) = self._request, self._bounds
             allowed = asked_of(request, streams)

@@ -1,0 +1,83 @@
+# Attempts, and one record for each simulation
+
+## The problem
+
+Version 0.2 guessed which job had written a step, from bytes, clocks and the dates of files. Each site also had its
+own idea of a run's project, publication and withdrawals. Eleven scripts showed what followed: a project's steps read by
+outsiders, acknowledged steps hidden, steps of two jobs, and a site held up for 25 s by one subscriber.
+[Simulations](simulations.md) had already called naming the job "the only complete rule".
+
+## What the record holds
+
+| Option | Why not, or why |
+| --- | --- |
+| Store an attempt with each field, and compare at each read | Every read of two sites would have to compare steps, and a lower attempt could not be refused at a site that has no field of the higher one |
+| Record only where each attempt began | Jobs for different months could not run side by side |
+| **Record the steps that each attempt has claimed** | Chosen. A step belongs to the highest claim on it. Fields are hidden when that rises, so no field needs a label. Evenly spaced steps lengthen one claim |
+
+The record only gains facts, so merging is a union. Each site stamps its own facts, and a copy says how far it has
+seen each site, so news is sent in pieces of 50 facts. One gateway of each site passes on whatever changed, from any site.
+Only facts that may hide something elsewhere are *urgent*. A writer waits for those to be sent, and a read compares only those
+between sites. Comparing all of them would make every read of a running job at two sites start again.
+
+A withdrawal is a fact too. It names the fields by their site's own sequences, as the caller saw them, so it cannot
+touch a later step. That left a call which is held up before it has looked, in a paused gateway for instance. The client therefore
+looks first with a dry run, and sends that snapshot with the order.
+
+## `supersede` without a number
+
+This is the one place where the contents of an upload still decide, since the option has to keep working.
+
+- Three files sent newest first cannot be told from three restarts by their contents, and their dates were a poor sign.
+  Each connection now sends a random job name, and a job stays one attempt until it contradicts itself.
+- Ranking such attempts by number looked natural. But a site that was cut off may open attempt 1 long after another opened 3, and the newest
+  restart would then lose for good. So they rank by the highest number that a job had named, and then by time. Without a cut the two orders agree.
+
+The price is that a replaced job which names no attempt is no longer refused. The old rules caught some of those by their bytes, and
+missed a job that was level with the new one.
+
+For parts without an attempt, a dead job's part 0 and its restart's part 1 arrive just as one job's would. Withdrawing the step whenever a part comes
+again with other bytes would let one wrong file hide good steps. So it takes evidence from the job names: the first writer was never heard from after
+the second began, and either the second sends that part itself or the first used to work without it. With a new process for every part there is no such evidence, and the step stays.
+
+## Whose it is, in doubt
+
+A run that reaches a site behind a cut may be of any of its writer's projects. Refusing it would break the rule that a site goes on alone.
+It is saved under a stand-in that only members of all those projects can read, and settled when any record of its keys arrives or all sites have answered.
+An admin is a member of every project, which would put every new run of a plain lake in doubt during an outage. So an admin's run is in doubt only at a site that knows of some project.
+
+## Subscribers
+
+The merge of [following](following.md) stays, with less to guess. While a site is silent, only the step that directly follows the last one in the same attempt is told.
+Waiting even for that would stop every subscriber in the lake during any outage.
+
+Changes are sorted by the attempt that their site knew of. My first version labelled an attempt by the time at which a site first claimed something for it.
+Three of the first six simulator seeds failed. In the one that I traced, a job moved behind a cut, and two sites gave the same attempt different times.
+The label is now the attempt's rank, which is the same everywhere, and those seeds pass. The simulator then found two more faults: a restart heard after a step
+of its own attempt was not moved forward, and steps in doubt were not compared with other sites' bytes.
+
+A run with both releases side by side showed that each passed over the other's withdrawn steps, because I had given one field of a reply a new meaning. It has a new name now.
+
+## Long histories
+
+Every restart or backfill that goes back in time can open a stream, and almost everything looped over a simulation's streams or a stream's hidings.
+Merging streams would renumber steps, so they are indexed instead: their first and last moments are in arrays, each stream has an array with the last hiding of each step, and a gateway
+keeps a log's arrays between subscribers. After 10,000 restarts, withdrawals or backfills, the lines of Python for a step, a read and a new subscription are
+within twice those after 100, which a test counts.
+
+NumPy still scans those arrays, so time does grow a little. On a busy machine, in milliseconds of CPU for the catalog's part alone:
+
+| After 100, and after 5,000 | Step | Read | Subscription |
+| --- | --- | --- | --- |
+| Backfills, newest first | 1.1, 1.6 | 0.7, 1.0 | 2.5, 1.6 |
+| Withdrawals | 2.8, 2.7 | 1.3, 1.4 | 3.9, 3.8 |
+| Restarts at one step | 2.7, 5.0 | 1.0, 1.1 | 3.6, 3.9 |
+
+Through real gateways, with a second site dead for the later half, a backfill took 15 ms after 1,100 and 14 after 10,000. A read took 7 and 5, and a subscription's first event 89 and 83.
+Reading all of those 10,000 streams at once takes 0.6 s. A read `as_of` an old snapshot, and a withdrawal of a whole simulation, still go through every stream.
+
+## What it cost
+
+The review expected the area to shrink. It grew, from 4,056 lines to about 6,150, schedules aside. The guessing rules and the second implementation of subscriptions took only
+a few hundred lines with them. The record and its spreading, four new calls, the indexes, and format 2's rules, which stored logs still need, brought far more.
+Records are never forgotten once they have an attempt or a withdrawal, and every site keeps all of them.
