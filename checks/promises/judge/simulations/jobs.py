@@ -116,7 +116,14 @@ class _Day:
             return
         is_named = any(Gap.of(missing).names_silent(owed.site) for missing in read.missing)
         if step.attempt == SECOND_RUN:
-            if not is_named:
+            # A higher attempt that is under way may already have hidden the one that is owed.
+            holders = {
+                s.site for s in self._steps if s.attempt >= owed.attempt and s.start < read.end
+            }
+            if (
+                not any(gap.names_silent(site) for gap in self._gaps for site in holders)
+                and not is_named
+            ):
                 yield Promise.NEVER_SILENT, "a join passes over a step of its first run unmarked"
             return
         # A site that is cut off serves the attempts that it knows, also to the clients of a site
