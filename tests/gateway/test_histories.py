@@ -1,9 +1,15 @@
 """What a site's result tells the others of restarts."""
 
+from cubelake.gateway.coordinator.histories import Lag, lagging
+from cubelake.gateway.reading.calls import Opened, ResultHistory, RunHistory
+from cubelake.gateway.reading.packing import pack
 from cubelake.gateway.reading.planning.history import history_of
 from cubelake.gateway.reading.planning.plan import Planner
+from cubelake.protocol.answer import SiteResult
+from cubelake.protocol.api import SiteCost
 from cubelake.query import parse_request
-from tests.simulations.paper import NAME, Site, date
+from cubelake.simulations.record import RunName
+from tests.simulations.paper import NAME, RUN, Site, date
 
 
 def test_a_restart_is_told_even_if_the_new_run_has_not_reached_the_days_asked():
@@ -14,3 +20,14 @@ def test_a_restart_is_told_even_if_the_new_run_has_not_reached_the_days_asked():
     plan = Planner(orca.view, "orca", request, 100).plan()
     history = history_of(orca.view, orca.view.mark(), request, plan.site_result, plan.past)
     assert [list(run.heeded) for run in history.runs] == [["orca"]]
+
+
+def test_a_site_in_doubt_must_hear_of_an_attempt_though_its_author_delivers_nothing():
+    """That attempt may have superseded the steps in doubt."""
+
+    def opened(run, heeded):
+        history = ResultHistory("1.1", runs=[RunHistory(run, heeded, b"")])
+        return Opened(pack(SiteResult("site")), SiteCost(), 0, history=history)
+
+    results = {"orca": opened(RunName(NAME, "?p"), {}), "lynx": opened(RUN, {"lynx": 1.0})}
+    assert lagging(results) == {"orca": [Lag(RUN, "lynx")]}

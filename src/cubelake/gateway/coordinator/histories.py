@@ -44,7 +44,8 @@ def lagging(opened: Mapping[str, Opened]) -> dict[str, list[Lag]]:
                 lags[site].append(Lag(run, ahead))
         for name in (run.name for run in own if doubt.is_stand_in(run.project)):
             run = next((run for run in theirs if run.name == name), RunName(name))
-            if not doubt.is_stand_in(run.project) and _delivers(opened[ahead], name):
+            has_any = run in theirs or _delivers(opened[ahead], name)
+            if has_any and not doubt.is_stand_in(run.project):
                 lags[site].append(Lag(run, ahead))  # That record will end the doubt.
     return dict(lags)
 
