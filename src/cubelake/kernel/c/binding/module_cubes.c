@@ -1,34 +1,52 @@
 /* The cube coder and the CCSDS encoder by themselves, for tests. Sheets call them from C. */
 #include "binding.h"
 #include "common/ccsds_write.h"
-#include "cubes/cube.h"
+#include "cubes/cube_coders.h"
+
+/* NULL if the processor lacks that instruction set. */
+static const CubeCoder *coder_named(const char *name) {
+#ifdef X86_DISPATCH
+    if (!strcmp(name, "avx512") && has_wide()) return &cube_coder_avx512;
+    if (!strcmp(name, "avx2") && has_avx2()) return &cube_coder_avx2;
+#endif
+    return strcmp(name, "portable") ? NULL : &cube_coder_portable;
+}
+
+static PyObject *py_has_coder(PyObject *module, PyObject *args) {
+    const char *name;
+    if (!PyArg_ParseTuple(args, "s", &name)) return NULL;
+    return PyBool_FromLong(coder_named(name) != NULL);
+}
 
 static PyObject *py_encode_cube(PyObject *module, PyObject *args) {
-    const char *bytes;
+    const char *bytes, *name;
     Py_ssize_t length;
     CubeShape shape;
-    if (!PyArg_ParseTuple(args, "y#(bII)", &bytes, &length, &shape.width, &shape.cells, &shape.steps))
+    if (!PyArg_ParseTuple(args, "y#(bII)s", &bytes, &length, &shape.width, &shape.cells,
+                          &shape.steps, &name))
         return NULL;
     Cube cube;
+    if (!coder_named(name)) return fail("this processor lacks that instruction set");
     if (length != sizeof cube) return fail("a cube has 32 by 32 values and 32 masks");
     memcpy(&cube, bytes, sizeof cube);
     uint8_t coded[CUBE_MOST_BYTES + SLACK];
-    return PyBytes_FromStringAndSize((char *)coded, cube_encode(&cube, shape, coded));
+    return PyBytes_FromStringAndSize((char *)coded, coder_named(name)->encode(&cube, shape, coded));
 }
 
 static PyObject *py_decode_cube(PyObject *module, PyObject *args) {
-    const char *bytes;
+    const char *bytes, *name;
     Py_ssize_t length;
     CubeShape shape;
     unsigned cells_needed;
-    if (!PyArg_ParseTuple(args, "y#(bII)I", &bytes, &length, &shape.width, &shape.cells,
-                          &shape.steps, &cells_needed))
+    if (!PyArg_ParseTuple(args, "y#(bII)Is", &bytes, &length, &shape.width, &shape.cells,
+                          &shape.steps, &cells_needed, &name))
         return NULL;
-    uint8_t *coded = malloc(length + SLACK);
+    if (!coder_named(name)) return fail("this processor lacks that instruction set");
+    uint8_t *coded = malloc(length + SLACK); /* exactly, so that a sanitizer sees a read beyond */
     if (!coded) return PyErr_NoMemory();
     memset(append(coded, bytes, length), 0xA5, SLACK);
     Cube cube = {0};
-    bool valid = cube_decode(coded, length, shape, cells_needed, &cube);
+    bool valid = coder_named(name)->decode(coded, length, shape, cells_needed, &cube);
     free(coded);
     if (!valid) return fail("the cube is damaged or cut short");
     return PyBytes_FromStringAndSize((char *)&cube, sizeof cube);
@@ -56,6 +74,7 @@ static PyObject *py_encode_ccsds(PyObject *module, PyObject *args) {
 }
 
 PyMethodDef coder_methods[] = {
+    {"has_coder", py_has_coder, METH_VARARGS, NULL},
     {"encode_cube", py_encode_cube, METH_VARARGS, NULL},
     {"decode_cube", py_decode_cube, METH_VARARGS, NULL},
     {"encode_ccsds", py_encode_ccsds, METH_VARARGS, NULL},

@@ -1,0 +1,211 @@
+/* Decodes a cube. See cube_rows.h for how this file is compiled. */
+#pragma once
+
+#include "common/bitpack.h"
+#include "cube_rows.h"
+
+#define MOST_CODES (CUBE_CELLS * CUBE_STEPS)
+
+/* Each value is a unary code in one stream and a field in another. */
+typedef struct {
+    CubeReader fields;
+    const uint8_t *unary; /* the next codes, a byte each */
+} Codes;
+
+/* Finds the first `count` unary codes. n zeros and a one mean n. */
+LANE_CODE bool take_unary(const uint8_t *bytes, size_t length, unsigned count, uint8_t *out) {
+    typedef uint8_t Bytes __attribute__((vector_size(4 * LANES), aligned(1), may_alias));
+    uint8_t ends[1 + MOST_CODES + 2 * SLACK];
+    ends[0] = 255;
+    for (size_t at = 0, found = 0; found < count; at += 8) {
+        if (at >= length) return false;
+        uint64_t word;
+        memcpy(&word, bytes + at, 8);
+        if (length - at < 8) word &= (1ull << 8 * (length - at)) - 1;
+        found += list_ones(word, 8 * at, ends + 1 + found);
+    }
+    for (size_t i = 0; i < count; i += sizeof(Bytes))
+        *(Bytes *)(out + i) = *(Bytes *)(ends + i + 1) - *(Bytes *)(ends + i) - 1;
+    return true;
+}
+
+LANE_CODE Lanes take_fields(CubeReader *reader, Lanes widths) {
+    Lanes ends = running_sum(widths);
+    Lanes bits = bits_at(next_byte(reader), ends - widths + (uint32_t)(reader->bit % 8));
+    reader->bit += ends[LANES - 1];
+    return bits & ((all(1) << widths) - 1);
+}
+
+/* The residuals that have these quotients, in the lanes that are `wanted`. */
+LANE_CODE Lanes take_remainders(CubeReader *reader, Signed unary, Lanes low_bits, Lanes wanted) {
+    Signed plain = least(unary, (Signed)all(LAST_PLAIN_QUOTIENT));
+    Lanes widths = least_unsigned(low_bits + (Lanes)(unary - plain), all(WIDEST_FIELD)) & wanted;
+    return ((Lanes)(plain - 1) << low_bits) + (all(1) << widths) + take_fields(reader, widths);
+}
+
+/* Which lanes of a row are coded, and how. */
+typedef struct {
+    uint32_t steps;
+    Lanes coded[PARTS], sparse[PARTS];
+    Lanes places[PARTS]; /* of each coded lane among those of its part */
+} Selection;
+
+LANE_CODE void select_steps(Selection *selection, uint32_t steps, uint32_t sparse) {
+    selection->steps = steps;
+    EACH_PART {
+        Lanes coded = selection->coded[part] = lanes_of(steps, part);
+        selection->sparse[part] = lanes_of(sparse | ~steps, part);
+        selection->places[part] = running_sum(-coded) + coded;
+    }
+}
+
+LANE_CODE unsigned count_in(uint32_t steps, unsigned part) {
+    return __builtin_popcount(steps >> part * LANES & ((1u << LANES) - 1));
+}
+
+/* A lane that is not coded reads as the code for zero in a sparse step. */
+LANE_CODE Lanes take_selected(Codes *codes, const Selection *selection, unsigned part,
+                              Lanes low_bits) {
+    Lanes unary = pick(widen(codes->unary), selection->places[part]) & selection->coded[part];
+    codes->unary += count_in(selection->steps, part);
+    Lanes sparse = selection->sparse[part];
+    Signed quotient = (Signed)(unary + sparse);
+    Lanes wanted = ~(Lanes)(quotient >> 31);
+    return unfold((take_remainders(&codes->fields, quotient, low_bits, wanted) - sparse) & wanted);
+}
+
+/* The same where every lane is coded and none is sparse. */
+LANE_CODE Lanes take_dense(Codes *codes, Lanes low_bits) {
+    Signed unary = (Signed)widen(codes->unary);
+    codes->unary += LANES;
+    return unfold(take_remainders(&codes->fields, unary, low_bits, all(UINT32_MAX)));
+}
+
+LANE_CODE void add_up_in_time(Lanes *row) {
+    EACH_PART row[part] = running_sum(row[part]) + (part ? last_of(row[part - 1]) : all(0));
+}
+
+LANE_CODE void take_anchors(Codes *codes, const Coding *coding, uint32_t steps, Lanes *anchors) {
+    EACH_PART anchors[part] = all(0);
+    if (coding->anchors_vary) {
+        Selection selection;
+        select_steps(&selection, steps, -(uint32_t)coding->anchors_sparse);
+        EACH_PART anchors[part] = take_selected(codes, &selection, part, all(coding->anchor_bits));
+        if (coding->anchors_in_time) add_up_in_time(anchors);
+    }
+    EACH_PART anchors[part] += coding->base;
+}
+
+/* Leaves the residuals of the cells from `first` to `stop` in the place of their values. */
+LANE_CODE void take_residuals(Codes *codes, const Coding *coding, unsigned first, unsigned stop,
+                              Cube *cube) {
+    Lanes step_bits[PARTS];
+    EACH_PART {
+        Lanes widths = lanes_of(coding->live, part) & coding->spread_bits;
+        step_bits[part] = coding->fewest_bits + take_fields(&codes->fields, widths);
+    }
+    Selection selection;
+    select_steps(&selection, coding->live, coding->sparse);
+    for (unsigned cell = first; cell < stop; cell++) {
+        uint32_t steps = cube->present[cell] & coding->live;
+        Lanes row[PARTS], low_bits[PARTS];
+        EACH_PART low_bits[part] = adjusted(step_bits[part], adjustment_of(coding, cell));
+        if (steps == ALL_STEPS && !coding->sparse) {
+            EACH_PART row[part] = take_dense(codes, low_bits[part]);
+        } else if (steps) {
+            if (steps != selection.steps) select_steps(&selection, steps, coding->sparse);
+            EACH_PART row[part] = take_selected(codes, &selection, part, low_bits[part]);
+        } else {
+            EACH_PART row[part] = all(0);
+        }
+        if (coding->in_time) add_up_in_time(row);
+        EACH_PART((Row *)cube->values)[cell][part] = row[part];
+    }
+}
+
+LANE_CODE void add_predictions(Cube *cube, uint32_t steps, unsigned first, unsigned stop,
+                               unsigned width, unsigned predictor) {
+    Row *rows = (Row *)cube->values;
+    for (unsigned cell = first; cell < stop; cell++) {
+        EACH_PART rows[cell][part] += predict(rows, cell, part, width, predictor);
+        uint32_t absent = steps & ~cube->present[cell];
+        if (!absent) continue;
+        LooseLanes *own = rows[cell], *neighbour = rows[cell - to_neighbour(cell, width)];
+        EACH_PART own[part] = choose(lanes_of(absent, part), neighbour[part], own[part]);
+    }
+}
+
+LANE_CODE bool take_predicted(CubeReader reader, Presence presence, unsigned width, unsigned stop,
+                              Cube *cube) {
+    size_t unary_start = take_bits(&reader, PLACE_BITS);
+    Coding coding = take_coding(&reader, presence.steps);
+    if (unary_start > reader.length) return false;
+
+    unsigned first = MIN(__builtin_ctz(presence.cells) + 1u, stop);
+    unsigned count = coding.anchors_vary ? __builtin_popcount(presence.steps) : 0;
+    if (presence.is_ragged || presence.cells != UINT32_MAX)
+        for (unsigned cell = first; cell < stop; cell++)
+            count += __builtin_popcount(cube->present[cell] & coding.live);
+    else
+        count += (stop - first) * __builtin_popcount(coding.live);
+    uint8_t unary[MOST_CODES + SLACK];
+    if (!take_unary(reader.bytes + unary_start, reader.length - unary_start, count, unary))
+        return false;
+
+    Codes codes = {reader, unary};
+    Lanes anchors[PARTS];
+    take_anchors(&codes, &coding, presence.steps, anchors);
+    Row *rows = (Row *)cube->values;
+    for (unsigned cell = 0; cell < (coding.live ? first : stop); cell++)
+        EACH_PART rows[cell][part] = anchors[part] >> coding.shift;
+    if (coding.live) {
+        take_residuals(&codes, &coding, first, stop, cube);
+        WITH_PREDICTOR(coding.predictor, add_predictions, cube, presence.steps, first, stop, width);
+    }
+    for (unsigned cell = 0; coding.shift && cell < stop; cell++)
+        EACH_PART rows[cell][part] =
+            rows[cell][part] << coding.shift | (anchors[part] & ((1u << coding.shift) - 1));
+    return codes.fields.bit <= 8 * unary_start;
+}
+
+/* Moves the first values of a row to the steps that are present. */
+INLINE void spread_out(uint32_t *row, uint32_t steps) {
+    for (unsigned count = __builtin_popcount(steps); steps & (steps + 1);) {
+        unsigned step = bit_length(steps) - 1;
+        row[step] = row[--count];
+        steps ^= 1u << step;
+    }
+}
+
+LANE_CODE bool take_plain(CubeReader reader, Presence presence, unsigned stop, Cube *cube) {
+    uint32_t base = take_number(&reader);
+    unsigned width = take_bits(&reader, 6);
+    size_t bit = 8 * divide_up(reader.bit, 8);
+    if (width > 32 || bit > 8 * reader.length) return false;
+    bool is_full = !presence.is_ragged && (presence.cells & presence.steps) == UINT32_MAX;
+    /* Unpacking may run on into the next row, so the last one goes through a spare row. */
+    for (unsigned cell = 0, rows; cell < stop; cell += rows) {
+        uint32_t spare[CUBE_STEPS + SLACK / 4] = {0};
+        rows = is_full && cell + 1 < stop ? stop - 1 : 1;
+        size_t count = rows * __builtin_popcount(cube->present[cell]);
+        if (bit + count * width > 8 * reader.length) return false;
+        unpack_bits(reader.bytes, bit, width, count, rows > 1 ? cube->values[cell] : spare);
+        bit += count * width;
+        if (rows > 1) continue;
+        spread_out(spare, cube->present[cell]);
+        memcpy(cube->values[cell], spare, sizeof cube->values[cell]);
+    }
+    for (unsigned cell = 0; base && cell < stop; cell++)
+        EACH_PART((Row *)cube->values)[cell][part] += base;
+    return true;
+}
+
+TARGET static bool decode(const uint8_t *bytes, size_t length, CubeShape shape, unsigned cells_needed,
+                          Cube *cube) {
+    CubeReader reader = {bytes, length};
+    Presence presence = take_presence(&reader, shape, cube);
+    if (!presence.cells) return reader.bit <= 8 * length;
+    unsigned stop = MIN(cells_needed, bit_length(presence.cells));
+    if (take_bits(&reader, 1)) return take_predicted(reader, presence, shape.width, stop, cube);
+    return take_plain(reader, presence, stop, cube);
+}
