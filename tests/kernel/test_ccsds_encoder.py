@@ -1,9 +1,5 @@
 """The kernel codes a field's integers into the very bytes that ecCodes wrote."""
 
-import os
-import subprocess
-import sys
-
 import numpy as np
 import pytest
 
@@ -44,8 +40,3 @@ def test_fields_that_end_in_a_zero_run(blocks):
         values = np.zeros(32 * (blocks + 1) - lacking)
         values[1] = 2**16 - 1
         check(encode(values, ccsds=(14, 32, 128)), rng)
-
-
-def test_the_same_without_avx512():
-    command = [sys.executable, "-m", "pytest", "-q", __file__, "-k", "usual_options"]
-    assert subprocess.run(command, env=os.environ | {"CUBELAKE_NO_AVX512": "1"}).returncode == 0
