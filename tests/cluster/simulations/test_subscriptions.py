@@ -144,3 +144,20 @@ def test_a_silent_site_holds_back_only_what_it_could_precede(make_cluster):
     cluster.start(gateway)
     eventually(lambda: all(link["up"] for link in lake.status()["links"]))
     assert short(events) == steps([5, 6, 7])
+
+
+def test_a_step_waits_for_a_silent_site_that_is_known_to_have_withdrawn_one(make_cluster):
+    cluster, run = make_cluster(sites=("orca", "lynx")), Simulation()
+    lake = cluster.connect("lynx")
+    name = lake.ingest(run.steps(range(3)), site="orca").steps[0].stream
+    position = list(lake.subscribe(name, timeout=0))[-1].position
+    lake.ingest(run.steps([3]), site="orca")
+    lake.withdraw(run.request([3]), "wrong")
+    cluster.kill(gateway := cluster.names("orca", "gateway")[0])
+    lake.ingest(run.steps([3]))
+    events = lake.subscribe(name, after=position, timeout=0.5)
+    with pytest.raises(cubelake.Unavailable):
+        next(events)
+    cluster.start(gateway)
+    eventually(lambda: all(link["up"] for link in lake.status()["links"]))
+    assert short(events) == [("step", 3), ("withdrawn", 3), ("step", 3)]

@@ -81,6 +81,7 @@ class SiteSource(msgspec.Struct):
     terminated: bool = False  # by a rescue
     heeded: dict[str, Versions] = {}  # by default name: the urgent facts that the site has applied
     written_at: list[str] = []  # sites
+    changed_after: dict[str, dict[str, int]] = {}  # by site and source, from the latest orders
     latest: LatestStep | None = None  # if the last two changes that were heard are plain steps
     began: float | None = None
     # Only if asked for in full. Moments are packed.

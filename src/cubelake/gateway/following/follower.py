@@ -226,7 +226,18 @@ class Follower:
         unknown = [] if self._named_site else [site for site in silent if not self._is_older(site)]
         self._awaited = sorted({*holders, *unknown})
         heard = min((self._summaries.last_heard(site) for site in unknown), default=0.0)
-        self._doubt = Doubt(bool(self._awaited), bool(holders), heard)
+        unheard = any(self._has_unheard(site, position) for site in holders)
+        self._doubt = Doubt(bool(self._awaited), bool(holders), heard, unheard)
+
+    def _has_unheard(self, site: str, position: Position) -> bool:
+        """Whether the records show a withdrawal at the site that the position has not reached."""
+        heard = position.bookmarks.get(site, {})
+        sources = (source for looked in self._looks.values() for source in looked.sources)
+        return any(
+            heard.get(name, Bookmark()).after <= last
+            for source in sources
+            for name, last in source.changed_after.get(site, {}).items()
+        )
 
     async def _may_hold(self, site: str) -> bool:
         followed, projects = self._followed, self._reader.sees

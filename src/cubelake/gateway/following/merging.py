@@ -31,6 +31,7 @@ class Doubt:
     silent: bool = False  # a site that the subscriber waits for did not answer
     holder: bool = False  # such a site is known to hold what is followed
     lacked_until: float = 0.0  # when they were all last heard to hold none of it
+    unheard: bool = False  # such a site is known to have changes that the subscriber has not heard
 
     def spares(self, saved_at: float | None) -> bool:
         """Whether the silent sites are known to have nothing from before that time."""
@@ -241,7 +242,7 @@ def _is_due(log: Log, alone: bool, head: LatestStep | None, doubt: Doubt) -> boo
     entry, settled = log.entries[0], log.is_settled
     if settled and (not doubt.silent or doubt.spares(entry.saved_at)):
         return True
-    if not (entry.kind == "step" and entry.moment and head and head.spacing):
+    if doubt.unheard or not (entry.kind == "step" and entry.moment and head and head.spacing):
         return False
     if entry.hidden or sum(entry.epoch) != head.attempt or entry.moment <= head.moment:
         return False

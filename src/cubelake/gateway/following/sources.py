@@ -20,8 +20,9 @@ from cubelake.gateway.following.position import LatestStep
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import TIME_AXES, Moments
 from cubelake.query import Timing
-from cubelake.simulations.record import RunName
+from cubelake.simulations.record import RunName, RunRecord
 
+ORDERS_LOOKED_AT = 32
 Tracks = list[tuple[int, set[Timing]]]  # a selected variable of each track, and the track's timings
 # By catalog, since a roster's numbers name other variables in another one.
 _hashes = weakref.WeakKeyDictionary[View, weakref.WeakKeyDictionary[Roster, bytes]]()
@@ -31,6 +32,16 @@ def names_of(view: View, followed: Followed) -> list[str]:
     if followed.request:
         return view.select(followed.request)
     return [followed.name] if followed.name and view.last_change(followed.name) else []
+
+
+def _changed_after(records: list[RunRecord]) -> dict[str, dict[str, int]]:
+    """Returns numbers past which the records show that each site's logs have changes."""
+    found: defaultdict[str, dict[str, int]] = defaultdict(dict)
+    for orders in (own for record in records for own in record.withdrawals.values()):
+        for order in orders[-ORDERS_LOOKED_AT:]:
+            for source, last in order.lasts:
+                found[order.site][source] = max(last, found[order.site].get(source, 0))
+    return dict(found)
 
 
 class SourceReader:
@@ -76,6 +87,7 @@ class SourceReader:
             terminated=view.is_terminated(name),
             heeded={run.name: view.heeded(run) for run in runs},
             written_at=sorted({site for run in runs for site in view.record(run).sites}),
+            changed_after=_changed_after([*map(view.record, runs)]),
             latest=self._latest_heard(name, heard),
             began=view.stamps(name).first,
         )

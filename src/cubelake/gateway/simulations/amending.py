@@ -155,7 +155,8 @@ class Amender:
         orders = defaultdict(list)
         for site, one in found.items():
             for run, fields in one.fields:
-                orders[run].append(replace(blank, site=site, mark=one.mark, fields=fields))
+                order = replace(blank, site=site, mark=one.mark, fields=fields, lasts=one.lasts)
+                orders[run].append(order)
         here = self._nodes.site
         return [RunRecord(run, withdrawals={here: tuple(own)}) for run, own in orders.items()]
 

@@ -143,6 +143,7 @@ class StepCounts(msgspec.Struct):
     mark: str = ""
     fields: list[tuple[RunName, tuple[FieldSelection, ...]]] = []  # to name in an order
     changes: list[Changed] = []  # that such an order would make
+    lasts: tuple[tuple[str, int], ...] = ()  # as in a Withdrawal
     private: list[tuple[RunName, str]] = []  # projects' simulations, by record and name
 
 

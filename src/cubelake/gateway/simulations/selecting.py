@@ -133,6 +133,7 @@ def describe(
     for selection in fields:
         by_record[record_for(view, view.stream_of(selection))].append(selection)
     found.fields = [(run, tuple(own)) for run, own in by_record.items()]
+    found.lasts = tuple((source, view.last_change(source)) for source in found.sources)
     found.changes = summarize(view, site, changed)
     return found
 
