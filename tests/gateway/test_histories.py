@@ -31,3 +31,17 @@ def test_a_site_in_doubt_must_hear_of_an_attempt_though_its_author_delivers_noth
 
     results = {"orca": opened(RunName(NAME, "?p"), {}), "lynx": opened(RUN, {"lynx": 1.0})}
     assert lagging(results) == {"orca": [Lag(RUN, "lynx")]}
+
+
+def test_a_site_that_delivers_a_joined_run_must_have_heard_of_its_attempts():
+    orca, lynx = Site("orca"), Site("lynx")
+    orca.save(1, 1)
+    lynx.save(1, 2, attempt=1)
+    request = parse_request({"expver": f"{NAME}/0002", "join": "expver", "number": "1"})
+
+    def opened(site):
+        plan = Planner(site.view, site.name, request, 100).plan()
+        history = history_of(site.view, site.view.mark(), request, plan.site_result, plan.past)
+        return Opened(pack(plan.site_result), SiteCost(), 0, history=history)
+
+    assert lagging({"orca": opened(orca), "lynx": opened(lynx)}) == {"orca": [Lag(RUN, "lynx")]}

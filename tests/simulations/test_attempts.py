@@ -6,6 +6,7 @@ import random
 
 import pytest
 
+from cubelake.catalog.records import StagePart
 from cubelake.catalog.state.indexed import State
 from cubelake.errors import Conflict
 from tests.simulations.paper import Site
@@ -78,3 +79,13 @@ def test_only_fields_that_nothing_has_replaced_are_reinstated():
     ]
     assert sequences[0][0] != "0001" and sequences[0][1:] == ["0001", "0001"]
     assert sequences[1][0] == "0001" and sequences[1][1] != "0001" and sequences[1][2] is None
+
+
+def test_a_step_does_not_begin_under_one_name_while_it_waits_under_another():
+    site = Site("orca")
+
+    def stage(step, part, other):
+        return site.apply(StagePart(step, part, 2, b"", b"", 9.0, 1.0, unless=[other]))
+
+    assert stage("run 0 0\n?p", 0, "run 0 0") and not stage("run 0 0", 1, "run 0 0\n?p")
+    assert stage("run 0 0\n?p", 1, "run 0 0")

@@ -163,6 +163,7 @@ class StagePart(Record, tag="Stage"):
     attempt: int = 0  # its number
     named: bool = False  # whether the writer gave that number
     job: int = 0  # a hash that is the same in all that one connection sends
+    unless: list[str] = []  # other names for the step. It does not begin while one of them waits.
 
     def replaces(self, other: "StagePart") -> bool:
         """Whether another part of the same step must have been left by an earlier job."""

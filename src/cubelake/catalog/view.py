@@ -325,8 +325,10 @@ class View(StorageView):
         return [r.run.project for r in records if r.sites and not doubt.is_stand_in(r.run.project)]
 
     @property
-    def knows_of_projects(self) -> bool:
-        return self.has_projects or any(run.project for run in self._tables.runs_changed)
+    def projects_known(self) -> list[str]:
+        """Those that have a simulation here, or whose records have come here."""
+        recorded = (run.project for run in self._tables.runs_changed)
+        return sorted({*self._state.by_project, *recorded} - {""})
 
     def runs_in_doubt(self) -> list[RunName]:
         stand_ins = sorted(filter(doubt.is_stand_in, self._state.by_project))

@@ -21,6 +21,8 @@ def stage(state: State, record: r.StagePart) -> bool:
     variables = fields["variable"].tolist()
     if not all(state.tables.variables[number].variable.key for number in variables):
         return False  # One was forgotten during the upload.
+    if record.step not in state.tables.staged and state.tables.staged.keys() & record.unless:
+        return False
     staged = state.tables.staged.setdefault(record.step, Staged(record.at, {}))
     kept = {number: part for number, part in staged.parts.items() if not record.replaces(part)}
     if record.part in kept or not all(map(record.fits, kept.values())):

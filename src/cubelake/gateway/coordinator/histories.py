@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.catalog.rules.migration import records_of
 from cubelake.errors import Missing
@@ -13,7 +14,7 @@ from cubelake.gateway.reading.calls import Opened, ResultHistory, RunHistory
 from cubelake.gateway.reading.packing import unpack
 from cubelake.grib.naming.streams import simulation_keys, simulation_name
 from cubelake.model.moments import Moments, time_key
-from cubelake.protocol.answer import SiteResult
+from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.protocol.snapshot import NOT_HEARD, snapshot_text
 from cubelake.simulations import attempts, doubt
 from cubelake.simulations.record import RunName
@@ -64,7 +65,13 @@ def _lacks(own: dict[RunName, RunHistory], news: RunHistory, site: str, opened: 
 
 def _delivers(opened: Opened, name: str) -> bool:
     delivered = (series for series in unpack(opened.site_result).series if series.timeline)
-    return any(simulation_name(series.variable) == name for series in delivered)
+    return any(_name_of(series) == name for series in delivered)
+
+
+def _name_of(series: SeriesRows) -> str:
+    """Returns its default name. A joined series has its own run's keys apart."""
+    variable = series.variable
+    return simulation_name(replace(variable, key=variable.key | (series.own_keys or {})))
 
 
 def doubts(
@@ -100,7 +107,7 @@ def _first_before(results: Sequence[SiteResult], name: str, claim: np.void) -> d
         result.timelines[series.timeline]: series.variable
         for result in results
         for series in result.series
-        if simulation_name(series.variable) == name
+        if _name_of(series) == name
         and claim["member"] in (attempts.EVERY_MEMBER, attempts.member_of(series.variable))
     }
     times = np.concatenate([[], *(Moments.unpack(own).sortable() for own in timelines)])

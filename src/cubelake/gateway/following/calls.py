@@ -78,6 +78,7 @@ class SiteSource(msgspec.Struct):
     last: int
     entries: list[Entry] = []  # the first of the rest, in the order of their attempts
     default_names: list[str] = []
+    in_doubt: bool = False  # whether its project is. It may then be part of any project's run.
     terminated: bool = False  # by a rescue
     heeded: dict[str, Versions] = {}  # by default name: the urgent facts that the site has applied
     written_at: list[str] = []  # sites

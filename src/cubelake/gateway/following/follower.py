@@ -205,6 +205,7 @@ class Follower:
         named = self._looks.get(self._named_site or "")
         at_named_site = named.sources if named else []
         defaults = {name for source in at_named_site for name in source.default_names}
+        known = [source.simulation for looked in self._looks.values() for source in looked.sources]
         simulations: defaultdict[str, list[Log]] = defaultdict(list)
         for site, looked in self._looks.items():
             if self._followed.name and at_named_site and site != self._named_site:
@@ -213,6 +214,9 @@ class Follower:
             for source in looked.sources:
                 settled = self._settled.get((site, source.name), 0)
                 settled = source.last if len(self._names) == 1 else settled
+                if source.in_doubt:
+                    owned = (one for one in known if one.startswith(f"{source.simulation} of "))
+                    source.simulation = next(owned, source.simulation)
                 simulations[source.simulation].append(Log(site, source, looked.mark, settled))
         return sorted(simulations.values(), key=lambda own: min(k.source.began or 0 for k in own))
 

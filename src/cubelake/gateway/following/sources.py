@@ -20,6 +20,7 @@ from cubelake.gateway.following.position import LatestStep
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import TIME_AXES, Moments
 from cubelake.query import Timing
+from cubelake.simulations import doubt
 from cubelake.simulations.record import RunName, RunRecord
 
 ORDERS_LOOKED_AT = 32
@@ -78,12 +79,14 @@ class SourceReader:
         runs = [RunName(default, project) for default in defaults]
         is_forecast = any(name.startswith(default + "_") for default in defaults)
         simulation = "+".join(defaults) if self._request and defaults and not is_forecast else name
+        in_doubt = doubt.is_stand_in(project)
         return SiteSource(
             name,
-            f"{simulation} of {project}" if project else simulation,
+            f"{simulation} of {project}" if project and not in_doubt else simulation,
             heard,
             view.last_change(name),
             default_names=defaults,
+            in_doubt=in_doubt,
             terminated=view.is_terminated(name),
             heeded={run.name: view.heeded(run) for run in runs},
             written_at=sorted({site for run in runs for site in view.record(run).sites}),

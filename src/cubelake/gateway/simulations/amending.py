@@ -6,7 +6,7 @@ record, which reach every site in the end, whatever is cut off meanwhile.
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -160,11 +160,11 @@ class Amender:
         here = self._nodes.site
         return [RunRecord(run, withdrawals={here: tuple(own)}) for run, own in orders.items()]
 
-    async def _record(self, facts: list[RunRecord], holders: Iterable[str]) -> None:
+    async def _record(self, facts: list[RunRecord], holders: Container[str]) -> None:
         here, now = self._nodes.site, self._nodes.now()
         await asyncio.gather(*[self._catalog.propose(AddFacts(one, here, now)) for one in facts])
-        others = [site for site in holders if site != here]
-        if facts and (failed := await self._spreader.spread([one.run for one in facts], others)):
+        untold = await self._spreader.spread([one.run for one in facts]) if facts else []
+        if failed := [site for site in untold if site in holders]:
             raise Unavailable(
                 f"the change is recorded, but {', '.join(failed)} did not confirm it. It takes"
                 " effect there once the site can be reached"

@@ -6,7 +6,7 @@ whatever has changed lately, wherever it came from, so news goes round a cut lin
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
 from cubelake.catalog.log.replica import Replica
@@ -69,11 +69,9 @@ class Spreader:
         await self._catalog.propose(added)
         return await self.spread([facts.run])
 
-    async def spread(
-        self, runs: Sequence[RunName], sites: Iterable[str] | None = None
-    ) -> list[str]:
+    async def spread(self, runs: Sequence[RunName]) -> list[str]:
         """Updates other sites' copies of these records. Returns the sites that did not confirm."""
-        asked = self._asker.others if sites is None else list(sites)
+        asked = self._asker.others
         told = await answers_from(asked, lambda site: self.relay(runs, self._nodes.site, site))
         return [site for site in asked if site not in told]
 

@@ -153,7 +153,7 @@ def _stand_in(view: View, terms: Terms) -> str:
 
     Only a member could have begun a project's. An admin is one of all, if the lake has any.
     """
-    in_doubt = view.knows_of_projects if terms.projects is None else bool(terms.projects)
+    in_doubt = view.projects_known if terms.projects is None else terms.projects
     return doubt.stand_in(terms.projects) if in_doubt and view.format >= 3 else ""
 
 

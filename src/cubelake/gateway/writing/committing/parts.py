@@ -34,7 +34,6 @@ from cubelake.model.moments import time_key
 from cubelake.model.slices import VOLUME
 from cubelake.node.table import digest
 from cubelake.protocol.api import Receipt, StepReceipt
-from cubelake.security.tokens import is_member
 from cubelake.simulations import doubt
 
 
@@ -57,10 +56,9 @@ class Parts:
         self._receipt = Receipt(nodes.site, fields=len(order.fields), bytes=size)
 
     async def commit(self) -> Receipt:
-        view, order = await self._catalog.sync(), self._order
-        in_doubt = [step for step in view.staged if doubt.is_stand_in(project_staged_for(step))]
-        for one in sorted(order.fields, key=lambda one: one.moment):
-            self._waiting[self._name_of(one, in_doubt)].append(one)
+        order = self._order
+        await self._catalog.sync()
+        self._name_steps(sorted(order.fields, key=lambda one: one.moment))
         sorting = await sort_out(self._catalog, self._reader, order.fields, self._terms)
         order.owners.charge(self._catalog.view, self._nodes.site, sorting.new)
         await self._look_for_mixtures(sorting.differing)
@@ -69,17 +67,29 @@ class Parts:
             await self._stage_or_complete()
             if not self._waiting:
                 return self._receipt
+            self._name_steps([one for own in self._waiting.values() for one in own])
         raise Unavailable("the part could not be staged; send it again")
 
-    def _name_of(self, one: UploadedField, in_doubt: list[str]) -> str:
-        """Joins parts that came while their project was in doubt, or before it came to be."""
-        project, place = self._order.owners.project_of(one), (one.stream, one.moment)
-        for step in self._catalog.view.staged if doubt.is_stand_in(project) else in_doubt:
-            theirs = project_staged_for(step)
-            if theirs and place_of(step) == place and is_member(self._terms.projects, theirs):
-                return step
-        is_open = doubt.is_stand_in(project) and step_name(*place, "") in self._catalog.view.staged
-        return step_name(*place, "" if is_open else project)
+    def _name_steps(self, fields: list[UploadedField]) -> None:
+        """Sorts the fields by step, each under the name that its other parts wait under."""
+        staged, names = self._catalog.view.staged, {}
+        self._waiting.clear()
+        for one in fields:
+            if (place := (one.stream, one.moment)) not in names:
+                own = self._names_of(one)
+                names[place] = next((name for name in own if name in staged), own[0])
+            self._waiting[names[place]].append(one)
+
+    def _names_of(self, one: UploadedField) -> list[str]:
+        """Returns the names that the field's step may be waiting under, its own first.
+
+        One writer may find the step's project in doubt while another finds it settled.
+        """
+        own, theirs = self._order.owners.project_of(one), self._terms.projects
+        others = [doubt.stand_in(theirs)] if theirs != () and self._catalog.format >= 3 else []
+        if doubt.is_stand_in(own):
+            others += ["", *(self._catalog.view.projects_known if theirs is None else theirs)]
+        return [step_name(one.stream, one.moment, name) for name in dict.fromkeys([own, *others])]
 
     async def _look_for_mixtures(self, differing: list[UploadedField]) -> None:
         if not differing or self._terms.attempt is not None or self._catalog.format < 3:
@@ -212,6 +222,7 @@ class Parts:
             upload=terms.upload if format >= 2 else 0,
             supersedes=terms.supersede,
             job=terms.job if format >= 3 else 0,
+            unless=[name for name in self._names_of(fields[0]) if name != step],
         )
 
     async def _refuse_other_bytes(self, own: dict[str, StagePart]) -> None:
