@@ -68,7 +68,8 @@ class _Answer:
             yield from self._rivals()
         yield from self._whole_steps()
         if self.read.verb != "keys" and not self.read.selection.days:
-            for key in unlisted_holes(self.keys | self.unknown, self.gaps):
+            # A null that proves nothing may fill a hole, but it does not make a series longer.
+            for key in set(unlisted_holes(self.keys, self.gaps)) - self.unknown:
                 yield Promise.NEVER_SILENT, "`all` passes over a hole", key
         for key in [*self.sent, *self._never_sent()]:
             gaps = [gap for gap in self.gaps if gap.covers(key)]
