@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import logging
 from dataclasses import replace
 
@@ -24,7 +25,7 @@ from cubelake.gateway.simulations.reconciling import note_rivals
 from cubelake.gateway.simulations.spreading import relay
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Buffer
-from cubelake.model.field import key_text
+from cubelake.model.field import Variable, key_text
 from cubelake.model.moments import Moments
 from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.answer import End
@@ -270,6 +271,8 @@ class Answer:
                 return []
 
         first, second = await all_of([digests(twin.site_a), digests(twin.site_b)])
+        if first != second and not marks and await self._share_record(variable, twin):
+            first, second = await all_of([digests(twin.site_a), digests(twin.site_b)])
         pairs = zip(moments.pairs(), first, second, strict=False)
         differing = {
             moment: both for moment, *both in pairs if both[0] != both[1] and None not in both
@@ -279,7 +282,7 @@ class Answer:
             return
         key = key_text(series.variable.key_at(*next(iter(rivals or differing))))
         if not rivals:
-            raise Unavailable(f"a copy of {key} expired while two sites' were compared")
+            raise Unavailable(f"a copy of {key} expired or was replaced while it was being read")
         if not marks:
             sites = twin.site_a, twin.site_b
             await note_rivals(self._routes, simulation_name(variable), sites, rivals)
@@ -287,3 +290,18 @@ class Answer:
             f"{twin.site_a} and {twin.site_b} hold different bytes for {key}:"
             " add `site` to the request, or have a writer withdraw or supersede one of them"
         )
+
+    async def _share_record(self, variable: Variable, twin: query.Twin) -> bool:
+        """Gives both sites the same record of the simulation, if it has had attempts.
+
+        Two attempts that save a step at the same instant do not see each other until then.
+        """
+        known = (one.run for own in self._streams.values() for one in own.opened.history.runs)
+        runs = sorted({run for run in known if run.name == simulation_name(variable)})
+        ask = functools.partial(self._routes.ask, expected=1.0)
+        with contextlib.suppress(Unavailable):
+            for source, target in (
+                itertools.permutations((twin.site_a, twin.site_b)) if runs else ()
+            ):
+                await relay(ask, runs, source, target)
+        return bool(runs)
