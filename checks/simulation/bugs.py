@@ -14,7 +14,7 @@ from checks.simulation.machine.scheduler import current
 from cubelake.catalog.log import belief
 from cubelake.catalog.simulations import hiding, overtaking
 from cubelake.config import SiteConfig
-from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray
+from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray, growth
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.sealing.sealer import Sealer
 from cubelake.gateway.upkeep.strays import Strays
@@ -54,7 +54,7 @@ def rollback() -> None:
 
 def last_copy_deletion() -> None:
     """A disk is known by its node's name, and a copy that is out of place goes unchecked."""
-    read_label = DiskLabel.__init__
+    read_label, grow = DiskLabel.__init__, growth
 
     def label_by_name(label: DiskLabel, *arguments: Any) -> None:
         read_label(label, *arguments)
@@ -67,8 +67,13 @@ def last_copy_deletion() -> None:
     async def unchecked(*_: object) -> bool:
         return True
 
+    def grow_from_a_holder(view: Any, number: int, layout: Any, health: Any) -> Any:
+        """Otherwise repair may happen to choose a disk that has the copy, and so save it."""
+        return grow(view, number, layout, health) if any(map(health.is_up, layout.disks)) else []
+
     DiskLabel.__init__, Strays._is_complete = label_by_name, unchecked
     rebind(fate_of_stray, never_adopt)
+    rebind(grow, grow_from_a_holder)
     _never_seal()
 
 
