@@ -56,6 +56,19 @@ Three of the first six simulator seeds failed. In the one that I traced, a job m
 The label is now the attempt's rank, which is the same everywhere, and those seeds pass. The simulator then found two more faults: a restart heard after a step
 of its own attempt was not moved forward, and steps in doubt were not compared with other sites' bytes.
 
+Once the simulator judged jobs that run side by side, it found five more:
+
+| Fault | Now |
+| --- | --- |
+| Joined reads skipped the check that sites agree, since a joined series has other keys | It goes by the series' own keys |
+| Parts of one step waited under two names, one writer being in doubt and one not | A part names the others, and cannot begin a step while one of them waits |
+| A log in doubt was followed as a simulation of its own | It is merged with the run's other logs |
+| The "next" step was told although the record showed a withdrawal at the silent site | An order keeps the number that it follows, and the subscriber waits |
+| Two attempts replaced each other's steps at once, so each log had its withdrawal behind its own step | The merge moves such a withdrawal to the front |
+
+Two attempts that save one step at the same instant do not see each other. Sending every claim before the receipt would cost two more round trips a step,
+so such a pair is settled within a second or two by the background exchange, or by a read that finds the same key at both sites.
+
 A run with both releases side by side showed that each passed over the other's withdrawn steps, because I had given one field of a reply a new meaning. It has a new name now.
 
 ## Long histories

@@ -342,3 +342,15 @@ def test_a_restart_that_is_heard_after_a_step_of_its_own_attempt_still_comes_fir
             ("step", date(2), "lynx"),
             ("step", date(3), "orca"),
         ]
+
+
+def test_two_attempts_that_replace_each_others_steps_at_once_are_each_withdrawn_first():
+    orca, lynx = Site("orca"), Site("lynx")
+    orca.save(0, 1, attempt=3)
+    orca.save(3, 2, attempt=1)
+    lynx.hear(orca)
+    lynx.save(2, 3, attempt=2)
+    orca.save(2, 4, attempt=3)
+    lynx.save(3, 4, attempt=2)
+    for events in heard_in_each_order(orca, lynx):
+        assert picture(events) == {date(0): "orca", date(2): "orca", date(3): "lynx"}

@@ -106,6 +106,21 @@ class Told:
         holders = self._steps.get(entry.moment, ()) if entry.moment and not entry.hidden else ()
         return any(other is not log and other.withdrawing[entry.moment] > 0 for other in holders)
 
+    def making_way_for(self, log: Log) -> Log:
+        """Returns the log, or one that must first withdraw the step which its next one replaces.
+
+        Two attempts may each replace a step of the other before their sites hear of it. Each log
+        then has its withdrawal behind its own step, so that withdrawal is moved to the front.
+        """
+        moment = log.entries[0].moment
+        for other in self._steps[moment] if moment and self.is_in_the_way(log) else ():
+            next_change = next((one for one in other.entries if one.moment == moment), None)
+            if other is not log and next_change and next_change.kind == "withdrawn":
+                other.entries.remove(next_change)
+                other.entries.appendleft(next_change)
+                return other
+        return log
+
     def take(self, log: Log, entry: Entry, moment: Moment) -> EventKind | None:
         """Notes a change. Returns its kind of event, or None if the subscriber needs none."""
         others = {k: own for k, own in self._steps.get(moment, {}).items() if k is not log}
@@ -170,6 +185,7 @@ def merge(logs: list[Log], position: Position, doubt: Doubt) -> Iterator[Event |
         if not (unread := [log for log in logs if log.entries]):
             return
         log = _next_of(unread, told)
+        log = told.making_way_for(log) if told else log
         entry, head = log.entries[0], position.heads.get(simulation)
         if entry.selected and not _is_due(log, len(logs) == 1, head, doubt):
             return
