@@ -1,5 +1,6 @@
 """Cubes come back whole and small, alike on every instruction set, and damage is harmless."""
 
+import hashlib
 from typing import NamedTuple
 
 import numpy as np
@@ -115,6 +116,36 @@ def test_each_kind_of_pattern_is_found():
     assert checked_length(Cube(noise * 4096)) < 600
     showers = rng.integers(1, 60_000, (32, 32)) * (rng.random((32, 32)) < 0.05)
     assert checked_length(Cube(showers)) < 400
+
+
+def test_a_lone_spike_of_any_size_comes_back():
+    for size in [int(1.3**power) for power in range(85)]:
+        for cell in (0, 9, 31):
+            values = np.arange(1024).reshape(32, 32) * 7919 % 3
+            values[cell, 5] = size
+            checked_length(Cube(values))
+
+
+def test_the_stored_bits_have_not_changed():
+    """Stored cubes must stay readable. Renew the digest only for new choices in the same format."""
+    noise = np.frombuffer(hashlib.shake_128(b"cubes").digest(1024), np.uint8).astype(int)
+    noise, cell, step = noise.reshape(32, 32), np.arange(32)[:, None], np.arange(32)
+    digest = hashlib.sha256()
+    for width in (4, 8, 32):
+        slopes = cell % width * step * 9 + cell // width * 50
+        for values in (
+            noise,
+            slopes + noise % 4,
+            slopes + noise,
+            noise[:, :1] * 99 + noise % 8,
+            (noise >> cell % 3 * 2) + step * 5000,
+            (noise > 240) * noise << 20,
+        ):
+            for present in (EVERYWHERE, noise > 20, (cell % 5 > 0) & (step < 20)):
+                cube = Cube(values, present, (width, ALL, ALL))
+                checked_length(cube)
+                digest.update(encode(cube))
+    assert digest.hexdigest()[:16] == "b6c99abbf963d337"
 
 
 def outcome(coded, shape, coder):

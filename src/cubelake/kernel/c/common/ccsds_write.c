@@ -36,7 +36,8 @@ size_t ccsds_write(const CcsdsOptions *options, CcsdsWriter *state, const uint32
         values += taken, count -= taken;
     }
     if (last && state->waiting) { /* The last value fills the last block. */
-        for (size_t i = state->waiting; i < size; i++) state->unfinished[i] = state->unfinished[i - 1];
+        for (size_t i = state->waiting; i < size; i++)
+            state->unfinished[i] = state->unfinished[i - 1];
         write_blocks(&writer, options, state, state->unfinished, 1);
         state->waiting = 0;
     }

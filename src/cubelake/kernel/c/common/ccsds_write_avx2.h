@@ -29,7 +29,9 @@ INLINE AVX2 uint32_t sum_of(Eight lanes) {
     return _mm_cvtsi128_si32(_mm_add_epi32(sums, _mm_shuffle_epi32(sums, 0xB1)));
 }
 
-INLINE AVX2 Eight smaller(Eight a, Eight b) { return (Eight)_mm256_min_epu32((__m256i)a, (__m256i)b); }
+INLINE AVX2 Eight smaller(Eight a, Eight b) {
+    return (Eight)_mm256_min_epu32((__m256i)a, (__m256i)b);
+}
 
 /* As `sample_of`, whose two cases are the smaller of the two. */
 INLINE AVX2 Eight samples_of(Eight values, Eight before, uint32_t largest) {
@@ -55,8 +57,8 @@ INLINE AVX2 void find_samples(const uint32_t *values, uint32_t last, uint32_t la
     block->sum = sum_of(sums);
 }
 
-/* One more low bit costs 32 bits, and saves half of the quotients' sum, give or take 16. So the best
- * number is within one of the logarithm of the mean, and there the quotients add up to under 128. */
+/* One more low bit costs 32 bits, and saves half of the quotients' sum, give or take 16. So the
+ * best number is within one of the mean's logarithm, where the quotients add up to under 128. */
 INLINE AVX2 void sum_quotients(UsualBlock *block) {
     unsigned fewest = block->fewest_bits = bit_length(block->sum >> 7);
     Eight sums = {0};
@@ -76,51 +78,88 @@ INLINE unsigned best_low_bits(const UsualBlock *block, unsigned last) {
     return MIN(MAX(last, lowest), highest);
 }
 
-INLINE AVX2 Four widened_half(Eight lanes, bool upper) {
-    __m256i whole = (__m256i)lanes;
-    return (Four)_mm256_cvtepu32_epi64(upper ? _mm256_extracti128_si256(whole, 1)
-                                             : _mm256_castsi256_si128(whole));
+/* For each lane, the sum of those after it. */
+INLINE AVX2 Eight sums_after(Eight lanes) {
+    Eight sums = lanes + (Eight)_mm256_srli_si256((__m256i)lanes, 4);
+    sums += (Eight)_mm256_srli_si256((__m256i)sums, 8);
+    __m256i halves = _mm256_shuffle_epi32((__m256i)sums, 0);
+    return sums - lanes + (Eight)_mm256_permute2x128_si256(halves, halves, 0x81);
 }
 
-/* Joins the unary codes of each four samples in a lane, and writes them eight at a time. */
-INLINE AVX2 void write_quotients(BitWriter *writer, const Eight *samples, unsigned low_bits) {
-    __m256i quotients[4];
+/* The unary codes of a block, end to end. With the best low bits they take 32 to 96 bits. */
+INLINE AVX2 unsigned __int128 unary_codes(const Eight *samples, unsigned low_bits) {
+    __m256i quotients[4], words[3] = {0};
     for (unsigned i = 0; i < 4; i++) quotients[i] = (__m256i)(samples[i] >> low_bits);
-    Eight lengths = 0x01010101 + (Eight)_mm256_packus_epi16(
-                                     _mm256_packus_epi32(quotients[0], quotients[1]),
-                                     _mm256_packus_epi32(quotients[2], quotients[3]));
-    lengths += lengths >> 8; /* from each code to the end of its four */
+    __m256i bytes = _mm256_packus_epi16(_mm256_packus_epi32(quotients[0], quotients[1]),
+                                        _mm256_packus_epi32(quotients[2], quotients[3]));
+    bytes = _mm256_permutevar8x32_epi32(bytes, _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7));
+    Eight lengths = (Eight)bytes + 0x01010101;
+    lengths += lengths >> 8; /* from each code to the end of its lane */
     lengths += lengths >> 16;
-    Eight total = lengths & 255, one = (Eight){0} + 1;
-    if (__builtin_expect(_mm256_movemask_epi8((__m256i)(total > LONGEST_WRITE / 2)), 0)) {
-        for (unsigned i = 0; i < USUAL_BLOCK; i++) write_unary(writer, samples[i / 8][i % 8] >> low_bits);
-        return;
-    }
-    Eight codes = one | one << (lengths >> 24) | one << (lengths >> 16 & 255) | one << (lengths >> 8 & 255);
-    Four later = widened_half(total, true), widths = widened_half(total, false) + later;
-    Four words = widened_half(codes, false) << later | widened_half(codes, true);
-    for (unsigned i = 0; i < 4; i++) write_bits(writer, words[i], widths[i]);
+    Eight later = sums_after(lengths & 255);
+    Eight places[] = {later + (lengths >> 8 & 255), later + (lengths >> 16 & 255),
+                      later + (lengths >> 24), later};
+    /* The instruction gives zero for a place outside the word. */
+    __m256i one = _mm256_set1_epi32(1);
+    for (unsigned word = 0; word < 3; word++)
+        for (unsigned i = 0; i < 4; i++)
+            words[word] |= _mm256_sllv_epi32(one, (__m256i)(places[i] - 32 * word));
+    __m256i sums = _mm256_hadd_epi32(_mm256_hadd_epi32(words[0], words[1]),
+                                     _mm256_hadd_epi32(words[2], _mm256_setzero_si256()));
+    return (unsigned __int128)(_mm256_castsi256_si128(sums) | _mm256_extracti128_si256(sums, 1));
+}
+
+/* Writes the block's option and its unary codes, which take `length` bits. */
+INLINE AVX2 void write_quotients(BitWriter *writer, const CcsdsOptions *options,
+                                 const Eight *samples, unsigned low_bits, unsigned length) {
+    unsigned __int128 codes = unary_codes(samples, low_bits);
+    unsigned tail = MIN(length, 48), head = length - tail;
+    write_bits(writer, (uint64_t)(low_bits + 1) << head | (uint64_t)(codes >> tail),
+               options->option_bits + head);
+    write_bits(writer, (uint64_t)codes & ((1ull << tail) - 1), tail);
+}
+
+/* Four words of 8 to 56 bits. Each is stored after the bits that the one before left over. */
+INLINE AVX2 void write_four(BitWriter *writer, Four words, unsigned width) {
+    __m256i before = _mm256_blend_epi32(_mm256_permute4x64_epi64((__m256i)words, 0x90),
+                                        _mm256_set1_epi64x(writer->pending), 3);
+    Four starts = (Four)_mm256_mul_epu32(_mm256_set1_epi64x(width), _mm256_setr_epi64x(0, 1, 2, 3));
+    Four room = 64 - ((starts + writer->pending_bits) & 7);
+    Four joined = (Four)_mm256_sllv_epi64(before, (__m256i)room) | words << (room - width);
+    __m256i swap = _mm256_setr_epi64x(0x0001020304050607, 0x08090a0b0c0d0e0f, 0x0001020304050607,
+                                      0x08090a0b0c0d0e0f);
+    joined = (Four)_mm256_shuffle_epi8((__m256i)joined, swap);
+    for (unsigned i = 0; i < 4; i++)
+        memcpy(writer->at + (writer->pending_bits + i * width) / 8, &(uint64_t){joined[i]}, 8);
+    writer->at += width / 2; /* The width is even. */
+    writer->pending = words[3];
 }
 
 INLINE AVX2 Four joined_pairs(Eight lanes, unsigned width) {
-    return ((Four)lanes & UINT32_MAX) << width | (Four)lanes >> 32;
+    return ((Four)lanes & UINT32_MAX) << (uint64_t)width | (Four)lanes >> 32;
 }
 
 INLINE AVX2 void write_remainders(BitWriter *writer, const Eight *samples, unsigned width) {
     uint32_t mask = (1u << width) - 1;
-    if (4 * width > LONGEST_WRITE) {
+    if (width == 1) {
+        uint32_t bits = 0;
         for (unsigned i = 0; i < 4; i++) {
-            Four pairs = joined_pairs(samples[i] & mask, width);
-            for (unsigned j = 0; j < 4; j++) write_bits(writer, pairs[j], 2 * width);
+            __m256i backwards = _mm256_setr_epi32(7, 6, 5, 4, 3, 2, 1, 0);
+            __m256i reversed = _mm256_permutevar8x32_epi32((__m256i)(samples[i] << 31), backwards);
+            bits = bits << 8 | _mm256_movemask_ps((__m256)reversed);
         }
-        return;
-    }
-    for (unsigned i = 0; i < 4; i += 2) {
-        __m256i halves = _mm256_packus_epi32((__m256i)(samples[i] & mask), (__m256i)(samples[i + 1] & mask));
-        Eight pairs = (Eight)_mm256_madd_epi16(halves, _mm256_set1_epi32(1 << 16 | 1 << width));
-        Four fours = joined_pairs(pairs, 2 * width);
-        write_bits(writer, fours[0], 4 * width), write_bits(writer, fours[2], 4 * width);
-        write_bits(writer, fours[1], 4 * width), write_bits(writer, fours[3], 4 * width);
+        write_bits(writer, bits, USUAL_BLOCK);
+    } else if (4 * width <= LONGEST_WRITE) {
+        for (unsigned i = 0; i < 4; i += 2) {
+            __m256i halves = _mm256_packus_epi32((__m256i)(samples[i] & mask),
+                                                 (__m256i)(samples[i + 1] & mask));
+            Eight pairs = (Eight)_mm256_madd_epi16(halves, _mm256_set1_epi32(1 << 16 | 1 << width));
+            __m256i fours = (__m256i)joined_pairs(pairs, 2 * width);
+            write_four(writer, (Four)_mm256_permute4x64_epi64(fours, 0xD8), 4 * width);
+        }
+    } else {
+        for (unsigned i = 0; i < 4; i++)
+            write_four(writer, joined_pairs(samples[i] & mask, width), 2 * width);
     }
 }
 
@@ -132,7 +171,8 @@ INLINE AVX2 bool try_pairs(BitWriter *writer, const CcsdsOptions *options, const
         __m256 low = (__m256)samples[2 * i], high = (__m256)samples[2 * i + 1];
         Eight second = (Eight)_mm256_shuffle_ps(low, high, 0xDD);
         Eight sum = (Eight)_mm256_shuffle_ps(low, high, 0x88) + second;
-        lengths[i] = (Eight)_mm256_permute4x64_epi64((__m256i)(sum * (sum + 1) / 2 + second + 1), 0xD8);
+        Eight codes = sum * (sum + 1) / 2 + second;
+        lengths[i] = (Eight)_mm256_permute4x64_epi64((__m256i)codes, 0xD8) + 1;
     }
     unsigned length = 1 + sum_of(lengths[0] + lengths[1]);
     if (length > limit) return false;
@@ -146,45 +186,56 @@ INLINE AVX2 bool try_pairs(BitWriter *writer, const CcsdsOptions *options, const
 /* As `write_samples`, for a block with no reference. */
 INLINE AVX2 void write_usual_samples(BitWriter *writer, const CcsdsOptions *options,
                                      CcsdsWriter *state, const UsualBlock *block) {
-    unsigned uncoded = (1u << options->option_bits) - 1;
+    unsigned uncoded = (1u << options->option_bits) - 1, plain = USUAL_BLOCK * options->bits;
     unsigned low_bits = state->low_bits = MIN(best_low_bits(block, state->low_bits), uncoded - 2);
     /* At that limit the quotients' sum may be unknown, but then it is too large in any case. */
-    unsigned beyond = low_bits - block->fewest_bits, plain = USUAL_BLOCK * options->bits;
-    unsigned split = beyond > 2 ? plain
-                                : USUAL_BLOCK * (low_bits + 1) + (block->quotient_sums >> 8 * beyond & 255);
-    /* Pairs cannot win with a larger sum. */
-    if (block->sum < USUAL_BLOCK && try_pairs(writer, options, block->samples, MIN(split, plain - 1)))
-        return;
-    write_bits(writer, split < plain ? low_bits + 1 : uncoded, options->option_bits);
-    if (split < plain) write_quotients(writer, block->samples, low_bits);
+    unsigned beyond = low_bits - block->fewest_bits;
+    unsigned unary = beyond > 2 ? plain : USUAL_BLOCK + (block->quotient_sums >> 8 * beyond & 255);
+    unsigned split = unary + USUAL_BLOCK * low_bits;
+    bool may_pair = block->sum < USUAL_BLOCK; /* Pairs cannot win with a larger sum. */
+    if (may_pair && try_pairs(writer, options, block->samples, MIN(split, plain - 1))) return;
+    if (split < plain)
+        write_quotients(writer, options, block->samples, low_bits, unary);
+    else
+        write_bits(writer, uncoded, options->option_bits);
     unsigned width = split < plain ? low_bits : options->bits;
     if (width) write_remainders(writer, block->samples, width);
 }
 
-/* Each stage runs over several blocks, so that the processor can overlap their sums. */
+/* Blocks with no reference. Each stage runs over all of them, so that the processor overlaps their
+ * long chains of instructions. */
+INLINE AVX2 void write_batch(BitWriter *writer, const CcsdsOptions *options, CcsdsWriter *state,
+                             const uint32_t *values, size_t count) {
+    UsualBlock blocks[BLOCKS_AT_A_TIME], *end = blocks + count;
+    uint32_t largest = UINT32_MAX >> (32 - options->bits), last = state->last_value;
+    for (size_t i = 0; i < count; last = values[++i * USUAL_BLOCK - 1])
+        find_samples(values + i * USUAL_BLOCK, last, largest, blocks + i);
+    state->last_value = last & largest;
+    for (UsualBlock *block = blocks; block < end; block++) sum_quotients(block);
+    for (UsualBlock *block = blocks; block < end; block++) {
+        if (block->sum) {
+            count_block(options, state);
+            end_zero_run(writer, options, state, false);
+            write_usual_samples(writer, options, state, block);
+        } else {
+            add_to_zero_run(writer, options, state, 0);
+        }
+    }
+}
+
 AVX2 static void write_usual_blocks(BitWriter *stream, CcsdsOptions options, CcsdsWriter *state,
                                     const uint32_t *values, size_t count) {
     BitWriter writer = *stream; /* which no store of bytes can change */
-    uint32_t largest = UINT32_MAX >> (32 - options.bits), last = state->last_value;
     options.block_size = USUAL_BLOCK, options.predicted = true;
-    for (size_t taken; (taken = MIN(count, BLOCKS_AT_A_TIME)); count -= taken) {
-        UsualBlock blocks[BLOCKS_AT_A_TIME];
-        for (size_t i = 0; i < taken; last = values[++i * USUAL_BLOCK - 1])
-            find_samples(values + i * USUAL_BLOCK, last, largest, blocks + i);
-        for (size_t i = 0; i < taken; i++) sum_quotients(blocks + i);
-        for (size_t i = 0; i < taken; i++, values += USUAL_BLOCK) {
-            if (state->block == 0) {
-                write_block(&writer, &options, state, values);
-            } else if (blocks[i].sum == 0) {
-                add_to_zero_run(&writer, &options, state, 0);
-            } else {
-                count_block(&options, state);
-                end_zero_run(&writer, &options, state, false);
-                write_usual_samples(&writer, &options, state, blocks + i);
-            }
+    for (size_t taken; count; count -= taken, values += taken * USUAL_BLOCK) {
+        if (state->block == 0) {
+            taken = 1;
+            write_block(&writer, &options, state, values);
+        } else {
+            taken = MIN(MIN(count, BLOCKS_AT_A_TIME), options.interval - state->block);
+            write_batch(&writer, &options, state, values, taken);
         }
     }
-    state->last_value = last & largest;
     *stream = writer;
 }
 #endif

@@ -6,7 +6,9 @@
 
 #include "cube_rows.h"
 
+#define QUOTIENTS (WIDEST_FIELD - 2) /* leaves room for the code for zero, and for rounding */
 #define TRIAL_STRIDE 3 /* predictors are compared on every third cell */
+#define WORTH_SPARSE 128 /* bits that sparse steps must save, since they are slower to decode */
 #define WORTH_ADJUSTING 80 /* bits that adjustments must save; they take 64 */
 
 /* A cube on its way to being coded. */
@@ -26,23 +28,22 @@ LANE_CODE uint32_t total_of(Lanes lanes) { return running_sum(lanes)[LANES - 1];
 
 LANE_CODE Floats floats_of(Lanes small) { return __builtin_convertvector((Signed)small, Floats); }
 
-/* Large codes only roughly. */
-LANE_CODE Floats size_of(Lanes code) { return floats_of(least_unsigned(code, all(INT32_MAX))); }
+LANE_CODE Floats size_of(Lanes code) { return __builtin_convertvector(code, Floats); }
 
 /* The whole part of the logarithm to base 2. */
 LANE_CODE Lanes exponent_of(Floats number) { return ((Lanes)number >> 23) - 127; }
 
-LANE_CODE Lanes low_bits_for(Floats mean) { return adjusted(exponent_of(mean + 0.7f), 0); }
-
-/* The doublings that a quotient takes beyond the plain ones. */
-LANE_CODE Lanes doublings_of(Lanes quotient) {
-    Lanes beyond = most_unsigned(quotient, all(LAST_PLAIN_QUOTIENT)) - (LAST_PLAIN_QUOTIENT - 1);
-    return exponent_of(floats_of(beyond));
+/* There are at least so many that the unary code of the `peak` is no wider than a field. */
+LANE_CODE Lanes low_bits_for(Floats mean, Floats peak) {
+    Signed usual = (Signed)exponent_of(mean + 0.7f);
+    Signed needed = (Signed)exponent_of(peak / QUOTIENTS) + 1;
+    return adjusted((Lanes)most(usual, needed), 0);
 }
 
 /* Each lane less the one before it. */
 LANE_CODE void subtract_in_time(Lanes *row) {
-    for (unsigned part = PARTS; part--;) row[part] -= earlier(row[part], part ? row[part - 1] : all(0));
+    for (unsigned part = PARTS; part--;)
+        row[part] -= earlier(row[part], part ? row[part - 1] : all(0));
 }
 
 LANE_CODE void residuals_of(const Draft *draft, unsigned cell, unsigned predictor, Lanes *row) {
@@ -92,20 +93,22 @@ LANE_CODE void choose_predictor(Draft *draft) {
 
 /* The codes of each step in one part, as if no cell had an adjustment. */
 typedef struct {
-    Floats sum, count, nonzero;
+    Floats sum, peak, count, nonzero;
 } Tally;
 
 LANE_CODE Tally tally_of(const Draft *draft, unsigned part) {
     static const float SCALES[] = {2, 1, 0.5f, 0.25f};
     Floats sum = {0};
+    Signed peak = {0}; /* Positive floats are in the order of their bits. */
     Lanes count = {0}, nonzero = {0};
     for (unsigned cell = draft->first; cell < draft->stop; cell++) {
         Lanes code = draft->codes[cell][part];
-        sum += size_of(code) * SCALES[adjustment_of(&draft->coding, cell) + 1];
+        Floats size = size_of(code) * SCALES[adjustment_of(&draft->coding, cell) + 1];
+        sum += size, peak = most(peak, (Signed)size);
         count -= draft->present[cell][part];
         nonzero += least_unsigned(code, all(1));
     }
-    return (Tally){sum, floats_of(count), floats_of(nonzero)};
+    return (Tally){sum, (Floats)peak, floats_of(count), floats_of(nonzero)};
 }
 
 /* Some cells, such as those on a coast or the tile's edge, are harder to predict in every step.
@@ -115,14 +118,19 @@ LANE_CODE uint64_t choose_adjustments(const Draft *draft, const Tally *tallies) 
     uint32_t steps = 0;
     EACH_PART { /* A step of mostly zeros tells little. */
         Lanes counts = (Lanes)(tallies[part].nonzero * 2 > tallies[part].count);
-        scales[part] = (Floats)((Lanes)(16 * tallies[part].count / (tallies[part].sum + 1)) & counts);
+        Floats scale = 16 * tallies[part].count / (tallies[part].sum + 1);
+        scales[part] = (Floats)((Lanes)scale & counts);
         steps += __builtin_popcount(bits_of(counts));
     }
     uint64_t adjustments = SAME_FOR_ALL_CELLS;
     int saved = 0; /* in sixteenths of a bit */
     for (unsigned cell = draft->first; cell < draft->stop; cell++) {
         Signed sizes = {0};
-        EACH_PART sizes += __builtin_convertvector(size_of(draft->codes[cell][part]) * scales[part], Signed);
+        EACH_PART {
+            Floats relative = size_of(draft->codes[cell][part]) * scales[part];
+            sizes += __builtin_convertvector(relative, Signed);
+        }
+        /* At a relative size r, the unary codes take about 1.5 r bits beyond their ones. */
         int size = total_of((Lanes)sizes) * 3 / 2, bit = 16 * steps;
         int adjustment = (size > 2 * bit) + (size > 4 * bit) - (size < bit);
         if (!(draft->presence.cells >> cell & 1)) continue;
@@ -134,35 +142,39 @@ LANE_CODE uint64_t choose_adjustments(const Draft *draft, const Tally *tallies) 
 
 /* The bits of each code, where `sparse` is all ones or all zeros. */
 LANE_CODE Lanes length_of(Lanes code, Lanes low_bits, Lanes sparse) {
-    Lanes is_short = sparse & (Lanes)(code == 0), quotient = ((code + sparse) & ~is_short) >> low_bits;
-    Lanes rest = least_unsigned(quotient, all(LAST_PLAIN_QUOTIENT)) + 2 * doublings_of(quotient);
-    return 1 + ((rest + low_bits - sparse) & ~is_short);
+    Lanes is_short = sparse & (Lanes)(code == 0);
+    return 1 + ((((code + sparse) >> low_bits) + low_bits - sparse) & ~is_short);
 }
 
 LANE_CODE Lanes step_lengths(const Draft *draft, unsigned part, Lanes step_bits, Lanes sparse) {
     Lanes lengths = {0};
     for (unsigned cell = draft->first; cell < draft->stop; cell++) {
         Lanes low_bits = adjusted(step_bits, adjustment_of(&draft->coding, cell));
-        lengths += length_of(draft->codes[cell][part], low_bits, sparse) & draft->present[cell][part];
+        Lanes length = length_of(draft->codes[cell][part], low_bits, sparse);
+        lengths += length & draft->present[cell][part];
     }
     return lengths;
 }
 
-/* Takes each step's low bits from its mean, and gives it a code for zero if that is shorter. */
-LANE_CODE void choose_step_bits(Draft *draft, unsigned part, Tally tally) {
+/* Takes each step's low bits from its mean, and gives it a code for zero if that is shorter.
+ * Gives the bits that those codes save. */
+LANE_CODE uint32_t choose_step_bits(Draft *draft, unsigned part, Tally tally, bool may_be_sparse) {
     Lanes live = (Lanes)(tally.nonzero > 0);
-    Lanes bits = low_bits_for(tally.sum / tally.count) & live;
+    Lanes bits = low_bits_for(tally.sum / tally.count, tally.peak) & live;
     Lanes has_zeros = live & (Lanes)(tally.nonzero * 4 < tally.count * 3);
-    if (bits_of(has_zeros)) {
-        Lanes sparse_bits = low_bits_for((tally.sum - tally.nonzero) / tally.nonzero) & live;
+    uint32_t saved = 0;
+    if (may_be_sparse && bits_of(has_zeros)) {
+        Lanes sparse_bits = low_bits_for(tally.sum / tally.nonzero - 0.7f, tally.peak) & live;
         Lanes plain = step_lengths(draft, part, bits, all(0));
         Lanes sparse = step_lengths(draft, part, sparse_bits, all(UINT32_MAX));
         Lanes is_better = has_zeros & (Lanes)((Signed)sparse + 1 < (Signed)plain);
+        saved = total_of((plain - sparse) & is_better);
         bits = choose(is_better, sparse_bits, bits);
         draft->coding.sparse |= bits_of(is_better) << part * LANES;
     }
     draft->step_bits[part] = bits;
     draft->coding.live |= bits_of(live) << part * LANES;
+    return saved;
 }
 
 LANE_CODE void choose_low_bits(Draft *draft) {
@@ -170,9 +182,13 @@ LANE_CODE void choose_low_bits(Draft *draft) {
     Tally tallies[PARTS];
     EACH_PART tallies[part] = tally_of(draft, part);
     coding->adjustments = choose_adjustments(draft, tallies);
-    for (unsigned part = 0; part < PARTS; part++) {
-        bool is_adjusted = coding->adjustments != SAME_FOR_ALL_CELLS;
-        choose_step_bits(draft, part, is_adjusted ? tally_of(draft, part) : tallies[part]);
+    if (coding->adjustments != SAME_FOR_ALL_CELLS) EACH_PART tallies[part] = tally_of(draft, part);
+    uint32_t saved = 0;
+    for (unsigned part = 0; part < PARTS; part++)
+        saved += choose_step_bits(draft, part, tallies[part], true);
+    if (coding->sparse && saved < WORTH_SPARSE) {
+        coding->sparse = 0;
+        EACH_PART choose_step_bits(draft, part, tallies[part], false);
     }
     uint32_t fewest = WIDEST_FIELD, greatest = 0, bits[CUBE_STEPS];
     memcpy(bits, draft->step_bits, sizeof bits);
@@ -185,17 +201,19 @@ LANE_CODE void choose_low_bits(Draft *draft) {
 
 /* Keeps this way of coding the anchors if it is shorter than the `best` so far. */
 LANE_CODE void try_anchors(Draft *draft, uint32_t base, bool in_time, uint32_t *best) {
-    Lanes codes[PARTS], sizes = {0}, nonzero = {0}, any = {0};
+    Lanes codes[PARTS], sizes = {0}, nonzero = {0}, peak = {0};
     EACH_PART codes[part] = draft->anchors[part] - base;
     if (in_time) subtract_in_time(codes);
-    EACH_PART any |= codes[part] = fold(codes[part]) & lanes_of(draft->presence.steps, part);
-    bool vary = bits_of((Lanes)(any != 0));
-    unsigned shift = bits_of((Lanes)(any >> 26 != 0)) ? 6 : 0; /* so that the sum fits */
+    EACH_PART codes[part] = fold(codes[part]) & lanes_of(draft->presence.steps, part);
+    EACH_PART peak = most_unsigned(peak, codes[part]);
+    bool vary = bits_of((Lanes)(peak != 0));
+    unsigned shift = bits_of((Lanes)(peak >> 26 != 0)) ? 6 : 0; /* so that the sum fits */
     EACH_PART sizes += codes[part] >> shift, nonzero += least_unsigned(codes[part], all(1));
     uint64_t sum = (uint64_t)total_of(sizes) << shift;
     unsigned counts[] = {__builtin_popcount(draft->presence.steps), MAX(total_of(nonzero), 1)};
     for (unsigned sparse = 0; sparse < 2; sparse++) {
-        unsigned low_bits = bit_length(sum * 3 / 4 / counts[sparse] | 1) - 1;
+        unsigned low_bits = bit_length(sum / counts[sparse] | 1) - 1;
+        while (bits_of((Lanes)(peak >> low_bits >= QUOTIENTS))) low_bits++;
         Lanes lengths = {0};
         EACH_PART lengths += length_of(codes[part], all(low_bits), all(-sparse)) &
                              lanes_of(draft->presence.steps, part);

@@ -12,6 +12,8 @@ typedef struct {
     const uint8_t *unary; /* the next codes, a byte each */
 } Codes;
 
+INLINE Row *rows_of(Cube *cube) { return (Row *)cube->values; }
+
 /* Finds the first `count` unary codes. n zeros and a one mean n. */
 LANE_CODE bool take_unary(const uint8_t *bytes, size_t length, unsigned count, uint8_t *out) {
     typedef uint8_t Bytes __attribute__((vector_size(4 * LANES), aligned(1), may_alias));
@@ -29,18 +31,21 @@ LANE_CODE bool take_unary(const uint8_t *bytes, size_t length, unsigned count, u
     return true;
 }
 
-LANE_CODE Lanes take_fields(CubeReader *reader, Lanes widths) {
+/* Where the fields of some lanes lie, from the first one's start. */
+typedef struct {
+    Lanes widths, starts, masks;
+    size_t length;
+} Fields;
+
+LANE_CODE Fields fields_of(Lanes widths) {
     Lanes ends = running_sum(widths);
-    Lanes bits = bits_at(next_byte(reader), ends - widths + (uint32_t)(reader->bit % 8));
-    reader->bit += ends[LANES - 1];
-    return bits & ((all(1) << widths) - 1);
+    return (Fields){widths, ends - widths, ~(all(UINT32_MAX) << widths), ends[LANES - 1]};
 }
 
-/* The residuals that have these quotients, in the lanes that are `wanted`. */
-LANE_CODE Lanes take_remainders(CubeReader *reader, Signed unary, Lanes low_bits, Lanes wanted) {
-    Signed plain = least(unary, (Signed)all(LAST_PLAIN_QUOTIENT));
-    Lanes widths = least_unsigned(low_bits + (Lanes)(unary - plain), all(WIDEST_FIELD)) & wanted;
-    return ((Lanes)(plain - 1) << low_bits) + (all(1) << widths) + take_fields(reader, widths);
+LANE_CODE Lanes take_fields(CubeReader *reader, const Fields *fields) {
+    Lanes bits = bits_at(next_byte(reader), fields->starts + (uint32_t)(reader->bit % 8));
+    reader->bit += fields->length;
+    return bits & fields->masks;
 }
 
 /* Which lanes of a row are coded, and how. */
@@ -63,22 +68,21 @@ LANE_CODE unsigned count_in(uint32_t steps, unsigned part) {
     return __builtin_popcount(steps >> part * LANES & ((1u << LANES) - 1));
 }
 
+LANE_CODE Lanes take_quotients(Codes *codes, const Selection *selection, unsigned part) {
+    Lanes quotients = widen(codes->unary);
+    codes->unary += count_in(selection->steps, part);
+    if (selection->steps == ALL_STEPS) return quotients;
+    return pick(quotients, selection->places[part]) & selection->coded[part];
+}
+
 /* A lane that is not coded reads as the code for zero in a sparse step. */
 LANE_CODE Lanes take_selected(Codes *codes, const Selection *selection, unsigned part,
                               Lanes low_bits) {
-    Lanes unary = pick(widen(codes->unary), selection->places[part]) & selection->coded[part];
-    codes->unary += count_in(selection->steps, part);
     Lanes sparse = selection->sparse[part];
-    Signed quotient = (Signed)(unary + sparse);
-    Lanes wanted = ~(Lanes)(quotient >> 31);
-    return unfold((take_remainders(&codes->fields, quotient, low_bits, wanted) - sparse) & wanted);
-}
-
-/* The same where every lane is coded and none is sparse. */
-LANE_CODE Lanes take_dense(Codes *codes, Lanes low_bits) {
-    Signed unary = (Signed)widen(codes->unary);
-    codes->unary += LANES;
-    return unfold(take_remainders(&codes->fields, unary, low_bits, all(UINT32_MAX)));
+    Lanes quotients = take_quotients(codes, selection, part) + sparse;
+    Lanes nonzero = ~(Lanes)((Signed)quotients >> 31);
+    Fields fields = fields_of(low_bits & nonzero);
+    return unfold((quotients << fields.widths | take_fields(&codes->fields, &fields)) - sparse);
 }
 
 LANE_CODE void add_up_in_time(Lanes *row) {
@@ -96,39 +100,82 @@ LANE_CODE void take_anchors(Codes *codes, const Coding *coding, uint32_t steps, 
     EACH_PART anchors[part] += coding->base;
 }
 
-/* Leaves the residuals of the cells from `first` to `stop` in the place of their values. */
-LANE_CODE void take_residuals(Codes *codes, const Coding *coding, unsigned first, unsigned stop,
-                              Cube *cube) {
-    Lanes step_bits[PARTS];
-    EACH_PART {
-        Lanes widths = lanes_of(coding->live, part) & coding->spread_bits;
-        step_bits[part] = coding->fewest_bits + take_fields(&codes->fields, widths);
-    }
+/* Without sparse or ragged steps, all cells with the same adjustment have the same fields. */
+LANE_CODE void take_even_rows(Codes *codes, const Coding *coding, const Lanes *step_bits,
+                              uint32_t live, unsigned first, unsigned stop, Cube *cube) {
     Selection selection;
-    select_steps(&selection, coding->live, coding->sparse);
+    select_steps(&selection, live, 0);
+    Fields layouts[4][PARTS];
+    for (int adjustment = -1; adjustment < 3; adjustment++)
+        if (!adjustment || coding->adjustments != SAME_FOR_ALL_CELLS)
+            EACH_PART layouts[adjustment + 1][part] =
+                fields_of(adjusted(step_bits[part], adjustment) & selection.coded[part]);
     for (unsigned cell = first; cell < stop; cell++) {
-        uint32_t steps = cube->present[cell] & coding->live;
-        Lanes row[PARTS], low_bits[PARTS];
-        EACH_PART low_bits[part] = adjusted(step_bits[part], adjustment_of(coding, cell));
-        if (steps == ALL_STEPS && !coding->sparse) {
-            EACH_PART row[part] = take_dense(codes, low_bits[part]);
-        } else if (steps) {
-            if (steps != selection.steps) select_steps(&selection, steps, coding->sparse);
-            EACH_PART row[part] = take_selected(codes, &selection, part, low_bits[part]);
-        } else {
-            EACH_PART row[part] = all(0);
+        if (!cube->present[cell]) continue;
+        const Fields *fields = layouts[adjustment_of(coding, cell) + 1];
+        EACH_PART {
+            Lanes high = take_quotients(codes, &selection, part) << fields[part].widths;
+            rows_of(cube)[cell][part] = unfold(high | take_fields(&codes->fields, fields + part));
         }
-        if (coding->in_time) add_up_in_time(row);
-        EACH_PART((Row *)cube->values)[cell][part] = row[part];
     }
 }
 
-LANE_CODE void add_predictions(Cube *cube, uint32_t steps, unsigned first, unsigned stop,
+LANE_CODE void take_uneven_rows(Codes *codes, const Coding *coding, const Lanes *step_bits,
+                                unsigned first, unsigned stop, Cube *cube) {
+    Selection selection;
+    select_steps(&selection, coding->live, coding->sparse);
+    for (unsigned cell = first; cell < stop; cell++) {
+        if (!cube->present[cell]) continue;
+        uint32_t steps = cube->present[cell] & coding->live;
+        if (steps != selection.steps) select_steps(&selection, steps, coding->sparse);
+        EACH_PART rows_of(cube)[cell][part] = take_selected(
+            codes, &selection, part, adjusted(step_bits[part], adjustment_of(coding, cell)));
+    }
+}
+
+/* Leaves the residuals of the cells from `first` to `stop` in the place of their values. */
+LANE_CODE void take_residuals(Codes *codes, const Coding *coding, bool is_ragged, unsigned first,
+                              unsigned stop, Cube *cube) {
+    Lanes step_bits[PARTS];
+    EACH_PART {
+        Fields fields = fields_of(lanes_of(coding->live, part) & coding->spread_bits);
+        step_bits[part] = coding->fewest_bits + take_fields(&codes->fields, &fields);
+    }
+    if (is_ragged || coding->sparse)
+        take_uneven_rows(codes, coding, step_bits, first, stop, cube);
+    else if (coding->live == ALL_STEPS) /* the usual case, which the compiler can then shorten */
+        take_even_rows(codes, coding, step_bits, ALL_STEPS, first, stop, cube);
+    else
+        take_even_rows(codes, coding, step_bits, coding->live, first, stop, cube);
+    for (unsigned cell = first; coding->in_time && cell < stop; cell++) {
+        Lanes row[PARTS];
+        EACH_PART row[part] = rows_of(cube)[cell][part];
+        add_up_in_time(row);
+        EACH_PART rows_of(cube)[cell][part] = row[part];
+    }
+}
+
+/* Unrolled, with a constant width, so that the neighbours stay in registers. */
+LANE_CODE void add_to_full_tile(Row *rows, unsigned stop, unsigned width, unsigned predictor) {
+#pragma GCC unroll 1
+    for (unsigned part = 0; part < PARTS; part++) {
+#pragma GCC unroll 32
+        for (unsigned cell = 1; cell < CUBE_CELLS; cell++) {
+            if (cell >= stop) break;
+            rows[cell][part] += predict(rows, cell, part, width, predictor);
+        }
+    }
+}
+
+LANE_CODE void add_predictions(Cube *cube, Presence presence, unsigned first, unsigned stop,
                                unsigned width, unsigned predictor) {
-    Row *rows = (Row *)cube->values;
+    Row *rows = rows_of(cube);
+    bool is_full = presence.cells == UINT32_MAX && !presence.is_ragged;
+    if (is_full && width == 8) return add_to_full_tile(rows, stop, 8, predictor);
+    if (is_full && width == 4) return add_to_full_tile(rows, stop, 4, predictor);
     for (unsigned cell = first; cell < stop; cell++) {
         EACH_PART rows[cell][part] += predict(rows, cell, part, width, predictor);
-        uint32_t absent = steps & ~cube->present[cell];
+        uint32_t absent = presence.steps & ~cube->present[cell];
         if (!absent) continue;
         LooseLanes *own = rows[cell], *neighbour = rows[cell - to_neighbour(cell, width)];
         EACH_PART own[part] = choose(lanes_of(absent, part), neighbour[part], own[part]);
@@ -155,12 +202,12 @@ LANE_CODE bool take_predicted(CubeReader reader, Presence presence, unsigned wid
     Codes codes = {reader, unary};
     Lanes anchors[PARTS];
     take_anchors(&codes, &coding, presence.steps, anchors);
-    Row *rows = (Row *)cube->values;
+    Row *rows = rows_of(cube);
     for (unsigned cell = 0; cell < (coding.live ? first : stop); cell++)
         EACH_PART rows[cell][part] = anchors[part] >> coding.shift;
     if (coding.live) {
-        take_residuals(&codes, &coding, first, stop, cube);
-        WITH_PREDICTOR(coding.predictor, add_predictions, cube, presence.steps, first, stop, width);
+        take_residuals(&codes, &coding, presence.is_ragged, first, stop, cube);
+        WITH_PREDICTOR(coding.predictor, add_predictions, cube, presence, first, stop, width);
     }
     for (unsigned cell = 0; coding.shift && cell < stop; cell++)
         EACH_PART rows[cell][part] =
@@ -196,12 +243,12 @@ LANE_CODE bool take_plain(CubeReader reader, Presence presence, unsigned stop, C
         memcpy(cube->values[cell], spare, sizeof cube->values[cell]);
     }
     for (unsigned cell = 0; base && cell < stop; cell++)
-        EACH_PART((Row *)cube->values)[cell][part] += base;
+        EACH_PART rows_of(cube)[cell][part] += base;
     return true;
 }
 
-TARGET static bool decode(const uint8_t *bytes, size_t length, CubeShape shape, unsigned cells_needed,
-                          Cube *cube) {
+TARGET static bool decode(const uint8_t *bytes, size_t length, CubeShape shape,
+                          unsigned cells_needed, Cube *cube) {
     CubeReader reader = {bytes, length};
     Presence presence = take_presence(&reader, shape, cube);
     if (!presence.cells) return reader.bit <= 8 * length;

@@ -60,15 +60,11 @@ typedef struct {
     Stream fields, unary;
 } Streams;
 
-/* Low bits come from a mean of at most 32 codes, so no unary code is wider than a field. */
 LANE_CODE void add_codes(Streams *streams, Lanes code, Lanes low_bits, Lanes coded, Lanes sparse) {
     Lanes has_field = coded & ~(sparse & (Lanes)(code == 0));
     code = (code + sparse) & has_field;
-    Lanes quotient = code >> low_bits, doublings = doublings_of(quotient);
-    Lanes plain = least_unsigned(quotient, all(LAST_PLAIN_QUOTIENT));
-    Lanes widths = low_bits + doublings, zeros = (plain + doublings - sparse) & has_field;
-    Lanes field = code - ((plain - 1) << low_bits) - (all(1) << widths);
-    add_fields(&streams->fields, field, widths & has_field);
+    Lanes zeros = ((code >> low_bits) - sparse) & has_field;
+    add_fields(&streams->fields, code & ~(all(UINT32_MAX) << low_bits), low_bits & has_field);
     add_fields(&streams->unary, -coded << zeros, (zeros + 1) & coded);
 }
 
@@ -157,8 +153,8 @@ LANE_CODE Extent start_draft(const Cube *cube, Draft *draft) {
     for (unsigned cell = 0; cell < draft->stop; cell++) {
         uint32_t steps = cube->present[cell];
         draft->has_gaps |= (steps & (steps + (steps & -steps))) != 0;
-        const LooseLanes *other =
-            cell < draft->first ? draft->anchors : draft->values[cell - to_neighbour(cell, draft->width)];
+        const LooseLanes *other = draft->anchors;
+        if (cell >= draft->first) other = draft->values[cell - to_neighbour(cell, draft->width)];
         EACH_PART {
             Lanes present = draft->present[cell][part] = lanes_of(steps, part);
             Lanes value = choose(present, ((const Row *)cube->values)[cell][part], other[part]);

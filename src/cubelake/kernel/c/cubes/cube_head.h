@@ -27,7 +27,6 @@ static const Predictor PREDICTORS[PREDICTOR_COUNT] = {
     [ROUGH] = {4, 4, 1, 0},
 };
 
-#define LAST_PLAIN_QUOTIENT 3 /* each later unary code covers twice as many values as the last */
 #define WIDEST_FIELD 31
 #define PLACE_BITS 13 /* hold the byte at which the unary codes start */
 #define SAME_FOR_ALL_CELLS 0x5555555555555555 /* the adjustments that change nothing */
@@ -43,7 +42,8 @@ typedef struct {
     unsigned shift;  /* so many low bits of every value are those of its anchor */
     unsigned predictor;
     bool in_time; /* the last step's residual is subtracted from each */
-    unsigned fewest_bits, spread_bits; /* the steps' low bits are this many and a number this wide */
+    unsigned fewest_bits; /* the low bits of a step are these and some more, */
+    unsigned spread_bits; /* whose number has this width */
     uint64_t adjustments; /* 2 bits a cell: it has 1 low bit fewer than its step, to 2 more */
 } Coding;
 

@@ -1,6 +1,6 @@
 /* What coding and decoding share. A row is one cell's 32 steps, in PARTS vectors.
  *
- * This file and the two that include it are compiled once for each instruction set. The including
+ * This file and those that include it are compiled once for each instruction set. The including
  * file first defines LANES, TARGET, the types Lanes, Signed and Floats, and these functions:
  *
  *   least, most                  of two Signed
@@ -28,7 +28,9 @@ typedef LooseLanes Row[PARTS];
 
 LANE_CODE Lanes all(uint32_t value) { return (Lanes){0} + value; }
 
-LANE_CODE Lanes choose(Lanes truths, Lanes yes, Lanes no) { return (yes & truths) | (no & ~truths); }
+LANE_CODE Lanes choose(Lanes truths, Lanes yes, Lanes no) {
+    return (yes & truths) | (no & ~truths);
+}
 
 LANE_CODE Lanes last_of(Lanes lanes) { return pick(lanes, all(LANES - 1)); }
 
@@ -47,7 +49,9 @@ LANE_CODE Lanes unfold(Lanes code) { return code >> 1 ^ -(code & 1); }
 LANE_CODE Lanes eighths(Lanes sum) { return (Lanes)((Signed)(sum + 4) >> 3); }
 
 /* How far back the cell lies that stands in for an absent one: to the west, or else the north. */
-INLINE unsigned to_neighbour(unsigned cell, unsigned width) { return cell & (width - 1) ? 1 : width; }
+INLINE unsigned to_neighbour(unsigned cell, unsigned width) {
+    return cell & (width - 1) ? 1 : width;
+}
 
 /* From the rows before `cell`, which is not the first. */
 LANE_CODE Lanes predict(const Row *rows, unsigned cell, unsigned part, unsigned width,
