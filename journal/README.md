@@ -90,3 +90,4 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Caveats](caveats.md) | Each caveat of the manual with a verdict, and the five that excused a fault |
 | [A true-size benchmark](true-size-benchmark.md) | Small grids that are cut as large ones, with real texture, cold reads and new dates |
 | [A second look at clocks, snapshots and full sites](review-of-storage-and-clocks.md) | Seven faults that other inputs found, what held, and the loss that snapshots of several etcd machines can still cause |
+| [The cube coder](cube-coder.md) | What made cubes smaller than CCSDS on rain and snow and quick to decode, and how messages are coded again |
