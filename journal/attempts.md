@@ -67,7 +67,8 @@ Once the simulator judged jobs that run side by side, it found five more:
 | Two attempts replaced each other's steps at once, so each log had its withdrawal behind its own step | The merge moves such a withdrawal to the front |
 
 Two attempts that save one step at the same instant do not see each other. Sending every claim before the receipt would cost two more round trips a step,
-so such a pair is settled within a second or two by the background exchange, or by a read that finds the same key at both sites.
+so that is done only while another attempt has written at another site in the last ten minutes. Any other such pair is settled within a second or two by the
+background exchange, or by a read that finds the same key at both sites. A subscriber that took the higher one for a copy then hears it as a backfill.
 
 A run with both releases side by side showed that each passed over the other's withdrawn steps, because I had given one field of a reply a new meaning. It has a new name now.
 

@@ -354,3 +354,27 @@ def test_two_attempts_that_replace_each_others_steps_at_once_are_each_withdrawn_
     lynx.save(3, 4, attempt=2)
     for events in heard_in_each_order(orca, lynx):
         assert picture(events) == {date(0): "orca", date(2): "orca", date(3): "lynx"}
+
+
+def test_a_step_that_passed_for_a_copy_is_told_once_it_turns_out_to_be_a_higher_attempt():
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    orca.save(1, 1, attempt=2)
+    lynx.hear(orca)
+    orca.save(2, 2, attempt=2, sees_others=True)
+    lynx.save(2, 2)
+    subscriber = Subscriber()
+    subscriber.catch_up(sites[::-1])
+    lynx.hear(orca)
+    assert subscriber.catch_up(sites)[-1] == ("backfill", date(2), "orca")
+
+
+def test_subscribers_wait_while_two_running_attempts_may_have_saved_the_same_step():
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    orca.save(0, 1, attempt=3)
+    lynx.hear(orca)
+    lynx.save(1, 2, attempt=2)
+    orca.hear(lynx)
+    lynx.save(2, 3, attempt=2, sees_others=True)
+    orca.save(2, 3, attempt=3, sees_others=True)
+    assert Subscriber().catch_up(sites) == []
+    assert picture(heard_in_each_order(orca, lynx)[0])[date(2)] == "orca"

@@ -42,11 +42,12 @@ class Site:
         return apply(self.state, record)
 
     def save(self, day, now, *, restart=False, behind=False, members=(0, 1), **terms):
-        """As a writer would that can ask no other site. Returns the number of its attempt."""
+        """As a writer would that learns nothing from other sites. Returns its attempt."""
+        silent = [] if terms.pop("sees_others", False) else ["elsewhere"]
         now, terms, view = now + self.skew, Terms(supersede=restart, **terms), self.view
         volume = self.apply(records.Open(["n"], "g", 0))
         fields = [UploadedField(n, NAME, (day * DAY, 0), (volume, n, 0), 1, None) for n in members]
-        sorting, others = Sorting(), Elsewhere(silent=["elsewhere"])
+        sorting, others = Sorting(), Elsewhere(silent=silent)
         for one in fields:
             (sorting.differing if view.locate(*one.key) else sorting.new).append(one)
         if restart:  # A restart has other bytes for a step that is saved somewhere.

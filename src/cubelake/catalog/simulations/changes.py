@@ -36,7 +36,9 @@ class Change(NamedTuple):
 
     @property
     def is_rivalled(self) -> bool:
-        """Whether it withdraws a step for which another site had other bytes."""
+        """Whether it withdraws a step for which another site had, or may have, other bytes."""
+        if self.hiding and self.hiding.kind == "superseded":
+            return True
         ranges = self.hiding.rivalled if self.hiding else ()
         return any(first <= self.sequence <= last for first, last in ranges)
 

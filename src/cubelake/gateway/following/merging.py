@@ -149,7 +149,8 @@ class Told:
             self.head = max(self._steps, default=None) if moment == self.head else self.head
         if not _covers(others, own):
             return "withdrawn"
-        return "backfill" if entry.rivalled else None  # The subscriber may have read these bytes.
+        stays = any(other.withdrawing[moment] < 1 for other in others)
+        return "backfill" if entry.rivalled and stays else None  # These bytes may have been read.
 
     def _is_outdated(self, log: Log, entry: Entry, others: dict[Log, Variables]) -> bool:
         """Whether another log has replaced a hidden step, or gone on past its withdrawal."""

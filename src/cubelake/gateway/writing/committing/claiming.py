@@ -47,6 +47,15 @@ class RunUpload:
     def is_new(self, attempt: Attempt) -> bool:
         return not (self._claims["rank"] == attempt.rank).any()
 
+    def is_contested(self, attempt: Attempt, site: str, since: float) -> bool:
+        """Whether another attempt has claimed steps at another site since that time.
+
+        It may then be saving one of these steps at this very instant, unseen.
+        """
+        claims = self._claims
+        others = (claims["site"] != attempts.code_of(site)) & (claims["rank"] != attempt.rank)
+        return bool((others & (claims["stamp"] > since)).any())
+
     def next_number(self) -> int:
         return attempts.following(self._claims, self.run.base, 0.0, 0).number
 

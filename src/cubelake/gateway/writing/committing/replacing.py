@@ -21,6 +21,7 @@ WAY_ON = (
     "To correct only these fields, pass `replace`. If the job was restarted, pass a higher"
     " `attempt`, or `supersede` to hide all of the run from this step on"
 )
+STILL_RUNNING = 600.0  # seconds for which a job is taken to go on after its last step
 REPLACED = "replaced by a correction"
 
 
@@ -81,6 +82,7 @@ class Replacer:
             reaches_others = bool(others.silent) or upload.run in others.overlapping
             reaches_others = reaches_others and not attempt.job  # It has claimed them onwards.
             reaches_others |= upload.is_new(attempt)
+            reaches_others |= upload.is_contested(attempt, self._site, self._now - STILL_RUNNING)
             reaches_others |= bool(attempts.is_open_ended(claims).any())
         found.attempt = max(found.attempt, (attempt or upload.current()).number)
         orders = self._corrections(upload.fields) if terms.replace else ()
