@@ -25,8 +25,11 @@ An audit of the history from 5a6c5d5 to 5957533 listed 19 places where a fault c
 | 18 | c69417a, 9e64345, 4db2492, c7f81cf, 8f510e6: planted bugs got an easier lake | All 11 bugs against the promises are planted in real processes again, with two gateways and the tests' usual timers. In the simulator they no longer get a 12 s cut or slow heartbeats. One seed in ten never seals | 028023f | Yes, with two remarks. The real runs hold three or four bugs each, and each must be named by its own rule. Three old bugs of copies are still planted with sealing off, which ordinary seeds now draw too |
 | 19 | 57c05d2: an install could take 143 MiB | The limit is 142 again. The wheel has no C sources or debugging symbols, and the map's data is gzipped | 32f7e87, b152af8 | Yes. The largest install, on the lowest versions, went from 143.2 to 141.6 MiB |
 
+The planted deletion of a last copy showed in only three of six seeds, because repair could happen to choose a disk that had the copy.
+That bug now repairs only from a holder that is up, and shows in all six. Its test demands the same finding.
+
 One more change came with row 9. The sweep's poll of a stream now asks until a reply is empty, since a reply may end before a step that was saved again.
-It must still hear every step.
+It must still hear every step. And a null in CoverageJSON, which may be a missing cell or no field, no longer counts as the end of a series when holes are looked for.
 
 ## Seed 714
 

@@ -267,6 +267,7 @@ class Fetch(Call, kw_only=True):
     params: list[int] | None
     days: list[int] | None
     request: dict[str, Any]
+    by_outsider: bool = False  # of the project of a simulation that is published
     as_of: str | None = None
     snapshot: str | None = None
     marked_partial: bool = False

@@ -62,6 +62,7 @@ def fetch(
     call = Fetch(
         simulation=simulation.id, entry=entry, params=params, days=days or None, request=request
     )
+    call.by_outsider = clients.subject is not None
     return _ask(clients, call)
 
 
