@@ -91,3 +91,17 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [A true-size benchmark](true-size-benchmark.md) | Small grids that are cut as large ones, with real texture, cold reads and new dates |
 | [A second look at clocks, snapshots and full sites](review-of-storage-and-clocks.md) | Seven faults that other inputs found, what held, and the loss that snapshots of several etcd machines can still cause |
 | [The cube coder](cube-coder.md) | What made cubes smaller than CCSDS on rain and snow and quick to decode, and how messages are coded again |
+| [Drawn statistics](drawn-statistics.md) | Drawn chains of statistics against xarray, and what they found |
+| [Faults of whole machines](faults-of-machines.md) | Shared clocks, snapshots, full sites and default timers in the checks |
+| [Finding a place, in every interface](finding-a-place.md) | One rule for a point's cell in every interface |
+| [Schedules are recorded, and requests only subtract](recorded-schedules.md) | Ingest records when a run writes, and requests only subtract |
+| [Restoring the fault checks](restoring-the-checks.md) | Each of the 19 weakened checks, and what became of it |
+| [Waiting for a silent node, and retiring it](retiring-nodes.md) | The log counts failure domains, waits where a snapshot could hide commits, and does not wait for the dead |
+| [Room for upkeep on a full site](room-for-upkeep.md) | What a full site keeps free so that it can still free and repair |
+| [Scrubbing the embedded catalog](scrubbing-the-catalog.md) | Seeds 52007 and 53938, what a scrub must read, and a rebuild that cannot starve |
+| [Selections that recur](selections-that-recur.md) | Months and hours narrow a period, and dates only cut it |
+| [Seed 701309: lost fields that the status did not show](status-of-lost-fields.md) | Seed 701309, where the count of lost fields waited behind repair |
+| [The site's time](the-sites-time.md) | One vote a machine, no expiry by a jump until it has held, and revocations that no clock defeats |
+| [Waiting for a reboot](waiting-for-a-reboot.md) | `repair_after` of 600 s, and what does not wait for it |
+| [What a number allows](what-a-number-allows.md) | One rule for which statistics suit a number, and for their units |
+| [Whose grid file places a project's fields](whose-grid-file.md) | Which projects a grid file may place |
