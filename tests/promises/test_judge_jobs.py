@@ -98,3 +98,12 @@ def test_a_subscriber_ends_with_the_highest_attempt(heard, rule):
     ]
     life = JobFollow(run=0, entry="orca", after=None, events=events, final=True)
     assert rules(*SAVED, life) == ([rule] if rule else [])
+
+
+def test_the_winner_of_two_steps_that_were_saved_at_once_may_come_as_other_bytes():
+    events = [
+        Told(30.0, 1, "step", 0, "orca", False, None, ""),
+        Told(30.0, 2, "backfill", 0, "lynx", False, None, ""),
+    ]
+    life = JobFollow(run=0, entry="orca", after=None, events=events, final=True)
+    assert not rules(step(1, "orca", 5), step(2, "lynx", 5.5), life)
