@@ -9,13 +9,14 @@ from cubelake.model.slices import rows_of, slices_at
 from tests.kernel.fields import Field, Shelf, decode_by_both
 
 NUMBER = 7
+FORM = {"cubes": False}  # which conftest.py turns, so that each test runs with both
 
 
 def field_of(message):
     return Field(bytes(message), grib.describe(message).packing, grib.decode(message))
 
 
-def build(folder, fields, scratch, spoil=None):
+def build(folder, fields, scratch, spoil=None, cubes=None):
     """`fields` is a dict by (column, position)."""
     with open(folder / "fields", "w+b", buffering=0) as file:
         shelf = Shelf(file)
@@ -28,6 +29,7 @@ def build(folder, fields, scratch, spoil=None):
             np.array(list(fields)),
             np.frombuffer(digests, np.int64).reshape(-1, 2),
             scratch.fileno(),
+            cubes=FORM["cubes"] if cubes is None else cubes,
         )
 
 

@@ -36,6 +36,9 @@ class StoredFields(NamedTuple):
             raise ValueError("the arrays that describe the fields differ in length")
         return cls(*arrays)
 
+    def some(self, which: NDArray[np.int64] | slice) -> "StoredFields":
+        return StoredFields.of(*(column[which] for column in self))
+
 
 def extract(
     fds: ArrayLike,

@@ -27,10 +27,12 @@ def _int64s(names: str) -> np.dtype[np.void]:
     return np.dtype([(name, "<i8") for name in names.split()])
 
 
-SHEET = _int64s("cells piece_cells band_pieces rows run_rows first_row first_chunk planes")
+_OF_ANY_SHEET = "cells piece_cells band_pieces rows run_rows first_row first_chunk planes"
+FIRST_SHEET = _int64s(_OF_ANY_SHEET)  # as a head without cubes stores it
+SHEET = _int64s(_OF_ANY_SHEET + " tile_order tile_table slots")
 STRETCH = _int64s("column position count sheet row")
 CURSOR = _int64s("rank bits greatest block_bit last_value zero_blocks")
-DESTINATION = _int64s("bitmap data limit bits")
+DESTINATION = _int64s("bitmap data limit bits encoder")
 _SCALING = [("reference", "<f8"), ("binary_scale", "<i2"), ("decimal_scale", "<i2")]
 _CCSDS = [("ccsds_flags", "u1"), ("ccsds_block_size", "<u2"), ("ccsds_interval", "<u2")]
 _KIND = [("kind", "u1"), ("bits", "u1")]
@@ -60,7 +62,7 @@ class Slab(NamedTuple):
     first_piece: int
     pieces: int
 
-    def _arguments(self) -> tuple[bytes, int, int, int, NDArray[np.uint32]]:
+    def arguments(self) -> tuple[bytes, int, int, int, NDArray[np.uint32]]:
         runs = -(-self.sheet["rows"] // self.sheet["run_rows"])
         run_ends = np.empty((self.pieces, runs), np.uint32)
         return self.sheet.tobytes(), self.seed, self.first_piece, self.pieces, run_ends
@@ -85,7 +87,7 @@ def write_fields(
     workspace: object,
 ) -> Chunks | NDArray[np.uint8]:
     """Moves the cursors on, and fills `sums` unless it is empty. Statuses if any is damaged."""
-    status, own = np.empty(len(headers), np.uint8), slab._arguments()
+    status, own = np.empty(len(headers), np.uint8), slab.arguments()
     data = _native.write_fields(
         *fields, status, headers, cursors, sums, workspace, *own, buffers.take_pages
     )
@@ -94,7 +96,7 @@ def write_fields(
 
 def write_plane(slab: Slab, integers: NDArray[np.uint32]) -> Chunks:
     """`integers` is [row, cell of the slab]."""
-    own, integers = slab._arguments(), np.ascontiguousarray(integers, np.uint32)
+    own, integers = slab.arguments(), np.ascontiguousarray(integers, np.uint32)
     data = _native.write_plane(integers, integers.shape[1], *own, buffers.take_pages)
     return Chunks(data[:-SLACK], own[-1])
 
@@ -103,7 +105,7 @@ def open_volume(
     fd: int,
     seed: int,
     span: tuple[int, int, int, int],
-    tables: tuple[Records, Records, Records, Ints, NDArray[np.uint32]],
+    tables: tuple[Records, Records, Records, Ints, NDArray[np.uint32], NDArray[np.uint32]],
 ) -> object:
     """`span` is the body's part in the file (start, stop, offset), and any shard's length.
 
@@ -186,7 +188,10 @@ def restore(
     destinations: Records,
     cells: tuple[int, int],
 ) -> Outcome:
-    """Writes the messages' own bits for whole pieces of cells, to each row's destination."""
+    """Writes the messages' own bits for these cells, to each row's destination.
+
+    The cells are whole pieces of a sheet of records, and whole bytes of a bitmap.
+    """
     return _outcome(*_native.restore(volumes, _packed(slices), patches, destinations, *cells))
 
 

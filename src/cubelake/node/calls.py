@@ -268,6 +268,10 @@ class BuildStripe(Call[ShardInfo]):
     members: list[StripeMember]  # by slot
     bytes: int
     same_as: tuple[Holders, int] | None = None  # a stripe of just these fields, and its mark
+    cubes: bool = False  # where the fields allow, in place of records
+
+    def needs_format(self) -> int:
+        return 3 if self.cubes else 1
 
 
 class PutShard(Call[None]):

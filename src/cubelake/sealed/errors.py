@@ -12,6 +12,14 @@ class BadScratch(OSError):
         super().__init__("the scratch file does not give back what was written to it")
 
 
+class NotReproduced(Exception):
+    """Encoding these fields' integers does not give their bytes, so they cannot be cubes."""
+
+    def __init__(self, fields: Ints) -> None:
+        super().__init__(f"{len(fields)} fields were packed by another encoder")
+        self.fields = fields
+
+
 class Unsealable(Exception):
     """Some fields did not give their digests, so this copy of them is damaged."""
 

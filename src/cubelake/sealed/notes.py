@@ -1,5 +1,6 @@
-"""Notes: what a body keeps of some fields beside their values. One kind has their digests, and
-the other their frames, which are the messages without their bitmaps and coded values."""
+"""Notes: what a body keeps of some fields beside their values. One kind has their digests,
+another their frames, which are the messages without their bitmaps and coded values, and the third
+the lengths of their cubes."""
 
 from collections.abc import Mapping, Sequence
 from itertools import pairwise
@@ -7,10 +8,11 @@ from typing import NamedTuple
 
 import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
 from cubelake.kernel.sheets import read_ranges
 from cubelake.model.arrays import Buffer, Ints
-from cubelake.sealed.head import zstd
+from cubelake.sealed.head import table_in, transposed, zstd
 from cubelake.sealed.read.fetching import LENGTH, MOST_FAILURES, Served, Task, ask
 from cubelake.sealed.read.volume import Sealed
 
@@ -68,6 +70,15 @@ def decode_frames(note: Buffer, which: Ints | slice = slice(None)) -> list[Frame
         Frame(MessageOutline._make(outline), plain[start:stop])
         for outline, start, stop in zip(*chosen, strict=True)
     ]
+
+
+def encode_lengths(lengths: NDArray[np.uint16]) -> bytes:
+    """Those of one layer's cubes, by which a merge lays out its result before it reads any."""
+    return zstd.compress(transposed(lengths), 1)
+
+
+def decode_lengths(note: Buffer) -> NDArray[np.uint16]:
+    return table_in(zstd.decompress(note), np.dtype("<u2"))
 
 
 def checksum(note: Buffer) -> int:

@@ -5,7 +5,7 @@ import os
 import numpy as np
 
 from cubelake.errors import BadGrib
-from cubelake.grib.messages.sections import only_field, unsigned, without_values
+from cubelake.grib.messages.sections import Sections, only_field, unsigned, without_values
 from cubelake.model.arrays import Buffer
 
 _FIRST_READ = 8192  # holds the whole header of most messages
@@ -18,6 +18,11 @@ def header_of(message: Buffer) -> bytes:
 
 def skim(fd: int, at: int, length: int) -> bytes:
     """As `header_of`, for a message in a file."""
+    return without_values(sections_in(fd, at, length))
+
+
+def sections_in(fd: int, at: int, length: int) -> Sections:
+    """Of a message in a file. Its bitmap and its values are not read, and seem to be zeros."""
     message = np.zeros(length, np.uint8).data  # Only the pages that are filled take memory.
 
     def fill(offset: int, count: int) -> memoryview:
@@ -43,4 +48,4 @@ def skim(fd: int, at: int, length: int) -> bytes:
             if len(head) > 4:
                 fill(offset, unsigned(head[:4]) if head[4] < 5 else 0)
                 offset += unsigned(head[:4])
-    return header_of(message)
+    return only_field(message)

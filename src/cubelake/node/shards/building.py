@@ -233,6 +233,7 @@ class _Job:
                     scratch,
                     go_on=self._go_on,
                     piece_scale=self._piece_scale,
+                    cubes=self._call.cubes,
                 )
         except sealed.Unsealable as error:
             if not self._finds_damage():

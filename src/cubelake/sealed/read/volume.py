@@ -24,10 +24,10 @@ class Sealed:
         starts = landmarks(own, body)
         self.fd, self.start, self.stop, self.offset = fd, start, stop, offset
         self.note_starts = body.note_starts
-        self.fields = len(own.rows)
+        self.fields = int(own.stretches["count"].sum())
         self.length = int(body.note_starts[-1])
         self.memory = sum(table.nbytes for table in (*own[1:], starts))
-        tables = own.stretches, own.sheets, own.rows, starts, own.chunk_lengths
+        tables = own.stretches, own.sheets, own.rows, starts, own.chunk_lengths, own.tile_tables
         span = start, stop, offset, shard_length or self.length
         self.handle = sheets.open_volume(fd, own.seed, span, tables)
 

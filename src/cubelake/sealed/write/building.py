@@ -7,21 +7,26 @@ import numpy as np
 import xxhash
 
 from cubelake import kernel
+from cubelake.errors import BadGrib
 from cubelake.kernel import StoredFields, sheets
+from cubelake.kernel.layers import LAYER_ROWS
 from cubelake.kernel.sheets import OPAQUE, ROW, Records, read_ranges
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.sealed import notes
-from cubelake.sealed.errors import BadScratch, Unsealable
+from cubelake.sealed.errors import BadScratch, NotReproduced, Unsealable
 from cubelake.sealed.head import NOTE, WHOLE_GRID, Body, Head, lay_out
 from cubelake.sealed.notes import Frame, MessageOutline
 from cubelake.sealed.parity import Code
 from cubelake.sealed.read.fetching import FAILURES, START, Served, run
 from cubelake.sealed.read.volume import Sealed
-from cubelake.sealed.write.checking import SheetCheck, check_tables
-from cubelake.sealed.write.planning import plan
+from cubelake.sealed.write.checking import SheetCheck, check_tables, sheet_slices
+from cubelake.sealed.write.cubes import write_cube_sheet
+from cubelake.sealed.write.planning import Cubing, SheetPlan, plan
+from cubelake.sealed.write.proving import CubeProof
 from cubelake.sealed.write.restating import Stored, restate
 from cubelake.sealed.write.scratch import Scattered, Scratch
 from cubelake.sealed.write.sheets import SheetWriter, Written, write_sheet
+from cubelake.sealed.write.tiles import Tiles, in_line, tiles_of
 
 UNCACHED_FROM = 1 << 30  # bytes of fields, whose scratch file would flush the page cache
 DIGESTS_A_NOTE = 512
@@ -67,10 +72,12 @@ def build(
     scratch_fd: int,
     go_on: Callable[[], object] = lambda: None,
     piece_scale: int = 1,
+    cubes: bool = False,
 ) -> Built:
     """Returns once every message has come back with its digest. `go_on` may raise to stop it.
 
-    `addresses` are rows of column and position, and `digests` rows of two int64.
+    `addresses` are rows of column and position, and `digests` rows of two int64. With `cubes`,
+    each column is stored as those if its messages can be encoded again, and otherwise as records.
     """
     if not len(addresses):
         raise ValueError("there is nothing to seal")
@@ -86,17 +93,32 @@ def build(
     restated = restate(Stored(fields, digests), addresses[:, 0], opaque, scratch)
     if opaque.any():
         headers = sheets.read_headers(restated[0].fields)[0]
-    order, stretches, shapes = plan(addresses, headers, piece_scale)
-    coded, kept = (_Messages(_some(own.fields, order), own.digests[order]) for own in restated)
-    builder = _Builder(scratch, digests[order], kept, coded, headers[order], opaque[order])
+    columns, end = addresses[:, 0], scratch.tell()
+    as_records = np.isin(columns, columns[opaque]) | (not cubes)
+    while True:
+        cubing = Cubing(~as_records, lambda at: _tiles_of(fields, at, int(headers["cells"][at])))
+        planned = plan(addresses, headers, cubing, piece_scale)
+        order = planned.order
+        coded, kept = (_Messages(own.fields.some(order), own.digests[order]) for own in restated)
+        builder = _Builder(scratch, digests[order], kept, coded, headers[order], opaque[order])
+        try:
+            return builder.run(planned)
+        except Unsealable as error:
+            raise Unsealable(order[error.fields]) from None
+        except NotReproduced as error:
+            as_records |= np.isin(columns, columns[order[error.fields]])
+            scratch.rewind(end)
+
+
+def _tiles_of(fields: StoredFields, at: int, cells: int) -> Tiles:
+    from cubelake.grib.messages.skimming import sections_in  # Few nodes need the rest of `grib`.
+
     try:
-        return builder.run(stretches, shapes)
-    except Unsealable as error:
-        raise Unsealable(order[error.fields]) from None
-
-
-def _some(fields: StoredFields, which: Ints | slice) -> StoredFields:
-    return StoredFields(*(column[which] for column in fields))  # type: ignore[arg-type]
+        where = fields.fds[at], fields.offsets[at], fields.message_lengths[at]
+        sections = sections_in(*map(int, where))
+    except (BadGrib, OSError):  # Any tiles will do, and the digests find any damage.
+        return in_line(cells)
+    return tiles_of(sections.edition, bytes(sections.grid), cells)
 
 
 @dataclass(frozen=True)
@@ -112,10 +134,21 @@ class _Messages:
         except (OSError, ValueError):
             raise Unsealable(np.array([row])) from None
 
-    def verify(self, rows: Sequence[int], digests: Sequence[bytes]) -> None:
+    def bitmap(self, row: int, outline: MessageOutline) -> Buffer:
+        where = self.fields.offsets[row] + outline.bitmap_offset, outline.bitmap_bytes
+        try:
+            return read_ranges(int(self.fields.fds[row]), np.array(where))
+        except (OSError, ValueError):
+            raise Unsealable(np.array([row])) from None
+
+    def wrong(self, rows: Sequence[int], digests: Sequence[bytes]) -> Ints:
+        """Those of the rows whose messages do not have these digests."""
         found = np.frombuffer(b"".join(digests), np.int64).reshape(-1, 2)
-        if (wrong := (found != self.digests[rows]).any(axis=1)).any():
-            raise Unsealable(np.array(rows)[wrong])
+        return np.array(rows)[(found != self.digests[rows]).any(axis=1)]
+
+    def verify(self, rows: Sequence[int], digests: Sequence[bytes]) -> None:
+        if len(wrong := self.wrong(rows, digests)):
+            raise Unsealable(wrong)
 
 
 class _Builder:
@@ -140,13 +173,19 @@ class _Builder:
         self._data_bytes = np.zeros(len(headers), np.int64)
         self._note_offsets: list[int] = []
 
-    def run(self, stretches: Records, shapes: Records) -> Built:
+    def run(self, planned: SheetPlan) -> Built:
+        stretches, shapes = planned.stretches, planned.sheets
         writers = [SheetWriter(self._scratch, shape, self._seed) for shape in shapes]
         numbers = [n for n in np.unique(stretches["sheet"]).tolist() if shapes["cells"][n]]
-        written = {n: self._write(writers[n : n + 1 + shapes["planes"][n]]) for n in numbers}
+        written = {
+            n: self._write(writers[n : n + 1 + shapes["planes"][n]], planned.tiles.get(n))
+            for n in numbers
+        }
         chunk_lengths = np.concatenate([writer.chunk_lengths for writer in writers])
-        tables = self._save(self._digest_notes()), self._save(self._frame_notes())
-        head = Head(self._seed, stretches, shapes, self._rows, chunk_lengths, *tables)
+        made = self._digest_notes(), self._frame_notes(), _length_notes(writers)
+        digests, frames, lengths = map(self._save, made)
+        tables = chunk_lengths, digests, frames, lengths, planned.tile_tables
+        head = Head(self._seed, stretches, shapes, self._rows, *tables)
         body = lay_out(head)
         offsets = [writer.chunk_offsets for writer in writers]
         offsets += [np.array(writer.table_offsets, np.int64) for writer in writers]
@@ -161,10 +200,10 @@ class _Builder:
         self._check(Sealed(built.head), scattered, written)
         return built
 
-    def _write(self, writers: Sequence[SheetWriter]) -> Written:
+    def _write(self, writers: Sequence[SheetWriter], tiles: Tiles | None) -> Written:
         own = _rows_of(writers[0].sheet)
-        fields = _some(self._coded.fields, own)
-        written = write_sheet(writers, fields, self._headers[own], self._scratch)
+        rest = self._coded.fields.some(own), self._headers[own], self._scratch
+        written = write_cube_sheet(writers, tiles, *rest) if tiles else write_sheet(writers, *rest)
         self._data_bytes[own] = written.bit_edges[-1] // 8
         self._rows["greatest"][own] = written.greatest
         return written
@@ -227,7 +266,7 @@ class _Builder:
 
         for note in notes.notes_of({0: volume}, 0, frames=False):
             read(note)
-        stored = each_frame()
+        stored, unlike = each_frame(), list[int]()
         for number in np.unique(volume.head.stretches["sheet"]).tolist():
             rows = range(len(self._rows))[_rows_of(volume.head.sheets[number])]
             own = [next(stored) for _ in rows]
@@ -238,7 +277,34 @@ class _Builder:
                 ]
                 check = SheetCheck(volume, number, fetch)
                 check.read_planes()
-                self._coded.verify(rows, check.digests(frames, written[number]))
+                if volume.head.sheets["tile_order"][number]:
+                    unlike += self._prove(volume, number, fetch, frames, written[number]).tolist()
+                else:
+                    self._coded.verify(rows, check.digests(frames, written[number]))
+        if unlike:
+            raise NotReproduced(np.array(unlike))
+
+    def _prove(
+        self,
+        volume: Sealed,
+        sheet: int,
+        fetch: Callable[[Ints], Buffer],
+        frames: Sequence[Frame],
+        written: Written,
+    ) -> Ints:
+        """Returns the rows of a sheet of cubes that do not come back."""
+        rows = range(len(self._rows))[own := _rows_of(volume.head.sheets[sheet])]
+        proof = CubeProof(volume, sheet_slices(volume, sheet), fetch, self._headers[own])
+        digests = proof.digests(
+            frames, lambda at: self._coded.bitmap(rows[at], frames[at].outline), written.cell_edges
+        )
+        return self._coded.wrong(rows, digests)
+
+
+def _length_notes(writers: Sequence[SheetWriter]) -> Iterator[tuple[int, bytes]]:
+    for writer in writers:
+        for layer, lengths in enumerate(writer.cube_lengths):
+            yield int(writer.sheet["first_row"]) + layer * LAYER_ROWS, notes.encode_lengths(lengths)
 
 
 def _rows_of(sheet: np.void) -> slice:

@@ -24,13 +24,19 @@ TABLES_AT_ONCE = 64
 RECORDS_AT_ONCE = 1 << 16
 
 
+def sheet_slices(volume: Sealed, sheet: int) -> Ints:
+    """Its fields, each for the row of the answer that it has in the sheet."""
+    own = volume.head.stretches["sheet"] == sheet
+    slices = volume.slices(0)[own]
+    slices[:, ROW] = volume.head.stretches["row"][own]
+    return slices
+
+
 class SheetCheck:
     def __init__(self, volume: Sealed, sheet: int, fetch: Callable[[Ints], Buffer]) -> None:
         self._volumes, self._fetch = {0: volume}, fetch
         self._planes = volume.head.sheets[sheet + 1 :][: volume.head.sheets["planes"][sheet]]
-        own = volume.head.stretches["sheet"] == sheet
-        self._slices = volume.slices(0)[own]
-        self._slices[:, ROW] = volume.head.stretches["row"][own]
+        self._slices = sheet_slices(volume, sheet)
 
     def digests(self, frames: Sequence[Frame], written: Written) -> list[bytes]:
         """Of the messages that these frames and the sheet's records make."""
@@ -70,7 +76,7 @@ class SheetCheck:
             view, masks = np.frombuffer(room, np.uint8), sizes.cumsum() - sizes
             data, base = masks + mask_bytes, sheets.address_of(room)
             view[data] = carried
-            places = [base + masks, base + data, base + data + data_bytes, first % 8]
+            places = [base + masks, base + data, base + data + data_bytes, first % 8, 0 * first]
             self._restore(np.column_stack(places).view(DESTINATION), cells)
             carried = view[data + data_bytes]
             starts, stops = (masks, data) if bitmaps else (data, data + data_bytes)

@@ -1,12 +1,20 @@
 """Which fields share a sheet, and how finely each sheet is cut. Readers take any such choice."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
 from cubelake.kernel import blocks
+from cubelake.kernel.layers import (
+    LAYER_ROWS,
+    NO_TILES,
+    TILE_CELLS,
+    TILES_IN_LINE,
+    TILES_NESTED,
+    Words,
+)
 from cubelake.kernel.sheets import (
     CCSDS,
     FEWEST_PIECE_CELLS,
@@ -17,8 +25,9 @@ from cubelake.kernel.sheets import (
     STRETCH,
     Records,
 )
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Flags, Ints
 from cubelake.sealed.head import pieces_in
+from cubelake.sealed.write.tiles import Tiles, TileTables, in_line
 
 SHARED_ROWS = 256  # of a sheet of short columns, all of which a read of one passes over
 RECORD_COST = 3.7  # bytes that a record has beside the message's bits
@@ -35,23 +44,46 @@ PLANE_PIECE = 64  # blocks
 SUMS, MISSING, HIGHS, LOWS, LARGE_MISSING = PLANES = range(1, 6)
 
 
+# Sheets of cubes:
+FEWEST_CUBE_ROWS = 8  # With fewer, a cube's own bytes and its decoding are shared too thinly.
+OWN_SHEET_ROWS = 16  # A column this long shares no layer, so that a merge can keep it apart.
+LARGEST_CHUNK_BYTES = 32 << 10  # or up to twice that: what a hard disk reads in a 30th of a seek
+CUBE_RUN_BYTES = 512  # at least
+MOST_PIECE_TILES = 256
+MOST_CHUNKS = 1 << 16  # of a sheet, until its chunks are the largest
+
+
 class SheetPlan(NamedTuple):
     order: Ints  # of the given fields, as rows of the volume
     stretches: Records
     sheets: Records
+    tiles: dict[int, Tiles]  # of the sheets of cubes that are not planes
+    tile_tables: Words
 
 
-def plan(addresses: Ints, headers: Records, scale: int = 1) -> SheetPlan:
+class Cubing(NamedTuple):
+    """Which of the given fields may be stored as cubes, and the tiles of any one's grid."""
+
+    allowed: Flags
+    tiles_of: Callable[[int], Tiles]
+
+
+def plan(addresses: Ints, headers: Records, cubing: Cubing, scale: int = 1) -> SheetPlan:
     """Sheets are cut as they would be if every field had `scale` times its cells."""
     cells = np.where(headers["kind"] == OPAQUE, 0, headers["cells"]).astype(np.int64)
     column, position = addresses.T
-    order = np.lexsort([position, column, cells])
-    cells, headers, column, position = cells[order], headers[order], column[order], position[order]
-    shapes = [
-        shape
-        for start, stop in pairwise([*_sheet_starts(cells, column), len(order)])
-        for shape in _shapes(int(cells[start]), headers[start:stop], start, scale)
-    ]
+    kinds = 2 * cells + (cubing.allowed & (cells > 0))  # Only fields of one kind share a sheet.
+    order = np.lexsort([position, column, kinds])
+    kinds, headers, column, position = kinds[order], headers[order], column[order], position[order]
+    shapes, tiles, tables = list[tuple[int, ...]](), dict[int, Tiles](), TileTables()
+    for start, stop in pairwise([*_sheet_starts(kinds, column), len(order)]):
+        own_cells, may_be_cubes = divmod(int(kinds[start]), 2)
+        if may_be_cubes and stop - start >= FEWEST_CUBE_ROWS:
+            own = tiles[len(shapes)] = cubing.tiles_of(int(order[start]))
+            size = int(headers["data_length"][start:stop].sum())
+            shapes += cube_shapes(own_cells, own, tables.add(own), range(start, stop), size, scale)
+        else:
+            shapes += _shapes(own_cells, headers[start:stop], start, scale)
     sheets = np.array(shapes, SHEET)
     sheets["first_chunk"] = pieces_in(sheets).cumsum() - pieces_in(sheets)
 
@@ -62,19 +94,65 @@ def plan(addresses: Ints, headers: Records, scale: int = 1) -> SheetPlan:
     counts = np.diff(starts, append=len(order))
     table = [column[starts], position[starts], counts, sheet, starts - first_rows[sheet]]
     stretches = np.column_stack(table).view(STRETCH).ravel()
-    return SheetPlan(order, np.sort(stretches, order=["column", "position"]), sheets)
+    return SheetPlan(
+        order, np.sort(stretches, order=["column", "position"]), sheets, tiles, tables.joined()
+    )
 
 
-def _sheet_starts(cells: Ints, column: Ints) -> Iterator[int]:
-    edges = np.flatnonzero(np.diff(cells, prepend=-1) | np.diff(column, prepend=-1)).tolist()
+def _sheet_starts(kinds: Ints, column: Ints) -> Iterator[int]:
+    edges = np.flatnonzero(np.diff(kinds, prepend=-1) | np.diff(column, prepend=-1)).tolist()
     room = 0
-    for start, stop in pairwise([*edges, len(cells)]):
+    for start, stop in pairwise([*edges, len(kinds)]):
         count = stop - start
-        if count > room or cells[start] != cells[start - 1]:
+        stands_alone = kinds[start] % 2 and count >= OWN_SHEET_ROWS
+        if count > room or stands_alone or kinds[start] != kinds[start - 1]:
             parts = -(-count // MOST_ROWS)
             yield from (start + count * part // parts for part in range(parts))
-            room = SHARED_ROWS
+            room = 0 if stands_alone else SHARED_ROWS
         room -= count
+
+
+def cube_shapes(
+    cells: int, tiles: Tiles, table_at: int, rows: range, size: int, scale: int
+) -> Iterator[tuple[int, ...]]:
+    """A sheet of cubes that takes about `size` bytes, and then those of its block sums.
+
+    Small sheets get small chunks, since a request for many series reads one of each.
+    """
+    layers = -(-len(rows) // LAYER_ROWS)
+    chunk_bytes = min(max(size * scale / MOST_CHUNKS, CHUNK_BYTES), LARGEST_CHUNK_BYTES)
+
+    def shape(cells: int, own: Tiles, tile_bytes: float, planes: int) -> tuple[int, ...]:
+        least = max(chunk_bytes, CUBE_RUN_BYTES * layers) / max(tile_bytes, 4 * layers)
+        piece, slots = (
+            TILE_CELLS * min(_power_of_two(least), MOST_PIECE_TILES),
+            TILE_CELLS * own.total,
+        )
+        band = _band_pieces(slots, piece, scale)
+        return (
+            cells,
+            piece,
+            band,
+            len(rows),
+            LAYER_ROWS,
+            rows.start,
+            0,
+            planes,
+            own.order,
+            table_at,
+            slots,
+        )
+
+    summed = cells >= blocks.FEWEST_CELLS
+    yield shape(cells, tiles, size / tiles.total, len(PLANES) * summed)
+    for plane in PLANES if summed else ():
+        count, is_missing = _plane_cells(cells, plane), plane in (MISSING, LARGE_MISSING)
+        own = in_line(count, TILES_NESTED if tiles.order == TILES_NESTED else TILES_IN_LINE)
+        yield shape(count, own, 0 if is_missing else 2 * TILE_CELLS * len(rows), 0)
+
+
+def _plane_cells(cells: int, plane: int) -> int:
+    return -(-cells // (blocks.SMALL if plane <= MISSING else blocks.LARGE))
 
 
 def _shapes(cells: int, headers: Records, first_row: int, scale: int) -> Iterator[tuple[int, ...]]:
@@ -83,7 +161,8 @@ def _shapes(cells: int, headers: Records, first_row: int, scale: int) -> Iterato
 
     def shape(cells: int, piece: int, record_bytes: float, planes: int) -> tuple[int, ...]:
         run_rows = min(_power_of_two(run_bytes / record_bytes), MOST_ROWS)
-        return cells, piece, _band_pieces(cells, piece, scale), rows, run_rows, first_row, 0, planes
+        band = _band_pieces(cells, piece, scale)
+        return cells, piece, band, rows, run_rows, first_row, 0, planes, NO_TILES, 0, cells
 
     coded = headers[headers["bits"] > 0]
     data_bytes = int(coded["data_length"].sum())
@@ -100,8 +179,7 @@ def _shapes(cells: int, headers: Records, first_row: int, scale: int) -> Iterato
     piece = min(_power_of_two(max(fewest)), MOST_PIECE_CELLS)
     yield shape(cells, piece, piece * cell_bytes + 1, len(PLANES) * summed)
     for plane in PLANES if summed else ():
-        count = -(-cells // (blocks.SMALL if plane <= MISSING else blocks.LARGE))
-        is_missing = plane in (MISSING, LARGE_MISSING)
+        count, is_missing = _plane_cells(cells, plane), plane in (MISSING, LARGE_MISSING)
         yield shape(count, PLANE_PIECE, 4 if is_missing else 2 * PLANE_PIECE, 0)
 
 

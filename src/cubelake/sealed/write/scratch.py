@@ -49,6 +49,13 @@ class Scratch:
         self._end = start + done
         return start
 
+    def tell(self) -> int:
+        return self._end
+
+    def rewind(self, end: int) -> None:
+        """What was appended since `tell` gave this is written over."""
+        self._end = end
+
     def read(self, offsets: Ints, lengths: Ints) -> memoryview:
         """End to end."""
         firsts = np.flatnonzero(offsets != np.append(-1, offsets + lengths)[:-1])

@@ -30,6 +30,7 @@ class SheetWriter:
         self.chunk_lengths = np.zeros(self.pieces, np.uint32)
         self.table_offsets: list[int] = []
         self.table_digests: list[bytes] = []
+        self.cube_lengths: list[NDArray[np.uint16]] = []  # of each layer, in a sheet of cubes
         self._run_starts = np.zeros((0, int(runs_in(sheet)) - 1), np.uint32)  # of an open band
 
     def next_slab(self, pieces: int) -> Slab:
@@ -55,8 +56,20 @@ class SheetWriter:
 
 class Written(NamedTuple):
     cell_edges: list[int]  # of the slabs
-    bit_edges: Ints  # [edge, row], in each message's data
+    bit_edges: Ints  # [edge, row], in each message's data. A sheet of cubes has only the last.
     greatest: Ints
+
+
+def slab_width(sheet: np.void, headers: Records) -> int:
+    """About how many cells of every row are rearranged at a time."""
+    cells = int(sheet["cells"])
+    width = max(cells * SLAB_BYTES // int(headers["message_length"].sum()), cells // SLAB_SHARE)
+    return min(width, SLAB_VALUES // len(headers))
+
+
+def large_planes(sums: Ints, missing: Ints) -> tuple[Ints, ...]:
+    """A large block's sum may need more than 32 bits, so it takes two planes."""
+    return *np.divmod(sums, 1 << blocks.LOW_BITS), missing
 
 
 def write_sheet(
@@ -65,10 +78,8 @@ def write_sheet(
     """`writers` are those of a sheet and of its planes."""
     own, planes = writers[0], writers[1:]
     cells, piece, rows = (int(own.sheet[name]) for name in ("cells", "piece_cells", "rows"))
-    width = max(cells * SLAB_BYTES // int(headers["message_length"].sum()), cells // SLAB_SHARE)
-    width = min(width, SLAB_VALUES // rows)
     grain = max(piece, blocks.LARGE) if planes else piece
-    width = max(grain, width // grain * grain)
+    width = max(grain, slab_width(own.sheet, headers) // grain * grain)
     edges, cursors = [*range(0, cells, width), cells], np.zeros(rows, CURSOR)
     bit_edges = np.zeros((len(edges), rows), np.int64)
     large = np.zeros((3 * bool(planes), rows, -(-cells // blocks.LARGE)), np.uint32)
@@ -88,7 +99,7 @@ def write_sheet(
             firsts = np.arange(0, count, blocks.LARGE // blocks.SMALL)
             sums, missing = np.add.reduceat(small, firsts, axis=2, dtype=np.int64)
             place = large[:, :, start // blocks.LARGE :][:, :, : len(firsts)]
-            place[:] = *np.divmod(sums, 1 << blocks.LOW_BITS), missing
+            place[:] = large_planes(sums, missing)
     for writer, integers in zip(planes[2:], large, strict=True):
         writer.add_integers(integers)
     return Written(edges, bit_edges, cursors["greatest"])

@@ -29,6 +29,7 @@ class SealJob:
     builder: NodeLink
     builder_disk: str
     is_small: bool = False
+    cubes: bool = False
     stripe: int = 0  # once the catalog has numbered it
 
 
@@ -52,6 +53,7 @@ async def run(
         raise Unavailable("a node went down")
     targets = [node.source for node in holders.values()]
     call = BuildStripe(job.stripe, job.family, layout.data_shards, targets, members, job.bytes)
+    call.cubes = job.cubes
     call.same_as = _stripe_of_just(members, catalog.view.volumes, locator)
     info = await job.builder.control.ask(call)
     if has_expired:  # An older request may still read what the stripe leaves out.

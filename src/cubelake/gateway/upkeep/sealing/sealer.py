@@ -305,7 +305,9 @@ class Sealer:
             self._note_obstacle(health, code, size)
             return None
         builder = min(idle, key=lambda disk: (loads[nodes[disk]], -held[disk]))
-        return SealJob(family, [], size, SealedLayout(disks, code.data), nodes[builder], builder)
+        cubes = self._settings.sealed_form == "cubes" and self._catalog.format >= 3
+        layout = SealedLayout(disks, code.data)
+        return SealJob(family, [], size, layout, nodes[builder], builder, cubes=cubes)
 
     def _code_for(self, units: list[Unit], health: SiteHealth) -> StripeCode:
         """Room that running jobs have taken comes back, and is no reason for a narrower code."""

@@ -7,6 +7,10 @@
 #include "fields/extract.h"
 
 extern PyMethodDef coder_methods[], sheet_methods[], tls_methods[];
+extern PyMethodDef layer_methods[];
+
+/* For "O&": the emptied memory of a capsule from new_workspace(). */
+int workspace_in(PyObject *capsule, Growing **records);
 
 static inline PyObject *fail(const char *cause) {
     PyErr_SetString(PyExc_ValueError, cause);

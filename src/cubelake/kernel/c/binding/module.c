@@ -205,6 +205,7 @@ PyMODINIT_FUNC PyInit__native(void) {
     PyObject *module = PyModule_Create(&definition);
     if (module && PyModule_AddFunctions(module, sheet_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, coder_methods) < 0) Py_CLEAR(module);
+    if (module && PyModule_AddFunctions(module, layer_methods) < 0) Py_CLEAR(module);
     if (module && PyModule_AddFunctions(module, tls_methods) < 0) Py_CLEAR(module);
     return module;
 }

@@ -47,7 +47,7 @@ static PyObject *py_new_workspace(PyObject *module, PyObject *args) {
     return records ? PyCapsule_New(records, "workspace", release_workspace) : PyErr_NoMemory();
 }
 
-static int workspace_in(PyObject *capsule, Growing **records) {
+int workspace_in(PyObject *capsule, Growing **records) {
     if ((*records = PyCapsule_GetPointer(capsule, "workspace"))) (*records)->length = 0;
     return *records != NULL;
 }
@@ -102,12 +102,12 @@ static PyObject *py_write_integers(PyObject *module, PyObject *args) {
 
 typedef struct {
     SealedVolume volume;
-    Py_buffer tables[5];
+    Py_buffer tables[6];
 } HeldVolume;
 
 static void release_volume(PyObject *capsule) {
     HeldVolume *held = PyCapsule_GetPointer(capsule, NULL);
-    for (size_t i = 0; i < 5; i++) PyBuffer_Release(held->tables + i);
+    for (size_t i = 0; i < 6; i++) PyBuffer_Release(held->tables + i);
     PyMem_Free(held);
 }
 
@@ -118,15 +118,15 @@ static PyObject *py_open_volume(PyObject *module, PyObject *args) {
     int fd;
     unsigned seed;
     long long start, stop, offset, shard;
-    if (!PyArg_ParseTuple(args, "iI(LLLL)y*y*y*y*y*", &fd, &seed, &start, &stop, &offset, &shard,
-                          table, table + 1, table + 2, table + 3, table + 4)) {
+    if (!PyArg_ParseTuple(args, "iI(LLLL)y*y*y*y*y*y*", &fd, &seed, &start, &stop, &offset, &shard,
+                          table, table + 1, table + 2, table + 3, table + 4, table + 5)) {
         PyMem_Free(held);
         return NULL;
     }
     held->volume = (SealedVolume){fd,           seed,         start,        stop,
                                   offset,       table[0].buf, table[0].len / sizeof(Stretch),
                                   table[1].buf, table[2].buf, table[3].buf, table[4].buf,
-                                  MAX(shard, 1), is_in_memory(fd)};
+                                  table[5].buf, MAX(shard, 1), is_in_memory(fd)};
     return PyCapsule_New(held, NULL, release_volume);
 }
 
@@ -202,7 +202,7 @@ static PyObject *py_locate(PyObject *module, PyObject *args) {
     return outcome;
 }
 
-static PyObject *tile_of(Tiling *tiling, const Py_buffer *ranges, PyObject *take) {
+static PyObject *cut_tile(Tiling *tiling, const Py_buffer *ranges, PyObject *take) {
     const uint64_t *edge = ranges->buf, *end = edge + ranges->len / sizeof *edge;
     for (uint64_t before = 0; edge < end; before = *edge++)
         if (*edge < before || *edge > UINT32_MAX)
@@ -234,7 +234,7 @@ static PyObject *py_sealed_tile(PyObject *module, PyObject *args) {
         return NULL;
     Tiling tiling = {{patches.buf, patches.len / sizeof(Fetched), plane, skipped, at_once}, floats};
     PyObject *kept = find_parts(&tiling.reading, volumes, &pieces);
-    PyObject *outcome = kept ? tile_of(&tiling, &ranges, take) : NULL;
+    PyObject *outcome = kept ? cut_tile(&tiling, &ranges, take) : NULL;
     Py_XDECREF(kept);
     tiling_free(&tiling);
     RELEASE(&pieces, &patches, &ranges);
@@ -295,7 +295,7 @@ static PyObject *py_restore(PyObject *module, PyObject *args) {
         outcome = outcome_of(&restoring.reading, Py_NewRef(Py_None));
     }
     Py_XDECREF(kept);
-    reading_free(&restoring.reading);
+    restoring_free(&restoring);
     RELEASE(&pieces, &patches, &destinations);
     return outcome;
 }

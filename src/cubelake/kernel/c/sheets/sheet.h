@@ -1,5 +1,6 @@
-/* A sheet of the sealed form: fields of one grid, stored piece by piece. A piece's chunk has a
- * record for each row, in runs that are checksummed apart. docs/sealed-form.md has the format. */
+/* A sheet of the sealed form: fields of one grid, stored piece by piece. A piece's chunk has
+ * runs of rows that are checksummed apart. A run has either a record for each of its rows, or a
+ * cube for each tile of the piece. docs/sealed-form.md has the format. */
 #pragma once
 
 #include "common/bitpack.h"
@@ -7,6 +8,7 @@
 #include "common/growing.h"
 #include "fields/index.h"
 #include "common/scaling.h"
+#include "cubes/tiling.h"
 
 #define MOST_ROWS 1024
 #define MOST_PIECE_CELLS 8192
@@ -20,6 +22,9 @@ typedef struct {
     int64_t rows, run_rows;
     int64_t first_row, first_chunk; /* in the volume's tables */
     int64_t planes;                 /* of block sums: the sheets that follow this one */
+    int64_t tile_order;             /* NO_TILES in a sheet of records */
+    int64_t tile_table;             /* where that of its TileMap starts among the volume's */
+    int64_t slots;                  /* what pieces divide: its cells, or 32 for each tile */
 } Sheet;
 
 /* How a row's records are coded. Rows are compared by these 8 bytes. */
@@ -51,6 +56,13 @@ INLINE size_t runs_in(const Sheet *sheet) { return divide_up(sheet->rows, sheet-
 
 INLINE size_t cells_in(const Sheet *sheet, size_t piece) {
     return MIN(sheet->piece_cells, sheet->cells - (int64_t)piece * sheet->piece_cells);
+}
+
+/* Of a sheet of cubes. */
+INLINE Range tiles_in(const Sheet *sheet, size_t piece) {
+    uint64_t first = piece * sheet->piece_cells;
+    return (Range){first / TILE_CELLS,
+                   MIN(first + sheet->piece_cells, (uint64_t)sheet->slots) / TILE_CELLS};
 }
 
 /* `run` points at its header. */

@@ -255,7 +255,7 @@ static Extent table_of(const Job *job, size_t piece, size_t run) {
     const Sheet *sheet = job->sheet;
     size_t first = piece - piece % sheet->band_pieces;
     size_t count =
-        MIN((size_t)sheet->band_pieces, divide_up(sheet->cells, sheet->piece_cells) - first);
+        MIN((size_t)sheet->band_pieces, divide_up(sheet->slots, sheet->piece_cells) - first);
     Extent last = chunk_of(job, first + count - 1);
     int64_t length = run && run < runs_in(sheet) ? count * sizeof(uint32_t) : 0;
     return (Extent){last.start + last.length + ((int64_t)run - 1) * length, length, first, count};
@@ -315,16 +315,20 @@ static void plan_chunks(Reading *reading, Job *job, const size_t *pieces, size_t
     }
 }
 
+bool is_skipped(const Reading *reading, const Job *job, size_t piece) {
+    uint64_t skipped = reading->skipped_shards;
+    return skipped && skipped >> MIN(63, chunk_of(job, piece).start / job->held->shard_length) & 1;
+}
+
 static void plan(Reading *reading, Job *job, const Taker *taker) {
     uint64_t bytes = 0, runs = runs_in(job->sheet), spanned = job->stop_run - job->first_run;
     reading->pieces.length = 0;
     for (size_t piece = 0, hint = 0;
-         (piece = taker->next_piece(reading, job->sheet, piece, &hint)) != SIZE_MAX; piece++) {
-        Extent chunk = chunk_of(job, piece);
-        uint64_t skipped = reading->skipped_shards;
-        if (skipped && skipped >> MIN(63, chunk.start / job->held->shard_length) & 1) continue;
+         (piece = taker->next_piece(reading, job, piece, &hint)) != SIZE_MAX; piece++) {
+        /* A strip of cells may lie in several pieces of cubes, so their takers do the skipping. */
+        if (!job->sheet->tile_order && is_skipped(reading, job, piece)) continue;
         add(reading, &reading->pieces, &piece, sizeof piece);
-        bytes += chunk.length;
+        bytes += chunk_of(job, piece).length;
     }
     size_t count = COUNT_OF(reading->pieces, size_t);
     job->by_table = 2 * spanned <= runs && bytes / runs * (runs - spanned) > WORTH_A_TABLE;
@@ -387,7 +391,9 @@ static bool open_chunk(const Job *job, size_t piece, Bytes chunk, const bool *ne
                 return false;
             const uint8_t *start = chunk.at + sizeof header;
             runs[open] = (OpenRun){start, chunk.at + length, records + run * each};
-            if (rows < each) {
+            if (sheet->tile_order) {
+                records[run] = (Bytes){start, header.length};
+            } else if (rows < each) {
                 if (!find_records(runs + open, 1, rows)) return false;
             } else if (++open == RUNS_AT_ONCE) {
                 if (!find_records(runs, RUNS_AT_ONCE, each)) return false;
@@ -445,16 +451,18 @@ static void execute(Reading *reading, Job *job, const Taker *taker) {
     for (size_t i = 0; !job->waiting && i < job->part_count; i++) job->parts[i].fate = SERVED;
 }
 
-void run_jobs(Reading *reading, const Taker *taker) {
+void run_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes) {
     Job *jobs = reading->jobs.at;
     size_t count = COUNT_OF(reading->jobs, Job);
     reading->out_of_memory |= !(reading->decoder = malloc(sizeof(Decoder)));
     for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++) {
-        if (!jobs[i].waiting) plan(reading, jobs + i, taker);
+        if (!jobs[i].waiting)
+            plan(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);
         reading->gave_up |= reading->at_once && jobs[i].waiting;
     }
     for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++)
-        if (!jobs[i].waiting) execute(reading, jobs + i, taker);
+        if (!jobs[i].waiting)
+            execute(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);
 }
 
 void reading_free(Reading *reading) {

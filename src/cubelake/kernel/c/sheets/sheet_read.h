@@ -18,6 +18,7 @@ typedef struct {
     const SheetRow *rows;
     const int64_t *chunk_starts; /* of only some: see landmarks() in sealed/head.py */
     const uint32_t *chunk_lengths;
+    const uint32_t *tile_tables;
     int64_t shard_length;
     bool in_memory; /* its file system has no disk */
 } SealedVolume;
@@ -52,11 +53,12 @@ typedef struct {
 
 typedef struct Reading Reading;
 
-/* What a kind of read does with each job. The records are indexed by the sheet's rows. */
+/* What a kind of read does with each job. It is given a piece's records by the sheet's rows, or
+ * in a sheet of cubes its runs by layer. */
 typedef struct {
     /* The first piece of the sheet that it wants from `piece` on, or SIZE_MAX. `*hint` starts at 0.
      */
-    size_t (*next_piece)(Reading *reading, const Sheet *sheet, size_t piece, size_t *hint);
+    size_t (*next_piece)(Reading *reading, const Job *job, size_t piece, size_t *hint);
     void (*open)(Reading *reading, const Job *job);
     bool (*take)(Reading *reading, const Job *job, size_t piece, const Bytes *records);
     void (*close)(Reading *reading, const Job *job, bool served);
@@ -86,7 +88,10 @@ void add_parts(Reading *reading, const int64_t *piece, const SealedVolume *held)
 void make_jobs(Reading *reading);
 
 /* Sets every part's fate, and lists the bytes that those still WAITING want. */
-void run_jobs(Reading *reading, const Taker *taker);
+void run_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes);
+
+/* Whether the piece starts in a shard that is left to another node. */
+bool is_skipped(const Reading *reading, const Job *job, size_t piece);
 
 void reading_free(Reading *reading);
 

@@ -1,6 +1,7 @@
 #include "sheet_takers.h"
 
-static size_t next_piece(Reading *reading, const Sheet *sheet, size_t piece, size_t *hint) {
+static size_t next_piece(Reading *reading, const Job *job, size_t piece, size_t *hint) {
+    const Sheet *sheet = job->sheet;
     Range cells = ((Restoring *)reading)->cells;
     piece = MAX(piece, cells.start / sheet->piece_cells);
     return piece * sheet->piece_cells < MIN(cells.stop, (uint64_t)sheet->cells) ? piece : SIZE_MAX;
@@ -50,5 +51,11 @@ static void close_job(Reading *reading, const Job *job, bool served) {
 }
 
 void restore_fields(Restoring *restoring) {
-    run_jobs(&restoring->reading, &(Taker){next_piece, open_job, take_piece, close_job});
+    run_jobs(&restoring->reading, &(Taker){next_piece, open_job, take_piece, close_job},
+             &cube_restorer);
+}
+
+void restoring_free(Restoring *restoring) {
+    reading_free(&restoring->reading);
+    cube_restoring_free(&restoring->cubes);
 }

@@ -86,20 +86,21 @@ static void open_job(Reading *reading, const Job *job) {
 }
 
 /* Adds `count` columns from `first` on, to the rows from `row` on. */
-INLINE void add_lanes(Summing *summing, const Segment *segment, size_t first, size_t count,
-                      size_t row, double to_fine, bool masked) {
+INLINE void add_lanes(Summing *summing, const Segment *segment, const Columns *columns,
+                      size_t first, size_t count, size_t row, double to_fine, bool masked) {
     const Tiling *tiling = &summing->tiling;
-    const uint32_t *integers = (uint32_t *)tiling->integers.at + first * CUT_ROWS + row;
-    const bool *missing = (bool *)tiling->missing.at + first * CUT_ROWS + row;
+    const size_t stride = columns->stride;
+    const uint32_t *integers = columns->integers + first * stride + row;
+    const bool *missing = masked ? columns->missing + first * stride + row : NULL;
     RowFactors factors = factors_from(tiling, row);
     Lanes *high = (Lanes *)(term_of(summing, HIGH, segment->region) + row), highs = *high;
     Lanes *low = (Lanes *)(term_of(summing, LOW, segment->region) + row), lows = *low;
     Lanes coarse = *(Lanes *)(summing->coarse + row), fine = coarse * to_fine;
     Bits inexact = {0}, present_cells = {0};
     for (size_t i = 0; i < count; i++) {
-        Lanes term = SCALED(&factors, from_integers(integers + i * CUT_ROWS)) * segment->weight;
+        Lanes term = SCALED(&factors, from_integers(integers + i * stride)) * segment->weight;
         if (masked) {
-            Bits present = are_false(missing + i * CUT_ROWS);
+            Bits present = are_false(missing + i * stride);
             term = (Lanes)((Bits)term & present), present_cells -= present;
         }
         Lanes top = (term + coarse) - coarse, rest = term - top;
@@ -115,8 +116,8 @@ INLINE void add_lanes(Summing *summing, const Segment *segment, size_t first, si
     *(Bits *)(summing->inexact + row) |= inexact;
 }
 
-/* The columns from `start` up to `stop` have just been cut. */
-VECTORISED static void add_columns(Summing *summing, size_t rows, int64_t start, int64_t stop) {
+VECTORISED static void add_columns(Summing *summing, size_t rows, Columns columns) {
+    const int64_t start = columns.start, stop = columns.stop;
     double to_fine = ldexp(1, bit_length(summing->most_cells + 1) - 53);
     while (summing->next < summing->count && summing->segments[summing->next].start < stop)
         summing->open[summing->open_count++] = summing->segments + summing->next++;
@@ -126,10 +127,10 @@ VECTORISED static void add_columns(Summing *summing, size_t rows, int64_t start,
         size_t first = MAX(segment.start, start) - start;
         size_t count = MIN(segment.stop, stop) - start - first;
         for (size_t row = 0; row < rows; row += LANES)
-            if (summing->tiling.masked)
-                add_lanes(summing, &segment, first, count, row, to_fine, true);
+            if (columns.missing)
+                add_lanes(summing, &segment, &columns, first, count, row, to_fine, true);
             else
-                add_lanes(summing, &segment, first, count, row, to_fine, false);
+                add_lanes(summing, &segment, &columns, first, count, row, to_fine, false);
         if (segment.stop > stop) summing->open[kept++] = summing->open[i];
     }
     summing->open_count = kept;
@@ -137,10 +138,19 @@ VECTORISED static void add_columns(Summing *summing, size_t rows, int64_t start,
 
 static bool take_piece(Reading *reading, const Job *job, size_t piece, const Bytes *records) {
     Summing *summing = (Summing *)reading;
-    size_t start = summing->tiling.column;
-    if (!cut_columns(&summing->tiling, job, piece, records)) return false;
-    add_columns(summing, job->row_count, start, summing->tiling.column);
+    Columns columns = cut_columns(&summing->tiling, job, piece, records);
+    if (columns.integers) add_columns(summing, job->row_count, columns);
+    return columns.integers;
+}
+
+static bool take_columns(Reading *reading, const Job *job, const OwnStrip *strips, size_t count) {
+    Summing *summing = (Summing *)reading;
+    add_columns(summing, job->row_count, columns_of(&summing->tiling, strips, count));
     return true;
+}
+
+static bool take_cubes(Reading *reading, const Job *job, size_t piece, const Bytes *runs) {
+    return cut_cubes(&((Tiling *)reading)->cubes, reading, job, piece, runs, take_columns);
 }
 
 static void close_job(Reading *reading, const Job *job, bool served) {
@@ -152,7 +162,8 @@ static void close_job(Reading *reading, const Job *job, bool served) {
 
 void make_sums(Summing *summing, double *out) {
     summing->out = out;
-    run_jobs(&summing->tiling.reading, &(Taker){next_wanted_piece, open_job, take_piece, close_job});
+    run_jobs(&summing->tiling.reading, &(Taker){next_wanted_piece, open_job, take_piece, close_job},
+             &(Taker){next_wanted_piece, open_job, take_cubes, close_job});
 }
 
 void summing_free(Summing *summing) {

@@ -1,16 +1,11 @@
 /* What is made of a sheet's records: tiles, sums over regions, and the messages' own bits. */
 #pragma once
 
+#include "cubes/cube_cut.h"
 #include "sheet_cut.h"
 #include "sheet_read.h"
 #include "sums/lanes.h"
 #include "tiles/tile.h"
-
-/* The cells to take from 16 neighbours. */
-typedef struct {
-    uint32_t number;
-    CellSet cells;
-} WantedStrip;
 
 typedef struct {
     Reading reading;
@@ -27,7 +22,16 @@ typedef struct {
     double binary[CUT_ROWS], reference[CUT_ROWS], decimal[CUT_ROWS];
     bool masked;
     Growing integers, missing;
+    CubeCut cubes;
 } Tiling;
+
+/* Cells that have just been cut: for each, the integers of all of a job's rows. */
+typedef struct {
+    const uint32_t *integers;
+    const bool *missing; /* NULL if no row has a bitmap */
+    size_t stride;       /* from one to the next */
+    size_t start, stop;  /* among all the wanted cells */
+} Columns;
 
 /* Ranges are ascending and disjoint. */
 void choose_cells(Tiling *tiling, const Range *ranges, size_t count);
@@ -42,9 +46,14 @@ size_t make_tile(Tiling *tiling, uint8_t *tile);
 void tiling_free(Tiling *tiling);
 
 /* The parts of a Taker that works on columns: the integers of one cell in all of a job's rows. */
-size_t next_wanted_piece(Reading *reading, const Sheet *sheet, size_t piece, size_t *hint);
+size_t next_wanted_piece(Reading *reading, const Job *job, size_t piece, size_t *hint);
 void open_columns(Tiling *tiling, const Job *job);
-bool cut_columns(Tiling *tiling, const Job *job, size_t piece, const Bytes *records);
+
+/* Of a sheet of records. `integers` is NULL for a record that makes no sense. */
+Columns cut_columns(Tiling *tiling, const Job *job, size_t piece, const Bytes *records);
+
+/* Of a sheet of cubes, in a ColumnSink. */
+Columns columns_of(const Tiling *tiling, const OwnStrip *strips, size_t count);
 
 /* A plane's integers are given as they are. */
 INLINE const SheetRow *table_of(const Reading *reading, const Job *job) {
@@ -102,14 +111,33 @@ typedef struct {
     int64_t bitmap; /* of the first piece that is asked for */
     int64_t data, limit;
     int64_t bits; /* that `data` has already. It is moved on if the field is served. */
+    int64_t encoder; /* ENCODER_BYTES, zero at first, if cubes are restored a range at a time */
 } Destination;
+
+#define ENCODER_BYTES 2112
+
+typedef struct RowOutput RowOutput;
+
+typedef struct {
+    Layers *layers;
+    Growing outputs;           /* for each of the job's rows */
+    Range held;                /* the cells that have been gathered, and not yet encoded */
+    size_t room, stride;       /* in cells */
+    Growing integers, present; /* [row][cell], and for each run of steps a bit for each */
+    Growing coded;
+} CubeRestoring;
+
+extern const Taker cube_restorer;
+void cube_restoring_free(CubeRestoring *own);
 
 typedef struct {
     Reading reading;
-    Range cells;               /* whole pieces */
+    Range cells;               /* whole pieces of records, and whole bytes of a bitmap */
     Destination *destinations; /* by row of the answer */
     BitWriter writers[MOST_ROWS];
     Destination *own[MOST_ROWS];
+    CubeRestoring cubes;
 } Restoring;
 
 void restore_fields(Restoring *restoring);
+void restoring_free(Restoring *restoring);

@@ -49,10 +49,18 @@ size_t plan_tile(Tiling *tiling) {
     return capacity;
 }
 
-size_t next_wanted_piece(Reading *reading, const Sheet *sheet, size_t piece, size_t *hint) {
-    const Tiling *tiling = (Tiling *)reading;
+static void list_own_tiles(Tiling *tiling, const Job *job) {
+    list_tiles(&tiling->cubes, &tiling->reading, job, strips_of(tiling), strip_count(tiling));
+}
+
+size_t next_wanted_piece(Reading *reading, const Job *job, size_t piece, size_t *hint) {
+    Tiling *tiling = (Tiling *)reading;
+    if (job->sheet->tile_order) {
+        if (!piece) list_own_tiles(tiling, job);
+        return next_cube_piece(&tiling->cubes, job->sheet, piece, hint);
+    }
     const WantedStrip *strips = strips_of(tiling);
-    size_t each = sheet->piece_cells / STRIP_CELLS;
+    size_t each = job->sheet->piece_cells / STRIP_CELLS;
     while (*hint < strip_count(tiling) && strips[*hint].number < piece * each) ++*hint;
     return *hint < strip_count(tiling) ? strips[*hint].number / each : SIZE_MAX;
 }
@@ -60,6 +68,12 @@ size_t next_wanted_piece(Reading *reading, const Sheet *sheet, size_t piece, siz
 INLINE uint64_t coding_of(const SheetRow *row) {
     uint64_t bits;
     return memcpy(&bits, &row->coding, sizeof bits), bits;
+}
+
+static void open_cubes(Tiling *tiling, const Job *job) {
+    if (!job->sheet->tile_order) return;
+    list_own_tiles(tiling, job);
+    open_cube_cut(&tiling->cubes, &tiling->reading, job, tiling->masked);
 }
 
 void open_columns(Tiling *tiling, const Job *job) {
@@ -87,6 +101,7 @@ void open_columns(Tiling *tiling, const Job *job) {
         }
     }
     tiling->strip = tiling->column = 0;
+    open_cubes(tiling, job);
 }
 
 /* Takes the strips that are wanted of this piece. */
@@ -108,18 +123,26 @@ static void start_cut(Tiling *tiling, const Job *job, size_t piece, const Bytes 
     }
 }
 
-bool cut_columns(Tiling *tiling, const Job *job, size_t piece, const Bytes *records) {
+Columns cut_columns(Tiling *tiling, const Job *job, size_t piece, const Bytes *records) {
     PieceCut cut;
     size_t cells = 0;
     start_cut(tiling, job, piece, records, &cut);
     for (size_t n = 0; n < cut.count; n++) cells += __builtin_popcount(cut.wanted[n]);
     cut.integers = room_in(&tiling->integers, cells * CUT_ROWS * sizeof(uint32_t));
     cut.missing = room_in(&tiling->missing, cells * CUT_ROWS);
-    if (!cut.integers || !cut.missing) return !(tiling->reading.out_of_memory = true);
+    if ((tiling->reading.out_of_memory |= !cut.integers || !cut.missing)) return (Columns){NULL};
     for (size_t n = 0; tiling->masked && n < cells; n++)
         memset(cut.missing + n * CUT_ROWS, 0, job->row_count + LANES);
     tiling->column += cells;
-    return cut_piece(&cut);
+    return (Columns){cut_piece(&cut) ? cut.integers : NULL, tiling->masked ? cut.missing : NULL,
+                     CUT_ROWS, tiling->column - cells, tiling->column};
+}
+
+Columns columns_of(const Tiling *tiling, const OwnStrip *strips, size_t count) {
+    const CubeCut *cut = &tiling->cubes;
+    const OwnStrip *last = strips + count - 1;
+    return (Columns){cut->integers.at, cut->masked ? cut->missing.at : NULL, cut->stride,
+                     strips->column, last->column + __builtin_popcount(last->strip.cells)};
 }
 
 static void open_job(Reading *reading, const Job *job) {
@@ -138,12 +161,15 @@ static void open_job(Reading *reading, const Job *job) {
     const size_t step = !reading->plane;
     uint64_t first = coding_of(table + reading->rows[0] * step), differences = 0;
     uint8_t *at = tiling->at;
+    tiling->masked = false;
     for (size_t i = 0, count = job->row_count; i < count; i++) {
         const SheetRow *row = table + reading->rows[i] * step;
         Scaling scaling = row_scaling(row);
         at = add_scaling(at, &scaling), differences |= coding_of(row) ^ first;
+        tiling->masked |= row->coding.has_bitmap;
     }
     tiling->at = at, tiling->mixed = differences;
+    open_cubes(tiling, job);
 }
 
 INLINE void write_transposed(const Lanes *square, uint8_t *to, size_t width) {
@@ -152,12 +178,12 @@ INLINE void write_transposed(const Lanes *square, uint8_t *to, size_t width) {
                sizeof(Lanes));
 }
 
-/* Of the columns that were just cut, from `first` on. */
-VECTORISED static void add_floats(Tiling *tiling, size_t rows, size_t first) {
-    const size_t count = tiling->column - first, width = tiling->cells * sizeof(double);
-    const uint32_t *integers = tiling->integers.at;
-    const bool *missing = tiling->masked ? tiling->missing.at : NULL;
-    uint8_t *to = tiling->part + first * sizeof(double);
+VECTORISED static void add_floats(Tiling *tiling, size_t rows, Columns columns) {
+    const size_t count = columns.stop - columns.start, width = tiling->cells * sizeof(double);
+    const size_t stride = columns.stride;
+    const uint32_t *integers = columns.integers;
+    const bool *missing = columns.missing;
+    uint8_t *to = tiling->part + columns.start * sizeof(double);
     for (size_t row = 0; row < rows; row += LANES, to += LANES * width) {
         RowFactors factors = factors_from(tiling, row);
         for (size_t n = 0; n < count;) {
@@ -165,14 +191,14 @@ VECTORISED static void add_floats(Tiling *tiling, size_t rows, size_t first) {
                 Lanes square[LANES];
                 for (size_t i = 0; i < LANES; i++)
                     square[i] =
-                        SCALED(&factors, from_integers(integers + (n + i) * CUT_ROWS + row));
+                        SCALED(&factors, from_integers(integers + (n + i) * stride + row));
                 write_transposed(square, to + n * sizeof(double), width);
                 n += LANES;
                 continue;
             }
-            Lanes values = SCALED(&factors, from_integers(integers + n * CUT_ROWS + row));
+            Lanes values = SCALED(&factors, from_integers(integers + n * stride + row));
             if (missing) {
-                Bits present = are_false(missing + n * CUT_ROWS + row);
+                Bits present = are_false(missing + n * stride + row);
                 values = (Lanes)(((Bits)values & present) | (NAN_BITS & ~present));
             }
             if (width == sizeof(double) && row + LANES <= rows) { /* a point */
@@ -210,10 +236,28 @@ static bool take_piece(Reading *reading, const Job *job, size_t piece, const Byt
         start_cut(tiling, job, piece, records, &cut);
         return add_strips(tiling, &cut);
     }
-    size_t first = tiling->column;
-    if (!cut_columns(tiling, job, piece, records)) return false;
-    add_floats(tiling, job->row_count, first);
+    Columns columns = cut_columns(tiling, job, piece, records);
+    if (columns.integers) add_floats(tiling, job->row_count, columns);
+    return columns.integers;
+}
+
+static bool take_columns(Reading *reading, const Job *job, const OwnStrip *strips, size_t count) {
+    Tiling *tiling = (Tiling *)reading;
+    const Columns columns = columns_of(tiling, strips, count);
+    if (as_floats(tiling)) return add_floats(tiling, job->row_count, columns), true;
+    for (const OwnStrip *own = strips; own < strips + count; own++) {
+        const size_t at = (own->column - columns.start) * columns.stride;
+        uint8_t *start = tiling->at;
+        tiling->at =
+            write_strip(columns.integers + at, columns.missing ? columns.missing + at : NULL,
+                        columns.stride, __builtin_popcount(own->strip.cells), job->row_count, start);
+        memcpy(tiling->lengths + own->index * sizeof(uint32_t), &(uint32_t){tiling->at - start}, 4);
+    }
     return true;
+}
+
+static bool take_cubes(Reading *reading, const Job *job, size_t piece, const Bytes *runs) {
+    return cut_cubes(&((Tiling *)reading)->cubes, reading, job, piece, runs, take_columns);
 }
 
 static void close_job(Reading *reading, const Job *job, bool served) {
@@ -231,7 +275,8 @@ size_t make_tile(Tiling *tiling, uint8_t *tile) {
         for (size_t i = 0; i < strip_count(tiling); i++)
             *tiling->at++ = __builtin_popcount(strips_of(tiling)[i].cells);
     }
-    run_jobs(&tiling->reading, &(Taker){next_wanted_piece, open_job, take_piece, close_job});
+    run_jobs(&tiling->reading, &(Taker){next_wanted_piece, open_job, take_piece, close_job},
+             &(Taker){next_wanted_piece, open_job, take_cubes, close_job});
     if (!as_floats(tiling))
         tiling->at = (uint8_t *)memset(tiling->at, 0, STRIPS_PADDING) + STRIPS_PADDING;
     TileHeader header = {as_floats(tiling) ? TILE_FLOAT : TILE_STRIPS, tiling->rows, tiling->cells};
@@ -245,4 +290,5 @@ void tiling_free(Tiling *tiling) {
     free(tiling->lanes.at);
     free(tiling->integers.at);
     free(tiling->missing.at);
+    cube_cut_free(&tiling->cubes);
 }

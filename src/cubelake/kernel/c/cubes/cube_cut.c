@@ -1,0 +1,268 @@
+#include "cube_cut.h"
+
+#include "common/transpose.h"
+#include "tiles/record_wide.h"
+
+#define SPARE_ROWS 16 /* after the last column, which whole vectors may touch */
+
+INLINE uint64_t first_cell_of(WantedStrip strip) {
+    return (uint64_t)strip.number * STRIP_CELLS + __builtin_clz(strip.cells) - 16;
+}
+
+INLINE uint64_t stop_cell_of(WantedStrip strip) {
+    return ((uint64_t)strip.number + 1) * STRIP_CELLS - __builtin_ctz(strip.cells);
+}
+
+static void add_tile(CubeCut *cut, Reading *reading, uint32_t number) {
+    const uint32_t *end = (uint32_t *)cut->tiles.at + COUNT_OF(cut->tiles, uint32_t);
+    if (!cut->tiles.length || end[-1] != number)
+        reading->out_of_memory |= !push(&cut->tiles, &number, sizeof number);
+}
+
+/* The rows of a belt meet its tiles again and again, so those are marked, and listed at its end. */
+typedef struct {
+    size_t belt, first_tile;
+    Range marked;
+} BeltMarks;
+
+static void list_marked(CubeCut *cut, Reading *reading, BeltMarks *belt) {
+    bool *marks = cut->marks.at;
+    for (size_t at = belt->marked.start; at < belt->marked.stop; at++)
+        if (marks[at]) marks[at] = false, add_tile(cut, reading, belt->first_tile + at);
+    belt->marked = (Range){SIZE_MAX, 0};
+}
+
+static bool mark_tile(CubeCut *cut, BeltMarks *belt, size_t tile) {
+    size_t at = tile - belt->first_tile;
+    if (at >= cut->marks.length) {
+        size_t more = at + 1 - cut->marks.length;
+        bool *added = room_in(&cut->marks, more);
+        if (!added) return false;
+        memset(added, 0, more), cut->marks.length += more;
+    }
+    ((bool *)cut->marks.at)[at] = true;
+    belt->marked = (Range){MIN(belt->marked.start, at), MAX(belt->marked.stop, at + 1)};
+    return true;
+}
+
+void list_tiles(CubeCut *cut, Reading *reading, const Job *job, const WantedStrip *strips,
+                size_t count) {
+    const TileMap map = map_of(job);
+    const size_t piece_tiles = job->sheet->piece_cells / TILE_CELLS;
+    TileFinder finder = {0};
+    BeltMarks belt = {0, 0, {SIZE_MAX, 0}};
+    cut->strips.length = cut->tiles.length = 0;
+    for (size_t index = 0, column = 0; index < count; index++) {
+        const WantedStrip strip = strips[index];
+        size_t first_tile = tile_of(&map, &finder, first_cell_of(strip));
+        if (is_skipped(reading, job, first_tile / piece_tiles)) continue;
+        reading->out_of_memory |=
+            !push(&cut->strips, &(OwnStrip){strip, index, column}, sizeof(OwnStrip));
+        column += __builtin_popcount(strip.cells);
+        if (map.order != TILES_OF_ROWS) add_tile(cut, reading, first_tile);
+        for (unsigned i = 0; map.order == TILES_OF_ROWS && i < STRIP_CELLS; i++) {
+            if (!has_cell(strip.cells, i)) continue;
+            size_t tile = tile_of(&map, &finder, (uint64_t)strip.number * STRIP_CELLS + i);
+            if (belt_of(&map, &finder) != belt.belt) {
+                list_marked(cut, reading, &belt);
+                belt.belt = belt_of(&map, &finder), belt.first_tile = map.belt_tiles[belt.belt];
+            }
+            reading->out_of_memory |= !mark_tile(cut, &belt, tile);
+        }
+    }
+    list_marked(cut, reading, &belt);
+}
+
+size_t next_cube_piece(const CubeCut *cut, const Sheet *sheet, size_t piece, size_t *hint) {
+    const uint32_t *tiles = cut->tiles.at;
+    const size_t count = COUNT_OF(cut->tiles, uint32_t), each = sheet->piece_cells / TILE_CELLS;
+    while (*hint < count && tiles[*hint] < piece * each) ++*hint;
+    return *hint < count ? tiles[*hint] / each : SIZE_MAX;
+}
+
+void open_cube_cut(CubeCut *cut, Reading *reading, const Job *job, bool masked) {
+    if (!cut->layers && !(cut->layers = malloc(sizeof *cut->layers)))
+        reading->out_of_memory = true;
+    else
+        open_layers(cut->layers, reading, job);
+    cut->next_tile = cut->next_strip = 0, cut->masked = masked;
+    /* Columns that are a power of two apart would all fall into the same few sets of the cache. */
+    cut->stride = job->row_count < 64 ? job->row_count : divide_up(job->row_count, 32) * 32 + 16;
+}
+
+/* A wanted cell of a tile. */
+typedef struct {
+    uint32_t slot, column;
+} Wanted;
+
+/* The first of this node's open strips that is not before strip `number`. */
+static const OwnStrip *find_strip(const CubeCut *cut, uint32_t number) {
+    const OwnStrip *low = (OwnStrip *)cut->strips.at + cut->next_strip;
+    for (size_t count = COUNT_OF(cut->strips, OwnStrip) - cut->next_strip; count;) {
+        size_t half = count / 2;
+        if (low[half].strip.number < number)
+            low += half + 1, count -= half + 1;
+        else
+            count = half;
+    }
+    return low;
+}
+
+/* Returns how many there are. Their columns ascend, and count from the first that the cut holds. */
+static unsigned find_wanted(const CubeCut *cut, const Tile *tile, Wanted *wanted) {
+    const OwnStrip *strips = cut->strips.at, *end = strips + COUNT_OF(cut->strips, OwnStrip);
+    unsigned count = 0;
+    for (unsigned run = 0; run < tile->runs; run++) {
+        const OwnStrip *own = find_strip(cut, tile->starts[run] / STRIP_CELLS);
+        for (unsigned i = 0; i < tile->counts[run]; i++) {
+            uint32_t cell = tile->starts[run] + i, place = cell % STRIP_CELLS;
+            own += own < end && own->strip.number < cell / STRIP_CELLS;
+            if (own == end || own->strip.number != cell / STRIP_CELLS ||
+                !has_cell(own->strip.cells, place))
+                continue;
+            uint32_t column = own->column + __builtin_popcount(own->strip.cells & first_cells(place));
+            wanted[count++] = (Wanted){tile->slots[run][i], column - strips[cut->next_strip].column};
+        }
+    }
+    return count;
+}
+
+static bool make_room(CubeCut *cut, size_t columns) {
+    size_t values = columns * cut->stride + SPARE_ROWS;
+    return room_in(&cut->integers, values * sizeof(uint32_t)) &&
+           (!cut->masked || room_in(&cut->missing, values));
+}
+
+INLINE void copy_steps(CubeCut *cut, const Cube *cube, StepRun run, const Wanted *wanted,
+                       unsigned count) {
+    for (unsigned n = 0; n < count; n++) {
+        const size_t at = wanted[n].column * cut->stride + run.first;
+        uint32_t *to = (uint32_t *)cut->integers.at + at;
+        const uint32_t *from = cube->values[wanted[n].slot] + run.step;
+        if (run.count == LAYER_ROWS)
+            memcpy(to, from, sizeof cube->values[0]);
+        else
+            for (unsigned i = 0; i < run.count; i++) to[i] = from[i];
+        if (!cut->masked) continue;
+        bool *missing = (bool *)cut->missing.at + at;
+        const uint32_t present = cube->present[wanted[n].slot] >> run.step;
+        for (unsigned i = 0; i < run.count; i++) missing[i] = !(present >> i & 1);
+    }
+}
+
+VECTORISED static bool cut_tile(CubeCut *cut, Reading *reading, const Tile *tile) {
+    const Layers *layers = cut->layers;
+    Wanted wanted[TILE_CELLS];
+    unsigned count = find_wanted(cut, tile, wanted), needed = 0;
+    if (!count) return true;
+    if (!make_room(cut, wanted[count - 1].column + 1)) return !(reading->out_of_memory = true);
+    for (unsigned n = 0; n < count; n++) needed = MAX(needed, wanted[n].slot + 1);
+    _Alignas(64) Cube cube;
+    for (const StepRun *run = layers->runs; run < layers->runs + layers->count; run++) {
+        bool is_decoded = run > layers->runs && run[-1].layer == run->layer;
+        if (!is_decoded && !decode_cube(layers, run->layer, tile, needed, &cube)) return false;
+        copy_steps(cut, &cube, *run, wanted, count);
+    }
+    return true;
+}
+
+/* Hands on the strips that end by this cell, and keeps the columns of one that goes on past it. */
+static bool pass_on(CubeCut *cut, Reading *reading, const Job *job, uint64_t stop_cell,
+                    ColumnSink sink) {
+    const OwnStrip *first = (OwnStrip *)cut->strips.at + cut->next_strip, *stop = first;
+    const OwnStrip *end = (OwnStrip *)cut->strips.at + COUNT_OF(cut->strips, OwnStrip);
+    while (stop < end && stop_cell_of(stop->strip) <= stop_cell) stop++;
+    if (stop == first) return true;
+    if (!sink(reading, job, first, stop - first)) return false;
+    cut->next_strip += stop - first;
+    if (stop == end || first_cell_of(stop->strip) >= stop_cell) return true;
+    const size_t from = (stop->column - first->column) * cut->stride;
+    const CellSet cut_already = first_cells(stop_cell % STRIP_CELLS);
+    const size_t kept = __builtin_popcount(stop->strip.cells & cut_already) * cut->stride;
+    memmove(cut->integers.at, (uint32_t *)cut->integers.at + from, kept * sizeof(uint32_t));
+    if (cut->masked) memmove(cut->missing.at, (bool *)cut->missing.at + from, kept);
+    return true;
+}
+
+bool cut_cubes(CubeCut *cut, Reading *reading, const Job *job, size_t piece, const Bytes *runs,
+               ColumnSink sink) {
+    if (reading->out_of_memory) return false;
+    const uint32_t *tiles = cut->tiles.at;
+    const size_t count = COUNT_OF(cut->tiles, uint32_t), stop = tiles_in(job->sheet, piece).stop;
+    open_runs(cut->layers, job, piece, runs);
+    while (cut->next_tile < count && tiles[cut->next_tile] < stop) {
+        const size_t number = tiles[cut->next_tile++];
+        const Tile tile = tile_at(&cut->layers->map, number);
+        if (!skip_to_tile(cut->layers, number) || !cut_tile(cut, reading, &tile)) return false;
+        bool ends_belt = cut->next_tile == count || tiles[cut->next_tile] >= tile.stop_tile;
+        if (ends_belt && !pass_on(cut, reading, job, tile.belt.stop, sink)) return false;
+    }
+    return true;
+}
+
+/* Eight rows of up to 16 columns, each as 16 integers in a row. */
+INLINE void turn_rows(const uint32_t *integers, size_t stride, unsigned count,
+                      uint32_t rows[][STRIP_CELLS]) {
+    for (unsigned first = 0; first < count; first += 8) {
+        Eight square[8];
+        for (unsigned i = 0; i < 8; i++)
+            square[i] = *(const Eight *)(integers + MIN(first + i, count - 1) * stride);
+        transpose_eights(square);
+        for (unsigned i = 0; i < 8; i++) *(Eight *)(rows[i] + first) = square[i];
+    }
+}
+
+/* Moves the integers of the present cells to the front, and returns which cells those are. */
+INLINE CellSet keep_present(uint32_t *integers, const bool *missing, size_t stride,
+                            unsigned count) {
+    CellSet present = 0;
+    for (unsigned cell = 0, kept = 0; cell < count; cell++) {
+        bool has = !missing[cell * stride];
+        integers[kept] = integers[cell], kept += has, present |= has << (15 - cell);
+    }
+    return present;
+}
+
+#ifdef X86_DISPATCH
+WIDE static uint8_t *write_wide_strip(const uint32_t *integers, size_t stride, unsigned count,
+                                      size_t rows, uint8_t *to) {
+    const CellSet all = first_cells(count);
+    for (size_t first = 0; first < rows; first += 8) {
+        uint32_t turned[8 + 1][STRIP_CELLS];
+        turn_rows(integers + first, stride, count, turned);
+        for (size_t i = 0; i < MIN(8, rows - first); i++) {
+            __m512i too_wide = _mm512_srli_epi32(_mm512_loadu_si512(turned[i]), WIDEST_WIDE_RECORD);
+            to = _mm512_mask_test_epi32_mask((1u << count) - 1, too_wide, too_wide)
+                     ? write_record(turned[i], all, count, to)
+                     : write_wide_record(turned[i], all, to);
+        }
+    }
+    return to;
+}
+#endif
+
+VECTORISED uint8_t *write_strip(const uint32_t *integers, const bool *missing, size_t stride,
+                                unsigned count, size_t rows, uint8_t *to) {
+    bool lacks_any = false;
+    for (unsigned cell = 0; missing && !lacks_any && cell < count; cell++)
+        lacks_any = memchr(missing + cell * stride, true, rows);
+#ifdef X86_DISPATCH
+    if (!lacks_any && has_wide()) return write_wide_strip(integers, stride, count, rows, to);
+#endif
+    for (size_t first = 0; first < rows; first += 8) {
+        uint32_t turned[8 + 1][STRIP_CELLS];
+        turn_rows(integers + first, stride, count, turned);
+        for (size_t i = 0; i < MIN(8, rows - first); i++) {
+            CellSet present = lacks_any ? keep_present(turned[i], missing + first + i, stride, count)
+                                        : first_cells(count);
+            to = write_record(turned[i], present, count, to);
+        }
+    }
+    return to;
+}
+
+void cube_cut_free(CubeCut *cut) {
+    Growing *arrays[] = {&cut->strips, &cut->tiles, &cut->marks, &cut->integers, &cut->missing};
+    for (size_t i = 0; i < sizeof arrays / sizeof *arrays; i++) free(arrays[i]->at);
+    free(cut->layers);
+}

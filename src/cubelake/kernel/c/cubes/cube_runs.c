@@ -1,0 +1,67 @@
+#include "cube_runs.h"
+
+static int compare_layers(const void *a, const void *b) {
+    return ((const StepRun *)a)->layer - ((const StepRun *)b)->layer;
+}
+
+/* A merged sheet's layers may be short. The rows that they lack have no kind. */
+static uint32_t steps_of(const Job *job, size_t layer) {
+    const SheetRow *rows = job->held->rows + job->sheet->first_row + layer * LAYER_ROWS;
+    size_t count = MIN(LAYER_ROWS, job->sheet->rows - layer * LAYER_ROWS);
+    while (count > 1 && rows[count - 1].coding.kind == KIND_OPAQUE) count--;
+    return UINT32_MAX >> (LAYER_ROWS - count);
+}
+
+void open_layers(Layers *layers, const Reading *reading, const Job *job) {
+    StepRun *run = layers->runs;
+    bool ascending = true;
+    for (size_t i = 0; i < job->row_count; i++) {
+        unsigned layer = reading->rows[i] / LAYER_ROWS, step = reading->rows[i] % LAYER_ROWS;
+        if (i && step && reading->rows[i] == reading->rows[i - 1] + 1) {
+            run[-1].count++;
+            continue;
+        }
+        ascending &= !i || run[-1].layer <= layer;
+        layers->steps[layer] = steps_of(job, layer);
+        *run++ = (StepRun){i, layer, step, 1};
+    }
+    layers->map = map_of(job), layers->count = run - layers->runs;
+    if (!ascending) qsort(layers->runs, layers->count, sizeof *run, compare_layers);
+}
+
+INLINE bool starts_layer(const Layers *layers, size_t i) {
+    return !i || layers->runs[i].layer != layers->runs[i - 1].layer;
+}
+
+void open_runs(Layers *layers, const Job *job, size_t piece, const Bytes *runs) {
+    for (size_t i = 0; i < layers->count; i++)
+        layers->rest[layers->runs[i].layer] = runs[layers->runs[i].layer];
+    layers->next_tile = tiles_in(job->sheet, piece).start;
+}
+
+/* Of the first cube, with its own two bytes. 0 if the run is too short for it. */
+INLINE size_t first_length(Bytes rest) {
+    size_t length = sizeof(uint16_t) + load_little(rest.at, sizeof(uint16_t));
+    return length <= rest.length ? length : 0;
+}
+
+bool skip_to_tile(Layers *layers, size_t number) {
+    for (size_t i = 0; layers->next_tile < number && i < layers->count; i++) {
+        if (!starts_layer(layers, i)) continue;
+        Bytes *rest = layers->rest + layers->runs[i].layer;
+        for (size_t tile = layers->next_tile, length; tile < number; tile++) {
+            if (!(length = first_length(*rest))) return false;
+            rest->at += length, rest->length -= length;
+        }
+    }
+    layers->next_tile = number;
+    return true;
+}
+
+bool decode_cube(const Layers *layers, size_t layer, const Tile *tile, unsigned cells_needed,
+                 Cube *cube) {
+    size_t length = first_length(layers->rest[layer]);
+    CubeShape shape = {layers->map.width, tile->used, layers->steps[layer]};
+    return length && cube_decode(layers->rest[layer].at + sizeof(uint16_t),
+                                 length - sizeof(uint16_t), shape, cells_needed, cube);
+}

@@ -1,0 +1,111 @@
+"""Layers of cubes, as the kernel writes them for `cubelake.sealed`. docs/cubes.md has the words."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cubelake.host import buffers
+from cubelake.kernel import _native, blocks
+from cubelake.kernel.extraction import StoredFields
+from cubelake.kernel.sheets import SLACK, Chunks, Slab, address_of
+from cubelake.model.arrays import Buffer
+
+TILE_CELLS = LAYER_ROWS = 32
+NO_TILES, TILES_IN_LINE, TILES_NESTED, TILES_OF_ROWS = range(4)
+RUN_HEADER_BYTES = 8
+ENCODER_BYTES = 2112  # of the state in which a row's restoring goes on from one range to the next
+
+Words = NDArray[np.uint32]
+
+
+class CodedLayer(NamedTuple):
+    """The cubes of consecutive tiles, each after its length in two bytes."""
+
+    cubes: Buffer
+    lengths: NDArray[np.uint16]  # of each, with those two
+
+    def split(self, tiles: int) -> tuple["CodedLayer", "CodedLayer"]:
+        cubes, size = memoryview(self.cubes), int(self.lengths[:tiles].sum(dtype=np.int64))
+        first = CodedLayer(cubes[:size], self.lengths[:tiles])
+        return first, CodedLayer(cubes[size:], self.lengths[tiles:])
+
+    def followed_by(self, later: "CodedLayer") -> "CodedLayer":
+        if not len(self.lengths):
+            return later
+        cubes = buffers.joined([memoryview(self.cubes), memoryview(later.cubes)])
+        return CodedLayer(cubes, np.concatenate([self.lengths, later.lengths]))
+
+
+NO_CUBES = CodedLayer(b"", np.zeros(0, np.uint16))
+
+
+class Layer:
+    """The integers of some consecutive cells of up to 32 fields. It is filled again and again."""
+
+    def __init__(self, most_rows: int, most_cells: int) -> None:
+        # Rows that are a power of two apart would all fall into the same few sets of the cache.
+        stride = -(-(most_cells + 8) // 32) * 32 + 16
+        self._integers = np.zeros((-(-min(most_rows, LAYER_ROWS) // 8) * 8, stride), np.uint32)
+        self._present = np.zeros(stride, np.uint32)
+        self._start = self._stop = self._rows = 0
+
+    def read(self, fields: StoredFields, start: int, stop: int) -> NDArray[np.uint8]:
+        """Fills it through the fields' byte indexes, and returns each field's status."""
+        self._move(len(fields.fds), start, stop)
+        status = np.empty(self._rows, np.uint8)
+        _native.read_layer(self._arguments(), *fields, status)
+        return status
+
+    def put(self, integers: Words, start: int) -> None:
+        """Fills it with [row, cell], of which none is missing."""
+        rows, cells = integers.shape
+        self._move(rows, start, start + cells)
+        self._integers[:rows, :cells], self._present[:cells] = integers, (1 << rows) - 1
+
+    def block_sums(self, greatest: Words) -> Words:
+        """[sum or missing, row, block], for the blocks that its cells touch.
+
+        It also raises each row's `greatest` integer.
+        """
+        count = -(-self._stop // blocks.SMALL) - self._start // blocks.SMALL
+        sums = np.empty((2, self._rows, count), np.uint32)
+        _native.sum_layer(self._arguments(), sums, greatest[: self._rows])
+        return sums
+
+    def encode(self, sheet: np.void, table: Words, tiles: range, workspace: object) -> CodedLayer:
+        """`tiles` must be just those of its cells."""
+        lengths = np.empty(len(tiles), np.uint16)
+        cubes = _native.encode_layer(
+            self._arguments(), sheet.tobytes(), table, tiles.start, lengths, workspace, buffers.take
+        )
+        return CodedLayer(cubes, lengths)
+
+    def _move(self, rows: int, start: int, stop: int) -> None:
+        if not (0 < rows <= len(self._integers) and 0 < stop - start <= len(self._present) - 8):
+            raise ValueError("the cells or the rows do not fit the layer")
+        self._rows, self._start, self._stop = rows, start, stop
+
+    def _arguments(self) -> tuple[int, int, int, int, Words, Words]:
+        stride = len(self._present)
+        return self._start, self._stop, self._rows, stride, self._integers, self._present
+
+
+def write_cube_chunks(slab: Slab, layers: Sequence[CodedLayer]) -> Chunks:
+    """`layers` are the cubes of just the slab's pieces, for each layer of its sheet."""
+    piece, slots = int(slab.sheet["piece_cells"]), int(slab.sheet["slots"])
+    first = slab.first_piece * piece
+    tiles = (min(first + slab.pieces * piece, slots) - first) // TILE_CELLS
+    lengths = [np.ascontiguousarray(layer.lengths, np.uint16) for layer in layers]
+    sizes = [int(own.sum(dtype=np.int64)) for own in lengths]
+    own = slab.arguments()
+    fits = sizes == [memoryview(layer.cubes).nbytes for layer in layers]
+    if not fits or [len(one) for one in lengths] != [tiles] * own[-1].shape[1]:
+        raise ValueError("the cubes are not those of the slab")
+    addresses = np.array(
+        [(address_of(a.cubes), b.ctypes.data) for a, b in zip(layers, lengths, strict=True)]
+    )
+    data = buffers.take_pages(sum(sizes) + RUN_HEADER_BYTES * own[-1].size + SLACK)
+    _native.write_cube_chunks(*own, addresses, data)
+    return Chunks(data[:-SLACK], own[-1])
