@@ -217,3 +217,17 @@ def test_steps_that_are_in_doubt_at_one_site_still_keep_other_bytes_out_of_anoth
     member.ingest(run.steps([0]))
     with pytest.raises(cubelake.Conflict, match="kestrel holds different bytes"):
         admin.ingest(rival.steps([0]), "lynx")
+
+
+def test_a_part_of_a_run_that_is_in_doubt_is_followed_with_the_rest(make_cluster):
+    cluster, run = make_cluster(sites=["kestrel", "orca", "lynx"]), Simulation()
+    admin = cluster.connect("orca")
+    issued = admin.issue_token("ana", "write", "kestrel", projects=["p"])
+    for other in "orca", "lynx":
+        cluster.links.cut("kestrel", other)
+    admin.ingest(run.steps([1, 2]), "lynx")
+    admin.with_token(issued["token"]).ingest(run.steps([0]), "kestrel")
+    position = list(admin.subscribe({"expver": "0001", "site": "lynx"}, timeout=0))[-1].position
+    cluster.links.heal("kestrel", "orca")
+    event = next(admin.subscribe({"expver": "0001"}, after=position, timeout=60))
+    assert (event.kind, event.site) == ("backfill", "kestrel")

@@ -14,7 +14,7 @@ from cubelake.client.inputs.requests import RequestLike, encode_query
 from cubelake.client.net.connection import Endpoint
 from cubelake.client.net.gateways import Endpoints, target
 from cubelake.client.result import Result
-from cubelake.errors import BadRequest, NotFound, Overloaded, Unavailable
+from cubelake.errors import BadRequest, CubelakeError, NotFound, Overloaded, Unavailable
 from cubelake.protocol.api import CursorMove, Event, EventKind, Events
 from cubelake.query import parse_request
 from cubelake.query.events import check_reached, check_stepwise, request_for, split_selector
@@ -164,8 +164,13 @@ class Subscription(Iterator[StepEvent]):
         if batch.notice and not self._notice:
             warnings.warn(batch.notice, stacklevel=3)
         self._notice = batch.notice
-        self.after = batch.after if self.after is None else self.after
+        last = self.after = batch.after if self.after is None else self.after
+        fresh = batch.events
+        if followed.stream and not batch.position:  # Without one, only sequences show the order.
+            fresh = [event for event in batch.events if event.sequence > last]
+            if [event.sequence for event in fresh] != list(range(last + 1, last + 1 + len(fresh))):
+                raise CubelakeError(f"the events of {followed.stream} skip a step after {last}")
         if start is None and batch.start:
             self._acknowledged = batch.after, batch.start
-        self._fetched = batch.position
-        self._waiting.extend(batch.events)
+        self._fetched = batch.position or last + len(fresh)
+        self._waiting.extend(fresh)
