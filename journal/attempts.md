@@ -92,6 +92,6 @@ Reading all of those 10,000 streams at once takes 0.6 s. A read `as_of` an old s
 
 ## What it cost
 
-The review expected the area to shrink. It grew, from 4,056 lines to about 6,150, schedules aside. The guessing rules and the second implementation of subscriptions took only
+The review expected the area to shrink. It grew, from 4,056 lines to about 6,250, schedules aside. The guessing rules and the second implementation of subscriptions took only
 a few hundred lines with them. The record and its spreading, four new calls, the indexes, and format 2's rules, which stored logs still need, brought far more.
 Records are never forgotten once they have an attempt or a withdrawal, and every site keeps all of them.
