@@ -53,4 +53,5 @@ It still refused good tokens and gave wrong expiries, which other rules caught. 
 ## Runs
 
 Before this entry was written, 37 new seeds of 70 to 100 s kept every promise. Ten of them were kept to faults of machines, clocks, disks and links.
+So did 11 more of 100 s, once attempts were judged too. Of 87 seeds of 200 s on 4208d09, three failed. All three had default timers, and were mistakes in new rules of the check.
 That is weak evidence: version 0.2 broke a rule in about one longer seed of 400.

@@ -14,7 +14,7 @@ An audit of the history from 5a6c5d5 to 5957533 listed 19 places where a fault c
 | 7 | 4cdf8e2: any fault anywhere excused a refused `Follow` | The fault must be able to part the entry site from some site, by `may_part` | 4134d7d | Stricter than it ever was |
 | 8 | 7f3f5ae, 271b3e3: simulated sites rested 3 s | 1 s in every seed | 4134d7d | Yes |
 | 9 | ecebaf2: brief steps were not replayed, contradicted or overlapped | All three are back. A step that is saved anew is owed for its new lifetime. In such a stream, receipts and events must agree on each number's day. Other bytes may be saved only for a step that may have expired | 7752110, 8b0bbf7 | Yes, given that an expired key may now be saved again. A brief step is contradicted only on its own grid, and a stream that was renumbered is not extended |
-| 10 | c5ca531, 543dccd, 53843b5: a replaced step could go untold, or come late, near any fault | The lake now waits for a silent site before it tells a restart, a withdrawal or a backfill. No fault excuses a late step, and there is one reading of the events. [More](judging-attempts.md#subscribers) | 7a6cfb3, 544e2eb | **Nearly.** A step that a silent site both saved and withdrew may go untold, once its replacement has been told |
+| 10 | c5ca531, 543dccd, 53843b5: a replaced step could go untold, or come late, near any fault | The lake now waits for a silent site before it tells a restart, a withdrawal or a backfill. No fault excuses a late step, and there is one reading of the events. [More](judging-attempts.md#subscribers) | 7a6cfb3, 544e2eb | **Nearly.** A step that a silent site both saved and withdrew with `site=` may go untold, once its replacement has been told |
 | 11 | 4b9e1d0: a lone reachable day could be whole or not | It must be whole if its own stream has another step, or if the entry site had 6 calm seconds to hear of one and no fault since. It must not be if no other step had been sent. For `Extend`, the rules already allowed one verdict, which a test now shows | 028023f, 216d216 | **Nearly.** Both verdicts pass where the record cannot tell whether the gateway had the summary |
 | 12 | e1ac473: any `conflict` ended "a step cannot be saved" | Only one for which a rival exists | 4134d7d | Yes |
 | 13 | 929bd8f, db0de0a, fd8c845, c5ca531: narrow exemptions | Nothing, as the audit says | | Unchanged |
@@ -23,7 +23,7 @@ An audit of the history from 5a6c5d5 to 5957533 listed 19 places where a fault c
 | 16 | 35b1b81: space was awaited | `seal` waits for replaced stripes, and the test asserts the space at once | 83751d9 | Yes |
 | 17 | 5551ea7: one worker on two cores | Two workers | 32f7e87 | Yes. The promise checks, planted bugs and recovery tests passed side by side on two cores of a busy machine: 22 tests, one run. The whole suite was not run that way |
 | 18 | c69417a, 9e64345, 4db2492, c7f81cf, 8f510e6: planted bugs got an easier lake | All 11 bugs against the promises are planted in real processes again, with two gateways and the tests' usual timers. In the simulator they no longer get a 12 s cut or slow heartbeats. One seed in ten never seals | 028023f | Yes, with two remarks. The real runs hold three or four bugs each, and each must be named by its own rule. Three old bugs of copies are still planted with sealing off, which ordinary seeds now draw too |
-| 19 | 57c05d2: an install could take 143 MiB | The limit is 142 again. The wheel has no C sources or debugging symbols, and the map's data is gzipped | 32f7e87, b152af8 | Yes. The largest install, on the lowest versions, went from 143.2 to 141.6 MiB |
+| 19 | 57c05d2: an install could take 143 MiB | The limit is 142 again. The wheel has no C sources or debugging symbols, and the map's data is gzipped | 32f7e87, b152af8 | Yes. The largest install, on the lowest versions, went from 143.2 to 141.6 MiB. New code has since used most of that margin |
 
 The planted deletion of a last copy showed in only three of six seeds, because repair could happen to choose a disk that had the copy.
 That bug now repairs only from a holder that is up, and shows in all six. Its test demands the same finding.
