@@ -106,11 +106,12 @@ def build(simulations: Iterator[Simulation], nodes: list[str]) -> State:
     for simulation in simulations:
         apply(records.Define(simulation.variables, [GRID]))
         numbers = np.array([state.numbers[one.identity] for one in simulation.variables])
-        column, lane = np.divmod(np.arange(len(numbers)), MOST_LANES)
-        depth = max(1, round(Settings().volume_bytes / FIELD_BYTES / (len(numbers) / MOST_LANES)))
+        lanes = min(MOST_LANES, len(numbers))
+        column, lane = np.divmod(np.arange(len(numbers)), lanes)
+        depth = max(1, round(Settings().volume_bytes / FIELD_BYTES / (len(numbers) / lanes)))
         for after in range(0, len(simulation.moments), depth):
             moments = simulation.moments[after : after + depth]
-            opened = [apply(records.Open(dice.sample(nodes, 3), "", 0)) for _ in range(MOST_LANES)]
+            opened = [apply(records.Open(dice.sample(nodes, 3), "", 0)) for _ in range(lanes)]
             run = numbers, after + 1, len(moments), 1, np.array(opened)[lane], column, 0
             runs = np.stack(np.broadcast_arrays(*run), axis=1).tobytes()
             expires = (FIRST_EXPIRY + EXPIRY_GAP * (steps + np.arange(len(moments)))).tolist()

@@ -132,6 +132,9 @@ class Settings(Section):
     spool_bytes: int = 16 << 30  # of such answers, on a gateway's disk
     result_lifetime: float = 3600.0  # a Polytope result can be fetched for this long
 
+    def seals_cubes(self, site_format: int) -> bool:
+        return self.sealing and self.sealed_form == "cubes" and site_format >= 3
+
 
 class ProcessEntry(NamedTuple):
     site: str

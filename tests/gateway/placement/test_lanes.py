@@ -15,7 +15,8 @@ def groups(lanes):
 
 
 @pytest.mark.parametrize(
-    ("variables", "size", "count"), [(8, 100, 8), (100, 100, MOST_LANES), (200, 1, 4), (8, 1, 1)]
+    ("variables", "size", "count"),
+    [(8, 100, 8), (256, 100, 256), (1100, 100, MOST_LANES), (200, 1, 4), (8, 1, 1)],
 )
 def test_variables_that_shared_a_volume_share_a_lane_in_any_order(variables, size, count):
     first, later = Lanes(LANE), Lanes(LANE)

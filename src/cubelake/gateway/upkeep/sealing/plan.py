@@ -3,6 +3,8 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from cubelake.layout.depth import DEEP_STRIPE, LAYERS_A_STRIPE, WORTH_A_STRIPE
+
 MOST_VOLUMES = 1024  # of a stripe
 MOST_FIELDS = 1 << 16  # to which small volumes are merged
 SMALL = 1 / 4  # of those fields, and of `volume_bytes`
@@ -32,10 +34,10 @@ class Merging(NamedTuple):
 USUALLY, IN_A_HURRY = Merging(4, 0.5), Merging(2, 0.8)
 
 
-def is_small(unit: Unit, volume_bytes: int) -> bool:
+def is_small(unit: Unit, volume_bytes: int, *, cubes: bool = False) -> bool:
     return (
         unit.fields < SMALL * MOST_FIELDS
-        and unit.bytes < SMALL * volume_bytes
+        and unit.bytes < (WORTH_A_STRIPE if cubes else SMALL) * volume_bytes
         and len(unit.volumes) < SMALL * MOST_VOLUMES
     )
 
@@ -56,6 +58,23 @@ def to_merge(small: Sequence[Unit], most_bytes: int, rule: Merging) -> list[Unit
     while chosen and chosen[-1].bytes > rule.largest * sum(unit.bytes for unit in chosen):
         chosen.pop()
     return chosen if len(chosen) >= rule.least else []
+
+
+def to_deepen(stripes: Sequence[Unit], volume_bytes: int, *, has_ended: bool) -> list[Unit]:
+    """Of one family's stripes of cubes: the oldest shallow ones, once they fill a deep stripe.
+
+    If no more are to come, they merge however few they are.
+    """
+    shallow = [unit for unit in stripes if len(unit.volumes) < LAYERS_A_STRIPE * (1 - SMALL)]
+    shallow.sort(key=lambda unit: min(unit.volumes))
+    chosen, layers = list[Unit](), 0
+    for unit in fitting(shallow, DEEP_STRIPE * volume_bytes):
+        if layers + len(unit.volumes) > LAYERS_A_STRIPE:
+            break
+        chosen.append(unit)
+        layers += len(unit.volumes)
+    is_full = layers == LAYERS_A_STRIPE or len(chosen) < len(shallow)
+    return chosen if len(chosen) > 1 and (is_full or has_ended) else []
 
 
 class Decay(NamedTuple):

@@ -76,6 +76,7 @@ class Sealer:
         self._broken: dict[int, float] = {}  # since when repair cannot make a stripe whole
         self._to_review: OrderedDict[int, None] = OrderedDict()  # stripes
         self._to_merge: OrderedDict[int, None] = OrderedDict()  # families
+        self._last_sealed: dict[int, float] = {}  # of those
         self._code: StripeCode | None = None
         self._is_full = False  # the site, or nearly
         self._most_bytes = settings.volume_bytes  # of a stripe
@@ -251,7 +252,7 @@ class Sealer:
             if any(self._failures(number) >= ALONE_FROM for number in unit.volumes):
                 for number in unit.volumes:
                     self._start(family, [self._unit(number, (number,))], health, is_small=False)
-            elif plan.is_small(unit, most_bytes):
+            elif plan.is_small(unit, most_bytes, cubes=self._cubes):
                 small.append(unit)
             else:
                 self._start(family, [unit], health, is_small=False)
@@ -260,21 +261,36 @@ class Sealer:
             small = small[len(chosen) :]
             self._start(family, chosen, health, is_small=not small)
 
+    @property
+    def _cubes(self) -> bool:
+        return self._settings.seals_cubes(self._catalog.format)
+
     def _merge(self, family: int, health: SiteHealth) -> None:
-        most_bytes = self._most_bytes
+        most_bytes, now = self._most_bytes, runtime().monotonic()
         units = map(self._stripe_unit, sorted(self._catalog.view.stripes_of.get(family, ())))
-        small = [
+        free = [
             unit
             for unit in units
             if unit.volumes
-            and plan.is_small(unit, most_bytes)
             and not any(n in self._busy or n in self._setbacks for n in unit.volumes)
         ]
-        hurried = runtime().monotonic() < self._hurried_until
+        small = [unit for unit in free if plan.is_small(unit, most_bytes, cubes=self._cubes)]
+        hurried = now < self._hurried_until
         if chosen := plan.to_merge(small, most_bytes, plan.IN_A_HURRY if hurried else plan.USUALLY):
-            self._start(family, chosen, health, is_small=True)
-        else:
-            del self._to_merge[family]
+            return self._start(family, chosen, health, is_small=True)
+        shallow = [unit for unit in free if unit not in small] if self._may_deepen else []
+        quiet_for = now - self._last_sealed.setdefault(family, now)
+        is_quiet = not any(job.family == family for job in self._jobs)
+        has_ended = is_quiet and (hurried or quiet_for > self._settings.abandon_after)
+        if chosen := plan.to_deepen(shallow, most_bytes, has_ended=has_ended):
+            self._start(family, chosen, health, is_small=False)
+        elif not plan.to_deepen(shallow, most_bytes, has_ended=True):
+            del self._to_merge[family], self._last_sealed[family]
+
+    @property
+    def _may_deepen(self) -> bool:
+        """Only cubes can be merged by copying them. A deep stripe also takes room to free later."""
+        return self._cubes and not self._is_full
 
     def _start(self, family: int, units: list[Unit], health: SiteHealth, *, is_small: bool) -> None:
         volumes = sorted(number for unit in units for number in unit.volumes)
@@ -305,9 +321,8 @@ class Sealer:
             self._note_obstacle(health, code, size)
             return None
         builder = min(idle, key=lambda disk: (loads[nodes[disk]], -held[disk]))
-        cubes = self._settings.sealed_form == "cubes" and self._catalog.format >= 3
         layout = SealedLayout(disks, code.data)
-        return SealJob(family, [], size, layout, nodes[builder], builder, cubes=cubes)
+        return SealJob(family, [], size, layout, nodes[builder], builder, cubes=self._cubes)
 
     def _code_for(self, units: list[Unit], health: SiteHealth) -> StripeCode:
         """Room that running jobs have taken comes back, and is no reason for a narrower code."""
@@ -349,6 +364,7 @@ class Sealer:
                 self._background.failures.clear(("sealing", number))
                 self._strays.left_behind(number, disks)
             self._to_merge[job.family] = None
+            self._last_sealed[job.family] = runtime().monotonic()
             self.review(job.stripe)
 
         try:

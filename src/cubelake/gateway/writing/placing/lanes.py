@@ -7,7 +7,7 @@ from cubelake.catalog.state.extents import EXTENT, IN_VOLUME
 from cubelake.catalog.view import View
 from cubelake.model.field import Identity
 
-MOST_LANES = 32
+MOST_LANES = 1024  # So each large variable has volumes of its own, and its stripes are deep.
 
 
 class LastSaved(NamedTuple):

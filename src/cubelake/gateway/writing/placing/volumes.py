@@ -11,6 +11,7 @@ from cubelake.catalog.records import Close, Open
 from cubelake.config import Settings
 from cubelake.gateway.writing.placing.lanes import Lane, Lanes, past_of
 from cubelake.gateway.writing.placing.placement import choose_nodes
+from cubelake.layout.depth import is_whole_layers
 from cubelake.layout.placement import Predecessor
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
@@ -78,8 +79,10 @@ class OpenVolume:
         self.bytes += size
         return self.number, column.number, column.fields - 1
 
-    def has_room(self, variable: Identity, volume_bytes: int) -> bool:
+    def has_room(self, variable: Identity, volume_bytes: int, *, cubes: bool = False) -> bool:
         steps = column.fields if (column := self.columns.get(variable)) else 0
+        if cubes and steps == self.depth and is_whole_layers(steps, self.bytes, volume_bytes):
+            return False
         # A step that has begun may finish: variables that move on together share a catalog track.
         most_bytes = volume_bytes if steps == self.depth else 2 * volume_bytes
         return not self.retired and self.bytes < most_bytes and steps < VOLUME_STEPS
@@ -155,7 +158,9 @@ class Volumes:
         async with writing.opening:
             if volume := writing.volumes.get(lane):
                 self._standard.judge(volume)
-            if volume is None or not volume.has_room(variable, self._standard.volume_bytes):
+            most_bytes = self._standard.volume_bytes
+            cubes = self._settings.seals_cubes(self._catalog.format)
+            if volume is None or not volume.has_room(variable, most_bytes, cubes=cubes):
                 if volume:
                     volume.retired = True
                 columns = volume.columns if volume else {}  # kept, whatever order fields come in
