@@ -63,5 +63,9 @@ def test_a_range_does_not_pass_over_undated_fields_in_silence(make_cluster):
     assert lake.download({"expver": "0001", "date": across})
     assert len(lake.call("GET", "/edr/collections")["collections"]) == 2
     undated = [key["undated"] for key in map(dict, lake.keys()) if "undated" in key]
+    for selector in {"undated": "all"}, {"expver": "0001", "undated": "all"}:
+        with pytest.raises(BadRequest, match="selects the dated fields too"):
+            lake.withdraw(selector, reason="no such days")
+    assert len(cut(date=february)) == 28
     lake.withdraw({"expver": "0001", "undated": undated}, reason="no such days")
     assert len(cut(date=across)) == 4

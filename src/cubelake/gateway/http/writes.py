@@ -23,6 +23,7 @@ from cubelake.gateway.http.common import (
 from cubelake.gateway.simulations.amending import Target
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.writing.fields import Terms
+from cubelake.model.field import UNDATED_KEY
 from cubelake.protocol.api import (
     IDEMPOTENCY_KEY,
     JOB,
@@ -190,6 +191,11 @@ def _selected(selector: dict[str, Any], writer: tokens.Identity) -> StepQuery:
     if request.feature or request.reduce or request.as_of or not (request.keys or request.streams):
         raise BadRequest(
             "a selector gives a simulation's keys or `source`, and no feature or `as_of`"
+        )
+    if UNDATED_KEY in request.keys and request.keys[UNDATED_KEY].every:
+        raise BadRequest(
+            "`undated=all` selects the dated fields too, so nothing was changed. List the values"
+            " of `undated` that `keys` shows, or leave the key out to select both kinds"
         )
     return StepQuery(request=request, projects=writer.sees)
 
