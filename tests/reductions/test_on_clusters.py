@@ -247,6 +247,17 @@ def test_forecasts_count_by_valid_time(lake):
     assert not check(lake, request | {"step": "0/12"}, "daily-max").partial
 
 
+def test_monthly_means_by_hour_of_day_are_reduced_one_time_at_a_time(lake):
+    run = {"class": "ea", "stream": "mnth", "type": "an", "expver": "0045"}
+    keys = [{"dataDate": d, "dataTime": t} for d in (20200101, 20200201) for t in (0, 1200)]
+    lake.ingest([gribs.message(run | own, values=np.full(496, own["dataTime"])) for own in keys])
+    request = run | {"date": "all", "feature": BOX}
+    with pytest.raises(cubelake.BadRequest, match="whole month, so choose one run, `time`"):
+        lake.extract(request | {"time": "all"}, reduce="overall-mean")
+    [noon] = lake.extract(request | {"time": "1200"}, reduce="overall-mean").series()
+    assert np.allclose(noon.values, 1200)
+
+
 def test_a_lost_node_and_a_lost_site(make_cluster):
     cluster = make_cluster(sites=("kestrel", "orca", "lynx"), nodes=2, copies=2)
     lake = cluster.connect()

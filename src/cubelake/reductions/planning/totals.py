@@ -10,6 +10,7 @@ import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.model.arrays import Flags, Ints
+from cubelake.model.dating import dating_of
 from cubelake.model.field import key_text
 from cubelake.reductions.aggregator import SIGNS
 from cubelake.reductions.planning.calendar import Unit, date_text, start_of
@@ -87,10 +88,13 @@ def _only_subtracted(
 def refuse_overlaps(track: InputSeries, times: Times) -> None:
     twice = (times.begin[1:] < times.end[:-1]) | _same(times.end)
     if twice.any():
+        cure = "choose one run, one timespan, or the steps up to the next run, as in step=1/to/12"
+        if dating_of(track.variable).calendar_month is not None:
+            cure = "each field stands for a whole month, so choose one run, `time` and `step`"
         raise BadRequest(
             f"fields of {key_text(track.variable.key)} overlap in time on"
             f" {date_text(times.begin[1 + twice.argmax()])}, so some time would count twice:"
-            " choose one run, one timespan, or the steps up to the next run, as in step=1/to/12"
+            f" {cure}"
         )
 
 
