@@ -43,7 +43,9 @@ the second began, and either the second sends that part itself or the first used
 ## Whose it is, in doubt
 
 A run that reaches a site behind a cut may be of any of its writer's projects. Refusing it would break the rule that a site goes on alone.
-It is saved under a stand-in that only members of all those projects can read, and settled when any record of its keys arrives or all sites have answered.
+It is saved under a stand-in that only members of all those projects can read, and settled when the record of one of those projects arrives or all sites have answered.
+At first any record of its keys settled it. An outsider who used the same keys while the owner's site was cut off then made the member's steps open.
+The price of the stricter rule is that a member's open run which moves during an outage stays private at its new site until the outage ends.
 An admin is a member of every project, which would put every new run of a plain lake in doubt during an outage. So an admin's run is in doubt only at a site that knows of some project.
 
 ## Subscribers

@@ -27,15 +27,20 @@ def is_in_all(projects: Collection[str], stand_in: str) -> bool:
     return stand_in != _PREFIX and all(one in projects for one in _candidates(stand_in))
 
 
-def settled(project: str, owners: Iterable[str]) -> str | None:
+def may_become(project: str, owner: str) -> bool:
+    """Whether `project` is a stand-in that may turn out to be that owner. "" is open data."""
+    return is_stand_in(project) and not is_stand_in(owner) and (not owner or may_be(project, owner))
+
+
+def settled(project: str, owners: Iterable[str], *, all_answered: bool) -> str | None:
     """Returns what a stand-in turns out to be, given the owners of its keys at other sites.
 
+    Anyone may have used the same keys behind a cut, so no other owner shows that it is open. It is
+    open only if every site has answered, and none has the keys for a project that it stands for.
     Returns None if it is no stand-in, or is still in doubt.
     """
-    known = sorted(owner for owner in owners if not is_stand_in(owner))
-    if not (known and is_stand_in(project)):
-        return None
-    return next((owner for owner in known if owner and may_be(project, owner)), "")
+    fitting = (owner for owner in owners if owner and may_become(project, owner))
+    return min(fitting, default="" if all_answered and is_stand_in(project) else None)
 
 
 def _candidates(stand_in: str) -> list[str]:

@@ -231,3 +231,32 @@ def test_a_part_of_a_run_that_is_in_doubt_is_followed_with_the_rest(make_cluster
     cluster.links.heal("kestrel", "orca")
     event = next(admin.subscribe({"expver": "0001"}, after=position, timeout=60))
     assert (event.kind, event.site) == ("backfill", "kestrel")
+
+
+def test_an_outsider_who_uses_the_same_keys_behind_a_cut_opens_no_step_of_a_member(make_cluster):
+    cluster = make_cluster(sites=["kestrel", "orca", "lynx"])
+
+    def writer(site, *projects):
+        admin = cluster.connect(site)
+        return admin.with_token(admin.issue_token("ana", "write", site, projects=projects)["token"])
+
+    def days(reader, run):
+        keys = reader.keys({"expver": run.expver, "param": "2t", "site": "lynx"}, partial=True)
+        return [int(key["date"]) - 19900101 for key in keys]
+
+    owner, member = writer("orca", "p1"), writer("lynx", "p1", "p2")
+    outsider, rival, colleague = writer("kestrel"), writer("kestrel", "q"), writer("lynx", "p1")
+    runs = before, after, of_rival = [Simulation(expver) for expver in ("0001", "0002", "0003")]
+    for other in "kestrel", "lynx":
+        cluster.links.cut("orca", other)
+    outsider.ingest(before.steps([2]))
+    for run in runs:
+        owner.ingest(run.steps([0]), project="p1")
+        member.ingest(run.steps([1]))
+    outsider.ingest(after.steps([2]), attempt=1)  # A new attempt is spread before its receipt.
+    rival.ingest(of_rival.steps([2]), project="q")
+    assert [days(outsider, run) for run in runs] == [[], [], []]
+    for other in "kestrel", "lynx":
+        cluster.links.heal("orca", other)
+    eventually(lambda: all(days(colleague, run) == [1] for run in runs))
+    assert [days(outsider, run) for run in runs] == [[], [], []]

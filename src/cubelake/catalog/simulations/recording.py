@@ -103,7 +103,10 @@ def _settle_doubts(state: State, name: str) -> None:
     tables, streams = state.tables, state.by_default_name.get(name)
     if streams and len(records := tables.runs[name]) > 1:
         here = tables.simulations[streams[0].source].project
-        project = doubt.settled(here, (one.run.project for one in records.values() if one.sites))
+        owners = (one.run.project for one in records.values() if one.sites)
+        # A site adds itself to the open record once it has asked all the others.
+        asked = tables.site in record_of(tables, RunName(name)).sites
+        project = doubt.settled(here, owners, all_answered=asked)
         if project is not None:
             _join(state, *(record_of(tables, RunName(name, one)) for one in (here, project)))
 

@@ -273,8 +273,9 @@ def _has(view: View, run: Run) -> bool:
     """Whether the site's fields under these keys are of that simulation, or will turn out to be."""
     here = view.project_by_keys(run.name)
     return here is not None and (
-        run.project in (here, doubt.settled(here, [run.project]))
-        or here == doubt.settled(run.project, [here])
+        run.project == here
+        or doubt.may_become(here, run.project)
+        or doubt.may_become(run.project, here)
     )
 
 

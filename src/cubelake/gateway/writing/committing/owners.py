@@ -90,7 +90,9 @@ async def find_owners(
         heard = summaries.owner_of(name)
         taken = _projects_having(view, name, own, owners, heard, holders, terms)
         project = _choose(taken, terms, name)
-        if own and holders.silent and not (taken or project):
+        # Open data at another site may be an outsider's, so it says nothing of a member's run.
+        is_unknown = not taken or (terms.projects and _is_new_here(view, name, own, owners))
+        if own and holders.silent and is_unknown and not project:
             project = _stand_in(view, terms)
         there = (one for default in own for one in holders.found.get(default, ()))
         shown = any(one.project == project and name in one.published for one in there)
@@ -124,6 +126,11 @@ def _must_ask(view: View, name: str, default: str) -> bool:
     """A project's next forecast is asked about too: it may have been published where it began."""
     project = view.project_by_keys(default)
     return project is None or (bool(project) and not view.owner_by_name(name))
+
+
+def _is_new_here(view: View, name: str, defaults: list[str], decided: Owners) -> bool:
+    projects = (decided.by_keys.get(one, view.project_by_keys(one)) for one in defaults)
+    return not view.owner_by_name(name) and all(project is None for project in projects)
 
 
 def _projects_having(
