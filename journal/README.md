@@ -105,3 +105,6 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Waiting for a reboot](waiting-for-a-reboot.md) | `repair_after` of 600 s, and what does not wait for it |
 | [What a number allows](what-a-number-allows.md) | One rule for which statistics suit a number, and for their units |
 | [Whose grid file places a project's fields](whose-grid-file.md) | Which projects a grid file may place |
+| [Attempts](attempts.md) | Each attempt claims its steps in a record that sites merge. It replaces the restarts of [Simulations](simulations.md) |
+| [Cubes](cubes.md) | Tiles of 32 cells by 32 steps beside records, a lane for each variable, and why cubes are not yet the default |
+| [Judging attempts](judging-attempts.md) | Jobs side by side, joins, publishing and reinstating under faults |
