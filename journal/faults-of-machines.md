@@ -55,3 +55,20 @@ It still refused good tokens and gave wrong expiries, which other rules caught. 
 Before this entry was written, 37 new seeds of 70 to 100 s kept every promise. Ten of them were kept to faults of machines, clocks, disks and links.
 So did 11 more of 100 s, once attempts were judged too. Of 87 seeds of 200 s on 4208d09, three failed. All three had default timers, and were mistakes in new rules of the check.
 That is weak evidence: version 0.2 broke a rule in about one longer seed of 400.
+
+## Open: 14 of 83 seeds on 69ac5d1
+
+The next batch had seeds of 200 s from 820000 on, with every option left to the seed. It is far worse than the short runs above suggested.
+Four of these seeds were run again, and stopped before they ended. So the readings below come from the reports alone, and none is confirmed.
+
+| Seeds | Setup | Finding | Reading |
+| --- | --- | --- | --- |
+| 820033, 820055, 820083, 820087 | Default brakes or timers | The status still shows 1 to 7 damaged volumes 120 s after a fault, and again 120 s later | All four have the default `cleanup_share`. Perhaps a stopped clean-up keeps damaged strays, which stay in the count |
+| 820038, 820040, 820058 | No sealing | A full site keeps expired fields in its copies | Unknown. Either the lake does not free them, or the fault looks for bytes that it should not |
+| 820054 | Default brakes, shared machines | A full site still refuses a step two minutes after it should have room | Unknown. It may be the fault that the reserves were meant to cure |
+| 820021 | Short timers | Two reads of their own site call it unreachable, at the end of `hung-third-disk` | A link was cut too, so the client may have gone to a gateway beyond it |
+| 820000 | No sealing | The simulator ran out of file descriptors | A killed process's files stay open in it. A leak in the lake is not ruled out |
+| 820039, 820046, 820053 | Various | A subscriber to jobs that write side by side hears a step again as a backfill, with no withdrawal between | Not diagnosed here |
+| 820051 | Short timers | After a reinstatement, reads get `Conflict`, and subscribers hear a step of the wrong site | Reinstating at every site seems to have brought back an older withdrawn step too |
+
+No report names a lost field or a wrong value. A run with default brakes that shows damaged volumes ends that site's faults early, so those seeds also tested less.
