@@ -555,3 +555,52 @@ the late part discarded its own job's later ones. A mixed step can be read until
 
 Two more runs followed the last fixes but two, at 90509e2, and passed: seed 721 with etcd and TLS (29 faults, 9,852 calls), and
 seed 722 with the embedded catalog under six kinds of fault, mostly to it (37 faults, 11,943 calls).
+
+## The last runs before the third release
+
+All are at 45aae82, on real processes. The three runs had 150 s of workload and four analysts, and ran side by side on a busy machine. No seed was run twice.
+
+| Seed | Setup | Faults | Requests | Verdict |
+| --- | --- | --- | --- | --- |
+| 3101 | etcd, TLS, shared machines, short timers | 40 | 9,441 | Passed |
+| 3102 | Embedded catalog, machines apart, default timers | 32 | 9,992 | Passed |
+| 3103 | etcd, shared machines, short timers, `sealed_form: cubes` | 42 | 9,815 | **Failed: acknowledged steps were lost** |
+
+Seed 3103 was stopped after 560 s, during `fill-site`. Its verdict comes from the record up to the sweep, without the census.
+So no run here shows that cubes keep the promises.
+
+### Open: seed 3103
+
+The judge found 21 rules broken, under Saved, Snapshot, Exactly once, Never silently incomplete and progress. It found no wrong value.
+The examples that were read all follow one `snapshot-rollback` at Kestrel. This reading comes from the logs and the code, and was not reproduced.
+
+1. Nodes 1 and 4 were down, so new steps were saved on nodes 2 and 3.
+2. All three etcd members and node 3 were set back, and the site was started without node 2.
+3. The gateways waited for node 2, but only for `min(30 s, repair_after)` (`catalog/log/log_replicas.py`), which is 4 s with short timers.
+4. They retired it 0.1 s before it was back, and wrote over its entries. It was then refused as being of another history, and status said so.
+   Reads called the lost steps absent or left them out, and sequences were given out again.
+
+The manual says that etcd bears one machine's snapshot, and that after restoring several, every node must start before the gateways. So this fault goes beyond
+what the operator is told is safe. But the first promise does not list that assumption, the check draws the fault, and the manual gives the wait as 30 s whatever `repair_after` is.
+With default timers this node would have been in time. By the code, one that is over 30 s late would not. Nothing points at cubes.
+Either the gateways should wait for the node without a limit, or the promise and the check should state the assumption.
+
+### Upgrades from 5957533
+
+`checks.upgrade` passed with etcd in shuffled order (seed 3104, 1,294 calls), and with the embedded catalog and gateways first (seed 3105, 1,032 calls). No call took over 0.8 s.
+
+Two sites at different releases were tried by hand, without load or faults.
+
+| Trial | Result |
+| --- | --- |
+| Download, extract, `all`, an area mean, listings and a subscription, through both sites, with both releases' clients | Passed. Fields and events were compared with what was sent. Listings and means were only checked to answer |
+| Ingest at the other site, and other bytes for its keys | Saved, and `Conflict`, in both directions |
+| `supersede` at the new site, of a run that the old site holds | **Open: a wrong answer.** The receipt's `unasked` is empty, yet the old site's gateways serve the superseded later steps, unmarked. The new site's refuse them |
+| `supersede` at the old site, of a run that the new site holds | Reads are refused through both |
+| `withdraw` | Worked only from the old client, at the old site, for its own run. Otherwise it is refused, mostly with `Unavailable`, which suggests trying again. An old gateway refuses the new client's field `free`. Naming a `site` was not tried |
+| The old site is upgraded | Both restarted runs then read rightly through both sites |
+
+### What the check still does not judge
+
+A search of `checks/` finds no use of `dry_run`, `replace`, `withdraw(free=True)`, declared schedules, quotas, grid files, the lazy view, `nearest` or `year_starts`.
+No seed draws `sealed_form: cubes`. `dry_run`, `replace` and `declare` each did what the manual says in one trial by hand, the last two after a kill of every process.
