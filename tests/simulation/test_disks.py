@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from checks.simulation.machine.disks import SECTOR, Disk
+from checks.simulation.machine.disks import SECTOR, Disk, File
 from checks.simulation.machine.scheduler import Process, Thread, current, world
 
 
@@ -81,3 +81,12 @@ def test_a_move_is_undone_whole_or_not_at_all(outcomes):
         (folder / "file").rename(folder / "aside" / "file")
 
     assert {tuple(found) for found in outcomes(move)} == {("file",), ("aside/file",)}
+
+
+def test_a_killed_process_gives_back_its_descriptors(tmp_path):
+    node, other, files = Process("node"), Process("other"), []
+    for process in (node, other):
+        world.run(Thread(process, lambda: files.append(File(tmp_path / "file", "a"))))
+    node.kill()
+    assert [file.closed for file in files] == [True, False]
+    other.kill()

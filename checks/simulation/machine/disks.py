@@ -6,12 +6,15 @@ they keep all that they held.
 """
 
 import errno
+import io
 import itertools
 import os
 import shutil
 import stat
+import weakref
 from collections import defaultdict
 from pathlib import Path
+from typing import Any
 
 from checks.simulation.machine.scheduler import Process, Thread, current, wait_until, wake, world
 
@@ -148,3 +151,22 @@ def own_disk() -> Disk | None:
 def wait_if_hung() -> None:
     if disk := own_disk():
         disk.wait_if_hung()
+
+
+class File(io.FileIO):
+    """It is closed when its process dies, whose objects are never collected."""
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        if world.thread:
+            process = world.thread.process
+            _open_files[process].add(self)
+            process.at_death["files"] = lambda _: _close_files_of(process)
+
+
+_open_files: defaultdict[Process, weakref.WeakSet[File]] = defaultdict(weakref.WeakSet)
+
+
+def _close_files_of(process: Process) -> None:
+    for file in list(_open_files.pop(process)):
+        file.close()

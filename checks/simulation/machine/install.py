@@ -11,6 +11,7 @@ import contextlib
 import ctypes
 import datetime
 import gc
+import io
 import os
 import random
 import select
@@ -45,6 +46,7 @@ def install() -> None:
     _replace(random.Random, seed=_seed)
     _replace(os, scandir=_SortedEntries, listdir=lambda path: sorted(_listdir(path)))
     _replace(os, **{name: _on_disk(getattr(os, name)) for name in ("open", "unlink", "rename")})
+    _replace(io, FileIO=disks.File)
     # SQLite salts its log, and which byte a fault flips depends on the bytes.
     ctypes.CDLL(_sqlite3.__file__).sqlite3_test_control(SQLITE_PRNG_SEED, 1, None)
     # Finalizers must run at the same moments in each run, so only the simulator collects garbage.
