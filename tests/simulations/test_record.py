@@ -38,7 +38,8 @@ def any_facts(dice, record, site, now, ranks):
         fields = (FieldSelection("run", ((first, first),), None),)
         return RunRecord(RUN, withdrawals={site: (Withdrawal("withdrawn", site, "", fields),)})
     if kind == "p":
-        return RunRecord(RUN, frozenset([site]), frozenset([f"name{first}"]))
+        names = frozenset([f"name{first}"])
+        return RunRecord(RUN, frozenset([site]), names, writers=names)
     known = claims_in(record.claims)
     if kind == "o":
         attempt, taken = attempts.following(known, None, now, 7), range(first, DAYS)

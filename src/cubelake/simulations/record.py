@@ -69,6 +69,7 @@ class RunRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     # The last stamps of facts that may hide fields at other sites. No answer joins what one site
     # holds with what another holds before both have seen them.
     urgent: Versions = {}
+    writers: frozenset[str] = frozenset()  # who have saved steps of it, as by `doubt.standing`
 
     def lacks(self, versions: Versions) -> bool:
         return is_behind(self.seen, versions)
@@ -96,6 +97,7 @@ def merge(one: RunRecord, other: RunRecord) -> RunRecord:
         withdrawals,
         _latest(one.seen, other.seen),
         _latest(one.urgent, other.urgent),
+        one.writers | other.writers,
     )
 
 

@@ -260,3 +260,47 @@ def test_an_outsider_who_uses_the_same_keys_behind_a_cut_opens_no_step_of_a_memb
         cluster.links.heal("orca", other)
     eventually(lambda: all(days(colleague, run) == [1] for run in runs))
     assert [days(outsider, run) for run in runs] == [[], [], []]
+
+
+def test_an_upload_that_names_no_project_never_joins_an_outsiders_run_by_mistake(make_cluster):
+    cluster = make_cluster(sites=["kestrel", "orca", "lynx"])
+
+    def writer(site, *projects):
+        admin = cluster.connect(site)
+        return admin.with_token(admin.issue_token("ana", "write", site, projects=projects)["token"])
+
+    def days(reader, run):
+        keys = reader.keys({"expver": run.expver, "param": "2t", "site": "lynx"}, partial=True)
+        return [int(key["date"]) - 19900101 for key in keys]
+
+    def refusal_of(lake, run):
+        with pytest.raises((cubelake.Conflict, cubelake.Unavailable)) as error:
+            lake.ingest(run.steps([1]))
+        return str(error.value)
+
+    owner, outsider = writer("orca", "p1"), writer("lynx")
+    admin = cluster.connect("lynx", timeouts=cubelake.Timeouts(retry=0))
+    member = admin.with_token(
+        admin.issue_token("a", "write", "lynx", projects=["p1", "p2"])["token"]
+    )
+    of_p2, far_outsider = writer("lynx", "p2"), writer("kestrel")
+    runs = here, far, in_doubt = [Simulation(expver) for expver in ("0001", "0002", "0003")]
+    member.ingest((own := Simulation("0004")).steps([0]))
+    owner.ingest(Simulation("0005").steps([0]), project="p1")
+    for other in "kestrel", "lynx":
+        cluster.links.cut("orca", other)
+    for run in runs:
+        owner.ingest(run.steps([0]), project="p1")
+    outsider.ingest(here.steps([2]))
+    far_outsider.ingest(far.steps([2]))
+    of_p2.ingest(in_doubt.steps([2]))
+    for lake in member, admin:
+        assert all("name the `project`" in refusal_of(lake, run) for run in (here, in_doubt))
+    admin.ingest(far.steps([1]))
+    member.ingest(own.steps([1]))  # Its own open run goes on.
+    assert [days(outsider, run) for run in (*runs, own)] == [[2], [], [], [0, 1]]
+    for other in "kestrel", "lynx":
+        cluster.links.heal("orca", other)
+    eventually(lambda: "open to all and of p1" in refusal_of(member, here))
+    eventually(lambda: days(member, far) == [1])
+    assert [days(outsider, run) for run in (here, far)] == [[2], []]

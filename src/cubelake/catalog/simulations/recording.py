@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from operator import itemgetter
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.catalog.records import AddFacts
 from cubelake.catalog.rules import scheduling
@@ -118,9 +119,8 @@ def _join(state: State, doubtful: RunRecord, record: RunRecord) -> None:
         news = attempts.chosen(theirs, theirs["site"] == attempts.code_of(site))
         overtaking.hide_overtaken(state, doubtful.run, own, news, site)
     projects.reassign(state, doubtful.run, record)
-    facts = RunRecord(
-        record.run, frozenset([here]), schedule=doubtful.schedule, claims=own.tobytes()
-    )
+    facts = RunRecord(record.run, frozenset([here]), writers=doubtful.writers)
+    facts = replace(facts, schedule=doubtful.schedule, claims=own.tobytes())
     now = max(doubtful.seen.values(), default=0.0)
     _store(state, joined := merge(record, stamped(record, facts, here, now, urgent=True)))
     if joined.schedule:

@@ -13,9 +13,15 @@ from cubelake.gateway.simulations.comparing import Comparer, Holders
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run
 from cubelake.security.tokens import is_member
 from cubelake.simulations import doubt
+from cubelake.simulations.record import RunName
 
 # The same for any bytes, dates and project, so that it tells an outsider no more than it must.
 NOT_YOURS = "this token may not write under that name or those keys: choose others"
+UNSURE = (
+    "was begun here by a writer with other projects, and a site that cannot be asked may have those"
+    " keys for one of yours. Nothing was saved: name the `project`, or wait for that site. To add"
+    " to open data meanwhile, use a token that is in no project"
+)
 
 
 @dataclass(frozen=True)
@@ -68,38 +74,27 @@ async def find_owners(
     fields: list[UploadedField],
     terms: Terms,
 ) -> Owners:
-    """This site's catalog decides. A simulation that is new here has its owner elsewhere."""
+    """This site's catalog decides, and asks the others about what it cannot know."""
     view = catalog.view
     samples = list({(one.stream, one.variable): one for one in fields}.values())
-    if view.format < 2:
-        heard_of = (summaries.owner_of(name) for name in {one.stream for one in samples})
-        if theirs := {owner.project for owner in heard_of if owner}:
+    defaults = _default_names(view, samples)
+    if view.format < 2:  # Such a site cannot hold a project's steps.
+        if theirs := {owner.project for owner in map(summaries.owner_of, defaults) if owner}:
             _choose(theirs, terms, "this upload")
             await catalog.require_format(2, "saving a project's simulation")
         return Owners()
     known = all(view.owner_by_name(one.stream) and view.streams_of(one.variable) for one in samples)
-    if not (terms.project or view.has_projects) and (known or not comparer.others):
+    is_settled = known and not _to_ask(view, defaults, terms)
+    if not (terms.project or view.has_projects) and (is_settled or not comparer.others):
         return Owners()
-    defaults = _default_names(view, samples)
-    view = view if known else await catalog.sync()
+    if not known:
+        await catalog.sync()
     await _settle_doubts(catalog, comparer, defaults, terms)
-    view, owners = catalog.view, Owners()
-    asked = {d for name, own in defaults.items() for d in own if _must_ask(view, name, d)}
-    holders = await comparer.owners_elsewhere(sorted(asked))
+    holders = await comparer.owners_elsewhere(_to_ask(catalog.view, defaults, terms))
+    chooser = _Chooser(catalog.view, terms, holders)
     for name, own in defaults.items():
-        heard = summaries.owner_of(name)
-        taken = _projects_having(view, name, own, owners, heard, holders, terms)
-        project = _choose(taken, terms, name)
-        # Open data at another site may be an outsider's, so it says nothing of a member's run.
-        is_unknown = not taken or (terms.projects and _is_new_here(view, name, own, owners))
-        if own and holders.silent and is_unknown and not project:
-            project = _stand_in(view, terms)
-        there = (one for default in own for one in holders.found.get(default, ()))
-        shown = any(one.project == project and name in one.published for one in there)
-        shown = shown or heard == Owner(project, True)
-        owners.by_name[name] = view.owner_by_name(name) or Owner(project, shown)
-        owners.by_keys.update(dict.fromkeys(own, project))
-    return owners
+        chooser.decide(name, own, summaries.owner_of(name))
+    return chooser.owners
 
 
 def _default_names(view: View, samples: list[UploadedField]) -> dict[str, list[str]]:
@@ -122,46 +117,88 @@ async def _settle_doubts(
             await comparer.settle(default, named)
 
 
-def _must_ask(view: View, name: str, default: str) -> bool:
-    """A project's next forecast is asked about too: it may have been published where it began."""
+def _to_ask(view: View, defaults: dict[str, list[str]], terms: Terms) -> list[str]:
+    pairs = ((name, one) for name, own in defaults.items() for one in own)
+    return sorted({one for name, one in pairs if _must_ask(view, name, one, terms)})
+
+
+def _must_ask(view: View, name: str, default: str, terms: Terms) -> bool:
     project = view.project_by_keys(default)
-    return project is None or (bool(project) and not view.owner_by_name(name))
+    if project is None:
+        return True
+    if not project:
+        return not _is_meant_open(view, default, terms)
+    # A project's next forecast is asked about: it may have been published where it began.
+    return not view.owner_by_name(name)
 
 
-def _is_new_here(view: View, name: str, defaults: list[str], decided: Owners) -> bool:
-    projects = (decided.by_keys.get(one, view.project_by_keys(one)) for one in defaults)
-    return not view.owner_by_name(name) and all(project is None for project in projects)
+def _is_meant_open(view: View, default: str, terms: Terms) -> bool:
+    """Whether this writer is known to mean open data by these keys. If not, it may mean a project.
 
-
-def _projects_having(
-    view: View,
-    name: str,
-    defaults: list[str],
-    decided: Owners,
-    heard: Owner | None,
-    holders: Holders,
-    terms: Terms,
-) -> set[str]:
-    """Returns the projects that already have this name or these keys. "" is open data."""
-    named = view.owner_by_name(name)
-    here = {one: decided.by_keys.get(one, view.project_by_keys(one)) for one in defaults}
-    projects = {one for one in (named and named.project, *here.values()) if one is not None}
-    if heard and not projects and not doubt.is_stand_in(heard.project):
-        projects.add(heard.project)
-    for default in (default for default, project in here.items() if project is None):
-        theirs = {one.project for one in holders.found.get(default, ())}
-        theirs = theirs or (set(view.recorded_owners(default)) if holders.silent else theirs)
-        projects |= (theirs & {terms.project}) or (theirs - {""}) or theirs
-    return projects
-
-
-def _stand_in(view: View, terms: Terms) -> str:
-    """Returns the project for a simulation that a silent site may have begun.
-
-    Only a member could have begun a project's. An admin is one of all, if the lake has any.
+    It is known to if it has no project, or if a writer with the same projects saved them openly.
     """
-    in_doubt = view.projects_known if terms.projects is None else terms.projects
-    return doubt.stand_in(terms.projects) if in_doubt and view.format >= 3 else ""
+    if terms.projects == () or view.format < 3:
+        return True
+    if any(one and is_member(terms.projects, one) for one in view.recorded_owners(default)):
+        return False
+    return doubt.standing(terms.projects) in view.record(RunName(default)).writers
+
+
+class _Chooser:
+    """Gives each stream of an upload its owner, from what this site knows and others have said."""
+
+    def __init__(self, view: View, terms: Terms, holders: Holders) -> None:
+        self._view, self._terms, self._holders = view, terms, holders
+        self.owners = Owners()
+
+    def decide(self, name: str, defaults: list[str], heard: Owner | None) -> None:
+        """`heard` is the owner of that name in another site's summary."""
+        named = self._view.owner_by_name(name)
+        here = {
+            one for one in (named and named.project, *map(self._here, defaults)) if one is not None
+        }
+        taken = here.union(*map(self._elsewhere, defaults))
+        if heard and not here and not doubt.is_stand_in(heard.project):
+            taken.add(heard.project)
+        project = _choose(taken, self._terms, name)
+        if defaults and self._may_mean_another(project, name, defaults, is_here=bool(here)):
+            if here:
+                raise Unavailable(f"{name!r} {UNSURE}")
+            project = doubt.stand_in(self._terms.projects)
+        there = (one for default in defaults for one in self._holders.found.get(default, ()))
+        shown = any(one.project == project and name in one.published for one in there)
+        self.owners.by_name[name] = named or Owner(project, shown or heard == Owner(project, True))
+        self.owners.by_keys.update(dict.fromkeys(defaults, project))
+
+    def _here(self, default: str) -> str | None:
+        return self.owners.by_keys.get(default, self._view.project_by_keys(default))
+
+    def _elsewhere(self, default: str) -> set[str]:
+        """Returns the projects that have these keys at other sites, as far as they bear on it."""
+        here, terms = self._here(default), self._terms
+        theirs = {one.project for one in self._holders.found.get(default, ())}
+        if here is not None:  # Open data here is no part of the run that the writer's project has.
+            return set() if here else {one for one in theirs if is_member(terms.projects, one)}
+        if not theirs and self._holders.silent:
+            theirs = set(self._view.recorded_owners(default))
+        return (theirs & {terms.project}) or (theirs - {""}) or theirs
+
+    def _may_mean_another(
+        self, project: str, name: str, defaults: list[str], *, is_here: bool
+    ) -> bool:
+        """Whether a silent site may have these keys for one of the writer's other projects."""
+        view, projects = self._view, self._terms.projects
+        if doubt.is_stand_in(project):
+            return project != doubt.standing(projects)
+        if project or not self._holders.silent:
+            return False
+        stream = view.stream(name)
+        keys = [*defaults, *(stream.default_names if stream else ())]
+        if any(_is_meant_open(view, one, self._terms) for one in keys):
+            return False
+        if is_here and not any(view.record(RunName(one)).writers for one in keys):
+            return False  # It was saved before records were kept.
+        return projects is not None or bool(view.projects_known)
 
 
 def _choose(projects: set[str], terms: Terms, name: str) -> str:

@@ -4,7 +4,6 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 import numpy as np
-from msgspec.structs import replace
 
 from cubelake.catalog.records import AddFacts
 from cubelake.catalog.state.veils import ranges_of
@@ -14,7 +13,7 @@ from cubelake.gateway.simulations.calls import Place, Run
 from cubelake.gateway.simulations.comparing import Elsewhere, Key
 from cubelake.gateway.writing.committing.claiming import RunUpload
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, key_of
-from cubelake.simulations import attempts
+from cubelake.simulations import attempts, doubt
 from cubelake.simulations.record import FieldSelection, RunRecord, Withdrawal
 
 WAY_ON = (
@@ -86,10 +85,15 @@ class Replacer:
             reaches_others |= bool(attempts.is_open_ended(claims).any())
         found.attempt = max(found.attempt, (attempt or upload.current()).number)
         orders = self._corrections(upload.fields) if terms.replace else ()
-        facts = RunRecord(upload.run.of_record, frozenset([self._site]), claims=claims.tobytes())
-        if orders:
-            facts = replace(facts, withdrawals={self._site: orders})
-        if len(claims) or orders or self._site not in self._view.record(facts.run).sites:
+        facts = RunRecord(
+            upload.run.of_record,
+            frozenset([self._site]),
+            claims=claims.tobytes(),
+            withdrawals={self._site: orders} if orders else {},
+            writers=frozenset([doubt.standing(terms.projects)]),
+        )
+        known = self._view.record(facts.run)
+        if len(claims) or orders or facts.sites - known.sites or facts.writers - known.writers:
             urgent = reaches_others and bool(len(claims))
             urgent = urgent or any(order.site != self._site for order in orders)
             found.facts.append(AddFacts(facts, self._site, self._now, urgent))
