@@ -48,6 +48,23 @@ At first any record of its keys settled it. An outsider who used the same keys w
 The price of the stricter rule is that a member's open run which moves during an outage stays private at its new site until the outage ends.
 An admin is a member of every project, which would put every new run of a plain lake in doubt during an outage. So an admin's run is in doubt only at a site that knows of some project.
 
+That still let a member's upload join an open run that an outsider had begun at the member's own site.
+
+| Option | Why not, or why |
+| --- | --- |
+| Refuse every such upload while a site is silent | Every open run of a member or an admin would stop in any outage |
+| Record once that no project has the keys | A project can still take them behind a cut that begins before the record has spread |
+| **Record which kinds of writer have saved the run** | Chosen. A kind is a token's set of projects. One that has written the run openly goes on alone, and any other must hear from every site first |
+
+An open run that moves during an outage now stays open too, if its record got there first. A run from before format 3 has no writers recorded, and takes its first on trust.
+
+## Reinstating at several sites
+
+Each site used to bring back its own last version of a key, so a step that had been withdrawn at one site, saved at another and withdrawn again came back twice.
+Refusing such a call would be shorter, but withdrawing, rerunning elsewhere and undoing the second withdrawal is an ordinary day's work.
+Going by time alone would leave out a mirrored copy. So each site asks the others for their versions of its keys, and keeps those with the bytes of the one
+that is readable or was withdrawn last. Digests are read only for keys that two sites have.
+
 ## Subscribers
 
 The merge of [following](following.md) stays, with less to guess. While a site is silent, only the step that directly follows the last one in the same attempt is told.

@@ -25,6 +25,7 @@ from cubelake.gateway.reading.site_reads import SiteReads
 from cubelake.gateway.simulations.amending import Amender
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.simulations.reconciling import Reconciler
+from cubelake.gateway.simulations.reinstating import VersionChooser
 from cubelake.gateway.simulations.schedules import Declarer
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.storage import open_storage
@@ -88,7 +89,8 @@ class Gateway:
         asker = Asker(routes, settings)
         self.spreader = spreader = Spreader(catalog, nodes, gateways, asker)
         comparer = Comparer(catalog, gateways, asker, spreader, reader)
-        self.amender = Amender(catalog, nodes, routes, spreader, settings)
+        versions = VersionChooser(catalog, asker, reader, nodes.site)
+        self.amender = Amender(catalog, nodes, routes, spreader, versions, settings)
         self.declarer = Declarer(catalog, nodes, routes, spreader)
         volumes = Volumes(catalog, nodes, gateways, settings)
         restorer = Restorer(catalog, nodes, locator, volumes)
@@ -124,7 +126,7 @@ class Gateway:
             SealNow: self._seal_now,
         }
         answering = siblings, reads, self._logs, comparer, spreader, self.amender, self.access
-        for part in *answering, self.declarer, Summarizer(catalog):
+        for part in *answering, versions, self.declarer, Summarizer(catalog):
             routes.handlers |= part.handlers
 
     def start(self) -> None:

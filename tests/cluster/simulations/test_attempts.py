@@ -154,6 +154,23 @@ def test_a_withdrawal_at_one_site_can_be_undone(lake, shared_cluster, run_cli):
     ]
 
 
+@pytest.mark.parametrize(
+    ("expver", "sites"), [("a012", ["orca", "lynx"]), ("a013", ["lynx", "orca"])]
+)
+def test_reinstating_brings_back_one_version_of_each_key(lake, expver, sites):
+    (old, new), (first, second) = versions(expver), sites
+    name = lake.ingest(old.steps(range(4)), first).steps[0].stream
+    lake.withdraw(name, "wrong forcing")
+    lake.ingest(new.steps([1, 2]) + old.steps([3]), second)
+    lake.withdraw(new.request([2, 3]), "a slip")
+    assert lake.reinstate(old.request([1]), site=first).steps == 0
+    shown = {one.site: one.steps for one in lake.reinstate(name).shown}
+    assert shown == {first: 2, second: 2}
+    old.check_readable(lake, [0, 3])
+    new.check_readable(lake, [1, 2])
+    assert lake.reinstate(name).steps == 0
+
+
 def test_a_withdrawal_that_is_held_up_spares_the_step_that_was_saved_since(lake):
     wrong, right = versions("a011")
     lake.ingest(wrong.steps(range(2)))

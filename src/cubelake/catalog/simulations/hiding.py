@@ -63,7 +63,7 @@ def hide(
     hidden: defaultdict[str, numbering.Steps] = defaultdict(list)
     for stream, own in _by_stream(state, selections):
         rivalled = _rivalled(state, stream) if kind == "withdrawn" else ()
-        blank = Hiding((), None, state.index, kind, reason, rivalled)
+        blank = Hiding((), None, state.index, kind, reason, rivalled, at)
         final = _for_good(stream, own, blank) if state.tables.format >= 3 else ()
         hidings = _hidings(stream, own, blank)
         if final or hidings:

@@ -46,6 +46,7 @@ class Hiding(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkn
     kind: Literal["withdrawn", "superseded", "reinstated"]
     reason: str
     rivalled: Ranges = ()  # steps of the stream for which another site had other bytes then
+    at: float = 0.0  # the stamp of the order that made it, which other sites can compare
 
     def has_step(self, sequence: int) -> bool:
         at = bisect.bisect_right(self.steps, (sequence, math.inf))

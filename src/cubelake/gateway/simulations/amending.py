@@ -29,6 +29,7 @@ from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.simulations import selecting
 from cubelake.gateway.simulations.calls import Amend, Purpose, StepCounts, StepQuery
+from cubelake.gateway.simulations.reinstating import VersionChooser
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.membership.nodes import Nodes
 from cubelake.protocol.api import Extended, Published, Reinstated, Withdrawal, Withdrawn
@@ -54,10 +55,16 @@ class Target:
 
 class Amender:
     def __init__(
-        self, catalog: Replica, nodes: Nodes, routes: Routes, spreader: Spreader, settings: Settings
+        self,
+        catalog: Replica,
+        nodes: Nodes,
+        routes: Routes,
+        spreader: Spreader,
+        versions: VersionChooser,
+        settings: Settings,
     ) -> None:
         self._catalog, self._nodes, self._routes = catalog, nodes, routes
-        self._spreader, self._settings = spreader, settings
+        self._spreader, self._versions, self._settings = spreader, versions, settings
         self.handlers: Handlers = {Amend: self._amend}
 
     async def extend(self, target: Target, expires: float) -> Extended:
@@ -178,7 +185,9 @@ class Amender:
         allowed = (steps.request and steps.request.sites) or self._routes.sites
         names = [*map(self._routes.check_site, [target.site] if target.site else allowed)]
         names = [name for name in names if marks is None or name in marks]
-        found, silent = await self._ask(names, Amend(steps, purpose=purpose, marks=marks or {}))
+        call = Amend(steps, purpose=purpose, marks=marks or {})
+        call.sites = names if purpose == "reinstate" else []
+        found, silent = await self._ask(names, call)
         if any(one.foreign for one in found.values()):
             raise Forbidden("only the writers of its project may change a simulation")
         return {name: one for name, one in found.items() if one.sources}, silent
@@ -209,7 +218,11 @@ class Amender:
         mark = Mark.parse(call.marks[self._nodes.site]) if call.marks else view.mark()
         if not view.has_passed(mark):
             raise Conflict(f"{self._nodes.site} has no such snapshot")
-        return selecting.describe(view, chosen, call.purpose, mark, self._nodes.site)
+        chosen = selecting.saved_by(chosen, mark)
+        fields = selecting.fields_for(view, chosen, call.purpose, mark)
+        if call.purpose == "reinstate":
+            fields = await self._versions.unrivalled(fields, call.sites)
+        return selecting.describe(view, chosen, fields, call.purpose, mark, self._nodes.site)
 
 
 def _sources(found: Found) -> list[str]:

@@ -156,6 +156,7 @@ class Amend(Call[StepCounts]):
     publish: bool = False
     purpose: Purpose | None = None
     marks: dict[str, str] = {}  # by site. What was saved or withdrawn since then is left out.
+    sites: list[str] = []  # that a reinstatement is put to
 
     def needs_format(self) -> int:
         return 3 if self.purpose else 1

@@ -238,7 +238,7 @@ class Comparer:
     async def _compare(self, call: Compare, body: memoryview) -> Compared:
         with self._catalog.pinned():
             view, run = await self._current(), call.span.run
-            if not _has(view, run):
+            if not has_run(view, run):
                 return Compared({}, [None] * len(call.variables))
             numbers = [view.numbers.get(variable.identity) for variable in call.variables]
             latest = view.last_of_series(call.variables, call.span.first, end_of(run.base))
@@ -269,7 +269,7 @@ class Comparer:
         return call.generation, []
 
 
-def _has(view: View, run: Run) -> bool:
+def has_run(view: View, run: Run) -> bool:
     """Whether the site's fields under these keys are of that simulation, or will turn out to be."""
     here = view.project_by_keys(run.name)
     return here is not None and (
@@ -281,7 +281,7 @@ def _has(view: View, run: Run) -> bool:
 
 def _held(view: View, span: Span) -> Held:
     run, first, last = span
-    if not _has(view, run):
+    if not has_run(view, run):
         return Held(False, False, None)
     streams = view.streams_by_default_name(run.name)
     near = streams.reaching(first, last, HIDDEN)

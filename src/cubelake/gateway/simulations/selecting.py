@@ -97,14 +97,32 @@ def is_whole(view: View, chosen: list[Chosen]) -> bool:
     return all(len(covered[s.name]) == len(s.roster.variables) or not s.expiries for s in streams)
 
 
+def saved_by(chosen: list[Chosen], mark: Mark) -> list[Chosen]:
+    """Returns the steps that had been saved by the mark, the latest first."""
+    then = (c._replace(steps=c.steps[c.steps <= c.stream.last_at(mark.entry)]) for c in chosen)
+    left = (one for one in then if len(one.steps))
+    return sorted(left, key=lambda one: -one.stream.entry_of(int(one.steps[-1])))
+
+
+def fields_for(
+    view: View, chosen: list[Chosen], purpose: Purpose, mark: Mark
+) -> list[FieldSelection]:
+    """Returns the fields that an order names. Of several with one key, the first is reinstated."""
+    fields = [FieldSelection(c.stream.name, ranges_of(c.steps), c.variables) for c in chosen]
+    if purpose == "reinstate":
+        return [own for one in fields for own in view.reinstatable(one, mark.entry)]
+    return view.readable_among(fields) if purpose == "withdraw" else fields
+
+
 def describe(
-    view: View, chosen: list[Chosen], purpose: Purpose, mark: Mark, site: str
+    view: View,
+    chosen: list[Chosen],
+    fields: list[FieldSelection],
+    purpose: Purpose,
+    mark: Mark,
+    site: str,
 ) -> StepCounts:
-    """Tells what an order would change, of the steps that had been saved by the mark."""
-    then = (
-        one._replace(steps=one.steps[one.steps <= one.stream.last_at(mark.entry)]) for one in chosen
-    )
-    chosen = [one for one in then if len(one.steps)]
+    """Tells what an order that names these fields would change."""
     found = count(view, chosen)
     found.mark, found.meant = str(mark), found.live + found.withdrawn
     if purpose == "publish":
@@ -115,25 +133,15 @@ def describe(
             (RunName(n, own.project), s) for n, s, own in owners if own and own.project
         ]
         return found
-    # A key that was withdrawn more than once is reinstated with its latest bytes.
-    chosen.sort(key=lambda one: -one.stream.entry_of(int(one.steps[-1])))
-    fields = [
-        FieldSelection(one.stream.name, ranges_of(one.steps), one.variables) for one in chosen
-    ]
-    if purpose == "reinstate":
-        fields = changed = [own for one in fields for own in view.reinstatable(one, mark.entry)]
-    elif purpose == "free":
-        changed = view.readable_among(fields)
-        found.meant = _count_moments(
-            (c.stream, c.steps[c.stream.are_live(c.steps)]) for c in chosen
-        )
-    else:
-        fields = changed = view.readable_among(fields)
+    if purpose == "free":
+        unexpired = ((one.stream, one.steps[one.stream.are_live(one.steps)]) for one in chosen)
+        found.meant = _count_moments(unexpired)
     by_record = defaultdict(list)
     for selection in fields:
         by_record[record_for(view, view.stream_of(selection))].append(selection)
     found.fields = [(run, tuple(own)) for run, own in by_record.items()]
     found.lasts = tuple((source, view.last_change(source)) for source in found.sources)
+    changed = view.readable_among(fields) if purpose == "free" else fields
     found.changes = summarize(view, site, changed)
     return found
 

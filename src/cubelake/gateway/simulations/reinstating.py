@@ -1,0 +1,152 @@
+"""Which version of a key a reinstatement brings back, where several sites have had that key.
+
+A version that can still be read stays the only one. Otherwise the one that was withdrawn last comes
+back, at every site that has those bytes. Each site applies this rule to its own fields.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import OPEN
+from cubelake.catalog.state.spans import SUPERSEDED
+from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.veils import KINDS, SHOWN, ranges_of, sequences_in
+from cubelake.catalog.view import View
+from cubelake.errors import Unavailable
+from cubelake.flow.tasks import answers_from
+from cubelake.gateway.other_sites.asking import Asker
+from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.simulations.calls import Place, Run
+from cubelake.gateway.simulations.comparing import has_run
+from cubelake.grib.naming.streams import simulation_name
+from cubelake.model.arrays import without
+from cubelake.model.field import Variable
+from cubelake.model.moments import Moment, Moments
+from cubelake.simulations.record import FieldSelection
+from cubelake.transport import Call
+from cubelake.transport.server import Handlers
+
+READABLE = math.inf
+
+
+class Keys(NamedTuple):
+    project: str
+    variables: list[Variable]
+    moments: bytes
+
+
+class Version(NamedTuple):
+    key: tuple[int, int, Moment]  # which of the call's Keys, which of its variables, and when
+    withdrawn_at: float  # or READABLE
+    site: str
+    digest: bytes  # empty if no node could give it
+    place: Place
+
+
+class FindVersions(Call[list[Version]]):
+    """Asks for the site's readable and withdrawn fields with these keys."""
+
+    keys: list[Keys]
+
+    def needs_format(self) -> int:
+        return 3
+
+
+class VersionChooser:
+    def __init__(self, catalog: Replica, asker: Asker, reader: FieldReader, site: str) -> None:
+        self._catalog, self._asker, self._reader, self._here = catalog, asker, reader, site
+        self.handlers: Handlers = {FindVersions: self._find_versions}
+
+    async def unrivalled(
+        self, fields: list[FieldSelection], sites: list[str]
+    ) -> list[FieldSelection]:
+        """Returns those of this site's withdrawn fields that may come back.
+
+        `sites` are reinstating too, and must answer. Of other sites, only what is readable counts.
+        """
+        view = self._catalog.view
+        call = FindVersions([_keys_of(view, one) for one in fields])
+        work = sum(len(sequences_in(one.steps)) * len(one.variables or ()) for one in fields) / 1e4
+        asked = self._asker.others if fields else []
+        answers = await answers_from(asked, lambda site: self._asker.ask(site, call, work))
+        if silent := [site for site in asked if site in sites and site not in answers]:
+            raise Unavailable(f"{self._here} cannot compare its fields with {', '.join(silent)}")
+        theirs = [
+            one
+            for site, versions in answers.items()
+            for one in versions
+            if site in sites or one.withdrawn_at == READABLE
+        ]
+        if not theirs:
+            return fields
+        own = await self._asker.ask(self._here, call, work)
+        winners = {one.key: one for one in sorted(own + theirs)}
+        losers = [one.place for one in own if _gives_way(one, winners[one.key])]
+        return list(_without(fields, losers))
+
+    async def _find_versions(self, call: FindVersions, body: memoryview) -> list[Version]:
+        versions = []
+        with self._catalog.pinned():
+            view = await self._catalog.current()
+            await self._catalog.require_format(3, "reinstating")
+            for which, keys in enumerate(call.keys):
+                for at, number, stream in _streams_with(view, keys):
+                    found = await self._versions_in(stream, number, Moments.unpack(keys.moments))
+                    versions += [Version((which, at, moment), *rest) for moment, *rest in found]
+        return versions
+
+    async def _versions_in(self, stream: Stream, variable: int, moments: Moments) -> list[tuple]:
+        steps = stream.steps_between(*_ends(moments))
+        steps = steps[np.isin(stream.moments(steps).sortable(), moments.sortable())]
+        steps = stream.without_withdrawals().readable(variable, steps)
+        times = [
+            READABLE if code % KINDS == SHOWN else stream.hidings[code // KINDS - 1].at
+            for code in stream.veil_codes(variable, steps).tolist()
+        ]
+        addresses = (stream.address(variable, step) for step in steps.tolist())
+        digests = await self._reader.digests(list(filter(None, addresses)))
+        return [
+            (stream.moment(step), at, self._here, digest or b"", Place(stream.name, step, variable))
+            for step, at, digest in zip(steps.tolist(), times, digests, strict=True)
+        ]
+
+
+def _keys_of(view: View, fields: FieldSelection) -> Keys:
+    project = (view.owner_by_name(fields.stream) or OPEN).project
+    moments = view.stream_of(fields).moments(sequences_in(fields.steps))
+    return Keys(project, [*map(view.variable, sorted(fields.variables or ()))], moments.pack())
+
+
+def _ends(moments: Moments) -> tuple[Moment, Moment]:
+    return moments[:1].pairs()[0], moments[-1:].pairs()[0]
+
+
+def _streams_with(view: View, keys: Keys) -> Iterator[tuple[int, int, Stream]]:
+    """Yields each variable's place among the keys, its number here, and a stream that has it."""
+    ends = _ends(Moments.unpack(keys.moments))
+    for at, variable in enumerate(keys.variables):
+        number = view.numbers.get(variable.identity)
+        if number is not None and has_run(view, Run(simulation_name(variable), None, keys.project)):
+            for stream in view.streams_of(number).reaching(*ends, SUPERSEDED):
+                yield at, number, stream
+
+
+def _gives_way(version: Version, winner: Version) -> bool:
+    return version != winner and not (version.digest and version.digest == winner.digest)
+
+
+def _without(fields: list[FieldSelection], places: list[Place]) -> Iterator[FieldSelection]:
+    left_out = defaultdict(list)
+    for stream, sequence, variable in places:
+        left_out[stream, variable].append(sequence)
+    for one in fields:
+        steps, alike = sequences_in(one.steps), defaultdict(list)
+        for variable in one.variables or ():
+            kept = without(steps, np.array(sorted(left_out[one.stream, variable]), np.int64))
+            alike[ranges_of(kept)].append(variable)
+        yield from (FieldSelection(one.stream, s, frozenset(own)) for s, own in alike.items() if s)
