@@ -70,7 +70,9 @@ class Site:
             request=parse_request({"expver": NAME, "date": [*map(date, days)]} | keys)
         )
         chosen = selecting.select(self.view, query, hidden=purpose == "reinstate")
-        found = selecting.describe(self.view, chosen, purpose, self.view.mark(), self.name)
+        chosen = selecting.saved_by(chosen, mark := self.view.mark())
+        fields = selecting.fields_for(self.view, chosen, purpose, mark)
+        found = selecting.describe(self.view, chosen, fields, purpose, mark, self.name)
         kind = "withdrawn" if purpose == "withdraw" else "reinstated"
         orders = [Withdrawal(kind, self.name, found.mark, own, "wrong") for _, own in found.fields]
         facts = RunRecord(RUN, withdrawals={self.name: tuple(orders)})
