@@ -12,6 +12,7 @@ from cubelake.model.moments import EPOCH, Moments
 from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.protocol.api import Sighting
 from cubelake.query import Request, Schedule, VariableIndex, judge, parse_request
+from cubelake.query.completeness import runs
 from cubelake.query.joins import joined
 from cubelake.query.parse.schedules import declarations_for, read_schedule
 
@@ -62,7 +63,7 @@ class Site:
             cadence = cadence.declaring(declarations_for(read_schedule(schedule), variable, 1))
         self.held.append((variable, as_moments(live), as_moments(expired), cadence.pack()))
 
-    def site_result(self, request):
+    def site_result(self, request, listing=False):
         site_result = SiteResult(self.name, alternatives=self.index.alternatives(request))
         low, high = request.base_bounds()
         for number in self.index.match(request):
@@ -78,6 +79,10 @@ class Site:
                 SeriesRows(variable, f"s{number}", at, at + 1, at // 3, 0, -1 - (at + 2), *origin)
             )
             site_result.cadences.append(cadence)
+        if whole_runs := runs.whole_runs(request, listing=listing):
+            peers = [self.held[number] for number in self.index.match(whole_runs)]
+            ends = [(v, *live[np.array([0, -1])].pairs()) for v, live, *_ in peers if len(live)]
+            site_result.contexts = runs.told(request, ends)
         return site_result
 
     def sightings(self):
@@ -107,7 +112,7 @@ class Lake:
         packed = msgspec.msgpack.encode(parse_request(raw))
         request = msgspec.msgpack.decode(packed, type=Request)
         site_results = {
-            n: site.site_result(request) for n, site in self.sites.items() if n not in down
+            n: site.site_result(request, listing) for n, site in self.sites.items() if n not in down
         }
         silent = {name: self.sites[name].sightings() if heard else [] for name in down}
         verdict = judge(request, list(site_results.values()), silent, listing=listing, whole=whole)

@@ -111,7 +111,7 @@ def scheduled(keys):
     hours = hours if 24 % hours and hours % 24 else gcd(hours, 24)
     return {
         (*who, day, hour, step)
-        for day, hour in product(range(first[0], 12, days), range(24))
+        for day, hour in product(range(first[0] % days, 12, days), range(24))
         if (24 * (day - first[0]) + hour - first[1]) % hours == 0
         for step in {key[4] for key in keys}
     }
@@ -154,7 +154,8 @@ def test_missing_keys_are_exactly_those_asked_and_not_delivered(seed):
             due |= {who + when for when in product(*axes)}
             readable = {key for site in up for key in live[site] if key[:2] == who}
             if readable and "all" in asked.values():
-                inside = {key for key in scheduled(own) if min(readable) < key < max(readable)}
+                run = {key[2:] for site in up for key in live[site] if key[0] == who[0]}
+                inside = {key for key in scheduled(own) if min(run) <= key[2:] <= max(run)}
                 holes |= {key for key in inside - delivered if matches(asked, key)}
         unmet = due - set(map(cell, delivered | holes))
         expected = {(key, "expired") for key in gone if cell(key) in unmet or key in holes}

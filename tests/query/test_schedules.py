@@ -73,6 +73,78 @@ def test_under_all_only_what_lies_between_the_live_ends_is_missing(options):
     assert counts(apart, raw, **options) == [("absent", 2)]
 
 
+def beside(own, others, held=None, other=None, site="kestrel"):
+    """A lake in which the parameter 167 has the times `own`, and the rest of its run `others`."""
+    held = held or variable()
+    return (
+        Lake()
+        .add(held, own)
+        .add(other or replace(held, key=held.key | {"param": "151"}), others, site=site)
+    )
+
+
+@pytest.mark.parametrize("site", ["kestrel", "orca"])
+@pytest.mark.parametrize("kept", [slice(2, None), slice(None, -2), slice(1, -1)])
+@pytest.mark.parametrize(
+    ("held", "times"),
+    [
+        (variable(), SIX_HOURLY),
+        (variable("year month"), monthly(2000, 2)),
+        (variable(timespan="24h"), JANUARY),
+        (variable(RUNS), forecast("2000-01-01", range(6, 241, 6))),
+        (variable(RUNS, timespan="6h"), forecast("2000-01-01", range(6, 24 * 400, 6))),
+        (variable(RUNS), runs(range(1, 9), [(0, [6, 12])])),
+    ],
+)
+def test_a_variable_is_due_as_far_as_its_run_is_live(held, times, kept, site):
+    everything = "param=167, " + ", ".join(f"{axis}=all" for axis in held.axes)
+    lake = beside(times[kept], times, held, site=site)
+    for raw, options in (everything, {}), ("param=167", {"listing": True, "whole": True}):
+        assert sum(count for _, count in counts(lake, raw, **options)) == 2
+        assert counts(beside(times, times[kept], held, site=site), raw, **options) == []
+    text = shlex.split(lake.ask(everything)[1].hints[-1].splitlines()[-1])[-1]
+    assert counts(lake.declare(text), everything) == []
+
+
+def test_an_open_end_of_valid_is_the_end_of_the_run():
+    lake = beside(JANUARY[:20], JANUARY)
+    assert counts(lake, "param=167, valid=2000-01-10/to/..") == [("absent", 11)]
+    assert counts(lake, "param=167, valid=../to/2000-01-10") == []
+
+
+def test_a_variable_that_has_stopped_is_declared_so_once():
+    raw = "param=167, date=all"
+    hint = beside(JANUARY[5:20], JANUARY).ask(raw)[1].hints[-1]
+    text = "date=20000101/to/20000105/20000121/to/99991231, irregular"
+    assert hint.endswith(f"param=167 '{text}'")
+    assert counts(beside(JANUARY[5:20], SIX_HOURLY).declare(text), raw) == []
+
+
+WEEK = forecast("2000-01-01", range(0, 169, 6))
+HOURLY = every("2000-01-01T01", 24 * 10, hours=1)
+DAILY_PEAK, RAIN = variable(timespan="24h"), variable(RUNS, timespan="fs")
+
+
+@pytest.mark.parametrize(
+    ("lake", "lacking"),
+    [
+        (beside(JANUARY[1:10], HOURLY, DAILY_PEAK, variable(param=151)), 0),
+        (beside(JANUARY[2:9], HOURLY, DAILY_PEAK, variable(param=151)), 2),
+        (beside(HOURLY, JANUARY[:10], other=variable(param=151, timespan="24h")), 0),
+        (beside(JANUARY[:1], JANUARY), 0),  # as orography is
+        (beside(JANUARY, every("1940-01-01", 1)), 0),
+        (beside(JANUARY[:9], JANUARY, other=variable(param=151, expver=2)), 0),
+        (beside(WEEK[1:], WEEK, variable(RUNS)), 0),
+        (beside(WEEK[1:], WEEK, RAIN, variable(RUNS, param=151)), 0),
+        (beside(WEEK[1:-3], WEEK, RAIN, variable(RUNS, param=151)), 3),
+        (beside(WEEK[1:9], WEEK, variable(RUNS, timespan="6h"), variable(RUNS, param=151)), 0),
+    ],
+)
+def test_only_what_the_rest_of_the_run_proves_is_due(lake, lacking):
+    found = counts(lake, "param=167, date=all, time=all, step=all")
+    assert sum(count for _, count in found) == lacking
+
+
 def test_a_hole_counts_though_the_live_steps_around_it_were_not_asked_for():
     lake = Lake().add(variable(), SIX_HOURLY[:4] + SIX_HOURLY[5:11])
     assert missing(lake, "date=20000102, time=all", "time") == [("0000",)]
@@ -195,12 +267,12 @@ def test_a_time_that_is_listed_is_due_whatever_the_schedule():
         lake.ask("date=20000101/to/20000202")
 
 
-@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("seed", range(40))
 def test_later_output_never_spoils_an_answer(seed):
     random, times, start, asked = Random(seed), [], seconds("2000-01-01"), []
     for _ in range(4):
         stride = 3600 * random.choice([1, 3, 6, 12, 24, 48])
-        times += [(start + n * stride, 0) for n in range(random.choice([6, 20, 100]))]
+        times += [(start + n * stride, 0) for n in range(random.choice([6, 20, 100, 400]))]
         start = times[-1][0] + random.choice([stride, stride, 86400, 3 * stride])
         lake = Lake().add(variable(), times, in_turn=True)
         assert [raw for raw in asked if missing(lake, raw)] == []

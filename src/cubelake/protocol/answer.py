@@ -92,7 +92,8 @@ class SiteResult(msgspec.Struct, tag="share"):
     series: list[SeriesRows] = []
     timelines: list[bytes] = []  # Moments.pack()
     cadences: list[bytes] = []  # Schedule.pack()
-    contexts: list[tuple[bytes, bytes]] = []  # Sites of format 2 need theirs relayed.
+    # How far its runs are live: see query/completeness/runs.py. Format 2 relays no newer field.
+    contexts: list[tuple[bytes, bytes]] = []
     holes: list[Sighting] = []  # members or levels that are not stored, though siblings are
     rows: dict[str, int] = {}  # of each grid's matrix, by gridspec
     cells: dict[str, Cells] = {}  # by gridspec; empty unless values follow

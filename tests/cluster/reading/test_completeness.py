@@ -109,6 +109,24 @@ def test_a_hole_is_missing_under_all_through_every_interface(shared_cluster, lak
     assert "irregular (declared)" in run_cli("ls", shared_cluster, "expver=hole").stdout
 
 
+def test_a_variable_that_lacks_an_end_of_its_run_has_no_whole_mean(lake, run_cli):
+    run, request = Simulation("ends"), {"expver": "ends", "param": "msl", "date": "all"}
+    lake.ingest(run.steps(range(2), ["2t"]), "orca")
+    lake.ingest(run.steps(range(2, 6), ["2t", "msl"]), "orca")
+    early = lake.extract(request, True, feature=POINT).snapshot
+    lake.ingest(run.steps([6], ["2t"]), "lynx")  # That site has nothing that is asked for.
+    assert missing(lake, request, "date") == [("19900101/19900102/19900107",)]
+    assert missing(lake, request, "date", as_of=early) == [("19900101/19900102",)]
+    with pytest.raises(cubelake.Incomplete, match="19900107"):
+        lake.open_dataset({"expver": "ends", "param": "msl"}, feature=POINT)
+    with pytest.raises(cubelake.Incomplete) as refusal:
+        lake.extract(request, feature=POINT, reduce="overall-mean")
+    [command] = [line for line in str(refusal.value).splitlines() if "cubelake declare" in line]
+    run_cli(*shlex.split(command)[1:])
+    lake.ingest(run.steps([7], ["2t"]), "lynx")
+    assert len(lake.extract(request, feature=POINT)) == 4
+
+
 def test_a_declaration_holds_for_later_variables_and_sites(lake):
     run = Simulation("latr")
     lake.ingest(run.steps([0], ["2t"]), "orca")

@@ -91,7 +91,7 @@ class SiteReads:
             view = await self._view((call.request.as_of or {}).get(self._site_name))
             view = view.narrowed(call.projects, view.as_of)
             mark, stamp = view.mark(), view.last_stamp
-            plan = await self._plans.plan(view, call.request)
+            plan = await self._plans.plan(view, call.request, listing=call.want == "keys")
             history = history_of(view, mark, call.request, plan.site_result, plan.past)
             history.stamp = stamp
             if call.want != "keys":

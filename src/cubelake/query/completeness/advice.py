@@ -20,7 +20,7 @@ from cubelake.query.parse.schedules import LONGEST_TEXT, declarations_for, read_
 from cubelake.query.parse.spelling import LAST_DAY
 from cubelake.query.schedules.rules import IRREGULAR, axis_of
 from cubelake.query.schedules.schedule import Schedule
-from cubelake.query.selection import Axis
+from cubelake.query.selection import Axis, joined_spans
 
 MOST_COMMANDS, MOST_STRETCHES = 4, 20_000
 _PLAIN = re.compile(r"[\w./+-]+")
@@ -74,8 +74,15 @@ def _schedules(series: Timetable, holes: Moments) -> Iterator[str]:
         )
         if len(shared := leads[counts == counts.max()]):
             yield f"{_dates([(days[0], days[-1])])}, step={axis_of(shared).text('step')}"
-    pauses = np.split(days, np.flatnonzero(np.diff(days) > 31) + 1)
-    yield f"{_dates([(own[0], own[-1]) for own in pauses])}, {IRREGULAR}"
+    assert series.own_ends
+    first, last = (base // DAY for base, _ in series.own_ends)
+    inner = days[(first <= days) & (days <= last)]
+    pauses = np.split(inner, np.flatnonzero(np.diff(inner) > 31) + 1) if len(inner) else []
+    # A variable that began late, or that has stopped for good.
+    outer = [(days[0], first - 1)] * bool(days[0] < first)
+    outer += [(last + 1, LAST_DAY)] * bool(last < days[-1])
+    spans = joined_spans([*outer, *((own[0], own[-1]) for own in pauses)])
+    yield f"{_dates(list(spans))}, {IRREGULAR}"
     yield f"{_dates([(days[0], days[-1])])}, {IRREGULAR}"
 
 

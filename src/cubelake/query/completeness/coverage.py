@@ -3,7 +3,7 @@
 A time axis is closed if the request lists its values or gives ranges, and open under `all`. Two
 kinds of field are due. Those that the closed axes name are due wherever they lie, and any value
 of an open axis will do for them. Those of the schedule are due between the first and the last
-live step.
+live step of the series' run.
 """
 
 from collections.abc import Iterable, Sequence
@@ -34,7 +34,7 @@ class Coverage:
     lacking: list[TimeBox] = field(default_factory=list)  # neither delivered nor expired
     expired: list[TimeBox] = field(default_factory=list)
     spelled: bool = True  # whether nothing stored elsewhere could have added to the times due
-    holes: Moments = NOTHING  # of both kinds, those between its first and last live step
+    holes: Moments = NOTHING  # of both kinds, those between its run's first and last live step
 
 
 def cover(request: Request, timing: Timing, series: Timetable, *, only_holes: bool) -> Coverage:
@@ -96,7 +96,8 @@ class _Asked:
             coverage = self.report(self.holes() if len(series.delivered) else series.expired)
         else:
             lacking = series.undelivered(self._masked(valid.within(series.named(*axes))))
-            coverage = self.report(valid.without_stand_ins(lacking))
+            lacking = valid.without_stand_ins(lacking)
+            coverage = self.report(lacking if window.is_closed else united([lacking, self.holes()]))
             hours = [name for name in series.axes if name in ("time", "step")]
             coverage.spelled = valid.is_daily and self._is_spelled(hours, axes[0])
         coverage.spelled = valid.spelled or (coverage.spelled and bool(axes))
@@ -107,7 +108,7 @@ class _Asked:
         return coverage
 
     def holes(self) -> Moments:
-        """The scheduled times between its first and last live step that were not delivered."""
+        """The scheduled times between its run's first and last live step that it lacks."""
         series = self._series
         if not series.ends:
             return NOTHING
@@ -160,9 +161,11 @@ class _Asked:
         return due[is_due]
 
     def _axes(self) -> tuple[Axis, Axis, Axis]:
-        """The dates, times and steps asked. Open dates are those of all that was ever saved."""
+        """The dates, times and steps asked. Open dates are those of its run, and all it saved."""
         closed, series, schedule = self.closed, self._series, self._series.schedule
-        saved = days_between(schedule.first, max(schedule.first, schedule.last))
+        bases = [schedule.first, max(schedule.first, schedule.last)]
+        bases += [base for base, _ in series.ends or ()]
+        saved = days_between(min(bases), max(bases))
         dates = closed.get("date", saved)
         if "date" not in (*closed, *series.axes) and closed.keys() & {*CALENDAR_AXES}:
             years = closed.get("year") or axis_of(day_column("year", np.array(saved.bounds)))

@@ -8,17 +8,22 @@ import numpy as np
 from cubelake.model.arrays import Flags, Ints, distinct, without
 from cubelake.model.dating import Dating
 from cubelake.model.moments import DAY, Moment, Moments
+from cubelake.query.completeness.runs import LiveSpan
 from cubelake.query.match.table import Stock
 from cubelake.query.match.timelines import Timelines, among, united
 from cubelake.query.schedules.rules import Rule, bases_of, lattice, moments_of
 from cubelake.query.schedules.schedule import Schedule
+from cubelake.query.schedules.steps import LAST_WIDENING
 from cubelake.query.selection import Axis
 
 ANY = Axis()
 
 
 class Timetable:
-    """`family` has the stocks of its other members and levels, which share its schedule."""
+    """`family` has the stocks of its other members and levels, which share its schedule.
+
+    `run` says how far the variables of its run are live.
+    """
 
     def __init__(
         self,
@@ -27,8 +32,9 @@ class Timetable:
         stocks: Sequence[Stock],
         timelines: Timelines,
         family: Sequence[Stock] = (),
+        run: Sequence[LiveSpan] = (),
     ) -> None:
-        self.axes, self.dating = axes, dating
+        self.axes, self.dating, self._run = axes, dating, run
         self._stocks, self._family, self._timelines = stocks, family, timelines
         self.delivered = timelines.union(tuple(stock.timeline for stock in stocks))
         self.expired = timelines.union(tuple(stock.expired for stock in stocks))
@@ -40,7 +46,7 @@ class Timetable:
         return self.schedule.stride
 
     @cached_property
-    def ends(self) -> tuple[Moment, Moment] | None:
+    def own_ends(self) -> tuple[Moment, Moment] | None:
         """Its first and last live step. A forecast is live as far as any of its members is."""
         own = self._live_ends(self._stocks)
         if not own:
@@ -49,13 +55,30 @@ class Timetable:
         own += [end for end in self._live_ends(self._family) if end[0] in runs]
         return min(own), max(own)
 
+    @cached_property
+    def ends(self) -> tuple[Moment, Moment] | None:
+        """The first and last live step of its run, or None if it has no live step itself."""
+        return self._widened(self._run) if self.own_ends else None
+
     def are_within_ends(self, moments: Moments) -> Flags:
+        """Variables that are dated otherwise only prove what lies wholly between their steps.
+
+        So a monthly mean is not due as its month begins, nor a total at the start of its run.
+        """
         if not self.ends:
             return np.zeros(len(moments), bool)
-        (first, first_lead), (last, last_lead) = self.ends
-        base, lead = moments.base, moments.lead
-        has_begun = (base > first) | ((base == first) & (lead >= first_lead))
-        return has_begun & ((base < last) | ((base == last) & (lead <= last_lead)))
+        alike = self._widened([span for span in self._run if span.dating == self.dating])
+        has_begun, has_not_ended = _are_from(moments, alike[0]), _are_until(moments, alike[1])
+        if alike != self.ends:
+            first, last = self.ends
+            after, before = ~_are_until(moments, first), ~_are_from(moments, last)
+            if periods := self.dating.periods(moments):
+                ends = Moments.of(self.ends)
+                begin, end = self.dating.run_starts(ends) + ends.lead
+                after = after if self.dating.from_start else periods[0] >= begin
+                before = (periods[1] <= end) & _are_until(moments, last)
+            has_begun, has_not_ended = has_begun | after, has_not_ended | before
+        return has_begun & has_not_ended
 
     def undelivered(self, moments: Moments) -> Moments:
         return moments[~among(moments, self.delivered)]
@@ -73,9 +96,11 @@ class Timetable:
         for low, high, rules in stretches:
             for rule in rules:
                 if rule.declares_bases or rule.declares_steps or not declared:
-                    leads = rule.steps.listed[steps.contains(rule.steps.listed)]
+                    leads = rule.steps.listed
                     bases = rule.bases(rule.days(dates, low, high), times)
-                    parts.append(rule.within_reach(moments_of(bases, leads)))
+                    due = rule.within_reach(moments_of(bases, leads[steps.contains(leads)]))
+                    leads = self._further_leads(rule)
+                    parts += [due, moments_of(bases, leads[steps.contains(leads)])]
         return united(parts)
 
     def named(self, dates: Axis, times: Axis, steps: Axis) -> Moments:
@@ -128,11 +153,41 @@ class Timetable:
             pieces.append(beyond[beyond != 0] if self.dating.has_period else beyond)
         return distinct(np.concatenate(pieces))
 
+    def _widened(self, spans: Sequence[LiveSpan]) -> tuple[Moment, Moment]:
+        """A series of one date and time shows no spacing by which others could be due."""
+        assert self.own_ends
+        ends = [end for span in spans for end in (span.first, span.last)]
+        if not (self.interval or self.schedule.declared):
+            ends = [end for end in ends if end[0] == self.own_ends[0][0]]
+        return min([*self.own_ends, *ends]), max([*self.own_ends, *ends])
+
+    def _further_leads(self, rule: Rule) -> Ints:
+        """Those of a lone forecast that its run has reached, and it has not.
+
+        Many parameters lack step 0, and a forecast's periods lengthen as its steps widen.
+        """
+        (own_first, own_last), ends = rule.steps.bounds, self.ends
+        if self.interval or own_first == own_last or not ends or ends == self.own_ends:
+            return np.zeros(0, np.int64)
+        first, last = max(ends[0][1], 1), ends[1][1]
+        if self.dating.length and last <= LAST_WIDENING:
+            return np.zeros(0, np.int64)
+        leads = self._leads(rule, Axis(spans=((first, last),)))
+        return leads[(leads < own_first) | (own_last < leads)]
+
     def _live_ends(self, stocks: Sequence[Stock]) -> list[Moment]:
         """A site of format 2 sends no ends, so what it delivers stands in for them."""
         lines = {line for stock in stocks for line in (stock.ends, stock.timeline) if line}
         held = map(self._timelines.moments, lines)
         return [end for moments in held for end in moments[np.array([0, -1])].pairs()]
+
+
+def _are_from(moments: Moments, first: Moment) -> Flags:
+    return (moments.base > first[0]) | ((moments.base == first[0]) & (moments.lead >= first[1]))
+
+
+def _are_until(moments: Moments, last: Moment) -> Flags:
+    return (moments.base < last[0]) | ((moments.base == last[0]) & (moments.lead <= last[1]))
 
 
 def days_between(first: int, last: int) -> Axis:

@@ -24,6 +24,7 @@ from cubelake.query.completeness.advice import MOST_COMMANDS, commands, declarat
 from cubelake.query.completeness.compact import key_products, merge_missing
 from cubelake.query.completeness.coverage import Coverage, cover
 from cubelake.query.completeness.members import Families, holes
+from cubelake.query.completeness.runs import LiveSpan, live_spans
 from cubelake.query.completeness.timetable import Timetable
 from cubelake.query.joins import as_joined, unjoined
 from cubelake.query.match.candidates import Candidate, RowCodes, Terms, VariableStock
@@ -38,7 +39,7 @@ from cubelake.query.match.choice import (
 )
 from cubelake.query.match.explain import INFERRED, ambiguity, check_keys_known, near_misses
 from cubelake.query.match.rows import RowLedger, Twin
-from cubelake.query.match.table import SeriesTable, Stock
+from cubelake.query.match.table import Column, SeriesTable, Stock
 from cubelake.query.match.timelines import Timelines
 from cubelake.query.request import Request, StepPart
 from cubelake.query.schedules.declared import LEVEL_KEY
@@ -75,12 +76,12 @@ def judge(
     if not listing and (more := holes(request, table, timelines)):
         table = SeriesTable(results, sighted, lacking + more)
     sorting, ledger = RowCodes(request, table), RowLedger(table, timelines)
-    families = Families(request, sorting, timelines)
+    families, runs = Families(request, sorting, timelines), live_spans(table, results)
     missing, inferred = [] if listing else unjoined(asked, results, sorted(unreachable)), False
     declarations: list[tuple[dict[str, str], str]] = []
     for part in request.parts:
         judged = _PartJudge(
-            request, part, sorting, families, sorted(unreachable), timelines, ledger
+            request, part, sorting, families, runs, sorted(unreachable), timelines, ledger
         )
         if listing:
             judged.keep_everything(whole)
@@ -107,19 +108,20 @@ class _PartJudge:
         part: StepPart,
         sorting: RowCodes,
         families: Families,
+        runs: Column[tuple[LiveSpan, ...]],
         silent: list[str],
         timelines: Timelines,
         ledger: RowLedger,
     ) -> None:
         self.request, self.part, self.silent = request, part, silent
         self.sorting, self.families, self.table = sorting, families, sorting.table
-        self.timelines, self.ledger = timelines, ledger
+        self.timelines, self.ledger, self.runs = timelines, ledger, runs
         self.axes = request.axes_of(part)
         self.coverages: dict[object, tuple[Coverage, str | None]] = {}
         self.declarations: list[tuple[dict[str, str], str]] = []  # that would close holes
         dated = DATING_KEYS + RUN_KEYS * request.by_valid_time
         datings = self.table.alike(dated, self.table.attribute("step_type").codes)
-        self.traits = datings, families.stocks.codes
+        self.traits = datings, families.stocks.codes, runs.codes
         self.missing: list[Missing] = []
         self.inferred = False  # whether something is missing that the request did not spell out
         # Whether the keys asked for are the same whatever the silent sites hold.
@@ -200,9 +202,10 @@ class _PartJudge:
         variable, (codes, families) = candidate.variable, self.families.stocks
         stocks = tuple(Stock._make(holding[: len(Stock._fields)]) for holding in holdings)
         dating, timing = dating_of(variable), self.request.timing(variable)
-        facts = timing, dating, stocks, codes[row], only_holes
+        facts = timing, dating, stocks, codes[row], self.runs.codes[row], only_holes
         if facts not in self.coverages:
-            series = Timetable(variable.axes, dating, stocks, self.timelines, families[codes[row]])
+            others = families[codes[row]], self.runs.values[self.runs.codes[row]]
+            series = Timetable(variable.axes, dating, stocks, self.timelines, *others)
             asked = replace(self.request, axes=self.axes)
             covered = partial(cover, asked, timing, only_holes=only_holes)
             coverage, declaration = covered(series), None

@@ -11,14 +11,18 @@ from cubelake.model.moments import ROW, Moment
 FIRST_LOOK = 16  # steps at an end of a stream. Each further look takes that many times more.
 
 
-def live_ends(streams: Streams, variables: list[int]) -> dict[int, bytes]:
-    """The two moments, packed, of those variables that have a live step in the streams."""
+def live_ends(streams: Streams, variables: list[int]) -> dict[int, tuple[Moment, Moment]]:
+    """The two moments of those variables that have a live step in the streams."""
     firsts = _outermost(streams.earliest_first(), variables, latest=False)
     lasts = _outermost(streams.latest_first(*ALL_TIME), variables, latest=True)
-    packed = {(firsts[number], last): b"" for number, last in lasts.items()}
-    for (base, lead), last in packed:
-        packed[(base, lead), last] = ROW.pack(2, base, last[0] - base, lead, last[1] - lead)
-    return {number: packed[firsts[number], last] for number, last in lasts.items()}
+    return {number: (firsts[number], last) for number, last in lasts.items()}
+
+
+def packed_ends(ends: tuple[Moment, Moment] | None) -> bytes:
+    if not ends:
+        return b""
+    (base, lead), (last_base, last_lead) = ends
+    return ROW.pack(2, base, last_base - base, lead, last_lead - lead)
 
 
 def _outermost(

@@ -17,16 +17,18 @@ from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known
 from cubelake.catalog.view import Match, View, asked_of
 from cubelake.gateway.reading.planning.cuts import Cutter, check_size
-from cubelake.gateway.reading.planning.ends import live_ends
+from cubelake.gateway.reading.planning.ends import live_ends, packed_ends
 from cubelake.gateway.reading.planning.history import Historian, PlannedHistory
 from cubelake.host.process import Pacer
 from cubelake.model.arrays import Ints
 from cubelake.model.dating import dating_of
 from cubelake.model.field import UNDATED_KEY
+from cubelake.model.moments import Moment
 from cubelake.model.slices import COLUMN, COUNT, POSITION, ROW, VOLUME, table_of
 from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.protocol.api import Sighting
 from cubelake.query import Request, Schedule, Timing
+from cubelake.query.completeness import runs
 from cubelake.query.completeness.members import holes_beside, with_siblings
 from cubelake.query.joins import joined
 
@@ -57,7 +59,9 @@ class Planner:
     Whatever it reads of the state must be among `plans.Sources`, or a stale plan would be reused.
     """
 
-    def __init__(self, view: View, site: str, request: Request, most_fields: int) -> None:
+    def __init__(
+        self, view: View, site: str, request: Request, most_fields: int, *, listing: bool = False
+    ) -> None:
         self._view = view
         self._request = request
         self._most_fields = most_fields
@@ -66,7 +70,9 @@ class Planner:
         matches = view.match(request)
         wider = None if request.streams else with_siblings(request)
         siblings = view.match(wider) if wider else []  # They include the matches.
-        self.variables = [match.number for match in siblings or matches]
+        whole_runs = runs.whole_runs(request, listing=listing)
+        peers = view.match(whole_runs) if whole_runs else []
+        self.variables = sorted({match.number for match in (*matches, *siblings, *peers)})
         self._bounds = _base_bounds(request, (match.known for match in matches))
         self._cutter = Cutter(request, self._bounds, most_fields)
         self._candidates: dict[int, Narrowed] = {}
@@ -77,7 +83,9 @@ class Planner:
         self._default_names: set[str] = set()
         self._site_result.alternatives = view.alternatives(request)
         self._matches = [(n, known, self._narrow(streams)) for n, known, streams in matches]
-        self._ends = _live_ends(request, matches)
+        self._ends = ends = _live_ends(request, peers or matches)
+        live = ((known.variable, *ends[number]) for number, known, _ in peers if number in ends)
+        self._site_result.contexts = runs.told(request, live)
         self._site_result.holes = _holes(request, matches, siblings) if siblings else []
         near = [stream for own in self._candidates.values() for stream in own.streams]
         past = PlannedHistory(sorted(self._default_names), self._bounds)
@@ -116,7 +124,7 @@ class Planner:
         if self._request.join:
             variable, precedence, own_keys = joined(self._request, variable)
         seats = {roster: seat for roster in rosters if (seat := roster.seat(number))}
-        rest = -1 - self._cutter.place_of(self._ends.get(number, b"")), precedence, own_keys
+        rest = -1 - self._cutter.place_of(packed_ends(self._ends.get(number))), precedence, own_keys
         cadence = self._cadences.setdefault(known.cadence, len(self._cadences))
         grid, announced = variable.key["gridspec"], len(result.series)
         if self._request.by_valid_time or not (timing := self._timings.get(variable.axes)):
@@ -164,11 +172,11 @@ class Planner:
         return self._candidates[id(streams)]
 
 
-def _live_ends(request: Request, matches: list[Match]) -> dict[int, bytes]:
+def _live_ends(request: Request, matches: list[Match]) -> dict[int, tuple[Moment, Moment]]:
     alike: dict[int, list[Match]] = {}
     for match in matches:
         alike.setdefault(id(match.streams), []).append(match)
-    ends: dict[int, bytes] = {}
+    ends: dict[int, tuple[Moment, Moment]] = {}
     for own in alike.values():
         allowed = asked_of(request, own[0].streams)
         ends |= live_ends(allowed, [match.number for match in own])

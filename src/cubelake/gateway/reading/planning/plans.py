@@ -54,16 +54,16 @@ class Plans:
         self._view: View | None = None
         self._kept: LRUCache[bytes, _Kept] = LRUCache(KEPT_BYTES, lambda kept: kept.size)
 
-    async def plan(self, view: View, request: Request) -> Plan:
+    async def plan(self, view: View, request: Request, *, listing: bool = False) -> Plan:
         """The catalog must be pinned. The caller may replace the result's members only."""
         refuse_passing_over(view, request)
         if view.whole is not self._view:
             self._view = view.whole
             self._kept.clear()
-        key = selection_key(request) + " ".join(sorted(view.closed)).encode()
+        key = selection_key(request) + bytes([listing]) + " ".join(sorted(view.closed)).encode()
         kept = self._kept.get(key)
         if not (kept and kept.sources.are_unchanged(view)):
-            planner = Planner(view, self._site, request, self._most_fields)
+            planner = Planner(view, self._site, request, self._most_fields, listing=listing)
             sources = Sources(view, planner.variables)
             plan = await planner.plan_in_turns()
             plan.site_result.series = keep_packed(plan.site_result.series)
