@@ -80,6 +80,25 @@ def test_a_total_that_is_emptied_is_refused(lake, reduce, together):
         lake.extract(request, partial=True, reduce=reduce)
 
 
+@pytest.mark.parametrize("reduce", ["area-mean/daily-sum", "area-sum/monthly-total"])
+def test_an_emptied_total_is_refused_though_the_mean_of_the_area_rises(lake, reduce):
+    storm = 40.0 * (np.arange(CELLS) % 2)
+    totals = [np.full(CELLS, 4.0), np.full(CELLS, 8.0), storm, storm + 4]
+    request = load(lake, "storm", running(totals)) | {"feature": BOX}
+    with pytest.raises(cubelake.BadRequest, match=r"total of tp falls by 8 at 2020-01-04T00"):
+        lake.extract(request, partial=True, reduce=reduce)
+
+
+def test_an_area_mean_of_rain_adds_nothing_for_coarse_packing(lake):
+    dry = jittering()[0] + np.zeros((31, 1))
+    dry[:, -1] = 1000 * np.arange(1, 32)  # outside the box
+    request = load(lake, "dry", running(dry, bits=10)) | {"feature": BOX}
+    [totals] = lake.extract(request, reduce="area-mean").series()
+    assert np.diff(totals.values[:, 0]).min() < 0
+    [month] = lake.extract(request, reduce="area-mean/monthly-sum").series()
+    assert month.values.item() == pytest.approx(totals.values[-1, 0], rel=1e-12)
+
+
 @pytest.mark.parametrize("sealed", [False, True])
 def test_the_packing_decides_how_far_a_total_may_fall(make_cluster, sealed):
     lake = make_cluster(nodes=1, copies=1).connect()

@@ -13,7 +13,6 @@ from cubelake.model.reduction import Stage
 from cubelake.model.regions import Segments
 from cubelake.reductions.aggregator import (
     COVER,
-    SLACK,
     VALUES,
     Aggregator,
     Factors,
@@ -171,7 +170,6 @@ class Cascade:
             self._entries[rows.columns] = entries_of(self.ground.segments, regions, start, stop)
         aggregator, entries = self._aggregators[rows.level], self._entries[rows.columns]
         states = fold_cells(aggregator, rows.states[VALUES][0], entries)
-        states |= {SLACK: rows.states[SLACK]} if SLACK in rows.states else {}
         return Partial(rows.level, (0, regions), rows.firsts, rows.counts * (stop - start), states)
 
     def _group_starts(self, partial: Partial) -> Ints:
@@ -225,9 +223,6 @@ class Cascade:
             if (had != areas).any():
                 cover = np.where(had == areas, 1, had / areas).min(1, keepdims=True)
                 rows[COVER] = np.broadcast_to(cover, (1, len(groups), *cover.shape[1:]))
-            if SLACK in whole.states:  # A sum's rounding grows with its area.
-                scales = [areas if name == "sum" else areas**0 for name in step.stage.statistics]
-                rows[SLACK] = whole.states[SLACK] * np.stack(scales)
         return Partial(whole.level + 1, whole.columns, groups, np.ones_like(groups), rows)
 
 

@@ -169,8 +169,10 @@ class _Planner:
         if inputs[0].parts and not to_order:
             made = _each(tracks, lambda track: _made(track, self._in_key_order(track.times)))
             advance(_level(DIFFERENCE, made), made)
+        # Only its own cells show that a total was emptied: in a mean, others may gain more.
+        differences_at = 0 if rising else self._differences_at
         for at, stage in enumerate([*stages, None], len(earlier)):
-            if to_order and at == self._differences_at:
+            if to_order and at == differences_at:
                 made = _each(tracks, self._in_succession)
                 advance(_level(msgspec.structs.replace(DIFFERENCE, rising=rising), made), made)
             if stage is None or not tracks:
