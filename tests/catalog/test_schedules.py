@@ -90,6 +90,7 @@ def test_a_variable_s_ends_are_found_wherever_they_lie_in_its_streams():
     state, days = site(), every("2000-01-01", 300)
     write(state, [(variable(param=1), days), (variable(param=2), days[20:22] + days[23:25])])
     write(state, [(variable(param=2), days[17:18])], "backfill")
-    assert lacking(state, "param=2, date=all") == [("2", 3)]
+    assert lacking(state, "param=2, date=20000118/to/20000125, time=all") == [("2", 3)]
+    assert lacking(state, "param=2, date=all") == [("2", 300 - 5)]
     assert lacking(state, "param=all, date=20000119") == [("2", 1)]
     assert lacking(state, "param=all, date=20000126") == []
