@@ -26,6 +26,7 @@ from cubelake.client.write.affinity import Affinity
 from cubelake.client.write.options import Expiry, WriteOptions, as_texts, expiry_text
 from cubelake.client.write.sealing import seal_sites
 from cubelake.client.write.step import Step
+from cubelake.errors import BadRequest
 from cubelake.host.extras import naming_extras
 from cubelake.protocol.api import (
     Cost,
@@ -348,7 +349,15 @@ class Lake:
         after the lake's `keep_aside`. `dry_run` says what would be hidden, and changes nothing.
         """
         order = Withdrawal(self._as_name(selector) or jsonable(selector), reason, free)
-        return self._as_first_seen(Withdrawn, "/v1/withdrawals", order, site, dry_run)
+        try:
+            return self._as_first_seen(Withdrawn, "/v1/withdrawals", order, site, dry_run)
+        except BadRequest as error:
+            if "unknown field" not in str(error):
+                raise
+            if site or free or dry_run:
+                raise BadRequest("`site`, `free` and `dry_run` need an upgraded gateway") from None
+        order.dry_run = False  # A gateway of version 0.2 cannot look first.
+        return self._gateways.json(Withdrawn, "POST", "/v1/withdrawals", order, self.site)
 
     def reinstate(
         self, selector: Mapping[str, Any] | str, *, site: str | None = None, dry_run: bool = False

@@ -120,7 +120,7 @@ class Extended(msgspec.Struct):
     expires: float  # none of the steps now expires before this
 
 
-class Withdrawal(msgspec.Struct, forbid_unknown_fields=True):
+class Withdrawal(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
     """Take the fields that a selector names out of answers.
 
     With the `snapshot` of a dry run as `as_of`, it takes only what that saw, however late it comes.

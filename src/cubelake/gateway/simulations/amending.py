@@ -28,7 +28,7 @@ from cubelake.errors import (
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.simulations import selecting
-from cubelake.gateway.simulations.calls import Amend, Purpose, StepCounts, StepQuery
+from cubelake.gateway.simulations.calls import Amend, Purpose, StepCounts, StepQuery, not_upgraded
 from cubelake.gateway.simulations.reinstating import VersionChooser
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.membership.nodes import Nodes
@@ -188,9 +188,20 @@ class Amender:
         call = Amend(steps, purpose=purpose, marks=marks or {})
         call.sites = names if purpose == "reinstate" else []
         found, silent = await self._ask(names, call)
+        if purpose and (older := await self._older_among(silent, steps)):
+            names = [name for name in names if name not in older]
+            found, silent = await self._ask(names, replace(call, sites=call.sites and names))
         if any(one.foreign for one in found.values()):
             raise Forbidden("only the writers of its project may change a simulation")
         return {name: one for name, one in found.items() if one.sources}, silent
+
+    async def _older_among(self, names: list[str], steps: StepQuery) -> list[str]:
+        """Returns the sites of format 2, which take no orders. Raises if any has the steps."""
+        counted, _ = await self._ask(names, Amend(steps))
+        older = {name: one for name, one in counted.items() if one.format < 3}
+        if holders := [name for name, one in older.items() if one.live or one.withdrawn]:
+            raise not_upgraded(holders)
+        return list(older)
 
     async def _ask(self, names: list[str], call: Amend) -> tuple[Found, list[str]]:
         answers = await answers_from(names, lambda name: self._routes.ask(name, call, expected=2.0))
@@ -213,8 +224,7 @@ class Amender:
             await catalog.propose(Commit([], lengthen, {}))
         if not call.purpose:
             return selecting.count(catalog.view, chosen)
-        if chosen:
-            await catalog.require_format(3, f"to {call.purpose}, the site")
+        await catalog.require_format(3, f"to {call.purpose}, the site")
         mark = Mark.parse(call.marks[self._nodes.site]) if call.marks else view.mark()
         if not view.has_passed(mark):
             raise Conflict(f"{self._nodes.site} has no such snapshot")

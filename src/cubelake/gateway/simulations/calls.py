@@ -1,10 +1,12 @@
 """What sites ask each other about simulations. A name here is a default name, without any run."""
 
+from collections.abc import Iterable
 from typing import Literal, NamedTuple
 
 import msgspec
 
 from cubelake.catalog.records import NoteRivals, Restart
+from cubelake.errors import Conflict
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment
 from cubelake.protocol.api import Changed
@@ -14,6 +16,14 @@ from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Vers
 from cubelake.transport import Call
 
 Purpose = Literal["withdraw", "free", "reinstate", "publish"]
+
+
+def not_upgraded(sites: Iterable[str]) -> Conflict:
+    """A site of format 2 keeps no records, and would go on serving what was hidden."""
+    return Conflict(
+        f"nothing was changed, since steps of this simulation are at {', '.join(sorted(sites))},"
+        " which must be upgraded first. `cubelake status` there shows what it waits for"
+    )
 
 
 class Run(NamedTuple):
@@ -56,6 +66,7 @@ class FindOwners(Call[dict[str, Holder]]):
 class Surveyed(msgspec.Struct):
     held: list[Held]
     restarts: list[Restart]  # Empty. A site of format 2 requires it.
+    format: int = 2
 
 
 class Survey(Call[Surveyed]):
@@ -138,6 +149,7 @@ class StepCounts(msgspec.Struct):
     keys: dict[str, dict[str, str]] = {}  # of each simulation, by its default name
     foreign: bool = False  # whether any is of a project that the caller is not in
     whole: bool = True  # whether all that the simulations have is meant
+    format: int = 2  # of the site
     # The rest answers a purpose.
     meant: int = 0  # steps that it applies to, or had already been applied to
     mark: str = ""

@@ -54,6 +54,7 @@ class Elsewhere:
 
     silent: list[str] = field(default_factory=list)
     holders: set[str] = field(default_factory=set)  # sites with live steps of any
+    older: set[str] = field(default_factory=set)  # those of them that are not in format 3 yet
     overlapping: set[Run] = field(default_factory=set)  # those with steps among the upload's
     heads: dict[Run, Moment] = field(default_factory=dict)
     digests: dict[Key, dict[str, bytes]] = field(default_factory=dict)  # by site
@@ -140,8 +141,8 @@ class Comparer:
         there = await answers_from(sites, lambda site: self._asker.ask(site, call))
         return here + [changed for own in there.values() for changed in own]
 
-    async def survey(self, name: str, spans: list[Span]) -> list[Held]:
-        return (await self._asker.ask(name, Survey(self._here, spans, []))).held
+    async def survey(self, name: str, spans: list[Span]) -> Surveyed:
+        return await self._asker.ask(name, Survey(self._here, spans, []))
 
     async def compare(
         self, name: str, span: Span, numbers: list[int], keys: list[Key], places: bool = False
@@ -161,8 +162,10 @@ class Comparer:
         spans = [Span(run, min(own), max(own)) for run, own in moments.items()]
         spans = [span for span in spans if ahead or not self._lacks(name, span.run.name, outages)]
         try:
-            surveyed = await self.survey(name, spans) if spans else []
-            for span, held in zip(spans, surveyed, strict=True):
+            surveyed = await self.survey(name, spans) if spans else Surveyed([], [])
+            if surveyed.format < 3 and any(held.anything for held in surveyed.held):
+                found.older.add(name)
+            for span, held in zip(spans, surveyed.held, strict=True):
                 lasts = 0.0 if held.anything else runtime().monotonic() + ABSENCE_HOLDS
                 self._absences[name, span.run.name] = lasts, outages
                 found.holders.update([name] * held.anything)
@@ -233,7 +236,7 @@ class Comparer:
         view, names = await self._current(), sorted({span.run.name for span in call.spans})
         unheard = [name for name in names if not view.is_written_at(name, call.caller)]
         await self._propose([NoteWriter(name, call.caller) for name in unheard])
-        return Surveyed([_held(self._catalog.view, span) for span in call.spans], [])
+        return Surveyed([_held(self._catalog.view, span) for span in call.spans], [], view.format)
 
     async def _compare(self, call: Compare, body: memoryview) -> Compared:
         with self._catalog.pinned():

@@ -81,7 +81,8 @@ class Reconciler:
                 if len(steps := _saved_since(stream, since))
                 for default_name in stream.default_names
             ]
-            held = await self._comparer.survey(name, [span for *_, span in fresh]) if fresh else []
+            spans = [span for *_, span in fresh]
+            held = (await self._comparer.survey(name, spans)).held if fresh else []
             for (stream, steps, span), theirs in zip(fresh, held, strict=True):
                 found = theirs.in_span and await self._differing(name, span, stream, steps)
                 holders = self._routes.here, name

@@ -76,6 +76,7 @@ def count(view: View, chosen: list[Chosen]) -> StepCounts:
         first_expiry=min((float(own.min()) for own in expiries if len(own)), default=None),
         sources=sorted({one.stream.source for one in chosen}),
         keys={simulation_name(variable): simulation_keys(variable) for variable in variables},
+        format=view.format,
     )
 
 

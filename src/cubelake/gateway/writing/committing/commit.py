@@ -8,7 +8,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts, Commit
 from cubelake.errors import Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.simulations.calls import Run
+from cubelake.gateway.simulations.calls import Run, not_upgraded
 from cubelake.gateway.simulations.comparing import Comparer, Elsewhere, Key
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.writing.committing.owners import Owners
@@ -101,6 +101,8 @@ class Committer:
         terms, catalog = order.terms, self._catalog
         keys = {run: [one.key for one in own] for run, own in runs.items()}
         others = await self._comparer.look_elsewhere(keys, terms.supersede, terms.replace)
+        if terms.may_replace and others.older:
+            raise not_upgraded(others.older)
         view = await catalog.current() if terms.may_replace else catalog.view
         seen, names = view.index, dict.fromkeys(run.of_record for run in runs)
         records_seen = [(name, view.record_changed(name)) for name in names]
