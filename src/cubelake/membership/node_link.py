@@ -2,7 +2,7 @@
 
 import logging
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Container
 from typing import TypeVar
 
 from cubelake.config import NodeConfig, Settings
@@ -126,6 +126,10 @@ class NodeLink(Link):
     def lag(self) -> float:
         """The seconds that its slowest recent write took, if that lagged. Otherwise 0."""
         return self._lag if runtime().monotonic() < self._lagging_until else 0.0
+
+    def damaged_among(self, placed: Container[int]) -> list[int]:
+        """Damage to a stray needs no repair, and stays for as long as a clean-up is stopped."""
+        return [number for number in self.vitals.damaged if number in placed] if self.vitals else []
 
     async def race(self, write: Awaitable[T], finishes: list[float]) -> T:
         """`finishes` is shared by the writes of one thing's copies."""

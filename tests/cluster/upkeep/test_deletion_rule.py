@@ -97,7 +97,7 @@ def test_shards_that_were_put_aside_are_saved_with_those_of_other_machines(
 
 
 def test_a_large_clean_up_stops_until_an_operator_lets_it_go_on(make_cluster, run_cli):
-    cluster = make_cluster(nodes=4, settings=QUIET)
+    cluster = make_cluster(nodes=4, settings=QUIET | {"scrub_rate": 1e9, "scrub_pause": 0.2})
     lake = cluster.connect()
     for number in range(30):
         lake.ingest(Simulation(f"{number:04}").steps([0]))
@@ -110,6 +110,13 @@ def test_a_large_clean_up_stops_until_an_operator_lets_it_go_on(make_cluster, ru
     metrics = urlopen(Request(f"{cluster.url()}/metrics", headers=bearer)).read().decode()
     assert re.search(rf'cubelake_node_held_volumes{{node="{away}"}} [1-9]', metrics)
     assert len(volume_files(cluster, away)) == before - 16
+
+    for path in volume_files(cluster, away):  # No repair will ever mend a copy that is to go.
+        path.write_bytes(bytes(path.stat().st_size))
+    eventually(lambda: nodes_of(lake)[away]["counters"].get("damaged_fields"))
+    assert not nodes_of(lake)[away]["damaged_volumes"]
+    eventually(lambda: is_mended(lake))
+
     run_cli("cleanup", cluster.config_path, away, "--go-on")
     eventually(lambda: not volume_files(cluster, away))
     assert "keeps 0 bytes aside" in run_cli("cleanup", cluster.config_path, away, "--free").stdout

@@ -193,15 +193,16 @@ class Reporter:
 
     def _node(self, node: NodeLink, disk: str | None, now: float) -> NodeStatus:
         view, vitals = self._catalog.view, node.vitals
+        placed = view.volumes_on.get(disk or "", ())
         return NodeStatus(
             name=node.name,
             up=node.up and disk is not None,
             domain=node.domain,
             draining=node.name in view.draining,
-            volumes=len(view.volumes_on.get(disk or "", ())),
+            volumes=len(placed),
             used_bytes=vitals.used if vitals else 0,
             free_bytes=node.free,
-            damaged_volumes=len(vitals.damaged) if vitals else 0,
+            damaged_volumes=len(node.damaged_among(placed)),
             clock_offset=runtime().monotonic() + node.clock_lead - now if node.up else 0.0,
             counters=vitals.counters if vitals else {},
             trouble=None if node.up else node.trouble,

@@ -277,7 +277,7 @@ class Janitor:
                 self._unasked.remove(disk)
                 self._asking.add(disk)
                 self._background.spawn(self._ask_what_is_due(disk, node))
-            damaged = node.vitals.damaged if node.vitals else []
+            damaged = node.damaged_among(view.volumes_on[disk])
             repairs.add([number for number in damaged if number not in repairs], urgent=True)
 
     async def _endangered(self, numbers: Iterable[int], health: SiteHealth) -> list[int]:
