@@ -79,6 +79,12 @@ def test_expired_fields_are_freed_and_unnamed_ones_kept(disk):
     assert (remover.kept(), disk.aside_bytes) == ([], 0)
 
 
+def test_an_expired_field_goes_even_from_a_page_that_live_ones_share(disk):
+    Remover(disk, Settings()).release(Release(1, slices(1), others=False))
+    assert bytes(field(1)[1][:8]) not in volume_files(disk.folder, 1)[0].read_bytes()
+    assert all(disk.volume(1).read_record(entry) for entry in disk.volume(1).entries())
+
+
 def test_a_dropped_volume_goes_at_once_only_if_all_of_it_expired(disk):
     disk.append(2, *field(0))
     remover = Remover(disk, Settings())

@@ -139,29 +139,25 @@ class VolumeCopy:
     def release(self, entries: Ints, *, unused_too: bool = True) -> None:
         """Forget these fields and free their pages, and any others that no field uses.
 
+        In a page that another field still uses, their bytes become zeros.
         Only removal.py may call it.
         """
         erased = entries[entries[:, LENGTH] > 0]
-        erased = erased[np.argsort(erased[:, OFFSET])]
-        starts, stops = erased[:, OFFSET].copy(), erased[:, OFFSET] + table.sizes(erased)
+        starts, stops = erased[:, OFFSET], erased[:, OFFSET] + table.sizes(erased)
+        # Neighbours make one hole, or the page that they share would stay.
+        holes = list(zip(np.setdiff1d(starts, stops), np.setdiff1d(stops, starts), strict=True))
         erased[:, OFFSET:] = 0
         with self._lock:
             self._table.put(erased)
             if unused_too:
-                kept = self._table.entries()
-                stops = np.sort(np.append(kept[:, OFFSET], [*self._being_written, self._data_end]))
-                ends = kept[:, OFFSET] + table.sizes(kept)
-                starts = np.sort(np.append(ends, [0, *self._being_written.values()]))
-            else:  # Neighbours make one hole, or the page that they share would stay.
-                starts, stops = np.setdiff1d(starts, stops), np.setdiff1d(stops, starts)
-        gap_starts, gap_stops = -(-starts // PAGE) * PAGE, stops // PAGE * PAGE
+                holes += self._unused_pages()
         try:  # Rows first, or a power loss would leave the holes looking like damage.
             self._save_rows(erased)
             saved = True
         except OSError:  # A full disk has room for them only afterwards.
             saved = False
-        for gap in np.flatnonzero(gap_stops > gap_starts):
-            punch_hole(self.fd, int(gap_starts[gap]), int(gap_stops[gap] - gap_starts[gap]))
+        for start, stop in holes:
+            punch_hole(self.fd, int(start), int(stop - start))
         if not saved:
             self._save_rows(erased)
 
@@ -181,6 +177,15 @@ class VolumeCopy:
     def write_table_again(self) -> None:
         with _synced(self._rows), self._lock:
             self._write_rows(self._table.entries())
+
+    def _unused_pages(self) -> list[tuple[int, int]]:
+        """The start and stop of each run of them. The lock must be held."""
+        kept = self._table.entries()
+        ends = kept[:, OFFSET] + table.sizes(kept)
+        starts = np.sort(np.append(ends, [0, *self._being_written.values()]))
+        stops = np.sort(np.append(kept[:, OFFSET], [*self._being_written, self._data_end]))
+        runs = np.column_stack([-(-starts // PAGE) * PAGE, stops // PAGE * PAGE])
+        return [(start, stop) for start, stop in runs[runs[:, 0] < runs[:, 1]].tolist()]
 
     def _save_rows(self, entries: Ints) -> None:
         if len(entries):
