@@ -200,7 +200,7 @@ class Node:
 
     def _room(self) -> Room:
         disk = self.disk
-        return self._reserves.divide(disk.used, max(0, disk.spare()), disk.largest_stripe)
+        return self._reserves.divide(disk.used, max(0, disk.spare()), disk.largest_volume)
 
     def _label_only(self) -> calls.Vitals:
         vitals = calls.Vitals(self._incarnation, runtime().wall_time(), 0, 0, 0, [], {})

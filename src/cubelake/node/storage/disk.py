@@ -70,8 +70,9 @@ class Disk:
         self._sizes |= {int(path.stem): _stored(path) for path in self.folder.glob("[0-9]*.data")}
         shards = {int(path.stem): _stored(path) for path in self.folder.glob("[0-9]*.shard")}
         self._stripes, self._sizes = set(shards), self._sizes | shards
-        self._stripe_bytes: dict[int, int] = {}  # of GRIB, in those whose shards were opened
-        self.largest_stripe = 0
+        # Of each copy, and of the whole stripe of each shard that was opened.
+        self._grib_bytes = {n: size for n, size in self._sizes.items() if n not in shards}
+        self.largest_volume = max(self._grib_bytes.values(), default=0)
         self.shard_changes = 0
         self._open_shards: Recent[int, Shard] = Recent(HEAD_MEMORY, MOST_OPEN_SHARDS)
         self.holdings = digest_volumes(self._sizes)
@@ -143,8 +144,7 @@ class Disk:
         with self._lock:
             if changes == self.shard_changes:
                 self._open_shards.put(stripe, shard, shard.sealed.memory)
-                self._stripe_bytes[stripe] = shard.info.bytes
-                self.largest_stripe = max(self.largest_stripe, shard.info.bytes)
+                self._note_grib_bytes(stripe, shard.info.bytes)
 
     def close_shard(self, stripe: int) -> None:
         with self._lock:
@@ -185,6 +185,7 @@ class Disk:
         with self._lock:
             if volume.number in self._sizes:
                 self._set_size(volume.number, volume.stored_bytes())
+                self._note_grib_bytes(volume.number, self._sizes[volume.number])
             if self._open.get(volume.number) is volume:
                 self._keep_open(volume)
 
@@ -199,6 +200,7 @@ class Disk:
                 path.rename(self.folder / path.name)
             sync_folder(self.folder)
             self._set_size(number, size)
+            self._note_grib_bytes(number, size)
             self.finished.discard(number)  # so that the janitor finds it unsettled
         return True
 
@@ -209,8 +211,7 @@ class Disk:
             for path in shard or reversed(volume_files(self.folder, number)):
                 dispose(path)
             self._stripes.discard(number)
-            if self._stripe_bytes.pop(number, None) == self.largest_stripe:
-                self.largest_stripe = max(self._stripe_bytes.values(), default=0)
+            self._note_grib_bytes(number, 0)
             self.shard_changes += 1
             self.finished.add(number)
             self.whole.discard(number)
@@ -237,6 +238,16 @@ class Disk:
             self.holdings ^= digest_volumes([number])
         self.field_bytes += size - self._sizes.get(number, 0)
         self._sizes[number] = size
+
+    def _note_grib_bytes(self, number: int, size: int) -> None:
+        """The lock must be held."""
+        before = self._grib_bytes.pop(number, 0)
+        if size:
+            self._grib_bytes[number] = size
+        if size >= self.largest_volume:
+            self.largest_volume = size
+        elif before == self.largest_volume:
+            self.largest_volume = max(self._grib_bytes.values(), default=0)
 
     def _load(self, number: int) -> VolumeCopy:
         if volume := self._recent.use(number):

@@ -1,7 +1,7 @@
 """How a disk's free space is divided, so that ingest cannot take what upkeep needs.
 
 Expired fields leave a stripe only when it is sealed again, and that takes room first. So a disk
-always keeps enough to seal its largest stripe again, and stripes are small beside the disk.
+always keeps enough to seal its largest volume or stripe, and those are small beside the disk.
 """
 
 from collections import Counter
@@ -34,11 +34,11 @@ class Reserves(NamedTuple):
         section = config.sites[config.locate(node.name).site]
         return cls(config.settings.volume_bytes, _repair_share(section, node))
 
-    def divide(self, used: int, free: int, largest_stripe: int) -> Room:
+    def divide(self, used: int, free: int, largest_volume: int) -> Room:
         size = used + free
         stripe_bytes = min(self.volume_bytes, size // STRIPES_A_DISK)
-        # The disk may hold a larger stripe from a time when it had more space.
-        for_sealing = min(SEALING_ROOM * max(stripe_bytes, largest_stripe), size // 2, free)
+        # A volume's last step takes it past that size, and a disk may once have had more space.
+        for_sealing = min(SEALING_ROOM * max(stripe_bytes, largest_volume), size // 2, free)
         for_repair = min(max(stripe_bytes, int(self.repair_share * size)), free - for_sealing)
         return Room(free - for_sealing - for_repair, for_repair, for_sealing, stripe_bytes)
 
