@@ -10,7 +10,7 @@ from cubelake.config import LakeConfig, NodeConfig, SiteConfig
 from cubelake.errors import StorageFull, Unavailable
 from cubelake.node.calls import SEALING_ROOM
 from cubelake.node.storage.room import Reserves
-from tests.lake import Simulation, eventually, is_mended
+from tests.lake import Simulation, eventually, is_mended, volume_files
 from tests.skipping import BRIEF, SkippingCluster
 
 CAPACITY = 4 << 20
@@ -68,6 +68,26 @@ def test_a_full_site_of_three_frees_without_a_lost_node_and_has_three_copies_aga
     lake.seal()
     cluster.kill("kestrel-node-2", "kestrel-node-3")
     RUN.check_readable(lake, [*kept, 1000])
+
+
+def test_a_full_site_seals_volumes_that_one_step_took_past_their_size(make_cluster):
+    cluster = make_cluster(nodes=3, capacity=CAPACITY, settings={"seal_after": 3600})
+    lake, run = cluster.connect(), Simulation(nside=128)
+    with pytest.raises(StorageFull):
+        for day in itertools.count():
+            lake.ingest(run.steps([day], ["2t"]))
+    lake.seal()
+    assert day > 2 and not volume_files(cluster, "kestrel-node-1")
+
+
+def test_a_refused_upload_takes_no_room(make_cluster):
+    """Its first batches fit. Kept aside, they would leave the site full for days."""
+    cluster = make_cluster(nodes=3, capacity=4 * CAPACITY, settings={"sealing": False})
+    lake, run = cluster.connect(), Simulation(nside=128)
+    with pytest.raises(StorageFull):
+        lake.ingest(run.steps(range(64), ["2t"]))
+    eventually(lambda: any("written_bytes" in node["counters"] for node in lake.status()["nodes"]))
+    eventually(lambda: not any(used(lake)))
 
 
 def test_a_failed_job_leaves_no_scratch_file_open(make_cluster):

@@ -23,9 +23,9 @@ from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Buffer
 from cubelake.model.field import UNDATED_KEY, FieldHeader, Identity
-from cubelake.model.slices import COLUMN, POSITION, Address
+from cubelake.model.slices import COLUMN, POSITION, Address, slices_at, table_of
 from cubelake.node import table
-from cubelake.node.calls import AppendDeposit, AppendFields
+from cubelake.node.calls import AppendDeposit, AppendFields, Release
 from cubelake.runtime import runtime
 
 BATCH_BYTES = 2 << 20
@@ -36,6 +36,7 @@ MANY_PARTS = 128  # One copy of so many small buffers is cheaper than sending ea
 BYTES_IN_FLIGHT = 512 << 20  # of all uploads; beyond it, each has one batch at a time
 MOST_FIELDS = 200_000
 APPEND_WAIT = 20.0  # plus a second for each 5 MB
+TAKE_BACK_WAIT = 2.0  # for a failed upload's last writes, and again for their release
 
 
 @dataclass(slots=True)
@@ -71,6 +72,11 @@ def _time_limit(size: int) -> float:
     return APPEND_WAIT + size / 5e6
 
 
+def _addresses(call: Append) -> list[Address]:
+    places = table_of(call.entries, table.ENTRY_WIDTH)[:, [table.AT_COLUMN, table.AT_POSITION]]
+    return [(call.volume, column, position) for column, position in places.tolist()]
+
+
 class Upload:
     """Nothing that it writes is visible until a commit names it."""
 
@@ -100,6 +106,8 @@ class Upload:
         self._batch_bytes = 0
         self._batches: deque[tuple[asyncio.Task[None], int]] = deque()
         self._last_placed: asyncio.Event | None = None
+        self._appends: dict[asyncio.Task[None], tuple[NodeLink, Append]] = {}
+        self._may_be_named = False  # its fields, by a commit
 
     async def receive(self, chunks: AsyncIterator[bytes]) -> list[UploadedField]:
         """Returns once every field is synced on its nodes."""
@@ -110,17 +118,46 @@ class Upload:
         if self._batch_bytes:
             self._start_batch()
         await asyncio.gather(*[task for task, _ in self._batches])
-        return await self._numbered()
+        fields = await self._numbered()
+        self._may_be_named = not self._terms.dry_run
+        return fields
 
     def finish(self, *, committed: bool) -> None:
-        """Closing a volume is what frees fields that no commit named."""
+        """If a commit failed, its fields are kept aside once their volumes have closed."""
         abandon([*self._preparing, *(task for task, _ in self._batches)])
         for deposit in self._deposits:
             deposit.release()
         for volume in self._used:
+            volume.retired |= not committed
+        if self._may_be_named or not self._appends:
+            self._leave_volumes()
+        else:
+            self._background.spawn(self._take_back())
+
+    def _leave_volumes(self) -> None:
+        for volume in self._used:
             volume.uploads -= 1
             volume.used = runtime().monotonic()
-            volume.retired |= not committed
+
+    async def _take_back(self) -> None:
+        """Frees what it wrote, which no commit has seen.
+
+        Kept aside, each try that a nearly full site refuses would take room from it for days.
+        """
+        try:
+            _, late = await asyncio.wait(self._appends, timeout=TAKE_BACK_WAIT)
+            abandon(late)
+            written: defaultdict[tuple[NodeLink, int], list[Address]] = defaultdict(list)
+            for task, (node, call) in self._appends.items():
+                if task.done() and not (task.cancelled() or task.exception()):
+                    written[node, call.volume] += _addresses(call)
+            releases = [
+                node.control.ask(Release(number, slices_at(own).tobytes(), False), TAKE_BACK_WAIT)
+                for (node, number), own in written.items()
+            ]
+            await asyncio.gather(*releases, return_exceptions=True)
+        finally:
+            self._leave_volumes()
 
     def bytes_in_flight(self) -> int:
         return sum(size for task, size in self._batches if not task.done())
@@ -264,7 +301,12 @@ class Upload:
         self, volume: OpenVolume, call: Append, body: list[Buffer], size: int
     ) -> None:
         finishes: list[float] = []
-        await all_of([n.race(self._append(n, call, body, size), finishes) for n in volume.nodes])
+        appends = {
+            asyncio.create_task(n.race(self._append(n, call, body, size), finishes)): (n, call)
+            for n in volume.nodes
+        }
+        self._appends |= appends
+        await asyncio.shield(asyncio.gather(*appends))  # Only a finished write can be taken back.
 
     async def _append(self, node: NodeLink, call: Append, body: list[Buffer], size: int) -> None:
         try:
