@@ -5,9 +5,8 @@ import time
 from checks.promises.faults import disks
 from checks.promises.faults.blow import Blow, NoRecovery
 from checks.promises.faults.disasters import await_site, new_writer, send, stored
-from checks.promises.health import RECOVERY, await_no_complaint, site_status
+from checks.promises.health import await_no_complaint, site_status
 from checks.promises.record import digest
-from checks.promises.stripes import SUFFIX
 from checks.promises.workload.readers import read, whole_stream
 from checks.promises.workload.writers import KEPT, Writer
 
@@ -37,13 +36,8 @@ def fill_site(blow: Blow) -> None:
         await_site(blow, repaired=True)
     time.sleep(max(0.0, expiry - time.monotonic()))
 
-    # By default the copies that a failed try of an upload left may stay for days, or until an
-    # operator lets the clean-up go on. The acknowledged fields are all sealed.
-    keeps_aside = rig.cluster.config.settings.keep_aside > RECOVERY
-
     def complain() -> str | None:
-        paths = {path for path, found in stored(blow) if found.digest in brief}
-        left = sorted(str(path) for path in paths if path.suffix == SUFFIX or not keeps_aside)
+        left = sorted({str(path) for path, found in stored(blow) if found.digest in brief})
         if left:
             time.sleep(2)  # Each look reads every disk.
         return f"a full site keeps expired fields in {left}" if left else None
