@@ -85,6 +85,14 @@ def test_a_call_is_tried_again_until_a_gateway_recovers(servers):
     assert len(cubelake.connect(servers[0].url, token=TOKEN).extract({})) == 1
 
 
+def test_a_refusal_of_other_work_does_not_drive_reads_from_the_entry_site(servers, lake):
+    servers[0].script, servers[1].script = [(503, BUSY)], [(503, BUSY)]
+    with pytest.raises(cubelake.Unavailable):
+        lake.drain("orca-node-1")
+    lake.extract({})
+    assert not servers[2].calls
+
+
 def test_overload_is_raised_at_once_with_its_delay(servers, lake):
     servers[0].usual = servers[1].usual = 429, b'{"error": "overloaded", "message": "busy"}'
     with pytest.raises(cubelake.Overloaded) as refusal:

@@ -16,6 +16,10 @@ T = TypeVar("T")
 JOIN_BELOW = 1 << 18  # copying a chunk this small is cheaper than two more system calls
 
 
+class GatewayLost(Unavailable):
+    """It did not answer at all."""
+
+
 class Exchange:
     """Without `body`, the body is streamed with `send_chunk` and ended with `end_chunks`."""
 
@@ -121,7 +125,7 @@ class Exchange:
             return self._lost(error)
 
     def _lost(self, error: Exception) -> Unavailable:
-        return Unavailable(
+        return GatewayLost(
             f"lost the gateway {self._endpoint.url}: {error or type(error).__name__}"
         )
 

@@ -18,7 +18,7 @@ from urllib.parse import urlencode
 import msgspec
 
 from cubelake.client.net.connection import Endpoint, Timeouts
-from cubelake.client.net.exchange import Exchange
+from cubelake.client.net.exchange import Exchange, GatewayLost
 from cubelake.errors import BadRequest, CubelakeError, Incomplete, Unavailable
 from cubelake.protocol.api import IDEMPOTENCY_KEY, JOB, Sites, with_address
 from cubelake.protocol.messages import BULK_PROTOCOL
@@ -126,6 +126,8 @@ class Endpoints:
         self._suspects = Suspects(timeouts.connect)
         # Apart, since a gateway that cannot reach another site may be the only way to its own.
         self._failed_relays = Suspects(timeouts.connect)
+        # Likewise, one that refuses a step may still serve reads.
+        self._refusers = Suspects(timeouts.connect)
         self._turns = itertools.count(random.SystemRandom().randrange(1 << 20))
         self.sites: dict[str, list[Endpoint]] = {}
         self.entry = ""
@@ -236,12 +238,16 @@ class Endpoints:
         turn = next(self._turns) if affinity is None else affinity
         deadline, pause = None, 0.05
         while True:
-            for endpoint in suspects.put_last(self._in_order(site, turn)):
+            order = self._in_order(site, turn)
+            for endpoint in suspects.put_last(self._refusers.put_last(order) if site else order):
                 try:
                     outcome = attempt(endpoint)
                 except Unavailable as error:
                     failure = error
-                    suspects.add(endpoint)
+                    if site and not relayed:
+                        self.suspect(endpoint, error)
+                    else:
+                        suspects.add(endpoint)
                     time_limit = self._timeouts.retry if retry is None else retry
                     deadline = deadline or time.monotonic() + time_limit
                 else:
@@ -256,8 +262,9 @@ class Endpoints:
                 self._relearn(suspects)
             pause = min(2 * pause, LONGEST_PAUSE)
 
-    def suspect(self, endpoint: Endpoint) -> None:
-        self._suspects.add(endpoint)
+    def suspect(self, endpoint: Endpoint, error: Unavailable) -> None:
+        """It has failed a call that only its site can take."""
+        (self._suspects if isinstance(error, GatewayLost) else self._refusers).add(endpoint)
 
     def close(self) -> None:
         for endpoint in list(self._endpoints.values()):

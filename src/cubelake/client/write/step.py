@@ -63,8 +63,8 @@ class Step:
         if self._call:
             try:
                 return self._upload.send(*self._call, [message])
-            except Unavailable:
-                self._hang_up(failed=True)
+            except Unavailable as error:
+                self._hang_up(error)
         self._gateways.call(self._send_all, site=self._site, affinity=self._affinity.turn)
 
     def _commit(self) -> Receipt:
@@ -73,8 +73,8 @@ class Step:
         if self._call:
             try:
                 return self._upload.finish(self._call[1])
-            except Unavailable:
-                self._hang_up(failed=True)
+            except Unavailable as error:
+                self._hang_up(error)
         return self._gateways.call(
             lambda endpoint: self._upload.finish(self._send_all(endpoint)),
             site=self._site,
@@ -88,12 +88,12 @@ class Step:
         self._upload.send(endpoint, exchange, self._kept)
         return exchange
 
-    def _hang_up(self, failed: bool = False) -> None:
+    def _hang_up(self, failure: Unavailable | None = None) -> None:
         if self._call:
             (endpoint, exchange), self._call = self._call, None
             exchange.close()
-            if failed:
-                self._gateways.suspect(endpoint)
+            if failure:
+                self._gateways.suspect(endpoint, failure)
 
 
 def _as_bytes(message: Buffer) -> memoryview | bytes:
