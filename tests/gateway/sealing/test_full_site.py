@@ -71,11 +71,17 @@ def test_a_full_site_of_three_frees_without_a_lost_node_and_has_three_copies_aga
 
 
 def test_a_full_site_seals_volumes_that_one_step_took_past_their_size(make_cluster):
+    """Ingest can outrun sealing. Here no volume is sealed until the site is full."""
     cluster = make_cluster(nodes=3, capacity=CAPACITY, settings={"seal_after": 3600})
     lake, run = cluster.connect(), Simulation(nside=128)
+    obstacles = [cluster.data(name) / "v1/drafts" for name in cluster.names(role="node")]
+    for path in obstacles:
+        path.touch()
     with pytest.raises(StorageFull):
         for day in itertools.count():
             lake.ingest(run.steps([day], ["2t"]))
+    for path in obstacles:
+        path.unlink()
     lake.seal()
     assert day > 2 and not volume_files(cluster, "kestrel-node-1")
 
