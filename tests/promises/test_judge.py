@@ -420,6 +420,18 @@ def test_each_refusal_needs_a_cause(call, kind, targets, outage, explained):
     assert (rule not in progress_rules(call, fault)) == explained
 
 
+@pytest.mark.parametrize(
+    ("outage_ends", "refused_at", "too_long"),
+    [(200, range(20, 200, 20), False), (50, range(20, 200, 20), True), (200, [20, 180], True)],
+)
+def test_only_prompt_refusals_in_an_outage_excuse_a_change_that_waits(
+    outage_ends, refused_at, too_long
+):
+    fault = r.Fault(kind="kill-site", targets=["orca"], start=0, end=outage_ends, outage=True)
+    send = r.Send(simulation=0, change=0, start=0, end=200, refused_at=list(refused_at))
+    assert ("a call takes too long" in progress_rules(fault, send)) == too_long
+
+
 def test_a_conflict_with_no_rival_does_not_end_a_stall():
     refused = msgspec.structs.replace(REFUSED_WRITE, error="conflict")
     assert "a step cannot be saved" in progress_rules(refused)

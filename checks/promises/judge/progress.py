@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import AFTERSHOCK, History
@@ -20,12 +21,14 @@ from checks.promises.record import (
     Listen,
     Pry,
     Read,
+    Send,
     Summary,
     Trouble,
     Write,
 )
 
 LONGEST_WAIT = 120.0  # for one call, and for a step that is sent again and again
+PROMPT = 60.0  # for a try, in which the client itself goes round the gateways many times
 LEAST_SHARE = 0.5  # of each sort of call, that must be served, or refused as a fault demands
 
 
@@ -52,8 +55,23 @@ def _breaches(history: History, call: Call) -> Iterator[str]:
         yield "a call is refused, and no fault explains it"
     if silent_sites(call) and not has_a_cause(history, call):
         yield "a site is called unreachable though no fault is near"
-    if call.end - call.start > LONGEST_WAIT:
+    if _wait(history, call) > LONGEST_WAIT:
         yield "a call takes too long"
+
+
+def _wait(history: History, call: Call) -> float:
+    """A change may need every site, and outages can follow each other without a gap.
+
+    So its tries do not count if they were refused promptly, during an outage.
+    """
+    outages = [fault for fault in history.faults_near(call, 0) if fault.outage]
+    tries = pairwise([call.start, *call.refused_at]) if isinstance(call, Send) else ()
+    excused = sum(
+        end - start
+        for start, end in tries
+        if end - start < PROMPT and any(one.start < end and start < one.end for one in outages)
+    )
+    return call.end - call.start - excused
 
 
 def _shares(history: History) -> Iterator[Finding]:
