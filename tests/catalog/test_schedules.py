@@ -12,6 +12,7 @@ from cubelake.gateway.writing.fields import UploadedField
 from cubelake.query import Schedule, judge, parse_request
 from cubelake.query.parse.schedules import declarations_for, read_schedule
 from tests.query.lake import every, forecast, variable
+from tests.simulations.test_long_histories import lines_run
 
 RUNS = "date time step"
 THINNED = every("2000-01-01", 124, hours=6) + every("2000-02-01", 90)
@@ -50,7 +51,7 @@ def lacking(state, raw, as_of=None):
 @pytest.mark.parametrize("stored_in", [1, 2])
 def test_a_stored_lake_gets_the_schedules_that_its_steps_show(stored_in):
     state = site(stored_in)
-    write(state, [(variable(param=1), THINNED), (variable(param=2), REFINED)])
+    write(state, [(variable(param=1), THINNED), (variable(param=2, expver=2), REFINED)])
     write(state, [(variable(param=3), THINNED)], "declared")
     if stored_in == 2:
         text = "date=20000201/to/20001231, every=1d"
@@ -84,6 +85,20 @@ def test_a_snapshot_is_held_to_the_schedule_that_its_steps_had():
     assert lacking(state, raw, whole) == []
     assert lacking(state, raw, holed) == [("167", 1)]
     assert sum(count for _, count in lacking(state, raw)) == 11
+
+
+def test_a_snapshot_of_a_growing_run_costs_the_same_after_many_backfills():
+    def cost(backfills):
+        state, days = site(), every("2000-01-01", 403)
+        write(state, [(variable(), days[400:402])])
+        for number in range(backfills):
+            write(state, [(variable(), [days[399 - number]])], f"backfill-{number}")
+        snapshot, raw = state.index, "param=167, date=20010201/to/20010206"
+        write(state, [(variable(), days[402:])])
+        assert (lacking(state, raw), lacking(state, raw, snapshot)) == ([], [("167", 1)])
+        return lines_run(lambda: lacking(state, raw, snapshot))
+
+    assert cost(400) < 1.1 * cost(20)
 
 
 def test_a_variable_s_ends_are_found_wherever_they_lie_in_its_streams():

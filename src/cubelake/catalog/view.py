@@ -464,7 +464,12 @@ class View(StorageView):
                 continue
             sees_all = len(streams) == len(group[0].streams)
             if self.as_of is not None and streams.last_changed > self.as_of:
-                streams = Streams(then for s in streams if (then := s.as_of(self.as_of)).last)
+                streams = streams.as_of(self.as_of)
+                if sees_all and self.format >= 3:
+                    as_now = [one for one in group if one.known.rescheduled <= self.as_of]
+                    narrowed += [one._replace(streams=streams) for one in as_now]
+                    if not (group := [one for one in group if one.known.rescheduled > self.as_of]):
+                        continue
             elif sees_all:
                 narrowed += group
                 continue

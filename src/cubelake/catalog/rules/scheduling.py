@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.tables import Known
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints, without
 from cubelake.model.moments import Moment, Moments
@@ -27,7 +28,7 @@ def note_steps(state: State, stream: Stream, variables: Iterable[int], sequences
     changed = []
 
     @functools.cache  # Most variables of a step have the same record.
-    def with_steps(packed: bytes, previous: Moment | None) -> tuple[bytes, bool]:
+    def with_steps(packed: bytes, previous: Moment | None) -> tuple[bytes, bool, bool]:
         before = Schedule.unpack(packed)
         after = before.with_steps(new)
         if state.tables.format < 3:
@@ -35,12 +36,13 @@ def note_steps(state: State, stream: Stream, variables: Iterable[int], sequences
         elif latest[1]:
             start = min(stream.first_from(previous or latest) + 1, int(sequences[0]))
             after = _beside_others(after, stream, np.arange(start, sequences[-1]), sequences)
-        return after.pack(), after.outline != before.outline
+        return after.pack(), after.outline != before.outline, after.continues(before)
 
     for number in variables:
         known = knowns[number]
-        packed, has_changed = with_steps(known.cadence, known.latest)
-        knowns[number] = replace(known, latest=max(known.latest or latest, latest), cadence=packed)
+        packed, has_changed, goes_on = with_steps(known.cadence, known.latest)
+        entry = known.rescheduled if goes_on else _entry(state)
+        knowns[number] = Known(known.variable, max(known.latest or latest, latest), packed, entry)
         changed += [number] * has_changed
     if changed:
         state.note_reshaped(changed)
@@ -98,7 +100,8 @@ def note_restart(state: State, variables: list[int], first: Moment, last_base: f
         return Schedule(declared=old.declared).pack() if is_whole else packed
 
     for number in variables:
-        knowns[number] = replace(knowns[number], cadence=restarted(knowns[number].cadence))
+        if (packed := restarted(knowns[number].cadence)) != knowns[number].cadence:
+            knowns[number] = replace(knowns[number], cadence=packed, rescheduled=_entry(state))
     state.note_reshaped(variables)
 
 
@@ -108,8 +111,13 @@ def migrate(state: State) -> None:
     held = [number for number, known in enumerate(knowns) if known.latest]
     for number, shown in from_steps(held, state.streams_holding(held), in_turn=True).items():
         declared = Schedule.unpack(knowns[number].cadence).declared
-        knowns[number] = replace(knowns[number], cadence=shown.declaring(declared).pack())
+        packed = shown.declaring(declared).pack()
+        knowns[number] = replace(knowns[number], cadence=packed, rescheduled=state.index)
     state.note_reshaped(held)
+
+
+def _entry(state: State) -> int:
+    return state.index if state.tables.format >= 3 else 0
 
 
 def as_it_was(

@@ -4,6 +4,8 @@ Every backfill or restart that goes back in time can open a stream, so one simul
 thousands. Their first and last moments are therefore also kept in arrays.
 """
 
+import copy
+import itertools
 import math
 from collections.abc import Iterable, Iterator, Sequence
 
@@ -19,6 +21,9 @@ FEW = 8  # streams, which are quicker to go through one by one
 # How much of a stream is hidden. A buried one is hidden whole, and a later such stream has the
 # same steps, so reads need not look at it even to say why a field is missing.
 HIDDEN, BURIED, SUPERSEDED, TERMINATED = 1, 2, 4, 8
+
+
+_COLUMNS = "begins", "ends", "flags", "kinds", "shapes", "changed", "live_bytes"
 
 
 class Spans:
@@ -38,7 +43,7 @@ class Spans:
         if (slot := self.slots.setdefault(stream.name, len(self.streams))) == len(self.streams):
             self.streams.append(stream)
             if slot == len(self.flags):
-                for column in "begins", "ends", "flags", "kinds", "shapes", "changed", "live_bytes":
+                for column in _COLUMNS:
                     setattr(self, column, np.tile(getattr(self, column), 2))
         return slot
 
@@ -57,6 +62,13 @@ class Spans:
             self.flags[earlier] |= BURIED * (self.flags[earlier] & HIDDEN)
             self._latest_hidden[steps] = slot
         self.flags[slot] = flags
+
+    def taken(self, slots: Ints) -> "Spans":
+        """A copy of these slots' arrays, in which each has its place among them as its slot."""
+        spans = Spans()
+        for column in _COLUMNS:
+            setattr(spans, column, getattr(self, column)[slots])
+        return spans
 
     def forget(self, names: Iterable[str]) -> None:
         for name in names:
@@ -95,6 +107,28 @@ class Streams(Sequence[Stream]):
         both._streams, both.sources = self._streams + both._streams, self.sources | both.sources
         both._slots = np.concatenate([self._slots, both._slots])
         return both
+
+    def as_of(self, entry: int) -> "Streams":
+        """As they were after that entry. Only those that have changed since are visited.
+
+        The result is only for reading steps, and its `sources` may include later simulations.
+        """
+        if self._spans is None or len(self) <= FEW:
+            return Streams(then for one in self._streams if (then := one.as_of(entry)).last)
+        spans, streams = self._spans.taken(self._slots), list(self._streams)
+        is_unchanged, begun = spans.changed <= entry, np.ones(len(self), bool)
+        for at in np.flatnonzero(~is_unchanged).tolist():
+            if spans.flags[at] & HIDDEN:  # The last stream that it buried may be needed.
+                twins = (spans.begins == spans.begins[at]) & (spans.ends == spans.ends[at])
+                twins &= is_unchanged & (spans.shapes == spans.shapes[at])
+                spans.flags[np.flatnonzero(twins)[-1:]] &= ~np.uint8(BURIED)
+            streams[at] = then = streams[at].as_of(entry)
+            begun[at], spans.ends[at] = then.last > 0, complex(*then.ends)
+            spans.flags[at] &= TERMINATED
+        earlier = copy.copy(self)
+        earlier._streams = tuple(itertools.compress(streams, begun.tolist()))
+        earlier._spans, earlier._slots = spans.taken(np.flatnonzero(begun)), np.arange(begun.sum())
+        return earlier
 
     def of_sources(self, names: Iterable[str]) -> "Streams":
         """Those that belong to these simulations."""

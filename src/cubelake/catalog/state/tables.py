@@ -59,6 +59,7 @@ class Known(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkno
     variable: Variable
     latest: Moment | None = None
     cadence: bytes = b""
+    rescheduled: int = 0  # the last entry that changed what was due until then; from format 3 on
 
 
 class Staged(msgspec.Struct, array_like=True, forbid_unknown_fields=True):

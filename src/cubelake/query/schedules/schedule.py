@@ -110,6 +110,13 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
         spacings = [(first, stride) for first, _, stride in steps]
         return self.stride, self.day_stride, self._is_monthly, spacings, len(self.earlier)
 
+    def continues(self, before: "Schedule") -> bool:
+        """Whether it only went on from that state, and so makes the same due up to its end."""
+        is_alike = self.outline == before.outline and self.first == before.first
+        return (
+            is_alike and not before.empty and (not self.stride or self._demands == before._demands)
+        )
+
     def declaring(self, declarations: Declarations) -> "Schedule":
         return replace(self, declared=self.declared.merge(declarations))
 
