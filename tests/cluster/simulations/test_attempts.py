@@ -250,6 +250,24 @@ def test_a_part_of_a_run_that_is_in_doubt_is_followed_with_the_rest(make_cluster
     assert (event.kind, event.site) == ("backfill", "kestrel")
 
 
+def test_a_snapshot_is_not_refused_because_one_site_has_settled_a_doubt_since(make_cluster):
+    cluster, run = make_cluster(sites=["kestrel", "orca", "lynx"]), Simulation()
+    admin, sites = cluster.connect("orca"), ["kestrel", "orca"]
+    tokens = [admin.issue_token("ana", "write", site, projects=["p"])["token"] for site in sites]
+    member = admin.with_token(tokens[0])
+    outsider = admin.with_token(admin.issue_token("bo", "read")["token"])
+    for site in sites:
+        cluster.links.cut(site, "lynx")
+    for day, site in enumerate(sites):
+        admin.with_token(tokens[day]).ingest(run.steps([day]), site)
+    request = run.request([0, 1]) | {"site": sites}
+    snapshot = member.download(request).snapshot
+    cluster.links.heal("orca", "lynx")
+    eventually(lambda: list(outsider.keys(run.request([1]) | {"site": "orca"}, partial=True)))
+    again = member.download(request, partial=True, as_of=snapshot)
+    assert {missing.reason for missing in again.missing} <= {"unreachable"}
+
+
 def test_an_outsider_who_uses_the_same_keys_behind_a_cut_opens_no_step_of_a_member(make_cluster):
     cluster = make_cluster(sites=["kestrel", "orca", "lynx"])
 

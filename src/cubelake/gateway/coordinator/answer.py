@@ -165,7 +165,7 @@ class Answer:
         return lagging({name: stream.opened for name, stream in self._streams_in_order().items()})
 
     async def _tell_and_reopen(self, name: str, lags: list[Lag]) -> None:
-        if self._order.request.as_of:
+        if self._order.request.as_of and not all(lag.in_doubt for lag in lags):
             raise Conflict(
                 f"that snapshot was taken before {name} had heard of an attempt that"
                 f" {lags[0].ahead} knew of, and this request would mix the two"
@@ -173,8 +173,8 @@ class Answer:
         self._withdraw(name)
         with contextlib.suppress(Unavailable):
             ask = functools.partial(self._routes.ask, expected=1.0)
-            for run, ahead in lags:
-                await relay(ask, [run], ahead, name)
+            for lag in lags:
+                await relay(ask, [lag.run], lag.ahead, name)
             await self._open_stream(name)
 
     async def _refuse_if_ambiguous(self) -> None:

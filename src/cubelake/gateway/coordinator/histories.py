@@ -27,6 +27,7 @@ class Lag(NamedTuple):
 
     run: RunName
     ahead: str  # that other site
+    in_doubt: bool = False  # It does not know the project yet, whatever it knew at a snapshot.
 
 
 def runs_in(history: ResultHistory) -> list[RunHistory]:
@@ -47,7 +48,7 @@ def lagging(opened: Mapping[str, Opened]) -> dict[str, list[Lag]]:
             run = next((run for run in theirs if run.name == name), RunName(name))
             has_any = run in theirs or _delivers(opened[ahead], name)
             if has_any and not doubt.is_stand_in(run.project):
-                lags[site].append(Lag(run, ahead))  # That record will end the doubt.
+                lags[site].append(Lag(run, ahead, in_doubt=True))  # That record may end it.
     return dict(lags)
 
 
