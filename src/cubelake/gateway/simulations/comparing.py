@@ -169,12 +169,13 @@ class Comparer:
                 lasts = 0.0 if held.anything else runtime().monotonic() + ABSENCE_HOLDS
                 self._absences[name, span.run.name] = lasts, outages
                 found.holders.update([name] * held.anything)
-                if held.head:
-                    found.heads[span.run] = max(held.head, found.heads.get(span.run, held.head))
                 if held.in_span:
                     found.overlapping.add(span.run)
                 if held.in_span or (ahead and held.head and held.head >= span.first):
                     await self._compare_keys(name, span, keys[span.run], places, found)
+                # Only now: a head without its variables would make a restart pass for an addition.
+                if held.head:
+                    found.heads[span.run] = max(held.head, found.heads.get(span.run, held.head))
         except Unavailable:
             found.silent.append(name)
 
