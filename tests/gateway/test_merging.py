@@ -1,5 +1,6 @@
 """One order of several sites' logs, for random histories, cuts, clocks and resumptions."""
 
+import contextlib
 import itertools
 import random
 from dataclasses import dataclass
@@ -7,6 +8,7 @@ from dataclasses import dataclass
 import pytest
 
 from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.errors import Conflict
 from cubelake.gateway.following.calls import Followed
 from cubelake.gateway.following.merging import Doubt, Log, merge
 from cubelake.gateway.following.position import Position
@@ -45,6 +47,8 @@ class Subscriber:
             if not (most := most - 1):
                 break
         self.position = position.text()
+        if self.position == before and any(log.is_short for log in logs):
+            return self.poll(sites, silent, 2 * limit, most)
         return self.position != before
 
     def catch_up(self, sites, limit=1000):
@@ -61,7 +65,7 @@ class Writer:
     sites: list
 
     def __post_init__(self):
-        self.live, self.holes, self.events = {}, {}, []
+        self.live, self.holes, self.withdrawn, self.events = {}, {}, {}, []
         self.site, self.first, self.now, self.cut = self.sites[0], 100, 1000.0, set()
 
     def reaches(self, site):
@@ -75,11 +79,13 @@ class Writer:
             self.site = dice.choice(self.sites)
         for other in self.reaches(self.site):
             self.site.hear(other)
-        days, kind = sorted(self.live), dice.choice("sssrrwpf" if len(self.live) > 2 else "s")
+        days, kind = sorted(self.live), dice.choice("sssrrwwupf" if len(self.live) > 2 else "s")
         if kind == "w":
             day = dice.choice(days[1:])
             self.live[day].withdraw([day], self.now)
-            self.holes[day] = self.forget(day)
+            self.holes[day] = self.withdrawn[day] = self.forget(day)
+        elif kind == "u" and self.withdrawn:
+            self.reinstate(*self.withdrawn.popitem())
         elif kind == "p":
             self.first -= 1
             self.save("backfill", self.first, self.site)
@@ -109,8 +115,19 @@ class Writer:
             for other in self.sites:  # Or it would count as the old job's, and be superseded.
                 site.hear(other)
         site.save(day, self.now, restart=restart, behind=behind)
+        self.withdrawn = {
+            own: at
+            for own, at in self.withdrawn.items()
+            if own < day or (own > day and not restart)
+        }
         self.live[day] = site
         self.events.append((kind, date(day), site.name))
+
+    def reinstate(self, day, site):
+        site.reinstate([day], self.now)
+        self.holes.pop(day, None)
+        self.live[day] = site
+        self.events.append(("backfill", date(day), site.name))
 
     def is_unheard(self):
         return any(site.record.claims != self.site.record.claims for site in self.sites)
@@ -197,6 +214,41 @@ def test_rival_writers_mirrors_and_wrong_clocks_lose_no_step_that_can_be_read(se
     for one in subscriber, Subscriber():
         last = {day: kind for kind, day, _ in one.catch_up(sites, dice.choice([2, 1000]))}
         assert {day for day in last if last[day] != "withdrawn"} == held
+
+
+def side_by_side(seed):
+    """Three attempts write one run at any sites, which hear of each other at random.
+
+    Returns the site of each day's winner, and the events of a live and of a late subscriber.
+    """
+    dice, subscriber, winners = random.Random(seed), Subscriber(), {}
+    sites = [Site(name) for name in ("kestrel", "orca", "lynx")]
+    jobs = {n: (dice.choice(sites), itertools.count(dice.randrange(2))) for n in (1, 2, 3)}
+    for now in range(100, 140):
+        act, attempt = dice.choice("sshhhpp"), dice.choice(list(jobs))
+        if act == "s":
+            site, day = jobs[attempt][0], next(jobs[attempt][1])
+            with contextlib.suppress(Conflict):
+                site.save(day, now, attempt=attempt, sees_others=dice.random() < 0.8)
+                winners[day] = max((attempt, site.name), winners.get(day, (0, "")))
+        elif act == "h":
+            speaker = dice.choice(sites)
+            for site in dice.sample(sites, dice.choice([1, 3, 3])):
+                site.hear(speaker)
+        else:
+            silent = dice.sample(sites, dice.choice([0, 0, 0, 1]))
+            subscriber.poll(sites, silent, dice.choice([1, 2, 1000]), dice.choice([1, 1000]))
+    for site, other in itertools.product(sites, sites):
+        site.hear(other)
+    heard = [one.catch_up(sites, dice.choice([2, 1000])) for one in (subscriber, Subscriber())]
+    return {date(day): site for day, (_, site) in winners.items()}, heard
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_of_jobs_side_by_side_each_step_is_told_once_and_withdrawn_before_its_winner(seed):
+    winners, heard = side_by_side(seed)
+    for events in heard:
+        assert picture(events) == winners
 
 
 def test_two_restarts_during_one_cut():
@@ -356,16 +408,18 @@ def test_two_attempts_that_replace_each_others_steps_at_once_are_each_withdrawn_
         assert picture(events) == {date(0): "orca", date(2): "orca", date(3): "lynx"}
 
 
-def test_a_step_that_passed_for_a_copy_is_told_once_it_turns_out_to_be_a_higher_attempt():
+@pytest.mark.parametrize("order", [1, -1])
+def test_no_step_passes_for_a_copy_before_its_sites_know_whose_it_is(order):
     sites = orca, lynx = Site("orca"), Site("lynx")
     orca.save(1, 1, attempt=2)
     lynx.hear(orca)
     orca.save(2, 2, attempt=2, sees_others=True)
     lynx.save(2, 2)
     subscriber = Subscriber()
-    subscriber.catch_up(sites[::-1])
+    subscriber.catch_up(sites[::order])
     lynx.hear(orca)
-    assert subscriber.catch_up(sites)[-1] == ("backfill", date(2), "orca")
+    orca.hear(lynx)
+    assert picture(subscriber.catch_up(sites)) == {date(1): "orca", date(2): "orca"}
 
 
 def test_subscribers_wait_while_two_running_attempts_may_have_saved_the_same_step():
@@ -378,3 +432,18 @@ def test_subscribers_wait_while_two_running_attempts_may_have_saved_the_same_ste
     orca.save(2, 3, attempt=3, sees_others=True)
     assert Subscriber().catch_up(sites) == []
     assert picture(heard_in_each_order(orca, lynx)[0])[date(2)] == "orca"
+
+
+def test_a_step_that_was_reinstated_since_is_first_told_where_it_was_saved():
+    orca, lynx = Site("orca"), Site("lynx")
+    orca.save(3, 1)
+    orca.withdraw([3], 2)
+    lynx.save(2, 3)
+    orca.reinstate([3], 4)
+    for events in heard_in_each_order(orca, lynx):
+        assert [(kind, site) for kind, _, site in events] == [
+            ("step", "orca"),
+            ("withdrawn", "orca"),
+            ("step", "lynx"),
+            ("step", "orca"),
+        ]

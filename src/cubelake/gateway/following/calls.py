@@ -9,7 +9,7 @@ from cubelake.model.moments import Moment
 from cubelake.protocol.api import Cursor, EventKind
 from cubelake.query import Request
 from cubelake.security.tokens import Projects
-from cubelake.simulations.record import Versions
+from cubelake.simulations.record import RunName, Versions
 from cubelake.transport import Call
 
 Epoch = tuple[int, float]  # the two parts of an attempt's rank
@@ -52,7 +52,7 @@ class Entry(msgspec.Struct, array_like=True):
     unused: bool = False  # It keeps the places of the rest, for gateways of format 2.
     stream: str = ""  # in full: names its stream's shape
     partial: bool = False  # a withdrawal of only some variables
-    undone_by: int = 0  # in full: the withdrawal of a hidden step
+    undone_by: int = 0  # in full: the step's next withdrawal, even if it was reinstated since
     undone_at: float | None = None  # Only gateways of format 2 set or read it.
     rivalled: bool = False  # a withdrawal of other bytes than another site has
     named: int = 0
@@ -61,6 +61,10 @@ class Entry(msgspec.Struct, array_like=True):
     @property
     def epoch(self) -> Epoch:
         return self.named, self.opened
+
+    @property
+    def is_undone(self) -> bool:
+        return self.hidden or self.undone_by > 0
 
     @property
     def reach(self) -> Reach:
@@ -81,6 +85,7 @@ class SiteSource(msgspec.Struct):
     in_doubt: bool = False  # whether its project is. It may then be part of any project's run.
     terminated: bool = False  # by a rescue
     heeded: dict[str, Versions] = {}  # by default name: the urgent facts that the site has applied
+    seen: list[tuple[RunName, Versions]] = []  # how far its copy of each record goes
     written_at: list[str] = []  # sites
     changed_after: dict[str, dict[str, int]] = {}  # by site and source, from the latest orders
     latest: LatestStep | None = None  # if the last two changes that were heard are plain steps

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
 from collections import defaultdict
 from typing import TypeVar
@@ -21,11 +22,12 @@ from cubelake.gateway.following.calls import (
     Looked,
     SaveCursor,
 )
-from cubelake.gateway.following.logs import EVENTS_A_CALL, past_the_head
-from cubelake.gateway.following.merging import Doubt, Log, merge
+from cubelake.gateway.following.logs import past_the_head
+from cubelake.gateway.following.merging import Doubt, Log, differing_records, merge
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.other_sites.summaries import Summaries
+from cubelake.gateway.simulations.spreading import relay
 from cubelake.protocol.api import Cursor, Event, Events
 from cubelake.query.match.index import KEY_NAMES
 from cubelake.runtime import runtime
@@ -33,6 +35,8 @@ from cubelake.security.tokens import Identity
 from cubelake.transport import Call
 
 R = TypeVar("R")
+EVENTS_A_CALL = 1000
+FURTHER = 8  # times as many changes are asked for, if the next event is not among them
 RETRY_PAUSE = 0.25  # while something is held back
 SILENT_WAIT = 2.0  # Then the client tries another gateway, which may be beyond the cut.
 NUMBERS_A_REPLY = 20_000  # Every event has a position, with a number for each source.
@@ -64,6 +68,8 @@ class Follower:
         self._awaited: list[str] = []  # the silent sites that hold events back
         self._doubt = Doubt()
         self._in_full = False
+        self._limit = 1  # of the changes that each site sends
+        self._exchanged = False  # whether the sites swapped records just before the last look
 
     async def poll(
         self, after: int | Position, cursor: str | None, wait: float, most: int = EVENTS_A_CALL
@@ -71,9 +77,10 @@ class Follower:
         """The next events. If a silent site may have some, it raises Unavailable."""
         began, kept = runtime().monotonic(), None
         position = after if isinstance(after, Position) else await self._find(after)
+        self._limit = most
         while True:
             met = len(position.marks)
-            simulations = await self._look(position, cursor, most)
+            simulations = await self._look(position, cursor)
             logs = [log for own in simulations for log in own]
             if cursor and len(position.marks) > met:  # A site has given its part of the cursor.
                 if position.bookmarks and not met:
@@ -85,6 +92,9 @@ class Follower:
             events, moved = self._tell(simulations, position, most)
             unread = [log for log in logs if not log.is_heard]
             if not events and (moved or not all(log.is_settled for log in unread)):
+                self._exchanged = False
+                continue
+            if not events and unread and await self._unblock(simulations, unread):
                 continue
             longest = min(wait, SILENT_WAIT) if self._awaited else wait
             left = began + longest - runtime().monotonic()
@@ -108,7 +118,7 @@ class Follower:
             position = to if isinstance(to, Position) else await self._find(to)
         except Conflict as error:
             raise BadRequest(f"there is no step {to}: {error}") from None
-        if to == 0 and not await self._look(Position(), None, 1):
+        if to == 0 and not await self._look(Position(), None):
             raise NotFound(self._notice())
         name, before = self._followed.cursor_name(name), since.bookmarks if since else {}
         moves = [
@@ -131,7 +141,7 @@ class Follower:
                 if not self._named_site or site == self._named_site or await self._may_hold(site):
                     raise
 
-        await all_of([forget(site) for site in self._names if not self._is_older(site)])
+        await all_of([forget(site) for site in self._names])
 
     async def _save(self, cursor: Cursor, ahead: Ranges = (), events: int = 0) -> int:
         call = SaveCursor(cursor, self._reader.subject, self._reader.sees, ahead, events)
@@ -139,9 +149,10 @@ class Follower:
 
     async def _find(self, sequence: int) -> Position:
         """The position of a subscriber that has heard so many events."""
-        position = Position()
+        position, self._limit = Position(), 1
         while position.sequence < sequence:
-            simulations = await self._look(position, None, 1 if not self._looks else EVENTS_A_CALL)
+            simulations = await self._look(position, None)
+            self._limit = max(self._limit, EVENTS_A_CALL)
             logs = [log for own in simulations for log in own]
             self._insist_on_all(logs)
             if all(log.is_heard for log in logs):
@@ -158,21 +169,21 @@ class Follower:
                 )
             for log in logs:
                 log.settled = log.source.last
-            for _ in merge(logs, position, Doubt()):
+            for _ in merge(logs, position, Doubt(), exchanged=True):  # when they were heard
                 if position.sequence == sequence:
                     break
-            if all(log.heard == log.source.heard for log in logs):
+            if all(log.heard == log.source.heard for log in logs) and not self._look_further(logs):
                 raise Unavailable(UNHEARD_ATTEMPT)
         return position
 
-    async def _look(self, position: Position, cursor: str | None, most: int) -> list[list[Log]]:
+    async def _look(self, position: Position, cursor: str | None) -> list[list[Log]]:
         """Asks every site. Returns the logs of each simulation, from the position on."""
         named = (self._reader.subject, self._followed.cursor_name(cursor)) if cursor else None
 
         async def look(site: str) -> Looked | None:
             heard, mark = position.bookmarks.get(site, {}), position.marks.get(site)
-            call = Look(self._followed, self._reader.sees, heard, mark or "", most, self._in_full)
-            call.cursor = named if mark is None else None
+            call = Look(self._followed, self._reader.sees, heard, mark or "", self._limit)
+            call.in_full, call.cursor = self._in_full, named if mark is None else None
             return await self._ask(site, call, 0.0)
 
         self._settled = {
@@ -191,7 +202,7 @@ class Follower:
             wanted = wanted or any(e.kind == "backfill" and e.selected for e in entries)
         if wanted and not self._in_full:
             self._in_full = True
-            return await self._look(position, cursor, most)
+            return await self._look(position, cursor)
         for site, looked in self._looks.items():
             marked = position.bookmarks.pop(site, {})
             if len(marked) > len(looked.sources) + GONE_KEPT:
@@ -227,7 +238,7 @@ class Follower:
             for site in silent
             if site == self._named_site or site in position.bookmarks or await self._may_hold(site)
         ]
-        unknown = [] if self._named_site else [site for site in silent if not self._is_older(site)]
+        unknown = [] if self._named_site else silent
         self._awaited = sorted({*holders, *unknown})
         heard = min((self._summaries.last_heard(site) for site in unknown), default=0.0)
         unheard = any(self._has_unheard(site, position) for site in holders)
@@ -255,13 +266,45 @@ class Follower:
             return bool(await self._summaries.sightings(site, followed.request, projects))
         return self._summaries.holds(site, followed.name or "", projects)
 
+    async def _unblock(self, simulations: list[list[Log]], unread: list[Log]) -> bool:
+        """Does what may let changes be told that are held back. Returns whether to look again."""
+        if self._awaited:
+            self._exchanged = False
+            return False
+        self._exchanged = not self._exchanged and await self._exchange_records(simulations)
+        return self._exchanged or self._look_further(unread)
+
+    def _look_further(self, logs: list[Log]) -> bool:
+        """Has the next look bring more changes, if one that must go first has not been sent."""
+        if is_short := any(log.is_short for log in logs):
+            self._limit *= FURTHER
+        return is_short
+
+    async def _exchange_records(self, simulations: list[list[Log]]) -> bool:
+        """Has sites that differ on a simulation tell each other. Returns whether they did."""
+        ask = functools.partial(self._routes.ask, expected=1.0)
+        relays = [
+            relay(ask, runs, source, target)
+            for logs in simulations
+            if (runs := differing_records(logs))
+            for source, target in itertools.permutations(
+                sorted({log.site for log in logs if log.source.seen}), 2
+            )
+        ]
+        with contextlib.suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(self._settings.site_deadline):
+                return bool(await all_of(relays))
+        return False
+
     def _tell(
         self, simulations: list[list[Log]], position: Position, most: int
     ) -> tuple[list[Event], bool]:
         """The events, and whether the position moved at all."""
         most = min(most, max(1, NUMBERS_A_REPLY // max(sum(map(len, simulations)), 1)))
         events, moved = list[Event](), False
-        merged = (merge(logs, position, self._doubt) for logs in simulations)
+        merged = (
+            merge(logs, position, self._doubt, exchanged=self._exchanged) for logs in simulations
+        )
         for event in itertools.chain.from_iterable(merged):
             moved = True
             if event:
@@ -295,12 +338,8 @@ class Follower:
         """The site's reply, or None if it is silent."""
         with contextlib.suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(wait + self._settings.site_deadline):
-                if not self._is_older(site):
-                    return await self._routes.ask(site, call, wait + 0.2)
+                return await self._routes.ask(site, call, wait + 0.2)
         return None
-
-    def _is_older(self, site: str) -> bool:
-        return self._routes.reads_less_than(site, 2)
 
     def _beyond(self, sequence: int, last: int) -> CubelakeError:
         """The error for a sequence past the end, unless a silent site may have the rest."""

@@ -25,7 +25,6 @@ from cubelake.protocol.api import Cursor
 from cubelake.runtime import runtime
 from cubelake.transport.server import Handlers
 
-EVENTS_A_CALL = 1000
 LOOK_EVERY = 0.05  # for steps that another gateway commits
 
 
@@ -82,7 +81,7 @@ class Logs:
                 sequence = max(sequence, kept.sequence)
         reader = SourceReader(view, call.followed, in_full=call.in_full)
         unread = sum(heard.after < view.last_change(name) for name, heard in bookmarks.items())
-        limit = max(1, min(call.limit, EVENTS_A_CALL) // max(unread, 1))
+        limit = max(1, call.limit // max(unread, 1))
         changed = [view.streams_in(name).last_changed for name in names]
         return Looked(
             [reader.read(name, heard, limit) for name, heard in bookmarks.items()],

@@ -18,7 +18,7 @@ from cubelake.gateway.following.calls import Entry, Epoch, SiteSource
 from cubelake.gateway.following.position import LatestStep, Position
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Event, EventKind
-from cubelake.simulations.record import Versions
+from cubelake.simulations.record import RunName, Versions
 
 UNEVEN = 1.15  # Months differ in length by less.
 Variables = frozenset[int]
@@ -46,6 +46,7 @@ class Log:
         self.settled = settled  # Changes up to it were there before the other sites were asked.
         self.entries, self.heard = deque(source.entries), source.heard
         self.reach = source.reach
+        self.is_short = False  # whether the merge needs a change beyond `entries`
         self.withdrawing = Counter[Moment | None](Moments.unpack(source.withdrawing).pairs())
 
     @property
@@ -60,6 +61,14 @@ class Log:
     def variables(self) -> dict[str, Variables]:
         hashes = self.source.variables.items()
         return {name: frozenset(np.frombuffer(own, "<u8").tolist()) for name, own in hashes}
+
+    def bring_forward(self, moment: Moment | None) -> bool:
+        """Puts the next change of that step first. Returns False if the site has not sent it."""
+        if change := next((one for one in self.entries if one.moment == moment), None):
+            self.entries.remove(change)
+            self.entries.appendleft(change)
+        self.is_short = change is None
+        return not self.is_short
 
     def hear(self, entry: Entry, *, with_withdrawal: bool) -> None:
         self.heard = self.heard.adding(entry.number)
@@ -97,36 +106,26 @@ class Told:
     def has(self, log: Log, moment: Moment) -> bool:
         return log in self._steps.get(moment, ())
 
+    def others_with(self, log: Log) -> dict[Log, Variables]:
+        """Returns the other logs from which the step of this one's next change has been told."""
+        holders = self._steps.get(moment, {}) if (moment := log.entries[0].moment) else {}
+        return {other: own for other, own in holders.items() if other is not log}
+
     def holder_of(self, moment: Moment) -> Log:
         return next(iter(self._steps[moment]))
 
-    def is_in_the_way(self, log: Log) -> bool:
-        """Whether the log's next step replaces one that another has still to withdraw."""
+    def in_the_way_of(self, log: Log) -> Log | None:
+        """Returns a log that has still to withdraw the step which this one's next replaces."""
         entry = log.entries[0]
-        holders = self._steps.get(entry.moment, ()) if entry.moment and not entry.hidden else ()
-        return any(other is not log and other.withdrawing[entry.moment] > 0 for other in holders)
-
-    def making_way_for(self, log: Log) -> Log:
-        """Returns the log, or one that must first withdraw the step which its next one replaces.
-
-        Two attempts may each replace a step of the other before their sites hear of it. Each log
-        then has its withdrawal behind its own step, so that withdrawal is moved to the front.
-        """
-        moment = log.entries[0].moment
-        for other in self._steps[moment] if moment and self.is_in_the_way(log) else ():
-            next_change = next((one for one in other.entries if one.moment == moment), None)
-            if other is not log and next_change and next_change.kind == "withdrawn":
-                other.entries.remove(next_change)
-                other.entries.appendleft(next_change)
-                return other
-        return log
+        others = () if entry.is_undone else self.others_with(log)
+        return next((other for other in others if other.withdrawing[entry.moment] > 0), None)
 
     def take(self, log: Log, entry: Entry, moment: Moment) -> EventKind | None:
         """Notes a change. Returns its kind of event, or None if the subscriber needs none."""
-        others = {k: own for k, own in self._steps.get(moment, {}).items() if k is not log}
+        others = self.others_with(log)
         if entry.kind == "withdrawn":
             return self._withdraw(log, entry, moment, others)
-        if entry.hidden and self._is_outdated(log, entry, others):
+        if self._is_outdated(log, entry, others):
             return None
         self._add(log, entry.stream, moment)
         if self.head is None or moment > self.head:
@@ -171,25 +170,35 @@ def _covers(holders: dict[Log, Variables], variables: Variables) -> bool:
     return bool(holders) and variables <= frozenset().union(*holders.values())
 
 
-def merge(logs: list[Log], position: Position, doubt: Doubt) -> Iterator[Event | None]:
+def merge(
+    logs: list[Log], position: Position, doubt: Doubt, *, exchanged: bool = False
+) -> Iterator[Event | None]:
     """Moves `position` over the changes of one simulation that can be told now, one at a time.
 
-    It yields None for one that is not told.
+    It yields None for one that is not told. `exchanged` says that the sites have given each other
+    their records since the settled changes were made.
     """
     simulation = logs[0].source.simulation
     told = Told(logs) if any(log.source.variables for log in logs) else None
     if _differ_on_attempts(logs):
         return
+    agreed = exchanged or not differing_records(logs)
     if len(logs) == 1 and simulation not in position.heads:
         position.set_head(simulation, logs[0].source.latest)
     while all(log.entries or log.is_heard for log in logs):
         if not (unread := [log for log in logs if log.entries]):
             return
-        log = _next_of(unread, told)
-        log = told.making_way_for(log) if told else log
+        log = _next_of(unread)
+        if told and (other := told.in_the_way_of(log)):
+            # Jobs side by side can each replace a step of the other before their sites hear of it.
+            if not other.bring_forward(log.entries[0].moment):
+                return
+            log = other
         entry, head = log.entries[0], position.heads.get(simulation)
         if entry.selected and not _is_due(log, len(logs) == 1, head, doubt):
             return
+        if told and told.others_with(log) and not agreed:
+            return  # What looks like a copy may be another attempt's, and either may have to go.
         kind: EventKind | None = entry.kind
         left_out = False
         if entry.selected and entry.moment:
@@ -212,6 +221,14 @@ def merge(logs: list[Log], position: Position, doubt: Doubt) -> Iterator[Event |
         yield _event(log, entry, kind, position.sequence) if kind and entry.selected else None
 
 
+def differing_records(logs: list[Log]) -> list[RunName]:
+    """Returns the records of which the logs' sites have different copies."""
+    known: dict[str, Versions] = {}
+    copies = [pair for log in logs for pair in log.source.seen]
+    names = {run.name for run, seen in copies if known.setdefault(run.name, seen) != seen}
+    return sorted({run for run, _ in copies if run.name in names})
+
+
 def _differ_on_attempts(logs: list[Log]) -> bool:
     """Whether one site has applied an attempt that may still hide steps at another."""
     known: dict[str, Versions] = {}
@@ -219,7 +236,7 @@ def _differ_on_attempts(logs: list[Log]) -> bool:
     return any(known.setdefault(name, heeded) != heeded for name, heeded in pairs)
 
 
-def _next_of(unread: list[Log], told: Told | None) -> Log:
+def _next_of(unread: list[Log]) -> Log:
     """The log whose change is told next. Each rule narrows the choice for the following one."""
     if len(unread) == 1:
         return unread[0]
@@ -228,7 +245,6 @@ def _next_of(unread: list[Log], told: Told | None) -> Log:
     for log in free:
         if not (log.entries[0].selected and log.entries[0].moment):
             return log
-    free = [log for log in free if not (told and told.is_in_the_way(log))] or free
     if all(log.entries[0].saved_at for log in free):
         oldest = min(free, key=lambda log: log.entries[0].saved_at or 0.0)
         if not _is_plain_step(oldest.entries[0]):
@@ -238,7 +254,7 @@ def _next_of(unread: list[Log], told: Told | None) -> Log:
 
 
 def _without_clocks(entry: Entry) -> tuple[bool, Moment | None, bool]:
-    return entry.kind == "step", entry.moment, not entry.hidden
+    return entry.kind == "step", entry.moment, not entry.is_undone
 
 
 def _turn(entry: Entry) -> tuple[Epoch, bool]:
@@ -247,7 +263,7 @@ def _turn(entry: Entry) -> tuple[Epoch, bool]:
 
 def _is_plain_step(entry: Entry) -> bool:
     """Plain steps are told in the order of their moments, whenever they were saved."""
-    return entry.kind == "step" and not (entry.behind or entry.hidden)
+    return entry.kind == "step" and not (entry.behind or entry.is_undone)
 
 
 def _is_due(log: Log, alone: bool, head: LatestStep | None, doubt: Doubt) -> bool:
@@ -261,7 +277,7 @@ def _is_due(log: Log, alone: bool, head: LatestStep | None, doubt: Doubt) -> boo
         return True
     if doubt.unheard or not (entry.kind == "step" and entry.moment and head and head.spacing):
         return False
-    if entry.hidden or sum(entry.epoch) != head.attempt or entry.moment <= head.moment:
+    if entry.is_undone or sum(entry.epoch) != head.attempt or entry.moment <= head.moment:
         return False
     gap = zip(_gap(head.moment, entry.moment), head.spacing, strict=True)
     return (settled or alone) and all(own <= UNEVEN * usual for own, usual in gap)

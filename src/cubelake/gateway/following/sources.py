@@ -89,6 +89,7 @@ class SourceReader:
             in_doubt=in_doubt,
             terminated=view.is_terminated(name),
             heeded={run.name: view.heeded(run) for run in runs},
+            seen=[(run, view.record(run).seen) for run in runs if view.format >= 3],
             written_at=sorted({site for run in runs for site in view.record(run).sites}),
             changed_after=_changed_after([*map(view.record, runs)]),
             latest=self._latest_heard(name, heard),
@@ -159,9 +160,8 @@ class SourceReader:
             entry.named, entry.opened = epoch_of(log["epoch"][entry.number])
             entry.opens = bool(log["opens"][entry.number])
             entry.stream = self._shape_of(source, change.stream) if change.stream else ""
-            if entry.hidden and entry.kind != "withdrawn":
-                entry.undone_by = undone_by = int(log["undone_by"][entry.number])
-                reach = reach_of(undone_by)
+            if entry.kind != "withdrawn" and (undone_by := int(log["undone_by"][entry.number])):
+                entry.undone_by, reach = undone_by, reach_of(undone_by)
                 entry.undone = reach if reach[1] or log["opens"][undone_by] else None
 
     def _shape_of(self, source: SiteSource, stream: Stream) -> str:

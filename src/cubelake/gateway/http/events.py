@@ -9,8 +9,7 @@ from aiohttp import web
 
 from cubelake.errors import BadRequest, CubelakeError, Unavailable
 from cubelake.gateway.following.calls import Followed
-from cubelake.gateway.following.follower import RETRY_PAUSE, Follower
-from cubelake.gateway.following.logs import EVENTS_A_CALL
+from cubelake.gateway.following.follower import EVENTS_A_CALL, RETRY_PAUSE, Follower
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.http.common import (
     GATEWAY,

@@ -1,0 +1,102 @@
+"""A gateway's calls to other sites, answered by real catalogs with no servers."""
+
+import asyncio
+from types import SimpleNamespace
+
+from cubelake.config import Settings
+from cubelake.errors import Unavailable
+from cubelake.gateway.following.calls import Followed
+from cubelake.gateway.following.follower import Follower
+from cubelake.gateway.following.logs import Logs
+from cubelake.gateway.following.position import Position
+from cubelake.gateway.simulations.calls import Compare, Held, Run, Surveyed
+from cubelake.gateway.simulations.comparing import Comparer
+from cubelake.gateway.simulations.spreading import Spreader
+from cubelake.gateway.writing.committing.claiming import RunUpload
+from cubelake.gateway.writing.fields import Terms, UploadedField
+from cubelake.model.moments import DAY
+from tests.simulations.paper import NAME, Site, date
+
+
+class Catalog:
+    format = 3
+
+    def __init__(self, site):
+        self._site, self.view = site, site.view
+
+    async def current(self):
+        return self.view
+
+    async def require_format(self, *_):
+        pass
+
+    async def propose(self, record):
+        return self._site.apply(record)
+
+
+class Routes:
+    """Nothing spreads the records in the background."""
+
+    def __init__(self, sites):
+        self.sites, self._handlers = [site.name for site in sites], {}
+        for site in sites:
+            logs = Logs(site.name, catalog := Catalog(site), Settings())
+            self._handlers[site.name] = logs.handlers | Spreader(catalog, *[None] * 3).handlers
+
+    def check_site(self, name):
+        return name
+
+    async def ask(self, site, call, expected):
+        return await self._handlers[site][type(call)](call, memoryview(b""))
+
+
+def follow(sites, most):
+    """Returns all events, from one call after another that does not wait."""
+    position, events, reader = Position(), [], SimpleNamespace(subject="ana", sees=None)
+    while True:
+        follower = Follower(None, Routes(sites), Settings(), None, Followed(NAME), reader, None)
+        batch = asyncio.run(follower.poll(position, None, 0.0, most))
+        if not batch.events:
+            return [(one.kind, one.key["date"], one.site) for one in events]
+        position, events = Position.parse(batch.position), events + batch.events
+
+
+def test_a_subscriber_has_two_sites_settle_a_step_that_both_saved_at_once():
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    orca.save(0, 1, attempt=2)
+    lynx.hear(orca)
+    orca.save(1, 2, attempt=2, sees_others=True)
+    lynx.save(1, 2, attempt=1)
+    orca.hear(lynx)
+    assert follow(sites, 1000) == [("step", date(0), "orca"), ("step", date(1), "orca")]
+    assert not lynx.holds(1)
+
+
+def test_a_withdrawal_comes_before_its_replacement_however_far_on_it_is_in_its_log():
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    orca.save(0, 1, attempt=3)
+    lynx.hear(orca)
+    for day in range(1, 30):
+        orca.save(day, 1 + day, attempt=1)
+    lynx.save(1, 2.5, attempt=2)
+    events = [(kind, site) for kind, day, site in follow(sites, 1) if day == date(1)]
+    assert events == [("step", "orca"), ("withdrawn", "orca"), ("step", "lynx")]
+
+
+def test_a_restart_opens_an_attempt_though_the_runs_site_answers_only_in_part():
+    orca, lynx = Site("orca"), Site("lynx")
+    for day in 1, 2, 3:
+        orca.save(day, day, restart=day == 1)
+    lynx.hear(orca)
+
+    async def ask(site, call, work=0.0):
+        if isinstance(call, Compare):
+            raise Unavailable("its nodes are silent")
+        return Surveyed([Held(True, True, (3 * DAY, 0))], [])
+
+    gateways = SimpleNamespace(site="lynx", by_site={"orca": []})
+    comparer = Comparer(Catalog(lynx), gateways, SimpleNamespace(others=["orca"], ask=ask), *[0, 0])
+    run, field = Run(NAME, None, ""), UploadedField(0, NAME, (2 * DAY, 0), (1, 0, 0), 1, None)
+    others = asyncio.run(comparer.look_elsewhere({run: [field.key]}, True, False))
+    upload = RunUpload(lynx.view, run, [field])
+    assert upload.choose_attempt(Terms(supersede=True), set(), set(), others, 9.0).number == 2
