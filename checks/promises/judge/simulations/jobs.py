@@ -2,12 +2,11 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import permutations
 
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.gaps import Gap
 from checks.promises.judge.history import AFTERSHOCK, History
-from checks.promises.record import SECOND_RUN, Call, JobFollow, JobRead, JobStep, Key, Told, digest
+from checks.promises.record import SECOND_RUN, Call, JobFollow, JobRead, JobStep, Key, digest
 
 Steps = dict[tuple[int, int], list[JobStep]]  # by run and day
 
@@ -38,8 +37,6 @@ def _event_breaches(lives: list[JobFollow], steps: list[JobStep]) -> Iterator[st
     for sequence, event in enumerate((event for life in lives for event in life.events), 1):
         if event.sequence != sequence:
             yield "a simulation's events are not counted from 1"
-        if event.kind == "backfill" and _were_saved_at_once(steps, event, standing.get(event.day)):
-            del standing[event.day]
         if (event.kind == "withdrawn") != (event.day in standing):
             yield "a step and its withdrawal are announced out of turn"
         if event.kind == "withdrawn":
@@ -53,18 +50,6 @@ def _event_breaches(lives: list[JobFollow], steps: list[JobStep]) -> Iterator[st
         winners = {s.site for s in steps if s.day == step.day and s.attempt >= step.attempt}
         if step.saved and standing.get(step.day) not in winners:
             yield "the highest attempt's step is never announced"
-
-
-def _were_saved_at_once(steps: list[JobStep], event: Told, other_site: str | None) -> bool:
-    """Neither site then knew of the other's step, and the winner's comes as other bytes for it."""
-    own = [step for step in steps if step.day == event.day]
-    return event.site != other_site and any(
-        (new.site, old.site) == (event.site, other_site)
-        and new.attempt > old.attempt
-        and new.start < old.end
-        and old.start < new.end
-        for new, old in permutations(own, 2)
-    )
 
 
 def _judge_reads(history: History, steps: Steps) -> Iterator[Finding]:
