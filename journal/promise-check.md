@@ -569,7 +569,7 @@ All are at 45aae82, on real processes. The three runs had 150 s of workload and 
 Seed 3103 was stopped after 560 s, during `fill-site`. Its verdict comes from the record up to the sweep, without the census.
 So no run here shows that cubes keep the promises.
 
-### Open: seed 3103
+### Seed 3103
 
 The judge found 21 rules broken, under Saved, Snapshot, Exactly once, Never silently incomplete and progress. It found no wrong value.
 The examples that were read all follow one `snapshot-rollback` at Kestrel. This reading comes from the logs and the code, and was not reproduced.
@@ -583,7 +583,7 @@ The examples that were read all follow one `snapshot-rollback` at Kestrel. This 
 The manual says that etcd bears one machine's snapshot, and that after restoring several, every node must start before the gateways. So this fault goes beyond
 what the operator is told is safe. But the first promise does not list that assumption, the check draws the fault, and the manual gives the wait as 30 s whatever `repair_after` is.
 With default timers this node would have been in time. By the code, one that is over 30 s late would not. Nothing points at cubes.
-Either the gateways should wait for the node without a limit, or the promise and the check should state the assumption.
+The gateways now [wait without a limit](retiring-nodes.md#with-etcd).
 
 ### Upgrades from 5957533
 

@@ -18,9 +18,28 @@ An entry needs two nodes in two failure domains, if the site has two. One machin
 however many nodes it has. The price is that a site of two machines takes no changes while one is down. It did before, by keeping every copy on the other.
 
 A node vouches for the log only if a gateway has told it the index since it started. No sign on the disk counts any more as proof that it is current.
-With an embedded catalog, or none, the site waits without limit if the nodes that cannot vouch are enough for a quorum and one of them is silent.
+The site waits without limit if the nodes that cannot vouch are enough for a quorum and one of them is silent.
 
-Members of etcd compare their logs before they start, so one machine's snapshot cannot set it back. There the wait of 30 s stays, but only if no machine has half of the members.
+### With etcd
+
+At first a site with etcd waited only 30 s, or not at all if half its domains vouched, because one machine's snapshot cannot set etcd back. But operators restore several
+machines at once. The promise check's seed 3103 did so, and lost acknowledged steps. Now the rule above holds for both stores, and no time ends the wait.
+
+That alone would stop a site of three machines with one dead, whenever its only gateway restarts together with a node. But etcd can vouch for itself.
+An old directory gets a vote only when the supervisors halt all three members and compare logs. So a gateway that believes the catalog confirms each voter,
+the supervisor keeps that in memory until its etcd stops, and one confirmed member ends all doubt.
+
+| Sign that etcd has kept running | Verdict |
+| --- | --- |
+| Raft's term, stored in a key | It also changes when the leader's machine is lost, which is the case to be served. A restored cluster can reach the same term again |
+| Members' ids | The two that resume keep theirs |
+| **A flag in the supervisors' memory** | Chosen. It costs each gateway three small calls a second |
+
+A gateway that outlives the restore had the same hole: if it was paused while its sibling acknowledged steps, it wrote over them. So a running gateway doubts again
+when it finds no voter confirmed, or has heard from no supervisor for 5 s. That timer only adds doubt. It assumes that a restore takes longer than the second between two calls.
+It first asks the nodes anew, since their last heartbeats may be from before the restore.
+
+The price: after a power cut of the whole site which a node does not survive, the site waits for an operator, whatever its size. Nothing tells that from a restore.
 
 ## Not waiting for the dead
 
@@ -36,7 +55,7 @@ rule it out, no later entry exists either. The same holds for a state that was r
 
 Taking a node back is an entry too, and needs a quorum of the others. Our first thought was to retire every dead node. A site of three would then be left
 with two, and if one of those died just as the third returned, two live nodes could not commit. So a node is retired only while three are left, in three
-domains if the site has them. A site of three machines with an embedded catalog therefore still waits after a restart with one machine dead, which is why new sites of that size get etcd.
+domains if the site has them. A site of three machines with an embedded catalog therefore still waits if a node restarts with the gateway while one machine is dead, which is why new sites of that size get etcd.
 
 Two cases would have broken the argument, and each has a test:
 

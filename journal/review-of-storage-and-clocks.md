@@ -34,12 +34,12 @@ We thought of sealing three shards and leaving one unwritten, but a stripe count
 | An outsider gives a grid file before a project's fields, another project sends it too, and the outsider tries to replace or withdraw the admin's | The member got a refusal or the right cell |
 | The operator's tutorial, as typed | It worked, and no gateway was shown as down |
 
-## What is still open
+## What was left open
 
 **With etcd, snapshots of several machines can lose acknowledged steps.** Five machines had etcd on three. Those three went back to a snapshot, and the
 other two started 45 s late. The site served after 30 s, called ten steps absent, and used their sequences again. To the gateway this looks just like a
 power cut after which two nodes stay dead. The only sound rule is the embedded catalog's, which is to wait without limit. On a large site
-that would make most power cuts need an operator, so the rule was left, and the manual says to start every node before the gateways after such a restore.
+that would make most power cuts need an operator, so the rule was left at first. It has [since been changed](retiring-nodes.md#with-etcd).
 
 These were found by reading, and not tried:
 

@@ -17,60 +17,57 @@ NODES = {
     "behind": {"up": True, "logged": 5},
     "copy": {"up": True, "logged": 9, "restored": True},
     "blank": {"up": True},
-    "slow": {"up": False},
-    "dead": {"up": False, "overdue": True},
-    "retired": {"up": False, "overdue": True, "retired": True},
+    "dead": {"up": False},
+    "retired": {"up": False, "retired": True},
 }
 
 
-def reason(machines, replicated):
+def reason(machines):
     """Spaces part the machines, and `+` the nodes of one."""
     standings = [
         ReplicaStanding(f"{kind}-{machine}-{disk}", str(machine), **NODES[kind])
         for machine, kinds in enumerate(machines.split())
         for disk, kind in enumerate(kinds.split("+"))
     ]
-    return doubt(standings, Quorum.of(2, standings), replicated=replicated)
+    return doubt(standings, Quorum.of(2, standings))
 
 
 @pytest.mark.parametrize(
-    ("machines", "embedded", "etcd"),
+    ("machines", "believed"),
     [
-        ("copy copy copy", True, True),
-        ("running running slow", True, True),
-        ("running slow slow", False, False),
-        ("restarted restarted slow", False, False),
-        ("restarted restarted dead", False, True),  # The first may be a snapshot.
-        ("restarted running dead", False, True),
-        ("restarted behind dead", False, False),
-        ("restarted copy dead", False, False),
-        ("running copy dead", False, False),
-        ("restarted blank dead", False, False),
-        ("running running running slow slow", False, True),
-        ("restarted restarted behind dead dead", False, True),
-        ("restarted restarted restarted copy dead dead", False, False),
+        ("copy copy copy", True),
+        ("running running dead", True),
+        ("running dead dead", False),
+        ("restarted restarted dead", False),  # The first may be a snapshot.
+        ("restarted running dead", False),
+        ("restarted behind dead", False),
+        ("restarted copy dead", False),
+        ("running copy dead", False),
+        ("restarted blank dead", False),
+        ("running running running dead dead", False),
+        ("restarted restarted behind dead dead", False),
+        ("restarted restarted restarted copy dead dead", False),
         # A machine counts once, however many nodes it has.
-        ("running running slow+slow+slow", True, True),
-        ("running+running+running slow slow", False, False),
-        ("running+slow running+slow running", False, True),
-        ("running+running slow+slow", True, True),
-        ("restarted+restarted dead+dead", False, False),
-        ("running+running+slow", True, True),
-        ("running+slow+slow", False, False),
+        ("running running dead+dead+dead", True),
+        ("running+running+running dead dead", False),
+        ("running+dead running+dead running", False),
+        ("running+running dead+dead", True),
+        ("restarted+restarted dead+dead", False),
+        ("running+running+dead", True),
+        ("running+dead+dead", False),
         # No later entry went to a retired node first.
-        ("running running running retired retired", True, True),
-        ("restarted restarted restarted retired retired", True, True),
-        ("restarted restarted dead retired", False, True),
-        ("copy copy restarted retired", False, False),
+        ("running running running retired retired", True),
+        ("restarted restarted restarted retired retired", True),
+        ("restarted restarted dead retired", False),
+        ("copy copy restarted retired", False),
     ],
 )
-def test_what_is_believed(machines, embedded, etcd):
-    assert (reason(machines, replicated=False) is None) == embedded
-    assert (reason(machines, replicated=True) is None) == etcd
+def test_what_is_believed(machines, believed):
+    assert (reason(machines) is None) == believed
 
 
 def test_the_doubt_names_only_the_nodes_that_are_awaited():
-    assert reason("restarted restarted dead retired", replicated=False) == (
+    assert reason("restarted restarted dead retired") == (
         "it waits for dead-2-0, which may hold later entries if a machine that has restarted"
         " was set back to a snapshot"
     )

@@ -129,4 +129,4 @@ def test_a_retired_node_is_awaited_if_disks_have_changed_places(serial):
     standings = [ReplicaStanding(name, name[0], True, logged=9) for name in ("b1", "c1")]
     standings.append(ReplicaStanding("a1", "a", True, logged=9, serial=serial))
     standings.append(ReplicaStanding("d1", "d", False))
-    assert (log_replicas.doubt(standings, state, replicated=False) is None) == (serial == "own")
+    assert (log_replicas.doubt(standings, state) is None) == (serial == "own")

@@ -33,7 +33,7 @@ class LogReplicas:
     async def hear(self):
         return []
 
-    def doubt(self, standings, state, *, replicated):
+    def doubt(self, standings, state):
         return None
 
     def doubt_rebuild(self, standings, state):

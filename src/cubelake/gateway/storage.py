@@ -6,6 +6,7 @@ from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.stores import open_store
 from cubelake.catalog.supervisor.coordinator import name_awaited, supervisors_of
+from cubelake.catalog.supervisor.witness import ASK_EVERY, Supervisors
 from cubelake.config import LakeConfig
 from cubelake.host.process import Background
 from cubelake.membership.belonging import CatalogIdentity
@@ -25,8 +26,10 @@ def open_storage(
     nodes = Nodes(site, credentials, settings, background, register, gateway)
     log_replicas = LogReplicas(nodes, lambda: catalog.view, settings.repair_after)
     catalog: Replica = Replica(store, log_replicas, settings.site_deadline)
-    supervisors = supervisors_of(config.sites[site], credentials)
-    catalog.explain_silence = lambda: name_awaited(supervisors)
+    if peers := supervisors_of(config.sites[site], credentials):
+        catalog.explain_silence = lambda: name_awaited(peers)
+        catalog.witness = supervisors = Supervisors(peers, catalog.sync)
+        background.repeat(supervisors.watch, ASK_EVERY)
     return catalog, nodes
 
 

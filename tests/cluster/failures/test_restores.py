@@ -29,9 +29,13 @@ def restore(cluster, *names):
 
 
 def refusal(cluster):
-    with pytest.raises(cubelake.Unavailable) as error:
-        cluster.call("GET", "/v1/status")
-    return str(error.value)
+    """A gateway that has served before still gives its status, with the reason in it."""
+    try:
+        catalog = cluster.call("GET", "/v1/status")["catalog"]
+    except cubelake.Unavailable as error:
+        return str(error)
+    assert not catalog["available"]
+    return catalog["trouble"]
 
 
 def test_a_restored_machine_waits_for_the_node_that_knows_more(make_cluster):
@@ -50,19 +54,29 @@ def test_a_restored_machine_waits_for_the_node_that_knows_more(make_cluster):
     assert lake.ingest(RUN.steps([4]), stream="run").steps[0].sequence == 5
 
 
-def test_a_snapshot_that_keeps_inodes_is_not_believed_while_a_node_is_silent(make_cluster):
-    cluster = make_cluster(settings={"repair_after": 1})
+@pytest.mark.parametrize("catalog", ["embedded", "etcd", "etcd under a paused gateway"])
+def test_a_snapshot_that_keeps_inodes_is_not_believed_while_a_node_is_silent(make_cluster, catalog):
+    cluster = make_cluster(catalog=catalog.split()[0], gateways=2, settings={"repair_after": 1})
     lake, data = cluster.connect(), cluster.folder / "data"
     lake.ingest(RUN.steps(range(2)), stream="run")
     eventually(lambda: is_mended(lake))
-    cluster.kill(*cluster.names())
+    asleep = ["kestrel-gateway-1"] if "paused" in catalog else []
+    awake = [name for name in cluster.names() if name not in asleep]
+    cluster.pause(*asleep)
+    cluster.kill(*awake)
+    members = cluster.names(role="catalog")
+    for name in members:
+        shutil.copytree(cluster.data(name), cluster.folder / "copy" / name)
     folders = cluster.data(ONE), data / "kestrel-catalog"
     snapshot = {path: path.read_bytes() for one in folders for path in one.rglob("*.sqlite*")}
     behind = {path: path.read_bytes() for path in cluster.data(THREE).rglob("*.sqlite*")}
-    cluster.up()
+    cluster.start(*awake)
     cluster.kill(THREE)
     lake.ingest(RUN.steps([2, 3]), stream="run")
-    cluster.kill(*cluster.names())
+    cluster.kill(*awake)
+    for name in members:
+        shutil.rmtree(cluster.data(name))
+        shutil.copytree(cluster.folder / "copy" / name, cluster.data(name))
     for path, content in (snapshot | behind).items():
         path.write_bytes(content)
     for node in ONE, THREE:  # As after a rollback by the file system, nothing shows as a copy.
@@ -70,11 +84,26 @@ def test_a_snapshot_that_keeps_inodes_is_not_believed_while_a_node_is_silent(mak
         journal.restored = False
         journal._stamp()
         journal._database.close()
-    start_without(cluster, TWO)
+    cluster.start(*(name for name in awake if name != TWO), wait=False)
+    cluster.resume(*asleep)
     eventually(lambda: f"waits for {TWO}" in (said := refusal(cluster)) and "snapshot" in said)
     cluster.start(TWO)
     RUN.check_readable(lake, range(4))
     assert lake.ingest(RUN.steps([4]), stream="run").steps[0].sequence == 5
+
+
+def test_an_etcd_that_has_kept_running_is_believed_whichever_nodes_are_silent(make_cluster):
+    """The nodes alone leave doubt: one is dead and cannot be retired, and one has restarted."""
+    cluster = make_cluster(catalog="etcd", gateways=1)
+    lake = cluster.connect()
+    lake.ingest(RUN.steps([0]), stream="run")
+    members = cluster.names(role="catalog")
+    logs = [cluster.folder / "logs" / f"{name}.log" for name in members]
+    eventually(lambda: all("confirmed" in log.read_text() for log in logs))
+    cluster.kill(THREE, members[2], ONE, "kestrel-gateway-1")
+    cluster.start(ONE, "kestrel-gateway-1")
+    assert lake.ingest(RUN.steps([1]), stream="run").steps[0].sequence == 2
+    RUN.check_readable(lake, range(2))
 
 
 def test_a_site_starts_and_rebuilds_its_catalog_without_nodes_that_are_long_gone(make_cluster):

@@ -37,7 +37,6 @@ class ReplicaStanding(NamedTuple):
     name: str
     domain: str
     up: bool
-    overdue: bool = False  # it has been silent for longer than a slow start takes
     logged: int = 0  # the highest index in its journal
     restored: bool = False  # its files are copies
     confirmed: bool = False  # since it started, a gateway has told it how far the log had come
@@ -59,44 +58,23 @@ def list_names(names: Sequence[str]) -> str:
     return ", ".join(names[:NAMES_SHOWN]) + (" and more" if names[NAMES_SHOWN:] else "")
 
 
-def doubt(nodes: Sequence[ReplicaStanding], quorum: Quorum, *, replicated: bool) -> str | None:
-    """Returns why the log may go further than the nodes that answer know, or None.
-
-    `replicated` says that the store is intact, and that no one machine can set it back.
-    """
-    if all(node.up for node in nodes):
-        return None
+def doubt(nodes: Sequence[ReplicaStanding], quorum: Quorum) -> str | None:
+    """Returns why the log may go further than the nodes that answer know, or None."""
     members = [node for node in nodes if not node.retired]
-    if _suffice([node for node in members if node.confirmed], members, quorum, replicated):
+    unsure = [node for node in members if not node.confirmed]
+    if all(node.up for node in nodes) or not quorum.is_met_by(unsure):
         return None
     silent = [node for node in members if not node.up]
-    sound = [node for node in members if node.sound]
     awaited = list_names([node.name for node in silent or nodes if not node.up])
     waiting = f"it waits for {awaited}, which may hold later entries"
-    restored = [node.name for node in members if node.up and node.restored and not node.sound]
-    if restored and not _suffice(sound, members, quorum, replicated=False):
-        return f"{waiting} than the restored disk of {restored[0]}"
-    if not _suffice(sound, members, quorum, replicated):
-        return f"{waiting} than the {len(sound)} nodes that answer with their records"
-    if not silent:
-        return None
-    last = max((node.logged for node in sound), default=0)
-    if not quorum.is_met_by([node for node in sound if node.logged == last]):
-        return f"{waiting} than the {len(sound)} nodes that answer with their records"
-    if not replicated:
-        return doubt_after_restart(waiting)
-    return None if all(node.overdue for node in silent) else f"{waiting}, for up to half a minute"
+    if quorum.is_met_by(unsound := [node for node in members if not node.sound]):
+        if restored := [node.name for node in unsound if node.restored]:
+            return f"{waiting} than the restored disk of {restored[0]}"
+        sound = len(members) - len(unsound)
+        return f"{waiting} than the {sound} nodes that answer with their records"
+    return doubt_after_restart(waiting) if silent else None
 
 
 def doubt_after_restart(waiting: str) -> str | None:
     """The nodes that answer agree with the store, but they would after a snapshot too."""
     return f"{waiting} if a machine that has restarted was set back to a snapshot"
-
-
-def _suffice(
-    heard: list[ReplicaStanding], members: list[ReplicaStanding], quorum: Quorum, replicated: bool
-) -> bool:
-    """Whether the other members are no quorum. A replicated store needs only half the domains."""
-    if replicated and 2 * count_domains(heard) >= count_domains(members) > 1:
-        return True
-    return not quorum.is_met_by([node for node in members if node not in heard])

@@ -76,14 +76,17 @@ class LogReplicas:
     async def hear(self) -> Sequence[ReplicaStanding]:
         """Asks the nodes, and returns what each of them can vouch for."""
         await self._nodes.look_for_restarts()
-        return [self._standing(node, node.up) for node in self._nodes.all.values()]
+        nodes = self._nodes.all.values()
+        return [self._standing(node, node.up and not node.trouble) for node in nodes]
 
-    def doubt(
-        self, standings: Sequence[ReplicaStanding], state: State, *, replicated: bool
-    ) -> str | None:
+    async def refresh(self) -> None:
+        """Sends heartbeats now, since the last ones may be from before a restore."""
+        await asyncio.gather(*(node.check() for node in self._nodes.up()))
+
+    def doubt(self, standings: Sequence[ReplicaStanding], state: State) -> str | None:
         """Returns a reason if the log may go further than both the state and those who answered."""
         standings = self._with_retirements(standings, state)
-        reason = doubt(standings, self.quorum, replicated=replicated)
+        reason = doubt(standings, self.quorum)
         refused = [node for node in self._nodes.all.values() if node.refusal and node.reported]
         cause = "".join(f" {node.name} is not used: {node.refusal}." for node in refused[:1])
         return reason and f"{reason}.{cause} {WAY_ON_WITHOUT}"
@@ -96,7 +99,7 @@ class LogReplicas:
                 f"{len(members) - len(unheard)} nodes answer with their records, which is too few:"
                 f" it waits for those of {list_names([one.name for one in unheard])}. {WAY_ON}"
             )
-        return self.doubt(standings, state, replicated=False)
+        return self.doubt(standings, state)
 
     def to_retire(self) -> frozenset[str]:
         """The nodes that have stayed silent, as far as the log can spare them."""
@@ -189,8 +192,7 @@ class LogReplicas:
 
     def _standing(self, node: NodeLink, heard: bool) -> ReplicaStanding:
         if not (heard and (vitals := node.vitals)):
-            overdue = node.silent_for() >= self._patience
-            return ReplicaStanding(node.name, node.domain, up=False, overdue=overdue)
+            return ReplicaStanding(node.name, node.domain, up=False)
         return ReplicaStanding(
             node.name,
             node.domain,

@@ -55,6 +55,15 @@ class Shortcut(Protocol):
     def hold_for(self) -> float: ...
 
 
+class Witness(Protocol):
+    """Knows whether a store that outlives gateways has restarted. See supervisor/witness.py."""
+
+    def is_confirmed(self) -> bool:
+        """Whether the store has kept running since some gateway believed it."""
+
+    def may_have_restarted(self, since: float) -> bool: ...
+
+
 class Replica:
     def __init__(self, store: LogStore, log_replicas: LogReplicas, read_wait: float) -> None:
         self.state = State()
@@ -70,9 +79,12 @@ class Replica:
         self.log_replicas = log_replicas
         self.store_read_at = -math.inf  # when the last read of it that succeeded began
         self.shortcut: Shortcut | None = None
+        self.witness: Witness | None = None
         self.explain_silence: Callable[[], Awaitable[str | None]] | None = None  # of the store
         self._read_wait = read_wait
         self._trusted = False  # until the store has been compared with the nodes
+        self._compared_at = -math.inf  # when the comparison that made it trusted began
+        self._nodes_are_stale = False  # what they last said may be from before the store restarted
         self._owes_era = True  # since it last came to be trusted
         self._refuted = 0  # a generation in which the store is known to have lost entries
         self._current_at = -math.inf  # when the last read that succeeded began
@@ -285,7 +297,10 @@ class Replica:
     async def _try_append(self, state: State, entry: bytes) -> None:
         index = state.index + 1
         taken = self.log_replicas.highest() >= index  # even if the store has forgotten that
-        if self.ready and not taken and await self.store.append(state.generation, index, entry):
+        appended = (
+            self.ready and not taken and await self.store.append(state.generation, index, entry)
+        )
+        if appended and not self._doubt_if_restarted():
             await self._commit(state, index, entry)
         else:
             await self._finish_pending(await self._catch_up())
@@ -317,10 +332,15 @@ class Replica:
         """
         while True:
             # 1. Hear the nodes before reading the store, so that a sound store is not behind them.
+            if self._nodes_are_stale:
+                await self.log_replicas.refresh()
+                self._nodes_are_stale = False
+            began = runtime().monotonic()
             standings = None if self._trusted else await self.log_replicas.hear()
             state, after, logged = self.state, self.state.index, self.log_replicas.highest()
             page = await self.store.read(after)
             is_same = page.generation == state.generation
+            self._doubt_if_restarted()
 
             # 2. Rebuild a store that is empty, or has lost entries.
             if is_same and page.head < after:
@@ -343,10 +363,10 @@ class Replica:
                 continue
 
             # 5. Believe the store once the nodes rule out a later entry.
-            if not self._trusted and (
-                standings is None or not await self._believe(page, standings)
-            ):
-                continue
+            if not self._trusted:
+                if standings is None or not await self._believe(page, standings):
+                    continue
+                self._compared_at = began
 
             # 6. Use a new generation only once the nodes have its checkpoint.
             if state.tables.anchored == state.generation:
@@ -375,9 +395,16 @@ class Replica:
     def _require_no_doubt(self, state: State, standings: Sequence[ReplicaStanding]) -> None:
         if state.index == state.tables.rescued != 0:
             return  # A rescue is the operator's word.
-        replicated = self.store.guards_against_rollback
-        if reason := self.log_replicas.doubt(standings, state, replicated=replicated):
+        if self.witness and self.witness.is_confirmed():
+            return
+        if reason := self.log_replicas.doubt(standings, state):
             raise Unavailable(reason)
+
+    def _doubt_if_restarted(self) -> bool:
+        """Returns whether the store is in doubt. It may lack what other gateways acknowledged."""
+        if self._trusted and self.witness and self.witness.may_have_restarted(self._compared_at):
+            self._trusted, self._nodes_are_stale = False, True
+        return not self._trusted
 
     def _refute(self, generation: int, reason: str) -> NoReturn:
         """Stops trusting the store, so that the next read rebuilds it from the nodes."""

@@ -1,6 +1,5 @@
 """The stores that can hold a site's catalog, behind one interface."""
 
-from collections import Counter
 from pathlib import Path
 
 from cubelake.catalog.stores.base import ENTRY_LIMIT, Checkpoint, LogStore, Page
@@ -18,9 +17,7 @@ def open_store(config: LakeConfig, site: str, process_name: str) -> LogStore:
         from cubelake.catalog.stores.etcd.client import EtcdClient
         from cubelake.catalog.stores.etcd.store import EtcdStore
 
-        machines = Counter(map(section.machine_of, section.members))
-        is_spread = 2 * max(machines.values()) < len(section.members)
-        return EtcdStore(EtcdClient.for_site(config, site, process_name), is_spread=is_spread)
+        return EtcdStore(EtcdClient.for_site(config, site, process_name))
     if section.sqlite is None:
         raise BadRequest(f"site {site!r} has neither `members` nor `sqlite` for its catalog")
     return SqliteStore(Path(section.sqlite))

@@ -54,7 +54,6 @@ class Checkpoint:
 
 
 class LogStore(ABC):
-    guards_against_rollback: bool  # whether it takes more than one machine to set it back
     is_remote = False  # so that asking the site's other gateways costs less than reading it
 
     def glance(self) -> Page | None:

@@ -44,8 +44,6 @@ Work = Callable[[sqlite3.Connection], T]
 
 
 class SqliteStore(LogStore):
-    guards_against_rollback = False  # the file may be an old copy
-
     def __init__(self, path: Path, *, time_limit: float = 4.0) -> None:
         """`time_limit` is how many seconds a call waits for another process's lock."""
         self._path = path

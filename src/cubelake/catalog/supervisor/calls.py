@@ -16,6 +16,8 @@ class Status(msgspec.Struct):
     audited: bool  # its database has been checked since etcd started
     etcd_pid: int | None
     note: str  # for operators: what it last did, or waits for
+    turn: str = ""  # lapses when its etcd stops
+    confirmed: bool = False  # in this turn, a gateway has believed the catalog
 
 
 class DirectoryState(msgspec.Struct):
@@ -28,6 +30,12 @@ class DirectoryState(msgspec.Struct):
 
 class GetStatus(Call[Status]):
     pass
+
+
+class Confirm(Call[None]):
+    """A gateway has believed the catalog since it was told of this turn."""
+
+    turn: str
 
 
 class Halt(Call[DirectoryState]):

@@ -53,13 +53,19 @@ class Member:
         self._background = Background()
         self._phase: Phase = "waiting"
         self._turn = self._note = ""
-        self._serving = self._audited = False
+        self._serving = self._audited = self._confirmed = False
         self._on_trial = False  # etcd runs on a directory that it did not make, and is not audited
         self._failed_starts = 0
         self._hindrance, self._hindered_until = "", 0.0  # of etcd itself
 
     def status(self) -> Status:
-        return Status(self._phase, self._serving, self._audited, self._etcd.pid, self._note)
+        condition = self._phase, self._serving, self._audited, self._etcd.pid, self._note
+        return Status(*condition, self._turn, self._confirmed)
+
+    def confirm(self, turn: str) -> None:
+        if turn == self._turn and not self._confirmed:
+            self._confirmed = True
+            log.info("a gateway has confirmed that the catalog lacks nothing")
 
     def note(self, text: str, level: int = logging.INFO) -> None:
         if text != self._note:
@@ -109,7 +115,7 @@ class Member:
 
     def _enter(self, phase: Phase) -> None:
         self._phase, self._turn = phase, secrets.token_hex(8)
-        self._serving = self._audited = False
+        self._serving = self._audited = self._confirmed = False
 
     def _begin(self, phase: Phase) -> None:
         self._background.cancel()

@@ -3,7 +3,15 @@
 from functools import partial
 from pathlib import Path
 
-from cubelake.catalog.supervisor.calls import DirectoryState, Found, GetStatus, Halt, Resume, Status
+from cubelake.catalog.supervisor.calls import (
+    Confirm,
+    DirectoryState,
+    Found,
+    GetStatus,
+    Halt,
+    Resume,
+    Status,
+)
 from cubelake.catalog.supervisor.coordinator import Coordinator, statuses
 from cubelake.catalog.supervisor.member import POLL, Member
 from cubelake.config import MemberConfig, load_config
@@ -31,6 +39,9 @@ async def serve(config_path: Path, name: str) -> None:
     async def status(call: GetStatus, body: memoryview) -> Status:
         return member.status()
 
+    async def confirm(call: Confirm, body: memoryview) -> None:
+        member.confirm(call.turn)
+
     async def halt(call: Halt, body: memoryview) -> DirectoryState:
         return await member.halt()
 
@@ -41,7 +52,9 @@ async def serve(config_path: Path, name: str) -> None:
         member.found(call.turn, call.cluster_token)
 
     server = Server(
-        name, credentials, {GetStatus: status, Halt: halt, Resume: resume, Found: found}
+        name,
+        credentials,
+        {GetStatus: status, Confirm: confirm, Halt: halt, Resume: resume, Found: found},
     )
     # Holding the port also keeps a second supervisor away from this member's directory.
     await server.start(tls.listen_address(config, me), me.control_port)

@@ -53,10 +53,8 @@ GET_STATE = [get(HEAD), get(COMMITTED), get(CHECKPOINT), get(ORIGIN)]
 class EtcdStore(LogStore):
     is_remote = True
 
-    def __init__(self, client: EtcdClient, *, is_spread: bool = True) -> None:
-        """`is_spread` says that no one machine has half of the members."""
+    def __init__(self, client: EtcdClient) -> None:
         self._client = client
-        self.guards_against_rollback = is_spread  # The supervisors keep an old copy from voting.
 
     async def read(self, after: int) -> Page:
         pieces = get(entry_key(after + 1), entry_key(after + 1 + PIECES_A_CALL), PIECES_A_CALL)

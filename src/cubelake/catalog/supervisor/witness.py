@@ -1,0 +1,47 @@
+"""What a gateway learns from the supervisors: whether etcd can have been set back.
+
+An old directory gets a vote only when the cluster restarts, and that halts every member. So a
+gateway that believes the catalog confirms each voting member, which remembers it until it next
+halts. While one member is confirmed, etcd holds every acknowledged entry.
+"""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable
+
+from cubelake.catalog.supervisor.calls import Confirm
+from cubelake.catalog.supervisor.coordinator import STATUS_WAIT, statuses
+from cubelake.runtime import runtime
+from cubelake.transport import Peer
+
+ASK_EVERY = 1.0
+GOOD_FOR = 5.0  # seconds for which an answer holds. A gateway with no newer one doubts again.
+
+
+class Supervisors:
+    def __init__(self, peers: list[Peer], sync: Callable[[], Awaitable[object]]) -> None:
+        """`sync` returns once this gateway believes the catalog."""
+        self._peers, self._sync = peers, sync
+        self._confirmed_at = self._no_restart_at = self._restart_seen_at = -math.inf
+
+    def is_confirmed(self) -> bool:
+        return runtime().monotonic() - self._confirmed_at < GOOD_FOR
+
+    def may_have_restarted(self, since: float) -> bool:
+        out_of_touch = runtime().monotonic() - max(self._no_restart_at, since) >= GOOD_FOR
+        return out_of_touch or self._restart_seen_at >= since
+
+    async def watch(self) -> None:
+        began = runtime().monotonic()
+        answers = zip(self._peers, await statuses(self._peers), strict=True)
+        voters = {peer: one for peer, one in answers if one and one.phase == "voting"}
+        self._confirmed_at = began if any(one.confirmed for one in voters.values()) else -math.inf
+        new = {peer: one.turn for peer, one in voters.items() if one.turn and not one.confirmed}
+        if len(new) < len(voters):  # A supervisor of an older release has no turn, and cannot tell.
+            self._no_restart_at = began
+        elif new:
+            self._restart_seen_at = runtime().monotonic()
+        if new:
+            await self._sync()
+            calls = [peer.ask(Confirm(turn), STATUS_WAIT) for peer, turn in new.items()]
+            await asyncio.gather(*calls, return_exceptions=True)
