@@ -306,7 +306,10 @@ class Upload:
             for n in volume.nodes
         }
         self._appends |= appends
-        await asyncio.shield(asyncio.gather(*appends))  # Only a finished write can be taken back.
+        # A failure cancels none of them, since only a finished write can be taken back.
+        done, _ = await asyncio.wait(appends, return_when=asyncio.FIRST_EXCEPTION)
+        for append in done:
+            append.result()
 
     async def _append(self, node: NodeLink, call: Append, body: list[Buffer], size: int) -> None:
         try:
