@@ -10,7 +10,7 @@ from checks.promises.record import digest
 from checks.promises.workload.readers import read, whole_stream
 from checks.promises.workload.writers import KEPT, Writer
 
-ROOM = 6 << 20  # for ingest on each node, at least
+ROOM = 10 << 20  # for ingest on each node, at least. One may have to hold all of the runs.
 RUNS, STEPS, KEPT_EVERY = 2, range(1, 17), 4
 LIFETIME = 60  # seconds, of the other steps
 MOST_STEPS = 1000
