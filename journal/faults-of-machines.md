@@ -46,8 +46,8 @@ It still refused good tokens and gave wrong expiries, which other rules caught. 
 
 - The first full site had 8 MiB beyond what its nodes used. On real processes the workload's large fields make large stripes, so the new reserve for sealing took all of that.
   The site was full before the fault had written anything that could expire, and the run failed. The fault now raises the capacity until the status shows 6 MiB free on each node.
-- With the default `keep_aside`, two expired fields stayed on a full site. A refused try of an upload had left them, and such bytes are rightly kept aside. In seed 810001 the clean-up's
-  brake held such bytes in place. With default brakes the fault now looks only at shards, where the acknowledged fields are.
+- With the default `keep_aside`, two expired fields stayed on a full site. A refused try of an upload had left them, and we thought such bytes were rightly kept aside. In seed 810001 the clean-up's
+  brake held such bytes in place. So we let the fault look only at shards under default brakes. That was wrong, and is undone: see below.
 - We thought that a subscriber who names a stream's site needs only that site. In seed 810001 the run had begun at another, for which it rightly waited.
 
 ## Runs
@@ -56,19 +56,39 @@ Before this entry was written, 37 new seeds of 70 to 100 s kept every promise. T
 So did 11 more of 100 s, once attempts were judged too. Of 87 seeds of 200 s on 4208d09, three failed. All three had default timers, and were mistakes in new rules of the check.
 That is weak evidence: version 0.2 broke a rule in about one longer seed of 400.
 
-## Open: 14 of 83 seeds on 69ac5d1
+## One seed in seven
 
-The next batch had seeds of 200 s from 820000 on, with every option left to the seed. It is far worse than the short runs above suggested.
-Four of these seeds were run again, and stopped before they ended. So the readings below come from the reports alone, and none is confirmed.
+Of 83 seeds of 200 s on 69ac5d1, with every option left to the seed, 14 broke a rule. The rate on 2673e0b was about the same.
+No report named a lost field or a wrong value. Those about progress and storage had the causes below.
+The others were about subscribers and reinstating, and belong to [attempts](attempts.md).
 
-| Seeds | Setup | Finding | Reading |
+| Seeds | Finding | Cause | Fix |
 | --- | --- | --- | --- |
-| 820033, 820055, 820083, 820087 | Default brakes or timers | The status still shows 1 to 7 damaged volumes 120 s after a fault, and again 120 s later | All four have the default `cleanup_share`. Perhaps a stopped clean-up keeps damaged strays, which stay in the count |
-| 820038, 820040, 820058 | No sealing | A full site keeps expired fields in its copies | Unknown. Either the lake does not free them, or the fault looks for bytes that it should not |
-| 820054 | Default brakes, shared machines | A full site still refuses a step two minutes after it should have room | Unknown. It may be the fault that the reserves were meant to cure |
-| 820021 | Short timers | Two reads of their own site call it unreachable, at the end of `hung-third-disk` | A link was cut too, so the client may have gone to a gateway beyond it |
-| 820000 | No sealing | The simulator ran out of file descriptors | A killed process's files stay open in it. A leak in the lake is not ruled out |
-| 820039, 820046, 820053 | Various | A subscriber to jobs that write side by side hears a step again as a backfill, with no withdrawal between | Not diagnosed here |
-| 820051 | Short timers | After a reinstatement, reads get `Conflict`, and subscribers hear a step of the wrong site | Reinstating at every site seems to have brought back an older withdrawn step too |
+| 830005, 830037, 830071, 830082 | The status shows damaged volumes for good | A stopped clean-up keeps strays in place. Scrub reported the damaged ones, which no repair mends | Status and repair count only what the catalog places on that disk |
+| 830012, 830048, 841200 | A site without sealing keeps expired fields | Constant fields of 184 bytes, each in a page that a live field shares. Only whole pages were punched | The hole covers the field's exact bytes, so the file system zeroes the rest |
+| 830002 | A full site refuses steps after the expiry | Disks kept room to seal 1/32 of their size, and a volume's last step takes it past that. An order to seal waited for the expiry, and the filler then took the freed room | The reserve follows the largest volume on the disk, sealed or not |
+| 830002, 810001 | Refused tries stay on a full site | One node refuses while two have written. Those bytes went aside for three days: 1.2 MB of one 10 MB disk within five seconds | An upload that fails before its commit frees what it wrote |
+| 841006, and probably 820021 | During a hung disk, a read calls its own site unreachable | Both gateways had refused a step, so the client sent its next read to another site, beyond a cut link | Only a gateway that does not answer, or refuses a read, is passed over for reads |
+| 820000, 830083 | The simulator runs out of descriptors | Its own leak. A killed process's objects are never collected, so each restart kept that node's volumes open | A process's files are closed when it dies |
 
-No report names a lost field or a wrong value. A run with default brakes that shows damaged volumes ends that site's faults early, so those seeds also tested less.
+With these, `fill-site` again demands that no expired field is in any file, under any brakes.
+
+### What a failed upload leaves
+
+| Option | Verdict |
+| --- | --- |
+| Let what is kept aside give way to ingest | No. A full disk is just when things go wrong, and the folder may hold the last copy of something |
+| Have the janitor compare unnamed fields with named ones, and free the duplicates | It needs each field's key, and frees nothing if the step is never saved |
+| **The gateway releases what it wrote, if no commit has seen it** | It alone knows that for certain, and needs no new call |
+
+The first failure used to cancel the other copies' writes, which then landed unseen. Now they run on, for two seconds at most, and the
+volume stays open until they are released. What a failed commit or a killed gateway leaves is still kept aside.
+
+### Two mistakes of the checks
+
+| Seed | Mistake | Now |
+| --- | --- | --- |
+| 830049 | A withdrawal needs every site, and for 177 s one or another was down. The workload's loop of tries counted as one call of over 120 s | A try that is refused within 60 s, during an outage, does not count. This is weaker than before, for changes to simulations only |
+| 841363 | With shared machines, the runs that are to expire did not fit into the 6 MiB that `fill-site` leaves. Most had expired before the site was full | It leaves 10 MiB, so all of them expire on a full site |
+
+A second profile of a seed found [no hot spot](simulator.md#speed) either: the collector and ecCodes take 5% each. Nothing was changed for speed.
