@@ -59,8 +59,10 @@ class Fields:
                 np.frombuffer(b"".join(self.digests), np.int64).reshape(-1, 2),
                 scratch.fileno(),
             )
-            for _ in built.stripes(code):
-                pass
+            length = code.shard_length(built.length)
+            for offset in range(0, length, 1 << 20):
+                size = min(1 << 20, length - offset)
+                code.parity([built.read(n * length + offset, size) for n in range(code.data)])
             cost = (time.process_time() - start) / self.bytes * 1e9
             for offset in range(0, built.length, 1 << 24):
                 body.write(built.read(offset, min(1 << 24, built.length - offset)))

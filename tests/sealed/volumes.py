@@ -34,20 +34,21 @@ def build(folder, fields, scratch, spoil=None, cubes=None):
 
 
 def shards_of(built, code):
-    stripes = [shards for _, shards in built.stripes(code, 50_000)]
-    return [bytearray(b"".join(parts)) for parts in zip(*stripes, strict=True)]
+    length = code.shard_length(built.length)
+    data = [built.read(shard * length, length) for shard in range(code.data)]
+    return list(map(bytearray, data + code.parity(data)))
 
 
 class Site:
     """Holds shard `own` in a file, and the others in memory."""
 
-    def __init__(self, folder, fields, code=None, own=0):
+    def __init__(self, folder, fields, code=None, own=0, built=None):
         self.fields, self.code, self.own = fields, code or sealed.Code(1, 0), own
         with open(folder / "scratch", "w+b") as scratch:
-            built = build(folder, fields, scratch)
+            built = built or build(folder, fields, scratch)
             self.shards = shards_of(built, self.code)
         self.head, self.length = built.head, len(self.shards[0])
-        self.cuts = built.cuts(self.length, self.code.data)
+        self.cuts = built.layout.cuts(self.length, self.code.data)
         self.file = open(folder / "shard", "w+b", buffering=0)  # noqa: SIM115
         self.lost, self.asked = set(), []
         self.hold(own)

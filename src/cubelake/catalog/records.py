@@ -118,11 +118,13 @@ class Seal(Record):
     mark: int
     fields: int
     bytes: int
+    cubes: bool = False
+    layers: int = 0
 
     @classmethod
     def of(cls, info: ShardInfo) -> "Seal":
-        sizes = info.fields, info.bytes
-        return cls(info.stripe, info.volumes, info.cuts, info.length, info.mark, *sizes)
+        contents = info.fields, info.bytes, info.cubes, info.layers
+        return cls(info.stripe, info.volumes, info.cuts, info.length, info.mark, *contents)
 
 
 class Drop(Record):

@@ -1,6 +1,6 @@
 """Layers of cubes, as the kernel writes them for `cubelake.sealed`. docs/cubes.md has the words."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -92,11 +92,15 @@ class Layer:
         return self._start, self._stop, self._rows, stride, self._integers, self._present
 
 
-def write_cube_chunks(slab: Slab, layers: Sequence[CodedLayer]) -> Chunks:
-    """`layers` are the cubes of just the slab's pieces, for each layer of its sheet."""
+def tiles_in(slab: Slab) -> range:
     piece, slots = int(slab.sheet["piece_cells"]), int(slab.sheet["slots"])
     first = slab.first_piece * piece
-    tiles = (min(first + slab.pieces * piece, slots) - first) // TILE_CELLS
+    return range(first // TILE_CELLS, min(first + slab.pieces * piece, slots) // TILE_CELLS)
+
+
+def write_cube_chunks(slab: Slab, layers: Sequence[CodedLayer]) -> Chunks:
+    """`layers` are the cubes of just the slab's pieces, for each layer of its sheet."""
+    tiles = len(tiles_in(slab))
     lengths = [np.ascontiguousarray(layer.lengths, np.uint16) for layer in layers]
     sizes = [int(own.sum(dtype=np.int64)) for own in lengths]
     own = slab.arguments()
@@ -109,3 +113,18 @@ def write_cube_chunks(slab: Slab, layers: Sequence[CodedLayer]) -> Chunks:
     data = buffers.take_pages(sum(sizes) + RUN_HEADER_BYTES * own[-1].size + SLACK)
     _native.write_cube_chunks(*own, addresses, data)
     return Chunks(data[:-SLACK], own[-1])
+
+
+def read_cube_chunks(
+    slab: Slab, chunks: Buffer, lengths: Mapping[int, NDArray[np.uint16]]
+) -> dict[int, CodedLayer] | None:
+    """Takes out the layers whose cubes' lengths are given. Returns None if they are damaged."""
+    *own, run_ends = slab.arguments()
+    addresses, layers = np.zeros((run_ends.shape[1], 2), np.int64), {}
+    for number, given in lengths.items():
+        if len(given) != len(tiles_in(slab)):
+            raise ValueError("the lengths are not those of the slab")
+        room = buffers.take(int(given.sum(dtype=np.int64)))
+        layer = layers[number] = CodedLayer(room, np.ascontiguousarray(given, np.uint16))
+        addresses[number] = address_of(room), layer.lengths.ctypes.data
+    return layers if _native.read_cube_chunks(*own, chunks, addresses) else None

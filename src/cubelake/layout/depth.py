@@ -9,7 +9,6 @@ from cubelake.kernel.sheets import MOST_ROWS
 
 LAYERS_A_STRIPE = MOST_ROWS // LAYER_ROWS
 WORTH_A_STRIPE = 1 / 64  # of `volume_bytes`
-DEEP_STRIPE = 4  # times `volume_bytes`, at most
 
 
 def is_whole_layers(steps: int, size: int, volume_bytes: int) -> bool:

@@ -233,10 +233,11 @@ class Fill(Call[int]):
 # Stripes
 
 SEALING_ROOM = 4  # bytes of disk to seal one: the fields fetched, the body, and a shard
+SHARD_ROOM = 3.5  # of those, that the shard of a deep stripe may take
 SPARE_FROM = 7  # failure domains, from which one is left out of each stripe, to repair onto
 
 
-class ShardInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class ShardInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """In each shard's header: enough to put its stripe back into a rescued catalog."""
 
     stripe: int
@@ -250,6 +251,18 @@ class ShardInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     family: int
     fields: int
     bytes: int  # of GRIB
+    cubes: bool = False  # It was sealed as cubes wherever its fields allowed.
+    layers: int = 0  # of its deepest column, if it can be merged by copying them
+
+    @property
+    def sealing_bytes(self) -> int:
+        """The size of the largest job that sealing it again takes, as SEALING_ROOM counts it.
+
+        Layers are copied straight into new shards, and other volumes are sealed one by one.
+        """
+        if not self.layers:
+            return self.bytes
+        return max(int(self.length / SHARD_ROOM), self.bytes // len(self.volumes))
 
 
 class StripeMember(msgspec.Struct, array_like=True):
@@ -269,6 +282,8 @@ class BuildStripe(Call[ShardInfo]):
     bytes: int
     same_as: tuple[Holders, int] | None = None  # a stripe of just these fields, and its mark
     cubes: bool = False  # where the fields allow, in place of records
+    # Stripes and their marks, whose layers of cubes are copied. Each member's origins are there.
+    copy_from: list[tuple[Holders, int]] = []
 
     def needs_format(self) -> int:
         return 3 if self.cubes else 1

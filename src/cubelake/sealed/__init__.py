@@ -1,7 +1,10 @@
 """The sealed form of a volume: its bytes, its parity, and reading it. No network or waiting."""
 
 from cubelake.kernel.sheets import read_ranges
-from cubelake.sealed.errors import BadHead, Unsealable
+from cubelake.sealed.errors import BadHead, LostBytes, NotWholeLayers, Unsealable
+from cubelake.sealed.merge.arranging import depth_of
+from cubelake.sealed.merge.body import Merged, merge
+from cubelake.sealed.merge.checking import check_merged
 from cubelake.sealed.parity import Code, split
 from cubelake.sealed.read.fetching import Part, Served, Task, run
 from cubelake.sealed.read.messages import digests, headers, messages
@@ -15,6 +18,9 @@ __all__ = [
     "BadHead",
     "Built",
     "Code",
+    "LostBytes",
+    "Merged",
+    "NotWholeLayers",
     "Part",
     "Recoding",
     "Sealed",
@@ -22,8 +28,11 @@ __all__ = [
     "Task",
     "Unsealable",
     "build",
+    "check_merged",
+    "depth_of",
     "digests",
     "headers",
+    "merge",
     "messages",
     "read_ranges",
     "run",

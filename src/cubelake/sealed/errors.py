@@ -26,3 +26,11 @@ class Unsealable(Exception):
     def __init__(self, fields: Ints) -> None:
         super().__init__(f"{len(fields)} of the volume's fields are damaged")
         self.fields = fields  # their places among those that were given
+
+
+class NotWholeLayers(Exception):
+    """The fields of a merge are not whole layers of cubes, so they cannot be copied."""
+
+
+class LostBytes(Exception):
+    """Bytes of a stripe that is being merged can be neither read nor rebuilt."""

@@ -100,6 +100,13 @@ class Body(NamedTuple):
         Ints  # those of digests, of frames and of cubes' lengths, and then the body's length
     )
 
+    def cuts(self, shard_length: int, shards: int) -> list[int]:
+        """The places on the grid at which each data shard but the first starts."""
+        order = self.chunk_starts.argsort()
+        places = np.append(self.chunk_places[order], WHOLE_GRID)
+        after = self.chunk_starts[order].searchsorted(shard_length * np.arange(1, shards))
+        return np.maximum.accumulate(places[after]).tolist()
+
 
 def lay_out(head: Head) -> Body:
     """Bands are in the order of their places on the grid, whichever sheets they are of."""

@@ -2,9 +2,9 @@
 another their frames, which are the messages without their bitmaps and coded values, and the third
 the lengths of their cubes."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import pairwise
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import xxhash
@@ -17,6 +17,10 @@ from cubelake.sealed.read.fetching import LENGTH, MOST_FAILURES, Served, Task, a
 from cubelake.sealed.read.volume import Sealed
 
 DIGEST_BYTES = 16
+DIGESTS, FRAMES, LENGTHS = range(3)  # the kinds of note, in their order in a body
+DIGESTS_A_NOTE = 512
+FRAMES_A_NOTE = 128
+FRAME_NOTE_BYTES = 1 << 18  # at which a note ends early
 
 
 class MessageOutline(NamedTuple):
@@ -50,6 +54,25 @@ class Frame(NamedTuple):
         at = 0
         for start, stop in self.outline.framing:
             message[start:stop] = self.data[at : (at := at + stop - start)]
+
+
+def digest_notes(digests: NDArray[Any]) -> Iterator[tuple[int, bytes]]:
+    """Each note after its first row. `digests` has one row for each field."""
+    for first in range(0, len(digests), DIGESTS_A_NOTE):
+        yield first, digests[first : first + DIGESTS_A_NOTE].tobytes()
+
+
+def frame_notes(frames: Iterable[Frame]) -> Iterator[tuple[int, bytes]]:
+    """Each note after its first row."""
+    first, some, size = 0, [], 0
+    for frame in frames:
+        some.append(frame)
+        size += len(frame.data)
+        if len(some) == FRAMES_A_NOTE or size >= FRAME_NOTE_BYTES:
+            yield first, encode_frames(some)
+            first, some, size = first + len(some), [], 0
+    if some:
+        yield first, encode_frames(some)
 
 
 def encode_frames(frames: Sequence[Frame]) -> bytes:
@@ -93,10 +116,10 @@ class Note(NamedTuple):
     first_field: int
 
 
-def notes_of(volumes: Mapping[int, Sealed], number: int, frames: bool) -> list[Note]:
+def notes_of(volumes: Mapping[int, Sealed], number: int, kind: int) -> list[Note]:
     head, starts = volumes[number].head, volumes[number].note_starts
-    table = head.frame_notes if frames else head.digest_notes
-    starts = starts[len(head.digest_notes) * frames :].tolist()
+    tables = head.digest_notes, head.frame_notes, head.length_notes
+    table, starts = tables[kind], starts[sum(map(len, tables[:kind])) :].tolist()
     return [
         Note(number, start, length, check, first)
         for start, (first, length, check) in zip(starts, table.tolist(), strict=False)

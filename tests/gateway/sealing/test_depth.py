@@ -12,19 +12,19 @@ VOLUME = 32 << 30
 
 
 def layers(count, first=1):
-    return [Unit(1000 + n, (n,), 32, 32 * 10**8) for n in range(first, first + count)]
+    return [Unit(1000 + n, (n,), 32, 32 * 10**8, 1) for n in range(first, first + count)]
 
 
 def test_shallow_stripes_wait_until_they_fill_a_deep_one_or_no_more_come():
-    assert plan.to_deepen(layers(31), VOLUME, has_ended=False) == []
-    assert plan.to_deepen(layers(40)[::-1], VOLUME, has_ended=False) == layers(32)
-    assert plan.to_deepen(layers(5), VOLUME, has_ended=True) == layers(5)
-    assert plan.to_deepen(layers(1), VOLUME, has_ended=True) == []
+    assert plan.to_deepen(layers(31), VOLUME, 10, has_ended=False) == []
+    assert plan.to_deepen(layers(40)[::-1], VOLUME, 10, has_ended=False) == layers(32)
+    assert plan.to_deepen(layers(5), VOLUME, 10, has_ended=True) == layers(5)
+    assert plan.to_deepen(layers(1), VOLUME, 10, has_ended=True) == []
 
 
 def test_a_deep_stripe_is_not_merged_again():
-    deep = Unit(2000, tuple(range(1, 33)), 1024, 1024 * 10**8)
-    assert plan.to_deepen([deep, *layers(3, 33)], VOLUME, has_ended=True) == layers(3, 33)
+    deep = Unit(2000, tuple(range(1, 33)), 1024, 1024 * 10**8, 32)
+    assert plan.to_deepen([deep, *layers(3, 33)], VOLUME, 10, has_ended=True) == layers(3, 33)
 
 
 def test_months_in_any_order_with_many_variables_end_in_one_stripe_a_variable(make_cluster):

@@ -42,6 +42,8 @@ def seal(state: State, record: r.Seal) -> bool:
         cuts=tuple(record.cuts),
         shard_bytes=record.shard_bytes,
         mark=record.mark,
+        cubes=record.cubes,
+        layers=record.layers,
     )
     sealed = replace(draft, stripe=stripe, fields=record.fields, bytes=record.bytes)
     state.put_volume(record.stripe, sealed)

@@ -36,6 +36,8 @@ class Stripe(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkn
     shard_bytes: int = 0  # 0 until it is sealed
     mark: int = 0  # in the header of each of its shards
     successors: tuple[int, ...] = ()  # the stripes that volumes have left it for
+    cubes: bool = False  # These two are as in its shards' ShardInfo.
+    layers: int = 0
 
 
 class Volume(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):

@@ -1,49 +1,36 @@
-"""Seals volumes into a stripe, and sends each shard to its node."""
+"""Makes a stripe's body, from copies of volumes or from other stripes."""
 
 import asyncio
 import contextlib
 import os
 import sys
 import tempfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import Executor, Future
 from typing import IO, Any, TypeVar
 
 import numpy as np
-import xxhash
-from msgspec.structs import replace
 
 from cubelake import kernel, sealed
 from cubelake.config import Settings
 from cubelake.errors import Conflict, StorageFull, Unavailable
-from cubelake.flow.tasks import all_of
-from cubelake.host.buffers import PAGE
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.slices import SLOT_POSITIONS, FieldList, expand, table_of
 from cubelake.node import table
-from cubelake.node.calls import (
-    BuildStripe,
-    FinishShard,
-    Holders,
-    PutShard,
-    ShardInfo,
-    SourceNode,
-    StripeMember,
-)
+from cubelake.node.calls import BuildStripe, Holders, ShardInfo, StripeMember
 from cubelake.node.copies.repairing import batches, fetch_fields, read_verified
 from cubelake.node.copies.volume import VolumeCopy, address_keys
 from cubelake.node.shards import file
-from cubelake.node.shards.gathering import Got, Peers, StripeGroup, code_of
+from cubelake.node.shards.gathering import Got, Peers, StripeGroup
+from cubelake.node.shards.merging import merged
+from cubelake.node.shards.sending import NewStripe, ShardSender
 from cubelake.node.storage.disk import Disk, writing
 from cubelake.node.storage.files import write_at
 from cubelake.node.table import AT_COLUMN, AT_POSITION, DIGEST, INDEX_LENGTH, LENGTH, OFFSET, SEAL
 from cubelake.runtime import runtime
-from cubelake.transport import Call
 from cubelake.transport.admission import Handler
 
 T = TypeVar("T")
-SEND_BYTES = 8 << 20  # of each shard at a time; whole blocks
-CALL_WAIT, LEAST_RATE = 20.0, 10e6
 SCRATCH_A_BYTE = 1.3
 NICENESS = 10  # not the lowest priority, since a starved thread may be holding the GIL
 
@@ -63,29 +50,27 @@ class Builder:
 
     async def build(self, call: BuildStripe) -> ShardInfo:
         """Returns once every shard is synced. Nothing that was on any disk changes."""
-        scratch = int(SCRATCH_A_BYTE * call.bytes)
-        if scratch > self._disk.spare():
+        if not call.copy_from and SCRATCH_A_BYTE * call.bytes > self._disk.spare():
             raise StorageFull("the node has no room to seal in")
-        job = _Job(self._disk, self._peers, self._put_own, call, self.pool, self._piece_scale)
+        job = _Job(self._disk, self._peers, call, self.pool, self._piece_scale)
         try:
-            return await job.run()
+            info = await ShardSender(self._peers, self._put_own, call, job).send(await job.make())
         finally:
             job.end()
+        self._disk.counters["merged_bytes" if call.copy_from else "sealed_bytes"] += info.bytes
+        return info
 
 
-class _Job:
-    """Its scratch files have no names, and are freed once it has ended and no thread uses them."""
+class _Job(Executor):
+    """Its scratch files have no names, and are freed once it has ended and no thread uses them.
+
+    So all of its work for threads is submitted to the job itself.
+    """
 
     def __init__(
-        self,
-        disk: Disk,
-        peers: Peers,
-        put_own: Handler,
-        call: BuildStripe,
-        pool: Executor,
-        piece_scale: int,
+        self, disk: Disk, peers: Peers, call: BuildStripe, pool: Executor, piece_scale: int
     ) -> None:
-        self.abandoned, self._put_own, self._piece_scale = False, put_own, piece_scale
+        self.abandoned, self._piece_scale = False, piece_scale
         self._disk, self._peers, self._call, self._pool = disk, peers, call, pool
         self._work: list[Future[Any]] = []  # that may still be running
         self._scratch: list[IO[bytes]] = []
@@ -96,37 +81,25 @@ class _Job:
         self._body_file: IO[bytes]
         self._fetched_bytes = 0
 
-    async def run(self) -> ShardInfo:
+    async def make(self) -> NewStripe:
         call = self._call
         await self._run(self._open_scratch)
+        if call.copy_from:
+            scratch = self._body_file.fileno()
+            return await merged(call, self._peers, self, scratch, self._go_on, self._piece_scale)
         recoded = call.same_as and await self._recode(*call.same_as)
         built, fields, size = recoded or await self._seal()
-        code = code_of(call.data_shards, len(call.targets) - call.data_shards)
-        length = code.shard_length(built.length)
-        info = ShardInfo(
-            stripe=call.stripe,
-            index=0,
-            data_shards=call.data_shards,
-            parity_shards=len(call.targets) - call.data_shards,
-            length=length,
-            mark=xxhash.xxh3_64_intdigest(built.head) >> 1,
-            cuts=list(built.cuts(length, call.data_shards)),
-            volumes=[member.volume for member in call.members],
-            family=call.family,
-            fields=fields,
-            bytes=size,
-        )
-        infos = [replace(info, index=index) for index in range(len(call.targets))]
-        body_at = len(file.header_of(info, built.head))
-        rows = self._rows(infos, built.stripes(code, SEND_BYTES), body_at)
-        row = await self._run(next, rows, None)
-        while row:
-            sends = [self._send(to, *one) for to, one in zip(call.targets, row, strict=True)]
-            row = (await all_of([self._next_of(rows), *sends]))[0]
-        pairs = zip(call.targets, infos, strict=True)
-        await all_of([self._send(to, FinishShard(one), [built.head], length) for to, one in pairs])
-        self._disk.counters["sealed_bytes"] += info.bytes
-        return info
+
+        async def read(starts: list[int], length: int) -> list[Buffer]:
+            return await self._run(lambda: [built.read(start, length) for start in starts])
+
+        return NewStripe(built, read, fields, size)
+
+    def submit(self, work: Callable[..., T], /, *arguments: Any, **named: Any) -> Future[T]:
+        self._go_on()
+        self._work = [one for one in self._work if not one.done()]
+        self._work.append(future := self._pool.submit(work, *arguments, **named))
+        return future
 
     def end(self) -> None:
         self.abandoned = True
@@ -142,9 +115,7 @@ class _Job:
                 scratch.truncate(0)
 
     def _run(self, work: Callable[..., T], *arguments: Any) -> asyncio.Future[T]:
-        self._work = [one for one in self._work if not one.done()]
-        self._work.append(future := self._pool.submit(work, *arguments))
-        return asyncio.wrap_future(future)
+        return asyncio.wrap_future(self.submit(work, *arguments))
 
     async def _seal(self) -> tuple[sealed.Built, int, int]:
         """With its fields, and their bytes of GRIB."""
@@ -251,32 +222,3 @@ class _Job:
     def _go_on(self) -> None:
         if self.abandoned:
             raise Unavailable("the caller has left")
-
-    def _rows(
-        self, infos: list[ShardInfo], parts: Iterator[tuple[int, list[Buffer]]], body_at: int
-    ) -> Iterator[list[tuple[PutShard, list[Buffer]]]]:
-        padding = bytes(body_at % PAGE if infos[0].length >= file.UNCACHED_FROM else 0)
-        for offset, shards in parts:
-            first = offset // file.BLOCK
-            yield [
-                (
-                    PutShard(info, body_at, first, file.checksums(info, first, data), len(padding)),
-                    [padding, data],
-                )
-                for info, data in zip(infos, shards, strict=True)
-            ]
-
-    async def _next_of(self, rows: Iterator[T]) -> Any:
-        return await self._run(next, rows, None)
-
-    async def _send(
-        self, target: SourceNode, call: Call[None], body: list[Buffer], reread: int = 0
-    ) -> None:
-        if isinstance(call, PutShard) and target.name == self._peers.own_name:
-            return await self._put_own(replace(call, padding=0), memoryview(body[-1]))
-        peer = self._peers.to(target, bulk=True)
-        try:
-            await peer.call(call, body, CALL_WAIT + reread / LEAST_RATE)
-        except Unavailable:
-            peer.close()
-            raise

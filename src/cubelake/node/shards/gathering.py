@@ -271,8 +271,8 @@ class Wanted(NamedTuple):
 class Gatherer:
     """For one read. `holders` is decoded only if something is wanted."""
 
-    def __init__(self, peers: Peers, holders: bytes, *, bulk: bool) -> None:
-        self._peers, self._packed, self._bulk = peers, holders, bulk
+    def __init__(self, peers: Peers, holders: bytes, *, bulk: bool, upkeep: bool = False) -> None:
+        self._peers, self._packed, self._bulk, self._upkeep = peers, holders, bulk, upkeep
         self._groups: dict[tuple[int, int, bool], StripeGroup] = {}
         self._turn: Turn | None = None
 
@@ -336,7 +336,7 @@ class Gatherer:
         key = holders.stripes[0], info.data_shards, verify
         if key not in self._groups:
             self._groups[key] = StripeGroup(
-                self._peers, holders, info, verify=verify, bulk=self._bulk
+                self._peers, holders, info, verify=verify, bulk=self._bulk, upkeep=self._upkeep
             )
         first = info.index if info.data_shards == 1 else 0  # Any whole copy will do.
         return list(self._groups).index(key) * MOST_SHARDS + first, info.length

@@ -16,7 +16,7 @@ from cubelake.model.field import Packing
 from cubelake.model.ranges import as_ranges, cells_in
 from cubelake.model.slices import ROW, expand, picked, rows_of
 from cubelake.node import table
-from cubelake.node.calls import Read
+from cubelake.node.calls import Read, ShardInfo
 from cubelake.node.shards.file import Shard
 from cubelake.node.shards.gathering import Gatherer, Wanted
 from cubelake.transport import Reply
@@ -63,9 +63,12 @@ def read_sealed(shards: Mapping[int, Shard], slices: Ints, call: Read) -> Steps[
 
 
 def fetching(task: sealed.Task[T], shards: Mapping[int, Shard]) -> Steps[T]:
+    return wanting(task, {stripe: shard.info for stripe, shard in shards.items()})
+
+
+def wanting(task: sealed.Task[T], infos: Mapping[int, ShardInfo]) -> Steps[T]:
     try:
         wants = next(task)
-        infos = {stripe: shard.info for stripe, shard in shards.items()}
         while True:
             wants = task.send((yield Wanted(wants, infos)))
     except StopIteration as stop:

@@ -144,7 +144,7 @@ class Disk:
         with self._lock:
             if changes == self.shard_changes:
                 self._open_shards.put(stripe, shard, shard.sealed.memory)
-                self._note_grib_bytes(stripe, shard.info.bytes)
+                self._note_grib_bytes(stripe, shard.info.sealing_bytes)
 
     def close_shard(self, stripe: int) -> None:
         with self._lock:

@@ -14,9 +14,8 @@ from cubelake.kernel.sheets import OPAQUE, ROW, Records, read_ranges
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.sealed import notes
 from cubelake.sealed.errors import BadScratch, NotReproduced, Unsealable
-from cubelake.sealed.head import NOTE, WHOLE_GRID, Body, Head, lay_out
+from cubelake.sealed.head import NOTE, Body, Head, lay_out
 from cubelake.sealed.notes import Frame, MessageOutline
-from cubelake.sealed.parity import Code
 from cubelake.sealed.read.fetching import FAILURES, START, Served, run
 from cubelake.sealed.read.volume import Sealed
 from cubelake.sealed.write.checking import SheetCheck, check_tables, sheet_slices
@@ -29,9 +28,6 @@ from cubelake.sealed.write.sheets import SheetWriter, Written, write_sheet
 from cubelake.sealed.write.tiles import Tiles, in_line, tiles_of
 
 UNCACHED_FROM = 1 << 30  # bytes of fields, whose scratch file would flush the page cache
-DIGESTS_A_NOTE = 512
-FRAMES_A_NOTE = 128
-FRAME_NOTE_BYTES = 1 << 18  # at which a note ends early
 
 
 @dataclass(frozen=True)
@@ -40,7 +36,7 @@ class Built:
 
     head: bytes
     length: int  # of the body
-    _body: Body
+    layout: Body
     _scattered: Scattered
 
     def read(self, start: int, length: int) -> Buffer:
@@ -48,21 +44,6 @@ class Built:
         held = max(0, min(length, self.length - start))
         data = self._scattered.read(np.array([[min(start, self.length), held]]))
         return data if held == length else bytes(data) + bytes(length - held)
-
-    def stripes(self, code: Code, size: int = 1 << 20) -> Iterator[tuple[int, list[Buffer]]]:
-        """An offset, and so many bytes of each shard from there."""
-        length = code.shard_length(self.length)
-        for offset in range(0, length, size):
-            now = min(size, length - offset)
-            data = [self.read(shard * length + offset, now) for shard in range(code.data)]
-            yield offset, data + code.parity(data)
-
-    def cuts(self, shard_length: int, shards: int) -> list[int]:
-        """The places on the grid at which each data shard but the first starts."""
-        order = self._body.chunk_starts.argsort()
-        places = np.append(self._body.chunk_places[order], WHOLE_GRID)
-        after = self._body.chunk_starts[order].searchsorted(shard_length * np.arange(1, shards))
-        return np.maximum.accumulate(places[after]).tolist()
 
 
 def build(
@@ -182,8 +163,9 @@ class _Builder:
             for n in numbers
         }
         chunk_lengths = np.concatenate([writer.chunk_lengths for writer in writers])
-        made = self._digest_notes(), self._frame_notes(), _length_notes(writers)
-        digests, frames, lengths = map(self._save, made)
+        digests = self._save(notes.digest_notes(self._digests))
+        frames = self._save(notes.frame_notes(self._frames()))
+        lengths = self._save(_length_notes(writers))
         tables = chunk_lengths, digests, frames, lengths, planned.tile_tables
         head = Head(self._seed, stretches, shapes, self._rows, *tables)
         body = lay_out(head)
@@ -220,28 +202,15 @@ class _Builder:
             int(self._data_bytes[row]),
         )
 
-    def _digest_notes(self) -> Iterator[tuple[int, bytes]]:
-        for first in range(0, len(self._rows), DIGESTS_A_NOTE):
-            yield first, self._digests[first : first + DIGESTS_A_NOTE].tobytes()
-
-    def _frame_notes(self) -> Iterator[tuple[int, bytes]]:
-        frames, size = [], 0
+    def _frames(self) -> Iterator[Frame]:
         for row, length in enumerate(self._kept.fields.message_lengths.tolist()):
             outline = MessageOutline(length) if self._opaque[row] else self._outline(row)
-            frames.append(self._kept.frame(row, outline))
-            size += len(frames[-1].data)
-            if (
-                len(frames) == FRAMES_A_NOTE
-                or size >= FRAME_NOTE_BYTES
-                or row == len(self._rows) - 1
-            ):
-                self._scratch.go_on()
-                yield row + 1 - len(frames), notes.encode_frames(frames)
-                frames, size = [], 0
+            yield self._kept.frame(row, outline)
 
     def _save(self, made: Iterable[tuple[int, bytes]]) -> Records:
         table = []
         for first, note in made:
+            self._scratch.go_on()
             self._note_offsets.append(self._scratch.append(note))
             table.append((first, len(note), notes.checksum(note)))
         return np.array(table, NOTE)
@@ -258,13 +227,13 @@ class _Builder:
 
         def each_frame() -> Iterator[Frame | None]:
             """None for an opaque message, which is its own frame and is verified here."""
-            for note in notes.notes_of({0: volume}, 0, frames=True):
+            for note in notes.notes_of({0: volume}, 0, notes.FRAMES):
                 for row, frame in enumerate(notes.decode_frames(read(note)), note.first_field):
                     if self._opaque[row]:
                         self._kept.verify([row], [xxhash.xxh3_128_digest(frame.data)])
                     yield None if self._opaque[row] else frame
 
-        for note in notes.notes_of({0: volume}, 0, frames=False):
+        for note in notes.notes_of({0: volume}, 0, notes.DIGESTS):
             read(note)
         stored, unlike = each_frame(), list[int]()
         for number in np.unique(volume.head.stretches["sheet"]).tolist():

@@ -86,17 +86,20 @@ def plan(addresses: Ints, headers: Records, cubing: Cubing, scale: int = 1) -> S
             shapes += _shapes(own_cells, headers[start:stop], start, scale)
     sheets = np.array(shapes, SHEET)
     sheets["first_chunk"] = pieces_in(sheets).cumsum() - pieces_in(sheets)
+    stretches = stretches_of(sheets, column, position, np.arange(len(order)))
+    return SheetPlan(order, stretches, sheets, tiles, tables.joined())
 
+
+def stretches_of(sheets: Records, column: Ints, position: Ints, rows: Ints) -> Records:
+    """The table that finds fields with these addresses at these ascending rows."""
+    first_rows = sheets["first_row"]
     breaks = (np.diff(column, prepend=-1) != 0) | (np.diff(position, prepend=-2) != 1)
-    breaks[sheets["first_row"]] = True
-    starts, first_rows = np.flatnonzero(breaks), sheets["first_row"]
-    sheet = first_rows.searchsorted(first_rows[first_rows.searchsorted(starts, "right") - 1])
-    counts = np.diff(starts, append=len(order))
-    table = [column[starts], position[starts], counts, sheet, starts - first_rows[sheet]]
-    stretches = np.column_stack(table).view(STRETCH).ravel()
-    return SheetPlan(
-        order, np.sort(stretches, order=["column", "position"]), sheets, tiles, tables.joined()
-    )
+    breaks |= (np.diff(rows, prepend=-1) != 1) | np.isin(rows, first_rows)
+    starts = np.flatnonzero(breaks)
+    sheet = first_rows.searchsorted(first_rows[first_rows.searchsorted(rows[starts], "right") - 1])
+    counts = np.diff(starts, append=len(rows))
+    table = [column[starts], position[starts], counts, sheet, rows[starts] - first_rows[sheet]]
+    return np.sort(np.column_stack(table).view(STRETCH).ravel(), order=["column", "position"])
 
 
 def _sheet_starts(kinds: Ints, column: Ints) -> Iterator[int]:

@@ -11,6 +11,7 @@ import numpy as np
 
 from cubelake.kernel.layers import TILE_CELLS, TILES_IN_LINE, TILES_NESTED, TILES_OF_ROWS, Words
 from cubelake.model.arrays import Ints
+from cubelake.sealed.head import Head
 
 HEALPIX = 150
 UNKNOWN = 0xFFFF_FFFF
@@ -48,6 +49,16 @@ class TileTables:
 
     def joined(self) -> Words:
         return np.frombuffer(b"".join(self._starts), np.uint32)
+
+
+def stored_tiles(head: Head, sheet: np.void) -> Tiles:
+    order, total = int(sheet["tile_order"]), int(sheet["slots"]) // TILE_CELLS
+    if order != TILES_OF_ROWS:
+        return Tiles(order, total)
+    table = head.tile_tables[sheet["tile_table"] :]
+    width, rows = table[:2].tolist()
+    belts = -(-rows // (TILE_CELLS // width))
+    return Tiles(order, total, table[: 4 + rows + belts])
 
 
 def in_line(cells: int, order: int = TILES_IN_LINE) -> Tiles:

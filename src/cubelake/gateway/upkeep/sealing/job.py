@@ -30,7 +30,13 @@ class SealJob:
     builder_disk: str
     is_small: bool = False
     cubes: bool = False
+    by_copying: bool = False  # the layers of stripes of cubes
     stripe: int = 0  # once the catalog has numbered it
+
+
+def scratch_bytes(size: int, *, by_copying: bool) -> int:
+    """Copying keeps only notes on the builder's disk, of which cubes' lengths are the most."""
+    return size // 256 if by_copying else size
 
 
 async def run(
@@ -54,7 +60,10 @@ async def run(
     targets = [node.source for node in holders.values()]
     call = BuildStripe(job.stripe, job.family, layout.data_shards, targets, members, job.bytes)
     call.cubes = job.cubes
-    call.same_as = _stripe_of_just(members, catalog.view.volumes, locator)
+    if job.by_copying:
+        call.copy_from = _stripes_of(members, catalog.view.volumes, locator)
+    else:
+        call.same_as = _stripe_of_just(members, catalog.view.volumes, locator, job.cubes)
     info = await job.builder.control.ask(call)
     if has_expired:  # An older request may still read what the stripe leaves out.
         await requests.outlast(taken_at)
@@ -66,13 +75,28 @@ async def run(
         on_sealed(replaced)
 
 
-def _stripe_of_just(
+def _stripes_of(
     members: list[StripeMember], volumes: Mapping[int, Volume], locator: Locator
+) -> list[tuple[Holders, int]]:
+    """The stripes that the members lie in, each with its mark."""
+    found = {}
+    for member in members:
+        number = member.origins[-1].volume if member.origins else 0
+        if not ((old := volumes.get(number)) and old.stripe):
+            raise Unavailable(f"no node has volume {member.volume}")
+        found[number] = locator.holders_of([number], old.disks), old.stripe.mark
+    return list(found.values())
+
+
+def _stripe_of_just(
+    members: list[StripeMember], volumes: Mapping[int, Volume], locator: Locator, cubes: bool
 ) -> tuple[Holders, int] | None:
     """If only the code or the disks are to change, its body can be used as it is."""
     numbers = tuple(member.volume for member in members)
     number = volumes[numbers[0]].sealed_in if numbers[0] in volumes else 0
     if not ((old := volumes.get(number)) and old.stripe and old.stripe.volumes == numbers):
+        return None
+    if cubes != old.stripe.cubes:
         return None
     fields = sum(int(table_of(member.slices)[:, COUNT].sum()) for member in members)
     if fields != old.fields or any(volumes[member].disks for member in numbers):

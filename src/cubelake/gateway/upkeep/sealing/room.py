@@ -9,7 +9,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import replace
 
 from cubelake.catalog.view import View
-from cubelake.gateway.upkeep.sealing.job import SealJob
+from cubelake.gateway.upkeep.sealing.job import SealJob, scratch_bytes
 from cubelake.gateway.upkeep.sealing.plan import Unit
 from cubelake.layout import SiteHealth
 from cubelake.layout.sealed import StripeCode
@@ -32,7 +32,8 @@ def promised_to(jobs: Iterable[SealJob]) -> Counter[str]:
     promised: Counter[str] = Counter()
     for job in jobs:
         promised.update(dict.fromkeys(job.layout.disks, job.bytes // job.layout.data_shards))
-        promised[job.builder_disk] += (SEALING_ROOM - 1) * job.bytes
+        scratch = scratch_bytes(job.bytes, by_copying=job.by_copying)
+        promised[job.builder_disk] += (SEALING_ROOM - 1) * scratch
     return promised
 
 

@@ -30,6 +30,7 @@ from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
 JOBS_A_NODE = 2
+NODES_A_REWRITE = 4  # A stripe of records is rewritten only while fewer jobs than this allows run.
 VOLUMES_A_LOOK, STRIPES_A_LOOK, FAMILIES_A_LOOK = 1024, 64, 16
 LOOK_GAP = 0.05  # The end of a job brings a look forward, but no closer to the last than this.
 ALONE_FROM, STUCK_FROM = 2, 4  # failures of a volume
@@ -76,6 +77,7 @@ class Sealer:
         self._broken: dict[int, float] = {}  # since when repair cannot make a stripe whole
         self._to_review: OrderedDict[int, None] = OrderedDict()  # stripes
         self._to_merge: OrderedDict[int, None] = OrderedDict()  # families
+        self._to_rewrite: OrderedDict[int, None] = OrderedDict()  # stripes of records
         self._last_sealed: dict[int, float] = {}  # of those
         self._code: StripeCode | None = None
         self._is_full = False  # the site, or nearly
@@ -91,7 +93,10 @@ class Sealer:
 
     def take_over(self) -> None:
         self._on_duty, self._code = True, None
-        self._to_merge = OrderedDict.fromkeys(self._catalog.view.stripes_of)
+        view = self._catalog.view
+        self._to_merge = OrderedDict.fromkeys(view.stripes_of)
+        stripes = itertools.chain(*view.stripes_of.values())
+        self._to_rewrite = OrderedDict.fromkeys(filter(self._is_of_records, stripes))
 
     def stand_down(self) -> None:
         self._on_duty = False
@@ -165,7 +170,8 @@ class Sealer:
         for family, units in due.items():
             self._start_all(family, units, health)
         for family in _in_turn(self._to_merge, FAMILIES_A_LOOK):
-            self._merge(family, health)
+            self._merge(family, health, code)
+        self._rewrite_as_cubes(health)
         if not self._obstacle:
             self._background.failures.clear(NO_ROOM)
 
@@ -228,7 +234,33 @@ class Sealer:
             if can_widen or beyond_repair or self._has_decayed(unit, volume.fields):
                 free = tuple(filter(self._is_free, unit.volumes))
                 if free and self._busy.isdisjoint(unit.volumes):
-                    yield volume.stripe.family, self._unit(number, free)
+                    yield from ((volume.stripe.family, one) for one in self._divided(number, free))
+
+    def _divided(self, stripe: int, volumes: tuple[int, ...]) -> list[Unit]:
+        """A deep stripe is too large to seal again. What cannot be copied goes volume by volume."""
+        unit = self._unit(stripe, volumes)
+        if unit.layers or unit.bytes <= self._most_bytes or not self._layers_of(stripe):
+            return [unit]
+        alone = [self._unit(stripe, (number,)) for number in volumes]
+        whole = tuple(one.volumes[0] for one in alone if one.layers)
+        return [one for one in alone if not one.layers] + [self._unit(stripe, whole)] * bool(whole)
+
+    def _rewrite_as_cubes(self, health: SiteHealth) -> None:
+        """Stripes of records, as the release before wrote them, follow a few at a time."""
+        if not self._may_deepen or self._unstarted:
+            return
+        for number in _in_turn(self._to_rewrite, STRIPES_A_LOOK):
+            unit, volume = self._stripe_unit(number), self._catalog.view.volumes.get(number)
+            if not (volume and volume.stripe and unit.volumes):
+                del self._to_rewrite[number]
+            elif len(self._jobs) * NODES_A_REWRITE >= len(health.disks):
+                break
+            elif all(map(self._may_merge, unit.volumes)) and self._has_room([unit], health):
+                self._start(volume.stripe.family, [unit], health, is_small=False)
+
+    def _is_of_records(self, number: int) -> bool:
+        stripe = self._catalog.view.volumes[number].stripe
+        return stripe is not None and not stripe.cubes
 
     def _has_decayed(self, unit: Unit, fields: int) -> bool:
         now = runtime().monotonic()
@@ -241,9 +273,10 @@ class Sealer:
         # Not a stripe that the order itself made, or in a rolling window it would never end.
         is_hurried = now < self._hurried_until and unit.number < self._order
         pause = 0 if is_hurried else CHEAP_PAUSE * self._settings.seal_after
-        return plan.is_worth_rewriting(
-            decay, pause, self._settings.abandon_after, site_is_full=self._is_full
-        )
+        # A deep stripe took longer to write, so in a rolling window it takes longer to expire.
+        depth = max(1, unit.bytes * fields / unit.fields / self._settings.volume_bytes)
+        grace = depth * self._settings.abandon_after
+        return plan.is_worth_rewriting(decay, pause, grace, site_is_full=self._is_full)
 
     def _start_all(self, family: int, units: list[Unit], health: SiteHealth) -> None:
         """A family's small volumes wait for its last such job, and so gather."""
@@ -265,31 +298,43 @@ class Sealer:
     def _cubes(self) -> bool:
         return self._settings.seals_cubes(self._catalog.format)
 
-    def _merge(self, family: int, health: SiteHealth) -> None:
+    def _merge(self, family: int, health: SiteHealth, code: StripeCode) -> None:
         most_bytes, now = self._most_bytes, runtime().monotonic()
         units = map(self._stripe_unit, sorted(self._catalog.view.stripes_of.get(family, ())))
-        free = [
+        waiting = [
             unit
             for unit in units
-            if unit.volumes
-            and not any(n in self._busy or n in self._setbacks for n in unit.volumes)
+            if unit.volumes and max(map(self._failures, unit.volumes)) < STUCK_FROM
         ]
-        small = [unit for unit in free if plan.is_small(unit, most_bytes, cubes=self._cubes)]
+        free = [unit for unit in waiting if all(map(self._is_free, unit.volumes))]
+        small = [unit for unit in free if plan.is_small(unit, most_bytes, cubes=unit.layers > 0)]
         hurried = now < self._hurried_until
         if chosen := plan.to_merge(small, most_bytes, plan.IN_A_HURRY if hurried else plan.USUALLY):
             return self._start(family, chosen, health, is_small=True)
-        shallow = [unit for unit in free if unit not in small] if self._may_deepen else []
+        shallow = [unit for unit in free if plan.can_copy(unit, most_bytes) and self._may_deepen]
         quiet_for = now - self._last_sealed.setdefault(family, now)
-        is_quiet = not any(job.family == family for job in self._jobs)
+        is_quiet = len(free) == len(waiting) and not any(j.family == family for j in self._jobs)
         has_ended = is_quiet and (hurried or quiet_for > self._settings.abandon_after)
-        if chosen := plan.to_deepen(shallow, most_bytes, has_ended=has_ended):
-            self._start(family, chosen, health, is_small=False)
-        elif not plan.to_deepen(shallow, most_bytes, has_ended=True):
+        if chosen := plan.to_deepen(shallow, most_bytes, code.data, has_ended=has_ended):
+            if self._has_room(chosen, health):
+                self._start(family, chosen, health, is_small=False)
+        elif is_quiet and not plan.to_deepen(shallow, most_bytes, code.data, has_ended=True):
             del self._to_merge[family], self._last_sealed[family]
+
+    def _has_room(self, units: list[Unit], health: SiteHealth) -> bool:
+        """Work that only makes reads quicker is not worth a narrower code, or an alarm."""
+        scratch = jobs.scratch_bytes(sum(u.bytes for u in units), by_copying=self._copies(units))
+        code, builders = self._code_for(units, health), room.builders(health, scratch, Counter())
+        held, size = room.held_now(self._catalog.view, units), sum(unit.bytes for unit in units)
+        disks = self._shard_disks(0, code, size, room.for_shards(health, held, {}))
+        return bool(code == self._code and builders and disks)
+
+    def _copies(self, units: list[Unit]) -> bool:
+        return self._cubes and all(plan.can_copy(unit, self._most_bytes) for unit in units)
 
     @property
     def _may_deepen(self) -> bool:
-        """Only cubes can be merged by copying them. A deep stripe also takes room to free later."""
+        """A full site keeps its room for freeing what has expired."""
         return self._cubes and not self._is_full
 
     def _start(self, family: int, units: list[Unit], health: SiteHealth, *, is_small: bool) -> None:
@@ -310,7 +355,8 @@ class Sealer:
         """The node that builds is one that has the most of it already, unless those are busy."""
         size, loads = sum(unit.bytes for unit in units), self._loads
         held, promised = room.held_now(self._catalog.view, units), room.promised_to(self._jobs)
-        roomy = room.builders(health, size, promised)
+        by_copying = self._copies(units)
+        roomy = room.builders(health, jobs.scratch_bytes(size, by_copying=by_copying), promised)
         nodes = self._nodes.answering([disk for disk in roomy if disk in held] or roomy)
         idle = [disk for disk, node in nodes.items() if loads[node] < JOBS_A_NODE]
         if nodes and not idle:
@@ -322,7 +368,9 @@ class Sealer:
             return None
         builder = min(idle, key=lambda disk: (loads[nodes[disk]], -held[disk]))
         layout = SealedLayout(disks, code.data)
-        return SealJob(family, [], size, layout, nodes[builder], builder, cubes=self._cubes)
+        job = SealJob(family, [], size, layout, nodes[builder], builder)
+        job.cubes, job.by_copying = self._cubes, by_copying
+        return job
 
     def _code_for(self, units: list[Unit], health: SiteHealth) -> StripeCode:
         """Room that running jobs have taken comes back, and is no reason for a narrower code."""
@@ -366,6 +414,8 @@ class Sealer:
             self._to_merge[job.family] = None
             self._last_sealed[job.family] = runtime().monotonic()
             self.review(job.stripe)
+            if not job.cubes:
+                self._to_rewrite[job.stripe] = None
 
         try:
             await jobs.run(
@@ -399,6 +449,13 @@ class Sealer:
         setback = self._setbacks.get(number)
         return number not in self._busy and not (setback and runtime().monotonic() < setback.until)
 
+    def _may_merge(self, number: int) -> bool:
+        return self._is_free(number) and self._failures(number) < STUCK_FROM
+
+    def _layers_of(self, number: int) -> int:
+        stripe = self._catalog.view.volumes[number].stripe
+        return stripe.layers if stripe else 0
+
     def _stripe_unit(self, number: int) -> Unit:
         """Leaving out a volume that has copies again, which is sealed for that reason."""
         volumes = self._catalog.view.volumes
@@ -411,7 +468,12 @@ class Sealer:
         for one in inside:
             live = self._live.get(one, volumes[one].fields)
             fields, size = fields + live, size + volumes[one].bytes * live // volumes[one].fields
-        return Unit(number, inside, fields, size)
+        if not inside or max(map(self._failures, inside)) >= ALONE_FROM:
+            return Unit(number, inside, fields, size)
+        held = volumes[number].fields
+        is_whole = fields in (held, sum(volumes[one].fields for one in inside))
+        layers = -(-self._layers_of(number) * fields // held) if is_whole and held else 0
+        return Unit(number, inside, fields, size, layers)
 
 
 def _in_turn(queue: OrderedDict[int, None], most: int) -> list[int]:

@@ -92,7 +92,23 @@ static PyObject *py_write_cube_chunks(PyObject *module, PyObject *args) {
     Py_RETURN_NONE;
 }
 
+static PyObject *py_read_cube_chunks(PyObject *module, PyObject *args) {
+    Py_buffer sheet, chunks, layers;
+    unsigned seed;
+    Py_ssize_t first, pieces;
+    if (!PyArg_ParseTuple(args, "y*Inny*w*", &sheet, &seed, &first, &pieces, &chunks, &layers))
+        return NULL;
+    bool sound;
+    Py_BEGIN_ALLOW_THREADS
+    sound = read_cube_chunks(sheet.buf, seed, (Range){first, first + pieces},
+                             (Bytes){chunks.buf, chunks.len}, layers.buf);
+    Py_END_ALLOW_THREADS
+    RELEASE(&sheet, &chunks, &layers);
+    return PyBool_FromLong(sound);
+}
+
 PyMethodDef layer_methods[] = {
+    {"read_cube_chunks", py_read_cube_chunks, METH_VARARGS, NULL},
     {"read_layer", py_read_layer, METH_VARARGS, NULL},
     {"sum_layer", py_sum_layer, METH_VARARGS, NULL},
     {"encode_layer", py_encode_layer, METH_VARARGS, NULL},

@@ -103,3 +103,36 @@ void write_cube_chunks(const Sheet *sheet, uint32_t seed, Range pieces, CodedLay
         }
     }
 }
+
+static bool has_lengths(const uint8_t *cubes, size_t size, const uint16_t *lengths, size_t count) {
+    for (const uint16_t *end = lengths + count; lengths < end; lengths++) {
+        if (*lengths > size || *lengths < sizeof *lengths ||
+            load_little(cubes, sizeof *lengths) + sizeof *lengths != *lengths)
+            return false;
+        cubes += *lengths, size -= *lengths;
+    }
+    return !size;
+}
+
+bool read_cube_chunks(const Sheet *sheet, uint32_t seed, Range pieces, Bytes chunks,
+                      LayerRoom *layers) {
+    for (size_t piece = pieces.start; piece < pieces.stop; piece++) {
+        const Range tiles = tiles_in(sheet, piece);
+        for (size_t number = 0; number < runs_in(sheet); number++) {
+            RunHeader header;
+            if (chunks.length < sizeof header) return false;
+            memcpy(&header, chunks.at, sizeof header);
+            const uint8_t *run = chunks.at, *cubes = run + sizeof header;
+            if (header.length > chunks.length - sizeof header) return false;
+            chunks = (Bytes){cubes + header.length, chunks.length - sizeof header - header.length};
+            LayerRoom *layer = layers + number;
+            if (!layer->cubes) continue;
+            if (header.checksum != sealed_run_checksum(seed, sheet, piece, number, run, header.length) ||
+                !has_lengths(cubes, header.length, layer->lengths, tiles.stop - tiles.start))
+                return false;
+            layer->cubes = append(layer->cubes, cubes, header.length);
+            layer->lengths += tiles.stop - tiles.start;
+        }
+    }
+    return !chunks.length;
+}

@@ -35,3 +35,13 @@ typedef struct {
  * run ends in its chunk. */
 void write_cube_chunks(const Sheet *sheet, uint32_t seed, Range pieces, CodedLayer *layers,
                        uint32_t *run_ends, uint8_t *out);
+
+/* Room for a layer's cubes, and their lengths. `cubes` is NULL if the layer is not wanted. */
+typedef struct {
+    uint8_t *cubes;
+    const uint16_t *lengths;
+} LayerRoom;
+
+/* Undoes write_cube_chunks(). False if a wanted run fails its checksum or has other lengths. */
+bool read_cube_chunks(const Sheet *sheet, uint32_t seed, Range pieces, Bytes chunks,
+                      LayerRoom *layers);

@@ -1,0 +1,104 @@
+"""Cuts a new stripe's body into shards, adds parity, and sends each shard to its node."""
+
+import asyncio
+from collections.abc import Callable, Coroutine
+from concurrent.futures import Executor
+from typing import Any, NamedTuple
+
+import xxhash
+from msgspec.structs import replace
+
+from cubelake import sealed
+from cubelake.errors import Unavailable
+from cubelake.flow.tasks import all_of
+from cubelake.host.buffers import PAGE
+from cubelake.model.arrays import Buffer
+from cubelake.node.calls import BuildStripe, FinishShard, PutShard, ShardInfo, SourceNode
+from cubelake.node.shards import file
+from cubelake.node.shards.gathering import Peers, code_of
+from cubelake.transport import Call
+from cubelake.transport.admission import Handler
+
+SEND_BYTES = 8 << 20  # of each shard at a time; whole blocks
+CALL_WAIT, LEAST_RATE = 20.0, 10e6
+
+Puts = list[tuple[PutShard, list[Buffer]]]  # one for each shard
+
+
+class NewStripe(NamedTuple):
+    body: sealed.Built | sealed.Merged
+    read: Callable[[list[int], int], Coroutine[Any, Any, list[Buffer]]]  # from each start, so much
+    fields: int
+    bytes: int  # of GRIB
+    window: int = SEND_BYTES
+
+
+class ShardSender:
+    def __init__(self, peers: Peers, put_own: Handler, call: BuildStripe, pool: Executor) -> None:
+        """`put_own` is this node's handler of PutShard."""
+        self._peers, self._put_own, self._call, self._pool = peers, put_own, call, pool
+        self._code = code_of(call.data_shards, len(call.targets) - call.data_shards)
+
+    async def send(self, stripe: NewStripe) -> ShardInfo:
+        """Returns once every shard is synced. The next window is made while one is being sent."""
+        loop, targets, head = asyncio.get_running_loop(), self._call.targets, stripe.body.head
+        info = await loop.run_in_executor(self._pool, self._describe, stripe)
+        infos = [replace(info, index=index) for index in range(len(targets))]
+        body_at = len(file.header_of(info, head))
+
+        async def make(offset: int) -> Puts:
+            if offset >= info.length:
+                return []
+            starts = [shard * info.length + offset for shard in range(info.data_shards)]
+            data = await stripe.read(starts, min(stripe.window, info.length - offset))
+            return await loop.run_in_executor(self._pool, self._puts, infos, body_at, offset, data)
+
+        puts = await make(0)
+        for offset in range(0, info.length, stripe.window):
+            sends: list[Any] = [self._send(to, *put) for to, put in zip(targets, puts, strict=True)]
+            puts = (await all_of([make(offset + stripe.window), *sends]))[0]
+        pairs = zip(targets, infos, strict=True)
+        await all_of([self._send(to, FinishShard(one), [head], info.length) for to, one in pairs])
+        return info
+
+    def _describe(self, stripe: NewStripe) -> ShardInfo:
+        call, body = self._call, stripe.body
+        length = self._code.shard_length(body.length)
+        return ShardInfo(
+            stripe=call.stripe,
+            index=0,
+            data_shards=self._code.data,
+            parity_shards=self._code.spare,
+            length=length,
+            mark=xxhash.xxh3_64_intdigest(body.head) >> 1,
+            cuts=body.layout.cuts(length, call.data_shards),
+            volumes=[member.volume for member in call.members],
+            family=call.family,
+            fields=stripe.fields,
+            bytes=stripe.bytes,
+            cubes=call.cubes,
+            layers=sealed.depth_of(body.head) if call.cubes else 0,
+        )
+
+    def _puts(self, infos: list[ShardInfo], body_at: int, offset: int, data: list[Buffer]) -> Puts:
+        padding = bytes(body_at % PAGE if infos[0].length >= file.UNCACHED_FROM else 0)
+        first = offset // file.BLOCK
+        return [
+            (
+                PutShard(info, body_at, first, file.checksums(info, first, own), len(padding)),
+                [padding, own],
+            )
+            for info, own in zip(infos, data + self._code.parity(data), strict=True)
+        ]
+
+    async def _send(
+        self, target: SourceNode, call: Call[None], body: list[Buffer], reread: int = 0
+    ) -> None:
+        if isinstance(call, PutShard) and target.name == self._peers.own_name:
+            return await self._put_own(replace(call, padding=0), memoryview(body[-1]))
+        peer = self._peers.to(target, bulk=True)
+        try:
+            await peer.call(call, body, CALL_WAIT + reread / LEAST_RATE)
+        except Unavailable:
+            peer.close()
+            raise

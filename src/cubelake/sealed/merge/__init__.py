@@ -1,0 +1,1 @@
+"""Merging stripes of cubes by copying their layers, with no message decoded."""
