@@ -13,7 +13,9 @@ from cubelake.catalog import records
 from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.state.indexed import State
 from cubelake.config import Settings
-from cubelake.gateway.writing.placing.lanes import MOST_LANES
+from cubelake.gateway.writing.placing.lanes import FEW_LANES, MOST_LANES
+from cubelake.kernel.layers import LAYER_ROWS
+from cubelake.layout.depth import shared_lane_bytes
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moments, time_key
 from cubelake.protocol.formats import NEWEST_FORMAT
@@ -106,9 +108,11 @@ def build(simulations: Iterator[Simulation], nodes: list[str]) -> State:
     for simulation in simulations:
         apply(records.Define(simulation.variables, [GRID]))
         numbers = np.array([state.numbers[one.identity] for one in simulation.variables])
-        lanes = min(MOST_LANES, len(numbers))
+        sharing = shared_lane_bytes(Settings().volume_bytes, 10) // FIELD_BYTES
+        lanes = min(MOST_LANES, len(numbers), max(FEW_LANES, -(-len(numbers) // sharing)))
         column, lane = np.divmod(np.arange(len(numbers)), lanes)
         depth = max(1, round(Settings().volume_bytes / FIELD_BYTES / (len(numbers) / lanes)))
+        depth = min(depth, LAYER_ROWS)
         for after in range(0, len(simulation.moments), depth):
             moments = simulation.moments[after : after + depth]
             opened = [apply(records.Open(dice.sample(nodes, 3), "", 0)) for _ in range(lanes)]

@@ -5,6 +5,7 @@ import pytest
 
 from cubelake.gateway.writing.placing.lanes import MOST_LANES, Lanes, LastSaved
 
+SHARED = 429
 LANE = 64
 
 
@@ -16,10 +17,10 @@ def groups(lanes):
 
 @pytest.mark.parametrize(
     ("variables", "size", "count"),
-    [(8, 100, 8), (256, 100, 256), (1100, 100, MOST_LANES), (200, 1, 4), (8, 1, 1)],
+    [(8, 100, 8), (40, 100, 32), (256, 100, 64), (4200, 100, MOST_LANES), (200, 1, 4), (8, 1, 1)],
 )
 def test_variables_that_shared_a_volume_share_a_lane_in_any_order(variables, size, count):
-    first, later = Lanes(LANE), Lanes(LANE)
+    first, later = Lanes(LANE, SHARED), Lanes(LANE, SHARED)
     for variable in range(variables):
         first.add(variable, size, LastSaved())
     assert len(groups(first)) == count
@@ -31,14 +32,14 @@ def test_variables_that_shared_a_volume_share_a_lane_in_any_order(variables, siz
 
 
 def test_small_fields_from_many_volumes_join_one_lane():
-    lanes = Lanes(LANE)
+    lanes = Lanes(LANE, SHARED)
     for variable in range(20):
         lanes.add(variable, 1, LastSaved(1 + variable, 20))
     assert len(groups(lanes)) == 1
 
 
 def test_large_fields_from_one_volume_part_and_only_one_keeps_its_nodes():
-    lanes = Lanes(LANE)
+    lanes = Lanes(LANE, SHARED)
     for variable in range(8):
         lanes.add(variable, 100, LastSaved(5, 800))
     assert Counter(lane.continues for lane in set(lanes.of.values())) == {5: 1, 0: 7}

@@ -27,7 +27,7 @@ def test_a_deep_stripe_is_not_merged_again():
     assert plan.to_deepen([deep, *layers(3, 33)], VOLUME, 10, has_ended=True) == layers(3, 33)
 
 
-def test_months_in_any_order_with_many_variables_end_in_one_stripe_a_variable(make_cluster):
+def test_months_in_any_order_with_many_variables_end_in_one_sheet_a_variable(make_cluster):
     shape = {"nside": 8, "packing": "noisy-16", "models": ("icon",), "params": ("2t",)}
     (archive,) = numbered_archives(1, variables=40, **shape)
     settings = true_size_settings(archive.cells) | {"sealed_form": "cubes", "sealing": True}
@@ -44,5 +44,6 @@ def test_months_in_any_order_with_many_variables_end_in_one_stripe_a_variable(ma
     assert np.array_equal(series.values, archive.values("icon", "2t", days, series.index))
     paths = {path.stem: path for path in cluster.folder.glob("data/*/v1/volumes/*.shard")}
     heads = [Shard(path, int(name)).sealed for name, path in paths.items()]
-    assert [head.fields for head in heads] == [120] * 40
+    assert sorted(head.fields for head in heads) == [120] * 24 + [240] * 8
+    assert sum(len(head.head.sheets) for head in heads) == 40
     assert all(head.head.sheets["tile_order"].all() for head in heads)

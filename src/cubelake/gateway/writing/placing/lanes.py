@@ -7,7 +7,8 @@ from cubelake.catalog.state.extents import EXTENT, IN_VOLUME
 from cubelake.catalog.view import View
 from cubelake.model.field import Identity
 
-MOST_LANES = 1024  # So each large variable has volumes of its own, and its stripes are deep.
+# Beyond a few lanes, large variables share one. The catalog then has fewer volumes to remember.
+FEW_LANES, MOST_LANES = 32, 1024
 
 
 class LastSaved(NamedTuple):
@@ -38,29 +39,36 @@ class Lane:
 class Lanes:
     """A variable keeps its lane, and so its column. Those that shared a volume go on sharing."""
 
-    def __init__(self, lane_bytes: int) -> None:
+    def __init__(self, lane_bytes: int, shared_bytes: int) -> None:
+        """A lane takes `lane_bytes` of a step, or up to `shared_bytes` once there are many."""
         self.of: dict[Identity, Lane] = {}
-        self._lane_bytes = lane_bytes
+        self._lane_bytes, self._shared_bytes = lane_bytes, shared_bytes
         self._all: list[Lane] = []
         self._continuing: dict[int, Lane] = {}
 
     def add(self, variable: Identity, size: int, past: LastSaved) -> None:
         lane = self._continuing.get(past.volume)
-        if not lane or lane.step_bytes >= max(self._lane_bytes, 2 * past.step_bytes / MOST_LANES):
-            lane = self._with_room(past, is_first=lane is None)
+        if not (lane and self._may_go_on(lane, size, past)):
+            lane = self._with_room(size, past, is_first=lane is None)
         if past.volume:
             self._continuing[past.volume] = lane
         lane.step_bytes += size
         self.of[variable] = lane
 
-    def _with_room(self, past: LastSaved, *, is_first: bool) -> Lane:
+    def _may_go_on(self, lane: Lane, size: int, past: LastSaved) -> bool:
+        """There is some slack, so that variables stay together as their sizes change."""
+        has_many = past.step_bytes > FEW_LANES * self._lane_bytes
+        is_light = lane.step_bytes < max(self._lane_bytes, 2 * past.step_bytes / MOST_LANES)
+        return is_light or (has_many and lane.step_bytes + size / 2 <= self._shared_bytes)
+
+    def _with_room(self, size: int, past: LastSaved, *, is_first: bool) -> Lane:
         """The lightest lane, or a new one if that is full or whole steps will need more."""
         lanes = self._all
-        lightest = min(lanes, key=lambda lane: lane.step_bytes, default=None)
-        needs_more = is_first and len(lanes) * self._lane_bytes < past.step_bytes
-        if lightest and (
-            len(lanes) == MOST_LANES or (lightest.step_bytes < self._lane_bytes and not needs_more)
-        ):
-            return lightest
+        if lightest := min(lanes, key=lambda lane: lane.step_bytes, default=None):
+            needs_more = is_first and len(lanes) * self._lane_bytes < past.step_bytes
+            may_share = len(lanes) >= FEW_LANES and lightest.step_bytes + size <= self._shared_bytes
+            has_room = may_share or lightest.step_bytes < self._lane_bytes
+            if len(lanes) == MOST_LANES or (has_room and not needs_more):
+                return lightest
         lanes.append(Lane(past.volume if is_first else 0))
         return lanes[-1]

@@ -11,7 +11,8 @@ from cubelake.catalog.records import Close, Open
 from cubelake.config import Settings
 from cubelake.gateway.writing.placing.lanes import Lane, Lanes, past_of
 from cubelake.gateway.writing.placing.placement import choose_nodes
-from cubelake.layout.depth import is_whole_layers
+from cubelake.layout.depth import is_whole_layers, room_for_a_layer, shared_lane_bytes
+from cubelake.layout.sealed import site_code
 from cubelake.layout.placement import Predecessor
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
@@ -148,7 +149,9 @@ class Volumes:
 
     async def volume_for(self, source: Source, variable: Identity, size: int) -> OpenVolume:
         if source not in self._sources:
-            self._sources[source] = Writing(Lanes(self._settings.lane_step_bytes))
+            code = site_code(self._nodes.health(), self._nodes.copies)
+            shared = shared_lane_bytes(self._standard.volume_bytes, code.data)
+            self._sources[source] = Writing(Lanes(self._settings.lane_step_bytes, shared))
         writing, now = self._sources[source], runtime().monotonic()
         pace = self._paces.get(source) or self._paces.setdefault(source, WriterPace(now))
         pace.note(now)
@@ -158,7 +161,8 @@ class Volumes:
         async with writing.opening:
             if volume := writing.volumes.get(lane):
                 self._standard.judge(volume)
-            most_bytes = self._standard.volume_bytes
+            sizes = self._standard.volume_bytes, self._settings.volume_bytes
+            most_bytes = room_for_a_layer(lane.step_bytes, *sizes)
             cubes = self._settings.seals_cubes(self._catalog.format)
             if volume is None or not volume.has_room(variable, most_bytes, cubes=cubes):
                 if volume:
