@@ -1,5 +1,6 @@
 """What the first release of format 2 stored: shards beside copies, and simulations' histories."""
 
+import contextlib
 import json
 import shutil
 
@@ -7,6 +8,7 @@ import pytest
 
 import cubelake
 from cubelake import grib
+from cubelake.node.shards.file import Shard
 from tests.compatibility.store_a_cluster import SITE, digest, history
 from tests.compatibility.store_format_2 import (
     ARCHIVE,
@@ -72,6 +74,21 @@ def test_it_reads_back_whole_though_a_folder_is_lost(make_cluster, lost):
         lake = cluster.up(settings={"sealing": True}).connect()
         lake.seal()
         check_fields(lake, expected)
+
+
+def test_its_stripes_are_rewritten_as_cubes_in_the_background(make_cluster):
+    def forms():
+        paths = list(cluster.folder.glob("data/*/v1/volumes/*.shard"))
+        with contextlib.suppress(FileNotFoundError):
+            return {Shard(path, int(path.stem)).info.cubes for path in paths}
+
+    cluster = unpacked(ARCHIVE, make_cluster)
+    expected = json.loads((cluster.folder / "expected.json").read_text())
+    assert forms() == {False}
+    lake = cluster.up(settings={"sealing": True}).connect()
+    eventually(lambda: check_fields(lake, expected) or forms() == {True})
+    check_fields(lake, expected)
+    check_simulations(lake, expected)
 
 
 def test_its_restarts_withdrawals_and_projects_become_records(make_cluster):

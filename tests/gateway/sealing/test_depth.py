@@ -7,8 +7,13 @@ from cubelake.bench.load import numbered_archives
 from cubelake.gateway.upkeep.sealing import plan
 from cubelake.gateway.upkeep.sealing.plan import Unit
 from cubelake.node.shards.file import Shard
+from tests.gateway.sealing.test_on_a_cluster import check_all, files, node, stored, total
+from tests.lake import Simulation, eventually, is_mended
+from tests.skipping import BRIEF, SkippingCluster
 
 VOLUME = 32 << 30
+RUN, DAYS = Simulation(nside=8), range(8 * 32)
+SMALL_VOLUMES = {"volume_bytes": 200_000, "seal_after": 3600, "abandon_after": 3600}
 
 
 def layers(count, first=1):
@@ -47,3 +52,59 @@ def test_months_in_any_order_with_many_variables_end_in_one_sheet_a_variable(mak
     assert sorted(head.fields for head in heads) == [120] * 24 + [240] * 8
     assert sum(len(head.head.sheets) for head in heads) == 40
     assert all(head.head.sheets["tile_order"].all() for head in heads)
+
+
+def test_one_stripe_that_fits_beside_no_other_does_not_hold_up_the_rest():
+    odd = [Unit(2000 + n, (n,), 700, 7 * 10**10, 22) for n in (1, 2)]
+    assert plan.to_deepen([*odd, *layers(12, 3)], VOLUME, 10, has_ended=False) == [
+        odd[1],
+        *layers(10, 3),
+    ]
+
+
+def test_a_deep_shard_fits_into_the_room_that_is_kept_for_sealing():
+    wide = [unit._replace(bytes=4 * unit.bytes) for unit in layers(32)]
+    assert plan.to_deepen(wide, VOLUME, 4, has_ended=False) == wide
+    assert plan.to_deepen(wide, VOLUME, 1, has_ended=False) == wide[:9]
+
+
+def stripes(cluster):
+    infos = {path.stem: Shard(path, int(path.stem)).info for path in files(cluster)}
+    return sorted((info.fields, info.layers) for info in infos.values())
+
+
+def test_a_merge_copies_layers_without_a_node_and_past_damage(make_cluster):
+    cluster = make_cluster(nodes=7, settings=SMALL_VOLUMES | {"scrub_pause": 3600})
+    lake = cluster.connect()
+    lake.ingest(RUN.steps(range(len(DAYS) + 1)))
+    eventually(lambda: len(files(cluster)) == 8 * 6 and total(lake, "sealed_bytes"))
+    eventually(lambda: len(files(cluster, "*.data")) == 3)
+    first, *others = (path for path in files(cluster) if Shard(path, int(path.stem)).info.index < 2)
+    with first.open("r+b") as file:
+        file.seek(first.stat().st_size // 2)
+        file.write(b"rot" * 100)
+    home = next(path.parts[-4] for path in others if path.parts[-4] != first.parts[-4])
+    cluster.kill(home)
+    eventually(lambda: lake.seal() or (2 * len(DAYS), 8) in stripes(cluster))
+    assert total(lake, "merged_bytes") == len(RUN.steps(DAYS))
+    check_all(lake, RUN, DAYS)
+
+
+def test_a_deep_stripe_loses_what_has_expired_and_only_a_cut_layer_is_sealed_again(make_cluster):
+    settings = SMALL_VOLUMES | {"abandon_after": 3}
+    cluster = make_cluster(SkippingCluster, nodes=4, settings=settings)
+    lake, kept = cluster.connect(), DAYS[2 * 32 + 10 :]
+    lake.ingest(RUN.steps(DAYS[: kept[0]]), expires=BRIEF)
+    lake.ingest(RUN.steps(kept), expires="9d")
+    lake.seal()
+    assert stripes(cluster) == [(2 * len(DAYS), 8)]
+    full, sealed = stored(cluster), total(lake, "sealed_bytes")
+    cluster.expire_brief_steps()
+    eventually(lambda: lake.seal() or stripes(cluster) == [(2 * len(kept), 6)])
+    assert total(lake, "sealed_bytes") - sealed == len(RUN.steps(kept[:22]))
+    assert stored(cluster) < 0.8 * full
+    check_all(lake, RUN, kept)
+    cluster.kill(node(1))
+    check_all(lake, RUN, kept)
+    cluster.start(node(1))
+    eventually(lambda: is_mended(lake))

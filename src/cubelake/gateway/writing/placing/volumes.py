@@ -12,8 +12,8 @@ from cubelake.config import Settings
 from cubelake.gateway.writing.placing.lanes import Lane, Lanes, past_of
 from cubelake.gateway.writing.placing.placement import choose_nodes
 from cubelake.layout.depth import is_whole_layers, room_for_a_layer, shared_lane_bytes
-from cubelake.layout.sealed import site_code
 from cubelake.layout.placement import Predecessor
+from cubelake.layout.sealed import site_code
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
