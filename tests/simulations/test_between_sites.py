@@ -5,6 +5,8 @@ from types import SimpleNamespace
 
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
+from cubelake.gateway.coordinator import answer
+from cubelake.gateway.coordinator.histories import Lag
 from cubelake.gateway.following.calls import Followed
 from cubelake.gateway.following.follower import Follower
 from cubelake.gateway.following.logs import Logs
@@ -15,7 +17,8 @@ from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.writing.committing.claiming import RunUpload
 from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.model.moments import DAY
-from tests.simulations.paper import NAME, Site, date
+from cubelake.query import parse_request
+from tests.simulations.paper import NAME, RUN, Site, date
 
 
 class Catalog:
@@ -100,3 +103,32 @@ def test_a_restart_opens_an_attempt_though_the_runs_site_answers_only_in_part():
     others = asyncio.run(comparer.look_elsewhere({run: [field.key]}, True, False))
     upload = RunUpload(lynx.view, run, [field])
     assert upload.choose_attempt(Terms(supersede=True), set(), set(), others, 9.0).number == 2
+
+
+def test_a_site_that_dies_before_it_has_passed_on_its_news_is_the_one_left_out(monkeypatch):
+    dead = set()
+
+    async def open_stream(routes, site, *_, **__):
+        if site in dead:
+            raise Unavailable("it is dead")
+        return SimpleNamespace(opened=None, close=lambda: None)
+
+    async def relay(ask, runs, source, target):
+        dead.add(source)
+        raise Unavailable("it is dead")
+
+    def lagging(opened):
+        return {"lynx": [Lag(RUN, "orca")]} if len(opened) == 2 else {}
+
+    async def settle(self):
+        kept.extend(self._streams)
+
+    monkeypatch.setattr(answer.SiteStream, "open", open_stream)
+    monkeypatch.setattr(answer, "relay", relay)
+    monkeypatch.setattr(answer, "lagging", lagging)
+    monkeypatch.setattr(answer.Answer, "_settle", settle)
+    kept, routes = [], Routes([Site("orca"), Site("lynx")])
+    request, routes.here = parse_request({"expver": NAME}), "orca"
+    order = SimpleNamespace(request=request, want="keys", may_be_large=False, partial=True)
+    asyncio.run(answer.Answer(routes, None, None, None, order).open())
+    assert kept == ["lynx"]

@@ -83,7 +83,8 @@ class Answer:
             for _ in range(CATCH_UPS):
                 if not (behind := self._lagging()):
                     break
-                await all_of([self._tell_and_reopen(name, own) for name, own in behind.items()])
+                stale = await all_of([self._tell(name, own) for name, own in behind.items()])
+                await all_of([self._reopen(name) for name in sorted(set[str]().union(*stale))])
             await self._settle()
         except BaseException:
             self.close()
@@ -164,18 +165,24 @@ class Answer:
     def _lagging(self) -> dict[str, list[Lag]]:
         return lagging({name: stream.opened for name, stream in self._streams_in_order().items()})
 
-    async def _tell_and_reopen(self, name: str, lags: list[Lag]) -> None:
+    async def _tell(self, name: str, lags: list[Lag]) -> set[str]:
+        """Gives a site the news that it lacks. Returns the sites that must be read again."""
         if self._order.request.as_of and not all(lag.in_doubt for lag in lags):
             raise Conflict(
                 f"that snapshot was taken before {name} had heard of an attempt that"
                 f" {lags[0].ahead} knew of, and this request would mix the two"
             )
-        self._withdraw(name)
-        with contextlib.suppress(Unavailable):
-            ask = functools.partial(self._routes.ask, expected=1.0)
-            for lag in lags:
+        ask = functools.partial(self._routes.ask, expected=1.0)
+        for lag in lags:
+            try:
                 await relay(ask, [lag.run], lag.ahead, name)
-            await self._open_stream(name)
+            except Unavailable:
+                return {name, lag.ahead}  # That shows which of the two has fallen silent.
+        return {name}
+
+    async def _reopen(self, name: str) -> None:
+        self._withdraw(name)
+        await self._open_stream(name)
 
     async def _refuse_if_ambiguous(self) -> None:
         """A grid that cannot be cut is beside the point if it may not be meant."""
