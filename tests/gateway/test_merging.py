@@ -180,7 +180,7 @@ def test_every_subscriber_ends_with_the_run_and_one_that_sees_all_hears_it_in_or
         assert picture(events) == {date(day): site.name for day, site in writer.live.items()}
     for day in writer.live:
         made = [kind for kind, own, _ in writer.events if own == date(day)][-1]
-        for events in seeing, late:
+        for events in seeing, hindered, late:
             told = [kind for kind, own, _ in events if own == date(day)][-1]
             assert told in ("step", made)
     for day in {day for _, day, _ in writer.events}:
@@ -294,18 +294,31 @@ def test_a_second_site_does_not_begin_the_run_again_while_a_third_is_silent():
     assert not list(merge(logs, position, Doubt(silent=True, lacked_until=5.0)))
 
 
-@pytest.mark.parametrize(("start", "restart", "heard"), [(3, False, 3), (3, True, 2), (2, True, 2)])
+@pytest.mark.parametrize(("start", "restart", "heard"), [(4, False, 4), (4, True, 3), (3, True, 3)])
 def test_only_the_next_step_of_the_same_attempt_does_not_wait_for_a_lost_site(
     start, restart, heard
 ):
     sites = orca, lynx = Site("orca"), Site("lynx")
-    orca.save(1, 1)
-    orca.save(2, 2)
+    for day, site in enumerate([orca, orca, lynx], 1):
+        site.save(day, day)
     subscriber = Subscriber()
     subscriber.catch_up(sites)
     lynx.save(start, 10, restart=restart)
     subscriber.poll(sites, [orca])
     assert len(subscriber.events) == heard
+
+
+def test_a_run_that_leaves_a_silent_site_waits_for_what_was_last_done_there():
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    orca.save(1, 1)
+    orca.save(2, 2)
+    subscriber = Subscriber()
+    subscriber.catch_up(sites)
+    orca.withdraw([2], 3)
+    orca.save(2, 4)
+    lynx.save(3, 5)
+    subscriber.poll(sites, [orca])
+    assert [kind for kind, *_ in subscriber.catch_up(sites)[2:]] == ["withdrawn", "step", "step"]
 
 
 def test_a_site_with_every_third_step_does_not_leap_over_a_silent_one():

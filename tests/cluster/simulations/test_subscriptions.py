@@ -128,17 +128,23 @@ def test_what_matches_nothing_says_so_and_is_still_waited_for(shared_cluster):
 def test_a_silent_site_holds_back_only_what_it_could_precede(make_cluster):
     cluster, run = make_cluster(sites=("orca", "lynx")), Simulation()
     lake = cluster.connect("lynx")
-    name = lake.ingest(run.steps(range(3)), site="orca").steps[0].stream
-    position = list(lake.subscribe(name, timeout=0))[-1].position
+    name = lake.ingest(run.steps(range(2)), site="orca").steps[0].stream
+    lake.ingest(run.steps([2]))
+    *_, before_move, position = (event.position for event in lake.subscribe(name, timeout=0))
     lake.ingest(run.steps([5]), site="orca")
     (gateway,) = cluster.names("orca", "gateway")
     cluster.kill(gateway)
     lake.ingest(run.steps([3, 4, 6, 7]))
     events = lake.subscribe(name, after=position, timeout=0.5)
     assert short([next(events), next(events)]) == steps([3, 4])
-    for waiting in events, lake.subscribe(name, timeout=0), lake.subscribe(name, None, 2, None, 0):
+    late = [lake.subscribe(name, after=after, timeout=0) for after in (0, 2, before_move)]
+    for waiting in events, *late:
         with pytest.raises(cubelake.Unavailable):
             next(waiting)
+    without_orca = lake.subscribe(
+        {"expver": run.expver, "site": "lynx"}, None, before_move, None, 0
+    )
+    assert short(without_orca) == steps([2, 3, 4, 6, 7])
     lake.ingest(Simulation("0002").steps([0]), stream="local")
     assert heard(lake, "local", site="lynx") == steps([0])
     cluster.start(gateway)
@@ -149,7 +155,7 @@ def test_a_silent_site_holds_back_only_what_it_could_precede(make_cluster):
 def test_a_step_waits_for_a_silent_site_that_is_known_to_have_withdrawn_one(make_cluster):
     cluster, run = make_cluster(sites=("orca", "lynx")), Simulation()
     lake = cluster.connect("lynx")
-    name = lake.ingest(run.steps(range(3)), site="orca").steps[0].stream
+    name = lake.ingest(run.steps(range(3))).steps[0].stream
     position = list(lake.subscribe(name, timeout=0))[-1].position
     lake.ingest(run.steps([3]), site="orca")
     lake.withdraw(run.request([3]), "wrong")
