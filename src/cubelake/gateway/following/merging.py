@@ -195,7 +195,9 @@ def merge(
                 return
             log = other
         entry, head = log.entries[0], position.heads.get(simulation)
-        if entry.selected and not _is_due(log, len(logs) == 1, head, doubt):
+        # A silent site that has the last step told may have taken it back since.
+        is_sure = not doubt.silent or (told and head and told.head == head.moment)
+        if entry.selected and not _is_due(log, len(logs) == 1, head if is_sure else None, doubt):
             return
         if told and told.others_with(log) and not agreed:
             return  # What looks like a copy may be another attempt's, and either may have to go.
