@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import AFTERSHOCK, History
 from checks.promises.judge.simulations.timeline import Timeline
-from checks.promises.record import Change, Follow, Told
+from checks.promises.record import Call, Change, Follow, Told
 
 OUT_OF_ORDER = "backfill", "reinstatement"  # The writer itself makes these after later steps.
 
@@ -34,7 +34,7 @@ def _breaches(
             heard.append(event)
             if event.sequence != len(heard):
                 yield "a simulation's events are not counted from 1", event.at
-            while _was_undone_unseen(history, life, event, due[event.day]):
+            while _was_undone_unseen(history, timeline, life, event, due[event.day]):
                 due[event.day].popleft()
                 due[event.day].popleft()
             if not due[event.day] or event.at < due[event.day][0][0].at:
@@ -66,23 +66,29 @@ def _due(timeline: Timeline) -> dict[int, deque[tuple[Change, bool]]]:
 
 
 def _was_undone_unseen(
-    history: History, life: Follow, event: Told, due: deque[tuple[Change, bool]]
+    history: History, timeline: Timeline, life: Follow, event: Told, due: deque[tuple[Change, bool]]
 ) -> bool:
-    """A silent site saved the step and withdrew it on its own, and the event is what replaced it.
+    """The run went behind a cut, saved this step there, withdrew it, and came back.
 
-    No other site can know of that. To wait for it would stop every subscription at every cut.
+    On this side that looks like a run that never left. The step itself is still told once.
     """
     if len(due) < 3 or event.kind != "step":
         return False
     (saved, _), (undone, hides) = due[0], due[1]
-    faults = history.faults_near(life, AFTERSHOCK)
+
+    def is_parted(call: Call, site: str) -> bool:
+        return any(f.may_part(site, saved.site) for f in history.faults_near(call, AFTERSHOCK))
+
+    earlier = (v for v in timeline.versions if v.day == event.day - 1 and v.change.at < event.at)
     return (
         hides
         and undone.kind == "withdrawal"
         and undone.only_at_site
         and undone.at < event.at
         and saved.site != event.site
-        and any(fault.may_part(life.entry, saved.site) for fault in faults)
+        and any(version.change.site != saved.site for version in earlier)
+        and any(is_parted(send, event.site) for send in timeline.sends[undone.number])
+        and is_parted(life, life.entry)
     )
 
 
