@@ -77,8 +77,9 @@ def test_a_step_of_two_jobs_that_name_no_attempt_goes_once_that_shows(
         with pytest.raises(cubelake.Conflict, match="different bytes"):
             part(restart, new, day, 0)
     old.check_readable(lake, [0])
+    assert lake.reinstate({"expver": expver}).steps == 0
     ((reason, note),) = refusal(lake, new.request([1]))
-    assert reason == "withdrawn" and "two jobs" in note
+    assert reason == "superseded" and "two jobs" in note
 
 
 def test_a_waiting_part_is_given_up_once_another_job_sends_it_with_other_bytes(

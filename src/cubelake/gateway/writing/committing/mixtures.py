@@ -1,4 +1,4 @@
-"""Withdraws saved steps that turn out to be made of two jobs' parts.
+"""Hides for good the saved steps that turn out to be made of two jobs' parts.
 
 Parts that name their attempt never mix. For the others, see `staging.mixed_steps`.
 """
@@ -31,7 +31,7 @@ async def withdraw_mixtures(
                 found[run].add(selection)
     for run, own in found.items():
         fields = tuple(sorted(own, key=lambda one: (one.stream, one.steps)))
-        order = Withdrawal("withdrawn", nodes.site, str(view.mark()), fields, MIXED)
+        order = Withdrawal("superseded", nodes.site, str(view.mark()), fields, MIXED)
         facts = RunRecord(run, withdrawals={nodes.site: (order,)})
         await catalog.propose(AddFacts(facts, nodes.site, nodes.now()))
     return bool(found)

@@ -99,7 +99,7 @@ class Parts:
         mixed = await withdraw_mixtures(self._catalog, self._nodes, samples, self._terms)
         if mixed and not self._terms.supersede:
             key = key_of(self._catalog.view, differing[0])
-            raise Conflict(f"different bytes were saved for {key}. Its step is withdrawn: {MIXED}")
+            raise Conflict(f"different bytes were saved for {key}. Its step is hidden: {MIXED}")
 
     async def _settle_those_there(self) -> None:
         """Settles the steps that are saved already, so that this part is a replay or late."""
