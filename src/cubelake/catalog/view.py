@@ -327,8 +327,7 @@ class View(StorageView):
     @property
     def projects_known(self) -> list[str]:
         """Those that have a simulation here, or whose records have come here."""
-        recorded = (run.project for run in self._tables.runs_changed)
-        return sorted({*self._state.by_project, *recorded} - {""})
+        return sorted({*self._state.by_project, *self._state.recorded_projects} - {""})
 
     def runs_in_doubt(self) -> list[RunName]:
         stand_ins = sorted(filter(doubt.is_stand_in, self._state.by_project))

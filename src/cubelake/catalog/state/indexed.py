@@ -78,6 +78,7 @@ class State:
         self.restarts_of: defaultdict[str, list[Restarted]] = defaultdict(list)  # by default name
         for restarted in tables.restarts:
             self.restarts_of[restarted.restart.name].append(restarted)
+        self.recorded_projects = {run.project for run in tables.runs_changed}  # It only grows.
         self.by_project: dict[str, set[str]] = {}
         self.unpublished: dict[str, set[str]] = {}  # by project
         self.projects_changed = 0
@@ -188,6 +189,7 @@ class State:
         tables.runs_changed.pop(run, None)
         if record:
             others[run.project], tables.runs_changed[run] = record, self.index
+            self.recorded_projects.add(run.project)
         if others:
             tables.runs[run.name] = others
 

@@ -6,6 +6,8 @@ whatever has changed lately, wherever it came from, so news goes round a cut lin
 
 import asyncio
 import contextlib
+import itertools
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
@@ -23,6 +25,7 @@ from cubelake.transport.server import Handlers
 
 FACTS_A_CALL = 50  # of each site and record. Taking them holds up the other site's event loop.
 RECORDS_A_CALL = 50
+CALLS_A_ROUND = 10
 Ask = Callable[[str, Call[Any]], Awaitable[Any]]  # calls a site
 
 
@@ -56,8 +59,9 @@ async def relay(ask: Ask, runs: Sequence[RunName], source: str, target: str) -> 
 class Spreader:
     def __init__(self, catalog: Replica, nodes: Nodes, gateways: Gateways, asker: Asker) -> None:
         self._catalog, self._nodes, self._gateways, self._asker = catalog, nodes, gateways, asker
-        # By site: the generations of both catalogs, and the entry here that it has been sent up to.
-        self._sent: dict[str, tuple[tuple[int, int], int]] = {}
+        # By site: the generations of both catalogs, and the entry here that `_unsent` goes up to.
+        self._noted: dict[str, tuple[tuple[int, int], int]] = {}
+        self._unsent = defaultdict[str, dict[RunName, None]](dict)  # by site, the oldest first
         self.handlers: Handlers = {TakeNews: self._take, FetchNews: self._fetch}
 
     async def add(self, facts: RunRecord, *, urgent: bool = False) -> list[str]:
@@ -83,17 +87,24 @@ class Spreader:
             await asyncio.gather(*map(self._send_changes, self._asker.others))
 
     async def _send_changes(self, site: str) -> None:
-        """Begins anew once either catalog has been rebuilt, since it may have lost some."""
+        """Sends the latest changes first, so that news never waits behind old records.
+
+        It begins anew once either catalog has been rebuilt, since that may have lost some.
+        """
         view, links = self._catalog.view, self._gateways.partners(site)
         reported = (link.presence and link.presence.applied for link in links)
         theirs = max((applied[0] for applied in reported if applied), default=0)
-        generations, since = self._sent.get(site, (None, -1))
+        generations, since = self._noted.get(site, (None, -1))
         since = since if generations == (view.generation, theirs) else -1
-        reached, runs = view.index, view.records_changed_since(since)
+        self._noted[site], unsent = ((view.generation, theirs), view.index), self._unsent[site]
+        for run in reversed(view.records_changed_since(since)):
+            unsent[run] = unsent.pop(run, None)
         with contextlib.suppress(Unavailable):
-            for at in range(0, len(runs), RECORDS_A_CALL):
-                await self.relay(runs[at : at + RECORDS_A_CALL], self._nodes.site, site)
-            self._sent[site] = (view.generation, theirs), reached
+            for _ in range(CALLS_A_ROUND):
+                if runs := list(itertools.islice(reversed(unsent), RECORDS_A_CALL)):
+                    await self.relay(runs, self._nodes.site, site)
+                for run in runs:
+                    del unsent[run]
 
     async def _current(self) -> View:
         await self._catalog.current()

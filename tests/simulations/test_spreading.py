@@ -1,0 +1,31 @@
+"""News of a running simulation does not wait behind the records of those that have ended."""
+
+import asyncio
+from types import SimpleNamespace
+
+from cubelake.catalog.records import Learn
+from cubelake.gateway.simulations.spreading import Spreader
+from cubelake.simulations.record import RunName, RunRecord
+from tests.simulations.paper import RUN, Site
+
+
+def test_a_new_gateway_sends_news_first_and_every_old_record_in_the_end():
+    site, old, sent = Site("orca"), [RunName(f"old-{n}") for n in range(10_000)], []
+    for run in old:
+        site.apply(Learn(RunRecord(run, frozenset(["orca"]))))
+
+    class Counting(Spreader):
+        async def relay(self, runs, source, target):
+            sent.extend(runs)
+
+    spreader = Counting(
+        SimpleNamespace(view=site.view, ready=True, format=3),
+        SimpleNamespace(site="orca"),
+        SimpleNamespace(leads=lambda: True, partners=lambda _: []),
+        SimpleNamespace(others=["lynx"]),
+    )
+    asyncio.run(spreader.send_changes())
+    site.save(1, 1.0)
+    for _ in range(25):
+        asyncio.run(spreader.send_changes())
+    assert sent.index(RUN) <= 500 and sorted(sent) == sorted([RUN, *old])
