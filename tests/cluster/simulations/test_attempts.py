@@ -237,6 +237,18 @@ def test_steps_that_are_in_doubt_at_one_site_still_keep_other_bytes_out_of_anoth
         admin.ingest(rival.steps([0]), "lynx")
 
 
+def test_a_correction_names_the_site_that_may_still_have_the_old_bytes(make_cluster):
+    cluster, (run, fixed) = make_cluster(sites=["orca", "lynx"]), versions("0001")
+    lake = cluster.connect("lynx")
+    lake.ingest(run.steps([0]))
+    lake.ingest(run.steps([1]), "orca")
+    cluster.links.cut("orca", "lynx")
+    assert lake.ingest(fixed.field(1), replace=True).unasked == ["orca"]
+    cluster.links.heal("orca", "lynx")
+    eventually(lambda: not lake.ingest(fixed.field(1), replace=True).unasked)
+    fixed.check_readable(lake, [1], ["2t"])
+
+
 def test_a_part_of_a_run_that_is_in_doubt_is_followed_with_the_rest(make_cluster):
     cluster, run = make_cluster(sites=["kestrel", "orca", "lynx"]), Simulation()
     admin = cluster.connect("orca")

@@ -134,12 +134,11 @@ class Comparer:
         facts = RunRecord(RunName(default_name, project), frozenset([self._here]))
         await self._catalog.propose(AddFacts(facts, self._here, 0.0))
 
-    async def preview(self, facts: list[RunRecord], sites: list[str]) -> list[Changed]:
+    async def preview(self, facts: list[RunRecord], sites: list[str]) -> dict[str, list[Changed]]:
         """Returns what the facts would hide, here and at those of the sites that answer."""
         call = Preview(facts)
-        here = await self._preview(call, memoryview(b""))
-        there = await answers_from(sites, lambda site: self._asker.ask(site, call))
-        return here + [changed for own in there.values() for changed in own]
+        here = {self._here: await self._preview(call, memoryview(b""))}
+        return here | await answers_from(sites, lambda site: self._asker.ask(site, call))
 
     async def survey(self, name: str, spans: list[Span]) -> Surveyed:
         return await self._asker.ask(name, Survey(self._here, spans, []))
@@ -160,7 +159,11 @@ class Comparer:
         outages = sum(link.outages for link in self._gateways.by_site[name])
         moments = {run: [moment for _, moment in own] for run, own in keys.items()}
         spans = [Span(run, min(own), max(own)) for run, own in moments.items()]
-        spans = [span for span in spans if ahead or not self._lacks(name, span.run.name, outages)]
+        spans = [
+            span
+            for span in spans
+            if ahead or places or not self._lacks(name, span.run.name, outages)
+        ]
         try:
             surveyed = await self.survey(name, spans) if spans else Surveyed([], [])
             if surveyed.format < 3 and any(held.anything for held in surveyed.held):

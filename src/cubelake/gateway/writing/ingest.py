@@ -90,7 +90,7 @@ class Ingest:
             with self._catalog.pinned():
                 order = Order(fields, terms, owners, self.expiry(terms.expires))
                 if terms.dry_run:
-                    return await self.committer.commit(order) or Receipt(self._nodes.site)
+                    return await self.committer.rehearse(order)
                 if terms.part is None:
                     receipt = await self.committer.commit(order)
                 else:

@@ -6,9 +6,10 @@ from dataclasses import dataclass
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts, Commit
+from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.simulations.calls import Run, not_upgraded
+from cubelake.gateway.simulations.calls import not_upgraded
 from cubelake.gateway.simulations.comparing import Comparer, Elsewhere, Key
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.writing.committing.owners import Owners
@@ -47,6 +48,11 @@ class Order:
     expires: float
     completes: Sequence[tuple[str, float]] = ()  # the staged steps that the fields are from
 
+    def still_waits(self, view: View) -> bool:
+        """Whether nobody else has completed, abandoned or begun again any of those steps."""
+        staged = view.staged
+        return all(step in staged and staged[step].begun == at for step, at in self.completes)
+
 
 @dataclass
 class Decision:
@@ -57,6 +63,7 @@ class Decision:
     sorting: Sorting
     others: Elsewhere
     replacement: Replacement
+    behind: bool  # whether another site has later steps
 
 
 class Committer:
@@ -77,28 +84,32 @@ class Committer:
 
         It decides against the catalog as it stands, and starts again if that changes under it.
         """
-        runs, restored = order.owners.by_run(self._catalog.view, order.fields), set[Step]()
+        restored = set[Step]()
         for _ in range(TRIES):
-            decision = await self._decide(order, runs)
+            decision = await self._decide(order)
             receipt = await self._begin_receipt(order, decision)
-            if order.terms.dry_run:
-                order.owners.charge(self._catalog.view, self._nodes.site, decision.sorting.new)
-                receipt.steps = planned_receipts(self._catalog.view, decision.sorting)
-                return receipt
             for sent, lost in decision.sorting.lost:
                 await self._restorer.restore(sent, lost.address)
                 restored.add((lost.stream.name, lost.sequence))
-            staged = self._catalog.view.staged
             if self._is_outdated(order, decision):
                 continue
-            if any(s not in staged or staged[s].begun != at for s, at in order.completes):
+            if not order.still_waits(self._catalog.view):
                 return None
-            if await self._save(order, decision, runs, receipt, restored):
+            if await self._save(order, decision, receipt, restored):
                 return receipt
         raise Unavailable("other writers kept changing the stream; send the step again")
 
-    async def _decide(self, order: Order, runs: dict[Run, list[UploadedField]]) -> Decision:
+    async def rehearse(self, order: Order) -> Receipt:
+        """Returns the receipt of a dry run, or raises as the commit would."""
+        decision = await self._decide(order)
+        receipt = await self._begin_receipt(order, decision)
+        order.owners.charge(self._catalog.view, self._nodes.site, decision.sorting.new)
+        receipt.steps = planned_receipts(self._catalog.view, decision.sorting)
+        return receipt
+
+    async def _decide(self, order: Order) -> Decision:
         terms, catalog = order.terms, self._catalog
+        runs = order.owners.by_run(catalog.view, order.fields)
         keys = {run: [one.key for one in own] for run, own in runs.items()}
         others = await self._comparer.look_elsewhere(keys, terms.supersede, terms.replace)
         if terms.may_replace and others.older:
@@ -113,7 +124,8 @@ class Committer:
         replacer = Replacer(catalog.view, terms, sorting, others, rivals, site, now)
         replacement = replacer.decide(runs if catalog.format >= 3 else {})
         sorting.save_again(replacement.keys)
-        return Decision(seen, records_seen, sorting, others, replacement)
+        behind = any(others.is_ahead(run, min(at for _, at in own)) for run, own in keys.items())
+        return Decision(seen, records_seen, sorting, others, replacement, behind)
 
     async def _rivals(self, fields: list[UploadedField], others: Elsewhere) -> dict[Key, list[str]]:
         """Returns the other sites that hold other bytes for each key."""
@@ -130,11 +142,11 @@ class Committer:
         size, facts = sum(one.size for one in order.fields), decision.replacement.facts
         receipt = Receipt(self._nodes.site, fields=len(order.fields), bytes=size)
         receipt.attempt = decision.replacement.attempt
-        if order.terms.may_replace and facts:
-            urgent = any(added.urgent for added in facts)
-            holders = sorted(decision.others.holders) if urgent else []
-            receipt.hidden = await self._comparer.preview([one.facts for one in facts], holders)
-            receipt.unasked = sorted(decision.others.silent)
+        if order.terms.may_replace:
+            holders = decision.others.holders if any(one.urgent for one in facts) else set()
+            hidden = await self._comparer.preview([one.facts for one in facts], sorted(holders))
+            receipt.hidden = [changed for own in hidden.values() for changed in own]
+            receipt.unasked = sorted({*decision.others.silent, *(holders - hidden.keys())})
         return receipt
 
     def _is_outdated(self, order: Order, decision: Decision) -> bool:
@@ -147,22 +159,13 @@ class Committer:
         )
 
     async def _save(
-        self,
-        order: Order,
-        decision: Decision,
-        runs: dict[Run, list[UploadedField]],
-        receipt: Receipt,
-        restored: set[Step],
+        self, order: Order, decision: Decision, receipt: Receipt, restored: set[Step]
     ) -> bool:
         """Proposes the commit, and fills in the receipt. Returns False if it was turned down."""
         view, sorting = self._catalog.view, decision.sorting
         steps = number_steps(view, sorting.new, order.terms, decision.replacement.keys)
         replayed = Counter((saved.stream.name, saved.sequence) for _, saved in sorting.replayed)
         record = self._record(order, decision, steps, replayed)
-        record.behind = any(
-            decision.others.is_ahead(run, min(one.moment for one in own))
-            for run, own in runs.items()
-        )
         news = [added.facts.run for added in record.facts if self._is_pressing(added)]
         if steps or record.lengthen or record.completes or record.facts:
             if not await self._catalog.propose(record):
@@ -174,8 +177,11 @@ class Committer:
         receipt.steps = receipts(self._catalog.view, counts, {*steps, *restored})
         saved_in = {step.stream for step in receipt.steps if steps and step.status == "saved"}
         receipt.side_streams = sorted(saved_in - {one.stream for one in order.fields})
-        if news:
-            await self._spreader.spread(news)
+        untold = await self._spreader.spread(news) if news else []
+        if order.terms.may_replace:
+            receipt.unasked = sorted(
+                {*receipt.unasked, *decision.others.holders.intersection(untold)}
+            )
         return True
 
     def _is_pressing(self, added: AddFacts) -> bool:
@@ -205,6 +211,7 @@ class Committer:
             dict(sizes),
             completes=next(iter(order.completes), None),
             also_completes=list(order.completes[1:]),
+            behind=decision.behind,
             ownership=order.owners.for_commit(steps, charges),
         )
         if view.format >= 2:
