@@ -39,6 +39,7 @@ missed a job that was level with the new one.
 For parts without an attempt, a dead job's part 0 and its restart's part 1 arrive just as one job's would. Withdrawing the step whenever a part comes
 again with other bytes would let one wrong file hide good steps. So it takes evidence from the job names: the first writer was never heard from after
 the second began, and either the second sends that part itself or the first used to work without it. With a new process for every part there is no such evidence, and the step stays.
+A mixed step was at first only withdrawn, so reinstating its run brought it back. It is now superseded.
 
 ## Whose it is, in doubt
 
@@ -113,4 +114,6 @@ Reading all of those 10,000 streams at once takes 0.6 s. A read `as_of` an old s
 
 The review expected the area to shrink. It grew, from 4,056 lines to about 6,250, schedules aside. The guessing rules and the second implementation of subscriptions took only
 a few hundred lines with them. The record and its spreading, four new calls, the indexes, and format 2's rules, which stored logs still need, brought far more.
-Records are never forgotten once they have an attempt or a withdrawal, and every site keeps all of them.
+Records are never forgotten once they have an attempt or a withdrawal, and every site keeps all of them. Steps, reads and subscriptions look a record up by name,
+so the others cost them nothing. But a gateway that took over sent all of them to each site before it looked for news again. By the code, 10,000 records are 400 round trips,
+or 24 s at 60 ms. It now sends the newest first, 500 a round.
