@@ -335,7 +335,7 @@ def test_parts_that_a_dead_job_left_make_no_step_with_those_of_its_restart(lake,
         send(lake, old, 5, PARAMS[1:], part=1, of=2)
 
 
-def test_a_step_that_had_a_part_of_a_dead_job_is_withdrawn_until_it_is_sent_again(lake):
+def test_a_step_that_had_a_part_of_a_dead_job_is_hidden_until_it_is_sent_again(lake):
     old, new = Simulation("s140"), Simulation("s140", seed=1)
 
     def part(run, day, number):
@@ -345,7 +345,7 @@ def test_a_step_that_had_a_part_of_a_dead_job_is_withdrawn_until_it_is_sent_agai
     part(old, 3, 0)
     assert [part(new, day, n) for day in (3, 4) for n in (1, 0)][2:] == ["pending", "saved"]
     ((reason, note),) = refusal(lake, new.request([3, 4]))
-    assert reason == "withdrawn" and "two jobs" in note
+    assert reason == "superseded" and "two jobs" in note
     assert [send(lake, new, 3, [PARAMS[n]], part=n, of=2) for n in (0, 1)] == ["pending", "saved"]
     new.check_readable(lake, [3, 4])
 
@@ -361,7 +361,7 @@ def test_a_last_step_with_a_part_of_a_dead_job_goes_when_that_part_is_sent_anew(
     assert [part(new, day, n) for n in (1, 0) for day in (3, 4)] == ["saved"] * 2 + ["pending"] * 2
     for day in 3, 4:
         ((reason, note),) = refusal(lake, new.request([day]))
-        assert reason == "withdrawn" and "two jobs" in note
+        assert reason == "superseded" and "two jobs" in note
     assert [part(new, day, 1) for day in (3, 4)] == ["saved"] * 2
     old.check_readable(lake, range(3))
     new.check_readable(lake, [3, 4])
