@@ -5,7 +5,6 @@ back, at every site that has those bytes. Each site applies this rule to its own
 """
 
 import math
-from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -15,7 +14,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN
 from cubelake.catalog.state.spans import SUPERSEDED
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.veils import KINDS, SHOWN, ranges_of, sequences_in
+from cubelake.catalog.state.veils import KINDS, SHOWN, sequences_in
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import answers_from
@@ -23,8 +22,8 @@ from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import Place, Run
 from cubelake.gateway.simulations.comparing import has_run
+from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.grib.naming.streams import simulation_name
-from cubelake.model.arrays import without
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment, Moments
 from cubelake.simulations.record import FieldSelection
@@ -86,8 +85,8 @@ class VersionChooser:
             return fields
         own = await self._asker.ask(self._here, call, work)
         winners = {one.key: one for one in sorted(own + theirs)}
-        losers = [one.place for one in own if _gives_way(one, winners[one.key])]
-        return list(_without(fields, losers))
+        meant = (one for one in own if one.place.stream == fields[one.key[0]].stream)
+        return [*selections_of(one.place for one in meant if _is_like(one, winners[one.key]))]
 
     async def _find_versions(self, call: FindVersions, body: memoryview) -> list[Version]:
         versions = []
@@ -136,17 +135,5 @@ def _streams_with(view: View, keys: Keys) -> Iterator[tuple[int, int, Stream]]:
                 yield at, number, stream
 
 
-def _gives_way(version: Version, winner: Version) -> bool:
-    return version != winner and not (version.digest and version.digest == winner.digest)
-
-
-def _without(fields: list[FieldSelection], places: list[Place]) -> Iterator[FieldSelection]:
-    left_out = defaultdict(list)
-    for stream, sequence, variable in places:
-        left_out[stream, variable].append(sequence)
-    for one in fields:
-        steps, alike = sequences_in(one.steps), defaultdict(list)
-        for variable in one.variables or ():
-            kept = without(steps, np.array(sorted(left_out[one.stream, variable]), np.int64))
-            alike[ranges_of(kept)].append(variable)
-        yield from (FieldSelection(one.stream, s, frozenset(own)) for s, own in alike.items() if s)
+def _is_like(version: Version, winner: Version) -> bool:
+    return version == winner or version.digest == winner.digest != b""

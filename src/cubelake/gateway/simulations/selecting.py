@@ -15,7 +15,7 @@ from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.veils import ranges_of, sequences_in
 from cubelake.catalog.view import View, is_asked
 from cubelake.errors import BadRequest
-from cubelake.gateway.simulations.calls import Purpose, StepCounts, StepQuery
+from cubelake.gateway.simulations.calls import Place, Purpose, StepCounts, StepQuery
 from cubelake.grib.naming.streams import run_name, simulation_keys, simulation_name
 from cubelake.model.arrays import Ints, distinct, without
 from cubelake.model.moments import time_key
@@ -145,6 +145,16 @@ def describe(
     changed = view.readable_among(fields) if purpose == "free" else fields
     found.changes = summarize(view, site, changed)
     return found
+
+
+def selections_of(places: Iterable[Place]) -> tuple[FieldSelection, ...]:
+    steps: defaultdict[tuple[str, int], list[int]] = defaultdict(list)
+    for stream, sequence, variable in places:
+        steps[stream, variable].append(sequence)
+    alike = defaultdict(list)
+    for (stream, variable), own in steps.items():
+        alike[stream, ranges_of(np.sort(own))].append(variable)
+    return tuple(FieldSelection(*where, frozenset(own)) for where, own in alike.items())
 
 
 def record_for(view: View, stream: Stream) -> RunName:

@@ -190,9 +190,8 @@ class Parts:
             current = max([first.attempt, *(upload.current().number for upload in theirs)])
             # A part that showed its step to be mixed waits in vain: the other writers are past it.
             view = self._catalog.view
-            if view.mixed_steps(step, first.part, first.job) and not is_there(
-                view, *place_of(step)
-            ):
+            is_mixed = view.mixed_steps(step, first.part, first.job)
+            if is_mixed and not is_there(view, *place_of(step)):
                 current += first.supersedes and not first.named
         (stream, moment), project = place_of(step), project_staged_for(step)
         for other, part in opening.items():

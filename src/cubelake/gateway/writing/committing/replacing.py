@@ -3,18 +3,16 @@
 from collections import defaultdict
 from dataclasses import dataclass, field
 
-import numpy as np
-
 from cubelake.catalog.records import AddFacts
-from cubelake.catalog.state.veils import ranges_of
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
 from cubelake.gateway.simulations.calls import Place, Run
 from cubelake.gateway.simulations.comparing import Elsewhere, Key
+from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.writing.committing.claiming import RunUpload
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, key_of
 from cubelake.simulations import attempts, doubt
-from cubelake.simulations.record import FieldSelection, RunRecord, Withdrawal
+from cubelake.simulations.record import RunRecord, Withdrawal
 
 WAY_ON = (
     "To correct only these fields, pass `replace`. If the job was restarted, pass a higher"
@@ -113,16 +111,6 @@ class Replacer:
                 places[site].append(self._others.places[key, site])
         marks = self._others.marks | {self._site: str(view.mark())}
         return tuple(
-            Withdrawal("superseded", site, marks[site], _selections(own), REPLACED)
+            Withdrawal("superseded", site, marks[site], selections_of(own), REPLACED)
             for site, own in places.items()
         )
-
-
-def _selections(places: list[Place]) -> tuple[FieldSelection, ...]:
-    steps: defaultdict[tuple[str, int], list[int]] = defaultdict(list)
-    for stream, sequence, variable in places:
-        steps[stream, variable].append(sequence)
-    alike = defaultdict(list)
-    for (stream, variable), own in steps.items():
-        alike[stream, ranges_of(np.sort(own))].append(variable)
-    return tuple(FieldSelection(*where, frozenset(own)) for where, own in alike.items())
