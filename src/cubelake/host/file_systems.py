@@ -14,7 +14,9 @@ RAM_DISK = re.compile(r"/dev/z?ram\d+")
 REMOTE = frozenset(
     [
         *("nfs", "nfs4", "cifs", "smb3", "afs", "lustre", "gpfs", "beegfs", "panfs", "wekafs"),
-        *("ceph", "glusterfs", "pvfs2", "orangefs", "dvs"),
+        *("ceph", "glusterfs", "pvfs2", "orangefs", "dvs", "smbfs", "davfs", "coda"),
+        # A virtual machine's shared folders, whose host may answer a sync from its own cache.
+        *("9p", "virtiofs", "vboxsf", "vmhgfs", "prl_fs", "drvfs", "fakeowner"),
     ]
 )
 WITHOUT_SYNC = frozenset(["volatile", "fsync=volatile", "nobarrier", "barrier=0"])  # mount options
