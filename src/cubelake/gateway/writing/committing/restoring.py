@@ -4,6 +4,7 @@ import contextlib
 
 import numpy as np
 
+from cubelake.catalog.log.belief import Quorum
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Place
 from cubelake.errors import Unavailable
@@ -31,8 +32,8 @@ class Restorer:
         call = Restore(lost[VOLUME], np.asarray(entry, "<i8").tobytes())
         placed = await self._with_copies(lost[VOLUME], len(copy.body))
         holders = [node for node in self._holders(lost) if node.up]
-        if len(holders) < self._nodes.least_copies:
-            raise Unavailable("too few nodes are up to restore a lost field; send it again")
+        if not Quorum.of(self._nodes.least_copies, self._nodes.all.values()).is_met_by(holders):
+            raise Unavailable("too few machines are up to restore a lost field; send it again")
         for node in holders:  # In turn, so that the first settles a race between different bytes.
             if placed is not None:  # so that no late order to free the old copy takes this one
                 await node.control.ask(Fill(lost[VOLUME], placed, b"", []), CALL_WAIT)
