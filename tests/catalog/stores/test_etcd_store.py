@@ -246,3 +246,23 @@ def test_a_missing_etcd_is_named(monkeypatch, tmp_path):
     monkeypatch.setattr("sys.executable", str(tmp_path / "python"))
     with pytest.raises(BadRequest, match="etcd is not installed"):
         find_etcd()
+
+
+@asynchronous
+async def test_connections_to_etcd_are_replaced_once_they_are_worn(monkeypatch):
+    ports = []
+
+    async def answer(request):
+        ports.append(request.transport.get_extra_info("peername")[1])
+        return web.json_response({"header": {}})
+
+    app = web.Application()
+    app.router.add_post("/v3/kv/txn", answer)
+    await (runner := web.AppRunner(app)).setup()
+    await web.TCPSite(runner, "127.0.0.1", port := reserve_port()).start()
+    monkeypatch.setattr("cubelake.transport.connection.KEY_BYTES", 2000)
+    async with closing(EtcdClient([url := f"http://127.0.0.1:{port}"])) as client:
+        for _ in range(6):
+            await client.call_member(url, "kv/txn", {"filler": "x" * 1000}, EtcdReply)
+    await runner.cleanup()
+    assert [ports.count(port) for port in ports] == [2] * 6

@@ -16,6 +16,7 @@ from cubelake.catalog.stores.etcd.wire import ErrorReply, EtcdReply, Header, Jso
 from cubelake.config import LakeConfig
 from cubelake.errors import Unavailable
 from cubelake.flow.hedging import Hedging, first_of
+from cubelake.transport.connection import is_worn
 
 R = TypeVar("R", bound=EtcdReply)
 
@@ -54,6 +55,8 @@ class EtcdClient:
         self._tls = tls
         self._time_limit = time_limit
         self._session: aiohttp.ClientSession | None = None
+        self._carried = 0  # bytes, over that session's connections
+        self._worn: aiohttp.ClientSession | None = None  # the one before it
         self._closed = False
         self._token = ""
         self._preferred = 0
@@ -133,8 +136,8 @@ class EtcdClient:
 
     async def close(self) -> None:
         self._closed = True
-        if self._session:
-            await self._session.close()
+        for session in filter(None, [self._session, self._worn]):
+            await session.close()
 
     def _refuse_rollback(
         self, header: Header, floors: dict[int, int], member: int, behind: set[int]
@@ -169,6 +172,7 @@ class EtcdClient:
                 f"{url}/v3/{path}", data=payload, headers=headers, allow_redirects=False
             ) as response:
                 content = await response.read()
+            await self._renew_if_worn(len(payload) + len(content))
             if response.ok:
                 return msgspec.json.decode(content, type=kind, strict=False)
             problem = msgspec.json.decode(content, type=ErrorReply)
@@ -177,6 +181,14 @@ class EtcdClient:
         if problem.code in TOKEN_TROUBLE and token == self._token:
             self._token = ""
         raise Refused(f"{url}: {problem.message}")
+
+    async def _renew_if_worn(self, carried: int) -> None:
+        """Later calls get new connections, and so new TLS keys. Running ones end undisturbed."""
+        self._carried += carried
+        if is_worn(self._carried) and self._session:
+            older, self._worn, self._session, self._carried = self._worn, self._session, None, 0
+            if older:
+                await older.close()
 
     def _connect(self) -> aiohttp.ClientSession:
         if self._closed:
