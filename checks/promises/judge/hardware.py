@@ -12,7 +12,7 @@ from checks.promises.record import DISK_DEADLINE, Call, Fault, Inspection, Look,
 
 LOSSES = ("empty-two-disks", "spoil-shards", "foreign-disk")  # which may strike two disks
 REPAIR_WITHIN = 20.0
-MARKED_WITHIN = 13.0  # seconds from a hang: a probe comes every 2, and by default may take 10
+MARKED_WITHIN = 10.0  # seconds from when a disk hangs
 AT_ONCE = 2.0  # seconds, of which the client may pause for one before it tries again
 
 

@@ -44,7 +44,7 @@ from cubelake.transport.tracing import traced
 log = logging.getLogger(__name__)
 SLOW_READ = 0.25  # seconds, from which a read is logged
 # The disk's deadlines, in units of `silence`. One sync may rightly take many seconds.
-READ_SILENCES, SYNC_SILENCES = 2, 4
+READ_SILENCES, SYNC_SILENCES = 2, 3
 # What one node may ask of another. None of it changes or removes what a disk holds.
 FOR_NODES = (
     calls.FetchDeposit,

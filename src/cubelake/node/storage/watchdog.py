@@ -21,7 +21,7 @@ from cubelake.runtime import runtime
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 LONGEST_GAP = 1.0  # between two looks. Beyond it the whole process was paused, not the disk
-PROBE_PAUSE = 2.0
+PROBE_PAUSE = 1.0  # With the deadline and two heartbeats, a hang shows within 10 s by default.
 BROKEN = (errno.EIO, errno.EROFS, errno.ENXIO, errno.ENODEV)  # A full disk still serves.
 
 
