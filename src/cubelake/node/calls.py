@@ -166,9 +166,13 @@ class ReadDepositHeader(Call[bytes]):
     ticket: bytes
 
 
-class IndexDeposit(Call[FieldSummary]):
+class IndexDeposit(Call[FieldSummary | None]):
+    """Some packings need a trial decode by ecCodes, which takes a node seconds to start."""
+
     ticket: bytes
     cells: int  # of its grid
+    may_decline: bool = False  # with None, rather than wait for that start
+    is_decoded: bool = False  # The caller has made the trial.
 
 
 class CopyDeposit(Call[None]):

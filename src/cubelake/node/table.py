@@ -51,9 +51,11 @@ def summarize(message: Buffer, index: Buffer) -> FieldSummary:
     return FieldSummary(own, [len(message), len(index), kernel.seal(index), *checks(own, index)])
 
 
-def index_field(message: Buffer, packing: Packing) -> tuple[bytes, FieldSummary]:
-    """Raises BadGrib unless its values can be read."""
-    if packing.kind == "other":
+def index_field(
+    message: Buffer, packing: Packing, is_decoded: bool = False
+) -> tuple[bytes, FieldSummary]:
+    """Raises BadGrib unless its values can be read. `is_decoded`: it has passed `grib.validate`."""
+    if packing.kind == "other" and not is_decoded:
         grib.validate(message)
     index = kernel.build_index(message, packing)
     return index, summarize(message, index)

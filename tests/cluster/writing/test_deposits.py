@@ -1,11 +1,15 @@
 """Large fields go straight from a writer to a node, or else through the gateway."""
 
+import os
 import socket
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 import cubelake
+from checks.promises.record import Key
+from checks.promises.workload.fields import make_field
 from cubelake.client.write.upload import OutgoingUpload
 from cubelake.protocol import deposits
 from tests.lake import Simulation
@@ -48,6 +52,29 @@ def test_deposited_fields_keep_every_rule_and_reach_every_copy(make_cluster, dep
         cluster.kill(*others)
         assert lake.download(run.request(range(4), ["2t"])) == b"".join(fields)
         cluster.start(*others)
+
+
+def test_a_node_takes_any_packing_without_waiting_for_eccodes(make_cluster, deposited, tmp_path):
+    """Here the nodes' ecCodes never starts. On busy cores a start takes many seconds."""
+    cluster, too_late = make_cluster(start=False), tmp_path / "too-late"
+    (tmp_path / "sitecustomize.py").write_text(
+        f"import os\nif os.path.exists({str(too_late)!r}):\n    os._exit(1)\n"
+    )
+    paths = filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")])
+    cluster.start(*cluster.names(), env={"PYTHONPATH": os.pathsep.join(paths)})
+    too_late.touch()
+    lake, noise = cluster.connect(timeouts=cubelake.Timeouts(retry=0)), np.random.default_rng(0)
+    sent, spoilt = (
+        make_field("cold", Key(1, 1, 167, day), "regular", "grid_jpeg", noise) for day in (0, 1)
+    )
+    with lake.step() as step:
+        step.put(sent)
+    assert len(deposited) == 1
+    assert lake.download({"expver": "cold", "date": "all"}) == sent
+    at = spoilt.index(b"\xff\x4f\xff\x51")  # where the JPEG begins
+    with pytest.raises(cubelake.BadGrib), lake.step() as step:
+        step.put(spoilt[:at] + bytes(4) + spoilt[at + 4 :])
+    assert len(deposited) == 2
 
 
 def test_a_permit_opens_one_connection_for_one_field_of_its_size(make_cluster, monkeypatch):

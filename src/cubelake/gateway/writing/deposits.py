@@ -1,4 +1,4 @@
-"""Fields that a writer has left on a node. The gateway places them, and sees no values."""
+"""Fields that a writer has left on a node. The gateway places them, and seldom sees values."""
 
 import contextlib
 
@@ -61,7 +61,17 @@ class Deposited:
         node = self._first.writes
         start = await node.ask(calls.ReadDepositHeader(self.ticket), ROOM_WAIT)
         header = await self._upload_threads.run(grib.describe, start, overrides)
-        return header, await node.ask(calls.IndexDeposit(self.ticket, header.grid.size), INDEX_WAIT)
+        return header, await self._index(header.grid.size)
+
+    async def _index(self, cells: int) -> table.FieldSummary:
+        """While the node's ecCodes is starting, this gateway's makes the trial decode."""
+        node = self._first
+        call = calls.IndexDeposit(self.ticket, cells, may_decline=node.reads_format >= 3)
+        while (summary := await node.writes.ask(call, INDEX_WAIT)) is None:
+            field = await node.bulk.call(calls.FetchDeposit(self.ticket), timeout=INDEX_WAIT)
+            await self._upload_threads.run(grib.validate, field.body[: field.value])
+            call = calls.IndexDeposit(self.ticket, cells, is_decoded=True)
+        return summary
 
     async def copy_to(self, nodes: list[NodeLink], timeout: float) -> None:
         """Has the nodes fetch it. A failure shuns neither end, as either may be at fault."""

@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import functools
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -14,6 +15,7 @@ from cubelake.errors import BadRequest, Unavailable
 from cubelake.grib.messages.sections import only_field
 from cubelake.grib.messages.skimming import header_of
 from cubelake.grib.values.packing import read_packing
+from cubelake.grib.values.validation import start_decoder
 from cubelake.model.arrays import Buffer
 from cubelake.node import calls, table
 from cubelake.node.shards.gathering import Peers
@@ -41,6 +43,8 @@ class Deposits:
     def __init__(self, peers: Peers, threads: int) -> None:
         self._peers = peers
         self._threads = runtime().thread_pool(threads, "index")
+        self._starter = runtime().thread_pool(1, "decoder")
+        self._decoder: Future[None] | None = None  # its start
         self._held: dict[bytes, HeldDeposit] = {}  # by ticket
         self._freed, self._queue = asyncio.Event(), asyncio.Lock()
 
@@ -90,11 +94,20 @@ class Deposits:
     async def _read_header(self, call: calls.ReadDepositHeader, _: memoryview) -> bytes:
         return header_of(self._use(call.ticket)[1])
 
-    async def _index(self, call: calls.IndexDeposit, _: memoryview) -> table.FieldSummary:
+    async def _index(self, call: calls.IndexDeposit, _: memoryview) -> table.FieldSummary | None:
         held, message = self._use(call.ticket)
         packing = await self._run(read_packing, only_field(message), call.cells)
-        held.index, summary = await self._run(table.index_field, message, packing)
+        if call.may_decline and packing.kind == "other" and not self._has_decoder():
+            return None
+        held.index, summary = await self._run(table.index_field, message, packing, call.is_decoded)
         return summary
+
+    def _has_decoder(self) -> bool:
+        """Starts one in the background. Most nodes never need it, and it takes 70 MB."""
+        if self._decoder is None or (self._decoder.done() and self._decoder.exception()):
+            self._decoder = self._starter.submit(start_decoder)
+            return False
+        return self._decoder.done()
 
     async def _serve(self, call: calls.FetchDeposit, _: memoryview) -> Reply[int]:
         held, message = self._use(call.ticket)
