@@ -154,3 +154,14 @@ def test_the_processes_of_a_host_are_one_machine(hosts, domains, machines):
     ]
     site = SiteConfig(gateways=[gateway], nodes=nodes, members=[member])
     assert "".join(map(site.machine_of, site.processes())) == machines + machines[0]
+
+
+def test_a_small_jump_under_a_running_gateway_expires_nothing_early(monkeypatch):
+    site = Site(monkeypatch, 3)
+    site.run(1)
+    site.errors = [50 * 60] * 3
+    site.run(60)
+    assert site.clock.now() == site.true_time + 50 * 60
+    assert site.clock.surely_passed() == pytest.approx(site.true_time + 0.6, abs=0.01)
+    site.run(4 * DAY)  # It was a correction, then.
+    assert site.clock.surely_passed() == pytest.approx(site.true_time + 50 * 60, abs=0.01)

@@ -5,6 +5,7 @@ A majority can still be wrong together, and a small site may have no majority to
 catalog notes the time every few minutes, and gateways count on from that note by their monotonic
 clocks. This count is the *steady time*. A vote that is far from it is a *jump*, and nothing
 expires because of a jump until it has lasted for `keep_aside`, or an operator accepts it.
+A smaller step forwards, under a running gateway, reaches expiry only little by little.
 """
 
 import math
@@ -18,6 +19,7 @@ from cubelake.runtime import runtime
 JUMP = 3600.0  # A smaller difference is believed at once, so that a short outage delays nothing.
 NOTE_EVERY = 600.0
 FORGIVEN = 0.1  # Small jumps add up, and each second takes this much off their sum.
+CATCH_UP = 0.01  # What the time for expiry may gain each second. A step of JUMP takes four days.
 
 
 class ClockNote(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -57,6 +59,8 @@ class SiteClock:
         self._readings, self._recorded, self._wait = readings, recorded, wait
         self._last: ClockNote | None = None
         self._last_seen_at = 0.0  # by the monotonic clock
+        self._expiry_limit: float | None = None
+        self._limited_at = 0.0  # by the monotonic clock
 
     def now(self) -> float:
         """The time for stamps and new expiries. No wrong clock sets it back by more than JUMP."""
@@ -79,12 +83,15 @@ class SiteClock:
         voted, steady = self.passed_by_most(), self._steady()
         if voted is None or steady is None or self._last is None:
             return None
-        return judge_vote(self._last, steady - self._last.time, voted, self._wait)
+        note = judge_vote(self._last, steady - self._last.time, voted, self._wait)
+        self._move_expiry_limit(note)
+        return note
 
     def surely_passed(self) -> float | None:
-        """The time by which fields may expire: the vote, but no later than the steady time."""
-        note = self.judged()
-        return None if note is None else note.time + min(note.jump, 0.0)
+        """The time by which fields may expire: the vote, but without what a jump has added."""
+        if (note := self.judged()) is None:
+            return None
+        return min(note.time + min(note.jump, 0.0), self._expiry_limit or math.inf)
 
     def note_due(self) -> ClockNote | None:
         """Returns a note if the last one is old, or if a jump has begun, changed or ended."""
@@ -97,6 +104,21 @@ class SiteClock:
 
     def count_from(self, note: ClockNote) -> None:
         self._last, self._last_seen_at = note, runtime().monotonic()
+
+    def _move_expiry_limit(self, note: ClockNote) -> None:
+        """It follows the monotonic clock. Only a gateway's start, or a jump that was doubted and
+        has been accepted, sets it anew. At a start, a small jump looks just like an outage.
+        """
+        now = runtime().monotonic()
+        elapsed, self._limited_at = now - self._limited_at, now
+        if self._expiry_limit is None:
+            self._expiry_limit = None if note.jump else note.time
+            return
+        counted = self._expiry_limit + elapsed
+        if abs(note.time - note.believed - counted) > JUMP:
+            self._expiry_limit = note.time
+        else:
+            self._expiry_limit = max(counted, min(note.time, counted + CATCH_UP * elapsed))
 
     def _steady(self) -> float | None:
         """It is never ahead of the true time if the note was not, since the note is in the past."""
