@@ -284,6 +284,23 @@ def test_a_views_longitudes_can_be_replaced(lake, name, cut):
     assert "latitude" not in view["2t"].drop_vars("latitude").coords
 
 
+def test_a_coarsened_view_gives_no_far_row_or_column(lake):
+    view = lake.open_dataset(request("regular"))
+    windows = {"latitude": 2, "longitude": 2, "boundary": "trim"}
+    europe = view.sel(latitude=slice(35, 60), longitude=slice(0, 30))
+    for own in view, view["2t"] + 0, pickle.loads(pickle.dumps(view)), europe:
+        with pytest.raises(KeyError, match="nothing near -74"):
+            own.coarsen(**windows).mean().isel(longitude=slice(1, None)).sel(**NEW_YORK)
+    with pytest.raises(KeyError, match="nothing near -30"):
+        europe.coarsen(**windows).mean().sel(latitude=-30, longitude=20, method="nearest")
+    coarse = view.sel(longitude=slice(-180, 180)).coarsen(**windows).mean()
+    plain = coarse.assign_coords(longitude=coarse.longitude.values, latitude=coarse.latitude.values)
+    assert coarse.sel(**NEW_YORK).equals(plain.sel(**NEW_YORK)) and (coarse - plain).equals(
+        0 * plain
+    )
+    assert abs(coarse.sel(**NEW_YORK).longitude + 74) < 3
+
+
 def test_a_failed_selection_has_no_say_in_the_next(lake):
     view = lake.open_dataset(request("healpix"))["2t"]
     with pytest.raises(KeyError) as kept_alive:

@@ -64,9 +64,11 @@ class AxisIndex(PandasIndex, metaclass=_AlignsAsPandasIndex):
 
     def create_variables(self, variables: Mapping[Any, xr.Variable] | None = None) -> Any:
         made: Any = super().create_variables(variables)
-        if self.is_longitude:
-            for own in made.values():
+        kind = _LongitudeCoordinate if self.is_longitude else _Coordinate
+        for name, own in made.items():
+            if self.is_longitude:
                 own._data.array = _Longitudes._simple_new(self.index.values, self.index.name)
+            made[name] = kind(own.dims, own._data, own.attrs, own.encoding, fastpath=True)
         return made
 
     def reindex_like(self, other: Any, method: Any = None, tolerance: Any = None) -> Any:
@@ -168,6 +170,50 @@ class _Longitudes(pd.Index):
         if method == "nearest" and len(self) > 1 and len(target):
             _refuse_going_round(np.sort(self.values), np.min(target), np.max(target))
         return pd.Index(self.values).get_indexer(target, method, *more, **options)
+
+
+class _Coarsened(pd.Index):
+    """`coarsen` gives plain indexes, whose nearest row or column may be anywhere."""
+
+    goes_round = False
+
+    def get_indexer(self, target: Any, method: Any = None, *more: Any, **options: Any) -> Any:
+        found = pd.Index(self.values).get_indexer(target, method, *more, **options)
+        if method != "nearest" or len(self) < 2 or options.get("tolerance") is not None:
+            return found
+        asked, held = _degrees(target), np.sort(self.values)
+        apart, reach = np.abs(self.values[found] - asked), np.diff(held).max()
+        if self.goes_round:  # A column on the other side of the seam may be nearer.
+            other_way = np.abs((held[[0, -1], None] - asked + 180) % 360 - 180).min(axis=0)
+            reach = np.minimum(reach, other_way + SAME_PLACE)
+        if (is_far := apart > reach).any():
+            raise OutsideView(
+                f"after `coarsen`, {self.name} runs from {held[0]:g} to {held[-1]:g} and does not"
+                f" go round, so it has nothing near {asked[is_far][0]:g}. Select around the place"
+                " first, as with sel(longitude=slice(-180, 180)), and then coarsen"
+            )
+        return found
+
+
+class _CoarsenedLongitudes(_Coarsened):
+    goes_round = True
+
+
+class _Coordinate(xr.IndexVariable):
+    """`coarsen` asks no index, but it does ask each coordinate."""
+
+    __slots__ = ()
+    coarsened = _Coarsened
+
+    def coarsen(self, *arguments: Any, **options: Any) -> Any:
+        made = self.to_base_variable().coarsen(*arguments, **options)
+        index = self.coarsened._simple_new(made.values, self.name)
+        return xr.IndexVariable(made.dims, index, made.attrs)
+
+
+class _LongitudeCoordinate(_Coordinate):
+    __slots__ = ()
+    coarsened = _CoarsenedLongitudes
 
 
 def _refuse_going_round(held: Floats, least: float, greatest: float) -> None:
