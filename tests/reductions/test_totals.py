@@ -142,6 +142,25 @@ def test_a_gap_in_a_running_total_is_named_and_spoils_only_its_own_day(lake):
     assert sums.values[:, 0].tolist() == [24, 48, 72]
 
 
+def test_a_gap_in_a_running_total_spoils_a_sum_of_the_areas_peaks(lake):
+    totals = np.array([(step + np.arange(CELLS) % 2) // 2 for step in range(1, 9)], float)
+    keys = [
+        {"paramId": 228228, "stepType": "accum", "stepRange": f"0-{6 * n}"} for n in range(1, 9)
+    ]
+    fields = [gribs.message(own, values=values) for own, values in zip(keys, totals, strict=True)]
+    request = load(lake, "peaks", fields[:5] + fields[6:]) | {"feature": BOX}
+    [peaks] = lake.extract(request, partial=True, reduce="area-max/daily-sum").series()
+    assert (peaks.values[:, 0].tolist(), peaks.whole.tolist()) == ([4, 3], [True, False])
+    [means] = lake.extract(request, partial=True, reduce="area-mean/daily-sum").series()
+    assert (means.values[:, 0].tolist(), means.whole.tolist()) == ([2, 2], [True, True])
+
+
+def test_a_gap_that_leaves_a_day_one_stretch_spoils_its_peak(lake):
+    request = load(lake, "halves", [total(0, 0, step) for step in range(12, 73, 12) if step != 36])
+    [peaks] = lake.extract(request, partial=True, reduce="daily-max").series()
+    assert peaks.whole.tolist() == [True, False, True]
+
+
 def test_no_difference_bridges_the_months_that_are_left_out(lake):
     request = load(lake, "bridged", [total(0, 0, 24 * day) for day in range(1, 70)])
     local = {"time": "sum", "period": "month", "utc_offset": -6}

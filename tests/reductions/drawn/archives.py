@@ -24,7 +24,6 @@ KINDS = {
     "monthly rain": ("daily amount", 228),
 }
 ONE_RUN = ("long run", "thinning forecast", "totals since the start")
-RUNNING = ("totals since the start", "totals in buckets")
 GRIDS = ("regular_ll", "global_ll", "healpix_ring", "healpix_nested", "rotated_ll")
 PACKINGS = ("grid_simple", "grid_ccsds", "grid_complex", "grid_jpeg", "grid_ieee")
 

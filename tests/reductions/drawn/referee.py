@@ -29,6 +29,7 @@ def judge(archive, question):
         verdict.reasons.add("senseless")
     if not (rows.held[rows.asked].all() and rows.asked.any()):
         verdict.reasons.add("incomplete")
+    rows["held"] |= _are_bridged(archive, question, rows)
     if (
         question.months
         and not question.days
@@ -38,7 +39,7 @@ def judge(archive, question):
     *earlier, last = [stage for stage in question.stages if "time" in stage]
     monthly_anomaly = last["time"] == "anomaly" and earlier[-1]["period"] == "month"
     if monthly_anomaly and not pd.date_range(*question.days).is_month_start.any():
-        verdict.excuses.add("no baseline")
+        verdict.reasons.add("no baseline")
     taken = rows.index[rows.asked & rows.held]
     if verdict.reasons >= {"senseless"} or not len(taken):
         verdict.excuses |= {"incomplete", "falls"}  # It may find these first.
@@ -74,8 +75,24 @@ def _rows(archive, question):
     begins_in, ends_in = (months & days for months, days in zip(in_months, in_range, strict=True))
     rows["recurs"] = at_the_hours & (in_months[0] | in_months[1])
     rows["asked"] = at_the_hours & (begins_in | ends_in)
-    rows["held"] &= begins_in == ends_in  # A field cannot be split.
+    rows["unsplit"] = begins_in == ends_in
+    rows["held"] &= rows.unsplit
     return rows[rows.recurs]
+
+
+def _are_bridged(archive, question, rows):
+    """The two rows that a gap in a running total makes one, if only their sum is needed."""
+    stored = archive.rows[archive.first : archive.stop]
+    pair = rows[rows.index.isin(stored.index[~stored.held]) & rows.asked & rows.unsplit]
+    at = next(at for at, stage in enumerate(question.stages) if "time" in stage)
+    stage, earlier = question.stages[at], question.stages[:at]
+    adds_up = stage["time"] in ("sum", "total") and all(
+        [*own.values()] == ["mean"] for own in earlier
+    )
+    if not (adds_up and len(pair) == 2):
+        return False
+    first, last = _labels(pd.DatetimeIndex([pair.begin.iloc[0], pair["last"].iloc[1]]), stage)
+    return rows.index.isin(pair.index) & (first == last)
 
 
 def _is_senseless(holds, stages):

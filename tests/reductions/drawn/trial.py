@@ -14,7 +14,7 @@ import xarray as xr
 
 import cubelake
 from cubelake.local import LocalCluster
-from tests.reductions.drawn.archives import RUNNING, draw_archive
+from tests.reductions.drawn.archives import draw_archive
 from tests.reductions.drawn.interfaces import Interfaces
 from tests.reductions.drawn.questions import draw_question
 from tests.reductions.drawn.referee import judge
@@ -64,18 +64,10 @@ class Trial:
         if reason == "incomplete" and verdict.values is not None and "falls" not in verdict.excuses:
             for series in self.lake.extract(self.question.request, partial=True).series():
                 times = verdict.values.get_index("time")
-                whole = series.whole
-                if self._bridges_gaps():
-                    whole = whole & np.isin(series.times, times[verdict.whole])
-                at = times.get_indexer(series.times[whole])
+                at = times.get_indexer(series.times[series.whole])
                 assert (at >= 0).all() and verdict.whole[at].all(), "a period is wrongly whole"
-                self._compare(series, verdict, whole, at)
+                self._compare(series, verdict, series.whole, at)
         return [f"refused: {reason}"]
-
-    def _bridges_gaps(self):
-        """A running total's sum needs no step inside its period, as the referee's does."""
-        first = next(stage["time"] for stage in self.question.stages if "time" in stage)
-        return first in ("sum", "total") and self.archive.kind in RUNNING
 
     def _compare(self, series, verdict, rows, expected_rows):
         values, expected = series.values[rows], verdict.values.values[expected_rows]

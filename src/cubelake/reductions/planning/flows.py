@@ -236,7 +236,8 @@ class _Planner:
         is_first, accrual = track.times.utc_offset is None, track.meaning.accrual
         if is_first:
             if (alike := (track.times, track.meaning)) not in self._checked:
-                self._checked[alike] = sense.comparable(track, stage, grouping, self._basis.lacking)
+                stages, lacking = self._reduction.stages[: at + 1], self._basis.lacking
+                self._checked[alike] = sense.comparable(track, stages, grouping, lacking)
             grouping = self._checked[alike]
         factors = dict(grouping.factors)
         if SECONDS in factors and accrual == "per_day":

@@ -21,18 +21,27 @@ def common_length(times: Times) -> str:
     return words.pop() if len(words) == 1 else ""
 
 
-def comparable(track: InputSeries, stage: Stage, grouping: Grouping, lacking: bool) -> Grouping:
-    """The first stage's grouping over time. Raises BadRequest if its inputs' lengths spoil it.
+def comparable(
+    track: InputSeries, stages: tuple[Stage, ...], grouping: Grouping, lacking: bool
+) -> Grouping:
+    """The grouping of the last of `stages`, which is the first over time.
 
-    Where fields are `lacking`, a gap in a running total may be why one stretch is longer. Such
-    a period is then not whole, and the refusal or the mark names the fields that are missing.
+    Raises BadRequest if its inputs' lengths spoil it. But where fields are `lacking`, a gap in a
+    running total or mean may be why one stretch is longer. Its period is then whole only if all
+    the stages just add up, and the refusal or the mark names the fields that are missing.
     """
-    compared = track.times[grouping.takes[(grouping.sizes > 1).repeat(grouping.sizes)]]
-    if compared.are_instants or common_length(compared) or not (cause := _spoilt(track, stage)):
-        return grouping
+    times, cause = track.times, _spoilt(track, stages[-1])
     if not lacking:
-        raise BadRequest(cause)
-    lengths = (track.times.end - track.times.begin)[grouping.takes]
+        compared = times[grouping.takes[(grouping.sizes > 1).repeat(grouping.sizes)]]
+        if cause and not (compared.are_instants or common_length(compared)):
+            raise BadRequest(cause)
+        return grouping
+    taken = {name for stage in stages for name in stage.statistics}
+    adds_up = not cause and taken <= {"mean", "sum", "total"}
+    may_run = cause or track.meaning.statistic in ("total", "mean")
+    if adds_up or not may_run or times.are_instants or common_length(times):
+        return grouping
+    lengths = (times.end - times.begin)[grouping.takes]
     longest = np.maximum.reduceat(lengths, grouping.sizes.cumsum() - grouping.sizes)
     whole = grouping.times.whole & (longest == lengths.min())
     return grouping._replace(times=replace(grouping.times, whole=whole))
