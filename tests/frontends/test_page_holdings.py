@@ -103,6 +103,19 @@ def test_a_run_that_gains_rain_stays_ticked_and_offers_its_periods(page, cluster
     assert shown(RAIN["6-9"])[0] in values(page) and shown(RAIN["6-12"])[0] not in values(page)
 
 
+def test_each_period_of_rain_in_buckets_is_complete(browser, make_cluster):  # noqa: F811
+    cluster, ends = make_cluster(nodes=1, copies=1), range(3, 49, 3)
+    spans = {f"{start}-{end}" for end in ends for start in (0, (end - 1) // 6 * 6)}
+    cluster.connect().ingest([gfs(n, rain(span)) for n, span in enumerate(sorted(spans))])
+    with visiting(browser, cluster.url()) as page:
+        sign_in(page, cluster.token)
+        type_place(page, "50, 10")
+        choose_only(page, "kwbc_p96")
+        for period, count in ("6h", 8), ("3h", 8), ("fs", 16):
+            page.get_by_label("period").select_option(period)
+            assert len(values(page)) == count and page.locator("#notice").is_hidden()
+
+
 def test_every_stored_field_is_plotted(page, cluster):
     lake, seen = cluster.connect(), []
     for simulation in lake.simulations().simulations:
