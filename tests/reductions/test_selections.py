@@ -9,9 +9,10 @@ import pytest
 import xarray as xr
 
 import cubelake
+from cubelake.client.results.blending import Blender
 from tests import gribs
 from tests.frontends.conftest import Http
-from tests.reductions.test_meanings import POINT, field, load, total
+from tests.reductions.test_meanings import BOX, POINT, field, load, total
 
 DAYS = pd.date_range("2020-01-01", "2021-12-31")
 
@@ -163,3 +164,20 @@ def test_a_place_between_cells_has_the_statistics_of_its_own_series(lake):
     assert np.array_equal(peak.values[0], plain.values.max(axis=0))
     assert np.array_equal(count.values[0], (plain.values > 282).sum(axis=0))
     assert (count.interpolation, count.latitude.tolist()) == ("linear", [49, 45.3])
+
+
+@pytest.mark.parametrize("holes", ["none", "always", "once"])
+@pytest.mark.parametrize("statistic", ["mean", "max"])
+def test_a_statistic_on_a_finer_grid_is_that_of_the_interpolated_fields(
+    lake, monkeypatch, holes, statistic
+):
+    values = np.random.default_rng(0).normal(280, 10, (4, 496))
+    values[{"none": slice(0), "always": slice(None), "once": slice(1)}[holes], ::7] = np.nan
+    fields = [gribs.message({"step": 6 * n}, values=own) for n, own in enumerate(values)]
+    request = load(lake, f"finer-{holes}", fields) | {"feature": BOX, "grid": "0.7/0.7"}
+    expected = getattr(np, statistic)(lake.extract(request).series()[0].values, axis=0)
+    rows, blend = [], Blender.__call__
+    monkeypatch.setattr(Blender, "__call__", lambda b, v: rows.append(len(v)) or blend(b, v))
+    [series] = lake.extract(request, reduce=f"daily-{statistic}").series()
+    np.testing.assert_allclose(series.values[0], expected, rtol=1e-14)
+    assert sum(rows) == (1 if statistic == "mean" and holes != "once" else 4)

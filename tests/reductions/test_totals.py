@@ -215,6 +215,10 @@ def test_a_parameter_without_an_id_is_known_by_the_table(lake):
         with pytest.raises(cubelake.BadRequest, match="d0c19n250 is in no table"):
             lake.extract(unknown, **how)
     assert lake.extract(unknown, reduce="area-max").series()[0].values.max() == 71
+    stored = [bytes(lake.download(key)) for key in lake.keys({"case": unknown["case"]})]
+    lake.ingest(stored, set={"case": "renamed", "param": "2t"})
+    [renamed] = lake.extract(unknown | {"case": "renamed"}, reduce="area-mean").series()
+    assert renamed.units == "K" and 61 < renamed.values.min() < 71
 
 
 @pytest.mark.parametrize(

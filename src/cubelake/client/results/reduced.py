@@ -14,7 +14,7 @@ from cubelake.client.results.statistics import Reduced
 from cubelake.errors import Unavailable
 from cubelake.model.arrays import Buffer, Floats, Ints
 from cubelake.model.measures import measure_of
-from cubelake.model.reduction import MEMBER_KEYS, Branch, branches
+from cubelake.model.reduction import MEMBER_KEYS, Branch, Stage, branches
 from cubelake.protocol.answer import Basis, Blend, Cells, Partials
 from cubelake.reductions import wire
 from cubelake.reductions.aggregator import COVER, VALUES
@@ -109,11 +109,12 @@ class ReducedAssembly:
         rows: dict[InputSeries, _Rows] = {}
         for number, flow in enumerate(self._plan.distributed):
             rows |= self._spread_out(flow, self._results_of(number).by_track())
-        for track, own in rows.items():
-            if (cells := self._cells.get(track.grid)) and cells.blend:
-                own.values = self._interpolated(own.values, cells.blend, track)
+        if not (interpolates_last := self._may_interpolate_last(rows)):
+            self._interpolate(rows)
         for flow in self._plan.local:
             rows |= self._spread_out(flow, self._run(flow, [rows.pop(t) for t in flow.inputs]))
+        if interpolates_last:
+            self._interpolate(rows)
         regions: dict[str, Region] = {}
         if area := self._basis.reduction.area:
             for grid, (reach, site) in self._reach.items():
@@ -158,8 +159,28 @@ class ReducedAssembly:
                 own.cover = cover * np.frombuffer(shares)
         return rows
 
+    def _may_interpolate_last(self, rows: dict[InputSeries, _Rows]) -> bool:
+        """Whether that gives the same but for rounding, from fewer cells than there are places."""
+        reduction = self._basis.reduction
+        stages = [step.stage for flow in self._plan.local for step in flow.program.steps]
+        if not (reduction.blended and not self._basis.points and all(map(_is_linear, stages))):
+            return False
+        for track, own in rows.items():
+            cells, absent = self._cells.get(track.grid), np.isnan(own.values)
+            if not (cells and cells.blend and own.values.shape[2] < cells.blend.places.count):
+                return False
+            # A missing cell passes its weight on, so it must be missing at all times.
+            has_same_weights = (absent == absent[:, :1]).all() and not np.isinf(own.values).any()
+            if track.meaning.quantity == "direction" or not has_same_weights:
+                return False
+        return True
+
+    def _interpolate(self, rows: dict[InputSeries, _Rows]) -> None:
+        for track, own in rows.items():
+            if (cells := self._cells.get(track.grid)) and cells.blend:
+                own.values = self._interpolated(own.values, cells.blend, track)
+
     def _interpolated(self, values: Floats, blend: Blend, track: InputSeries) -> Floats:
-        """Of fields that are yet to be reduced. Only the nearest cell's results may be taken."""
         if blend.method != "nearest" and not self._basis.reduction.blended:
             raise Unavailable("the gateway must be upgraded to take statistics between cells")
         blender = Blender.of(blend, track.variable, track.meaning.quantity)
@@ -226,6 +247,11 @@ class ReducedAssembly:
         names = "index", "latitude", "longitude"
         index, north, east = (labels_of(cells, name, "<i8")[order].tobytes() for name in names)
         return Cells(len(order), index, north, east)
+
+
+def _is_linear(stage: Stage) -> bool:
+    adds_up = {*stage.statistics} <= {"mean", "sum", "total"}
+    return stage.over == "time" and adds_up and not stage.from_zero
 
 
 def _as_asked(way: Branch) -> list[int]:
