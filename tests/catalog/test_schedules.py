@@ -108,4 +108,4 @@ def test_a_variable_s_ends_are_found_wherever_they_lie_in_its_streams():
     assert lacking(state, "param=2, date=20000118/to/20000125, time=all") == [("2", 3)]
     assert lacking(state, "param=2, date=all") == [("2", 300 - 5)]
     assert lacking(state, "param=all, date=20000119") == [("2", 1)]
-    assert lacking(state, "param=all, date=20000126") == []
+    assert lacking(state, "param=all, date=20000126") == [("2", 1)]

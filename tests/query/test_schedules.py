@@ -106,6 +106,12 @@ def test_a_variable_is_due_as_far_as_its_run_is_live(held, times, kept, site):
     assert counts(lake.declare(text), everything) == []
 
 
+def test_members_that_are_asked_for_together_are_held_to_each_others_ends():
+    lake = beside(JANUARY[:20], JANUARY, variable(number=1), variable(number=2))
+    assert counts(lake, "number=all, date=all") == [("absent", 11)]
+    assert counts(lake, "number=1, date=all") == []
+
+
 def test_an_open_end_of_valid_is_the_end_of_the_run():
     lake = beside(JANUARY[:20], JANUARY)
     assert counts(lake, "param=167, valid=2000-01-10/to/..") == [("absent", 11)]
@@ -151,7 +157,8 @@ def test_a_hole_counts_though_the_live_steps_around_it_were_not_asked_for():
     assert missing(lake, "date=20000103, time=all") == []
     lake = Lake().add(variable(), JANUARY).add(variable(param=130), JANUARY[:9] + JANUARY[20:])
     lake.add(variable(param=151), JANUARY[:9])
-    assert missing(lake, "param=all, date=20000112/to/20000113", "param") == [("130",)]
+    assert missing(lake, "param=all, date=20000112/to/20000113", "param") == [("130/151",)]
+    assert missing(lake, "param=all, date=20000125", "param") == [("151",)]
 
 
 @pytest.mark.parametrize(

@@ -72,7 +72,7 @@ def test_a_continent_reads_only_its_outline(make_cluster):
     assert globe.bytes_moved < 2000 and globe.read_bytes < 20_000
     # A field without sums is read cell by cell, which the limit counts.
     lake.ingest((climate_field("icon", "msl", day, nside=256) for day in days[:4]), stream="few")
-    check(lake, request | {"param": "msl"}, "area-mean")
+    check(lake, request | {"param": "msl", "date": "20010101/to/20010104"}, "area-mean")
     with pytest.raises(cubelake.TooLarge):
         lake.extract({"param": "msl", "date": "all", "area": "90/0/-90/360"}, reduce="area-mean")
 

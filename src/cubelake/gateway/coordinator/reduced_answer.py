@@ -26,6 +26,7 @@ from cubelake.geometry import is_points
 from cubelake.model.reduction import Mask, Reduction
 from cubelake.protocol.answer import Basis, Format3Basis, SiteResult, frame_head
 from cubelake.protocol.api import Cost
+from cubelake.query.completeness.runs import untold
 from cubelake.query.limits import MAX_UNFINISHED, check_limit
 from cubelake.reductions.planning.dates import for_days_wanted
 from cubelake.reductions.planning.kept import pack_basis, plan_from
@@ -167,7 +168,7 @@ def _mask_of(reduction: Reduction) -> Mask | None:
 
 def _basis(request: query.Request, results: list[SiteResult], ruling: Ruling) -> Basis:
     assert request.reduce and request.feature
-    bare = [msgspec.structs.replace(own, cells={}, alternatives={}) for own in results]
+    bare = [msgspec.structs.replace(untold(own), cells={}, alternatives={}) for own in results]
     points = is_points(request.feature) and not request.interpolation
     facts = ruling.omitted, ruling.sightings, lacks_fields(ruling.missing)
     return Basis(request.reduce, points, bare, *facts)

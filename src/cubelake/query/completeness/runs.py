@@ -6,13 +6,15 @@ runs that a request reaches, even if it holds none of the variables asked for.
 
 from collections import defaultdict
 from collections.abc import Iterable
+from functools import lru_cache
+from hashlib import blake2b
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.model.dating import Dating, dating_of
+from cubelake.model.dating import dating_of
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import Moment
 from cubelake.protocol.answer import SiteResult
@@ -20,26 +22,26 @@ from cubelake.query.joins import joined
 from cubelake.query.match.table import Column, SeriesTable, encode
 from cubelake.query.request import Request
 
-_WITHIN_A_RUN = frozenset({"param", "levtype", "levelist", *SOFT_KEYS})
+_NAME_A_VARIABLE = frozenset({"param", "levtype", "levelist"})
+_WITHIN_A_RUN = _NAME_A_VARIABLE.union(SOFT_KEYS)
 _TAG = b"run"  # tells these entries of SiteResult.contexts from those of a site of format 2
-
-Run = tuple[tuple[tuple[str, str], ...], tuple[str, ...]]  # its keys and its time axes
 
 
 class LiveSpan(NamedTuple):
     """From the first to the last live step of a run's variables that are dated alike."""
 
-    dating: Dating
+    dating: bytes  # its digest
     first: Moment
     last: Moment
 
 
-_decode = msgspec.msgpack.Decoder(tuple[Run, list[LiveSpan]]).decode
+_decode = msgspec.msgpack.Decoder(tuple[bytes, list[LiveSpan]]).decode
 
 
 def whole_runs(request: Request, *, listing: bool) -> Request | None:
-    """The request for every variable of its runs. None if it names all its times itself."""
+    """The request for every variable of its runs. None if it spells out all that it wants."""
     is_open = any(axis.every for axis in request.axes_of(request.parts[0]).values())
+    is_open |= any(request.keys[name].every for name in request.keys.keys() & _NAME_A_VARIABLE)
     if not (listing or is_open or (request.valid and not request.valid.is_closed)):
         return None
     keys = {name: values for name, values in request.keys.items() if name not in _WITHIN_A_RUN}
@@ -51,21 +53,30 @@ def told(request: Request, ends: Iterable[tuple[Variable, Moment, Moment]]) -> l
 
     A field that is alone in time, as orography is, may have any date. It counts only if all are.
     """
-    found: defaultdict[Run, set[LiveSpan]] = defaultdict(set)
+    found: defaultdict[bytes, set[LiveSpan]] = defaultdict(set)
     for variable, first, last in ends:
         run = _run_of(joined(request, variable).variable)
-        found[run].add(LiveSpan(dating_of(variable), first, last))
-    entries = []
-    for run, spans in sorted(found.items()):
-        lasting = [span for span in spans if span.first < span.last]
-        ordered = sorted(lasting or spans, key=msgspec.msgpack.encode)
-        entries.append((_TAG, msgspec.msgpack.encode((run, ordered))))
-    return entries
+        found[run].add(LiveSpan(digest(dating_of(variable)), first, last))
+    return [(_TAG, msgspec.msgpack.encode((run, _widest(found[run])))) for run in sorted(found)]
+
+
+def _widest(spans: set[LiveSpan]) -> list[LiveSpan]:
+    """One for each dating."""
+    widest: dict[bytes, LiveSpan] = {}
+    for span in sorted([span for span in spans if span.first < span.last] or spans):
+        earlier = widest.setdefault(span.dating, span)
+        widest[span.dating] = earlier._replace(last=max(earlier.last, span.last))
+    return list(widest.values())
+
+
+def untold(result: SiteResult) -> SiteResult:
+    """Without what only the judge needs."""
+    return replace(result, contexts=[entry for entry in result.contexts if entry[0] != _TAG])
 
 
 def live_spans(table: SeriesTable, results: list[SiteResult]) -> Column[tuple[LiveSpan, ...]]:
     """For each row, what all the sites have told of its run."""
-    known: defaultdict[Run, list[LiveSpan]] = defaultdict(list)
+    known: defaultdict[bytes, list[LiveSpan]] = defaultdict(list)
     for tag, packed in (entry for result in results for entry in result.contexts):
         if tag == _TAG:
             run, spans = _decode(packed)
@@ -78,6 +89,12 @@ def live_spans(table: SeriesTable, results: list[SiteResult]) -> Column[tuple[Li
     return Column(codes[runs], values)
 
 
-def _run_of(variable: Variable) -> Run:
+@lru_cache(4096)
+def digest(value: object) -> bytes:
+    """Runs and datings are only compared, so a few bytes stand for them in every answer."""
+    return blake2b(msgspec.msgpack.encode(value), digest_size=8).digest()
+
+
+def _run_of(variable: Variable) -> bytes:
     keys = [pair for pair in variable.key.items() if pair[0] not in _WITHIN_A_RUN]
-    return tuple(sorted(keys)), variable.axes
+    return digest((tuple(sorted(keys)), variable.axes))

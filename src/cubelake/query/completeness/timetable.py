@@ -8,7 +8,7 @@ import numpy as np
 from cubelake.model.arrays import Flags, Ints, distinct, without
 from cubelake.model.dating import Dating
 from cubelake.model.moments import DAY, Moment, Moments
-from cubelake.query.completeness.runs import LiveSpan
+from cubelake.query.completeness.runs import LiveSpan, digest
 from cubelake.query.match.table import Stock
 from cubelake.query.match.timelines import Timelines, among, united
 from cubelake.query.schedules.rules import Rule, bases_of, lattice, moments_of
@@ -47,13 +47,9 @@ class Timetable:
 
     @cached_property
     def own_ends(self) -> tuple[Moment, Moment] | None:
-        """Its first and last live step. A forecast is live as far as any of its members is."""
+        """Its first and last live step."""
         own = self._live_ends(self._stocks)
-        if not own:
-            return None
-        runs = min(own)[0], max(own)[0]
-        own += [end for end in self._live_ends(self._family) if end[0] in runs]
-        return min(own), max(own)
+        return (min(own), max(own)) if own else None
 
     @cached_property
     def ends(self) -> tuple[Moment, Moment] | None:
@@ -67,7 +63,7 @@ class Timetable:
         """
         if not self.ends:
             return np.zeros(len(moments), bool)
-        alike = self._widened([span for span in self._run if span.dating == self.dating])
+        alike = self._widened([span for span in self._run if span.dating == digest(self.dating)])
         has_begun, has_not_ended = _are_from(moments, alike[0]), _are_until(moments, alike[1])
         if alike != self.ends:
             first, last = self.ends
@@ -154,11 +150,13 @@ class Timetable:
         return distinct(np.concatenate(pieces))
 
     def _widened(self, spans: Sequence[LiveSpan]) -> tuple[Moment, Moment]:
-        """A series of one date and time shows no spacing by which others could be due."""
+        """Its family counts too. Only its own forecasts get longer if the request spells out all
+        that it wants, or if its one date and time shows no spacing by which others are due."""
         assert self.own_ends
         ends = [end for span in spans for end in (span.first, span.last)]
-        if not (self.interval or self.schedule.declared):
-            ends = [end for end in ends if end[0] == self.own_ends[0][0]]
+        ends += self._live_ends(self._family)
+        if not (self._run and (self.interval or self.schedule.declared)):
+            ends = [end for end in ends if end[0] in (self.own_ends[0][0], self.own_ends[1][0])]
         return min([*self.own_ends, *ends]), max([*self.own_ends, *ends])
 
     def _further_leads(self, rule: Rule) -> Ints:

@@ -7,6 +7,7 @@ from cachetools import LRUCache, cached
 
 from cubelake.errors import Unavailable
 from cubelake.protocol.answer import Basis, Format3Basis, SiteResult
+from cubelake.query.completeness.runs import untold
 from cubelake.reductions.planning.flows import ReductionPlan, make_plan
 
 KEPT_FIELDS = 500_000  # Each takes about 150 bytes.
@@ -33,7 +34,9 @@ def pack_basis(basis: Basis) -> bytes:
 
 
 def is_among(result: SiteResult, packed_basis: bytes) -> bool:
-    return msgspec.msgpack.encode(_anywhere(result)) in packed_basis
+    """A gateway of format 2 leaves in what the result tells of its runs."""
+    forms = untold(result), result
+    return any(msgspec.msgpack.encode(_anywhere(form)) in packed_basis for form in forms)
 
 
 def _anywhere(result: SiteResult) -> SiteResult:
