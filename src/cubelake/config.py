@@ -120,7 +120,7 @@ class Settings(Section):
     # reads what it would at true size. That slows real work, so only `cubelake bench` raises it.
     # See journal/true-size-benchmark.md.
     piece_scale: Annotated[int, msgspec.Meta(gt=0)] = 1
-    sealed_form: Literal["records", "cubes"] = "records"
+    sealed_form: Literal["records", "cubes"] = "cubes"
     sealing: bool = True  # closed volumes are rewritten in time order, with parity for copies
     seal_after: Annotated[float, msgspec.Meta(gt=0)] = 5.0  # a writer's pause that closes a volume
     series_copy: bool = True  # These two are the first release's. They load, and do nothing.

@@ -71,7 +71,7 @@ def test_it_reads_back_whole_though_a_folder_is_lost(make_cluster, lost):
         with pytest.raises(cubelake.Conflict, match="different bytes"):
             lake.ingest(OLD.steps([6]), stream="climate")
         cluster.down()
-        lake = cluster.up(settings={"sealing": True, "sealed_form": "cubes"}).connect()
+        lake = cluster.up(settings={"sealing": True}).connect()
         lake.seal()
         check_fields(lake, expected)
 
@@ -85,7 +85,7 @@ def test_its_stripes_are_rewritten_as_cubes_in_the_background(make_cluster):
     cluster = unpacked(ARCHIVE, make_cluster)
     expected = json.loads((cluster.folder / "expected.json").read_text())
     assert forms() == {False}
-    lake = cluster.up(settings={"sealing": True, "sealed_form": "cubes"}).connect()
+    lake = cluster.up(settings={"sealing": True}).connect()
     eventually(lambda: check_fields(lake, expected) or forms() == {True})
     check_fields(lake, expected)
     check_simulations(lake, expected)

@@ -13,12 +13,7 @@ from tests.skipping import BRIEF, SkippingCluster
 
 VOLUME = 32 << 30
 RUN, DAYS = Simulation(nside=8), range(8 * 32)
-SMALL_VOLUMES = {
-    "sealed_form": "cubes",
-    "volume_bytes": 200_000,
-    "seal_after": 3600,
-    "abandon_after": 3600,
-}
+SMALL_VOLUMES = {"volume_bytes": 200_000, "seal_after": 3600, "abandon_after": 3600}
 
 
 def layers(count, first=1):
