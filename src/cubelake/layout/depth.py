@@ -12,7 +12,7 @@ LAYERS_A_STRIPE = MOST_ROWS // LAYER_ROWS
 WORTH_A_STRIPE = 1 / 64  # of `volume_bytes`
 SHARED_LANE = 1 / 80  # of `volume_bytes`: by default, four fields of 100 MB
 LARGE_STEP_BYTES = 16 << 20  # of a lane
-MOST_EXCESS = 4  # times the size to which small disks have lowered `volume_bytes`
+MOST_EXCESS = 5  # times the size to which small disks have lowered `volume_bytes`
 
 
 def is_whole_layers(steps: int, size: int, volume_bytes: int) -> bool:
