@@ -1,6 +1,7 @@
 """Writers of large steps leave a busy gateway, and seldom."""
 
 import asyncio
+import random
 from types import SimpleNamespace
 
 import pytest
@@ -9,7 +10,7 @@ from cubelake.client.write.affinity import LONGEST_STAY, Affinity
 from cubelake.client.write.upload import OutgoingUpload
 from cubelake.gateway.writing import balance
 from cubelake.gateway.writing.fields import Terms
-from cubelake.runtime import Runtime
+from cubelake.runtime import Runtime, runtime
 from tests.cluster.failures.test_unlucky_timing import body, gateway_here, until
 from tests.lake import Simulation
 
@@ -20,6 +21,7 @@ STEP = 100_000_000
 def clock(monkeypatch):
     clock = SimpleNamespace(now=0.0)
     monkeypatch.setattr(Runtime, "monotonic", lambda _: clock.now)
+    monkeypatch.setattr(runtime(), "random", random.Random(0))
     return clock
 
 
