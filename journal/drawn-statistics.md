@@ -53,10 +53,13 @@ Other interfaces were compared 1,468 times, and never differed. No disagreement 
 | 2 | `total` of counts at noon was refused, by the rule meant for rain | The lake |
 | 30 | `xarray.cov` skips missing values, where a trend must be NaN | The referee |
 | 6 | A baseline that holds no month's start is refused, which it did not foresee | The referee |
-| 4 | A running total's daily sum is right across a gap inside the day. Such days are now left out of the comparison | The referee |
+| 4 | A running total's daily sum is right across a gap inside the day. It now knows that | The referee |
 
 Eleven of the twelve simulations that had disagreed were run again after the fixes, and agreed. The twelfth, with one
 such baseline, ran out of time. The others were not run again.
+
+Days with such a gap were at first left out of the comparison. That hid a wrong number called whole: `area-max/daily-sum` took the peak of two steps
+together for the sum of their peaks. Reading that code showed another, the `daily-max` of a day that a gap had left with one stretch.
 
 ## What it does not draw
 

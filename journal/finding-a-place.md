@@ -41,7 +41,8 @@ pair only if the same frame of xarray asked for them.
 `interp` asks no index, so it cannot be made to go round, short of patching xarray. Its linear and nearest
 methods do ask the coordinate for the columns around their targets, and are refused there. Its cubic ones ask
 nothing, and still give NaN. `reindex` gave a far column too, and now goes round. `coarsen` builds a
-plain index, and offers no way in.
+plain index, but from what each coordinate returns, so that is where a far row or column is refused. A second `coarsen` loses this.
+`assign_coords` asks nothing of the view, and its numbers may be in any unit, so they stay xarray's.
 
 ## A point off a regional grid
 

@@ -54,6 +54,24 @@ Under `all`, steps had never been checked, and three kinds of real run would hav
 - One sample file has steps 0, 3, 6, 9 and 48, and a test of the lazy view has 0, 6 and 24. A few leads that fill no more than half of any even spacing are
   now no schedule. A range still fills them in.
 
+## The ends are the run's
+
+Holes were first looked for between each series' own first and last live step. A parameter that one job had failed to write in the last month
+then had a mean that was called complete. Now each site tells how far the runs of a request are live, even if it holds none of the variables asked.
+
+| What counts as the run | Why not, or why |
+| --- | --- |
+| The simulation's streams, which needs no work for each variable | Members that are written side by side differ in progress, and one that is asked for alone would be refused |
+| The same, less its last step, so that a step may come in several uploads | For monthly means that step is the month that was lost |
+| **Variables that differ only in parameter, level and soft keys, and any members asked for** | A parameter that is added later, or expires sooner, must be declared so. That failure is a refusal |
+
+Taken literally, the rule would refuse ordinary output. Daily maxima are dated at a midnight before the first hourly instant, and a run that ends on
+1 January has no mean for that month. So a variable that is dated otherwise proves only what lies wholly between its ends. Orography may have any date,
+so a lone field neither lengthens a run nor is due in it. A forecast's three-hourly maxima stop where its steps widen, so they are not held to its end.
+
+Planning and judging `date=all` for one of 5,000 variables went from 1.2 ms to 38, since each was looked at. They are now skipped if the variables asked
+span all their streams, which leaves 4 to 7 ms. `param=all` for all 5,000 went from 84 ms to about 120. The ends travel in an old field, and stay out of a reduction's basis.
+
 ## The command in a refusal
 
 It is worded from the steps around the holes: their own spacing, else their times of day, else `irregular` for those dates. Each
@@ -68,8 +86,10 @@ random gaps took 5 s where the judge takes 0.4, so such a request goes straight 
   reduction across both releases failed. No test saw it: it took two sites that ran different releases. The ends now go in an old field, as a negative number.
 - The old and the new judge were run on 3,000 random lakes and requests. Besides the intended differences, that found `date=all` refused
   for monthly means, a left-out month that made the whole year due, and `year=all, month=1/to/12` passing on five months.
-- A snapshot cannot simply use today's schedule. A later backfill narrows it, and would make holes in an answer that was whole. So under `as_of`, if the
-  variable has changed since, the rule of ingest is replayed on the snapshot's steps.
+- A snapshot cannot simply use today's schedule. A later backfill narrows it, and would make holes in an answer that was whole. The rule of ingest was therefore replayed under `as_of`
+  whenever the variable had changed, so at every read of a lazy view of a growing run. A variable now records the last entry that changed what was due before it, and
+  only older snapshots replay. After 400 backfills such a read ran 265,000 lines of Python, and 17,000 after 20. It now runs as many after both.
+  Keeping every earlier schedule would end the replay, but grows with each restart and backfill. A snapshot from before a withdrawal still redraws that stream's hidden steps.
 
 ## What it costs
 

@@ -48,7 +48,9 @@ Setting each negative difference to zero is the usual cure, and it is biased: th
 the rises are kept, so a dry cell gains rain with every step. Here the differences keep their
 sign, and the next stage's result is raised to zero. A month's sum is then the last total minus the first.
 
-An emptied total is not noticed where it was zero already, nor in the mean of an area in which other cells gain more.
+An area's mean was first taken before subtracting, which is far less work and can use stored block sums. But a storm in half of the cells hid
+that all had been emptied, and the day lost 8 mm without a mark. Rain is now subtracted cell by cell. An emptied total is still not noticed if every cell asked for gains more
+in that step than it held.
 
 ## Uneven steps
 
@@ -71,7 +73,9 @@ Medians in ms for 2,922 daily fields on one site, on a busy machine, with both v
 | A point's monthly sums of a running total; sealed | 12.4; 9.2 | 14.3; 11.5 |
 | Yearly means on a new grid of 6,000 points | 26 | 646 |
 
-The last is the price of the simple rule. A large climatology is better reduced on its own grid and regridded afterwards.
+The client has the fields, so it can see whether a cell is missing at only some times. If none is, and the stages only add up, it now reduces
+first and interpolates the results. For 5,856 points that took 37 to 39 ms, against 740 to 1,120, in three alternating runs on a busy machine. It
+costs the last bits, so points keep the plain order. The fields still travel: having nodes reduce them would need a second request whenever a result is NaN.
 
 ## Older processes
 

@@ -101,6 +101,15 @@ def test_a_snapshot_of_a_growing_run_costs_the_same_after_many_backfills():
     assert cost(400) < 1.1 * cost(20)
 
 
+def test_a_variable_that_spans_its_run_costs_little_for_each_of_the_others():
+    def cost(variables):
+        state = site()
+        write(state, [(variable(param=n), REFINED[:3]) for n in range(variables)])
+        return lines_run(lambda: lacking(state, "param=1, date=all"))
+
+    assert cost(1002) - cost(2) < 5 * 1000
+
+
 def test_a_variable_s_ends_are_found_wherever_they_lie_in_its_streams():
     state, days = site(), every("2000-01-01", 300)
     write(state, [(variable(param=1), days), (variable(param=2), days[20:22] + days[23:25])])

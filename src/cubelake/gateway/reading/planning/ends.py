@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from cubelake.catalog.state.spans import ALL_TIME, Streams
+from cubelake.catalog.state.spans import ALL_TIME, HIDDEN, Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.moments import ROW, Moment
 
@@ -16,6 +16,14 @@ def live_ends(streams: Streams, variables: list[int]) -> dict[int, tuple[Moment,
     firsts = _outermost(streams.earliest_first(), variables, latest=False)
     lasts = _outermost(streams.latest_first(*ALL_TIME), variables, latest=True)
     return {number: (firsts[number], last) for number, last in lasts.items()}
+
+
+def reach_beyond(streams: Streams, first: Moment, last: Moment) -> bool:
+    """Whether they may have a live step of any variable outside these two."""
+    early = (one for one in streams.reaching(ALL_TIME[0], first, HIDDEN) if one.expiries)
+    late = (one for one in streams.reaching(last, ALL_TIME[1], HIDDEN) if one.expiries)
+    begins_earlier = any(one.moment(one.first_kept) < first for one in early)
+    return begins_earlier or any(one.ends > last for one in late)
 
 
 def packed_ends(ends: tuple[Moment, Moment] | None) -> bytes:

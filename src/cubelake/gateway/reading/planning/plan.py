@@ -17,7 +17,7 @@ from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known
 from cubelake.catalog.view import Match, View, asked_of
 from cubelake.gateway.reading.planning.cuts import Cutter, check_size
-from cubelake.gateway.reading.planning.ends import live_ends, packed_ends
+from cubelake.gateway.reading.planning.ends import live_ends, packed_ends, reach_beyond
 from cubelake.gateway.reading.planning.history import Historian, PlannedHistory
 from cubelake.host.process import Pacer
 from cubelake.model.arrays import Ints
@@ -83,7 +83,10 @@ class Planner:
         self._default_names: set[str] = set()
         self._site_result.alternatives = view.alternatives(request)
         self._matches = [(n, known, self._narrow(streams)) for n, known, streams in matches]
-        self._ends = ends = _live_ends(request, peers or matches)
+        self._ends = _live_ends(request, matches)
+        if peers and _span_their_runs(matches, self._ends, peers):
+            peers = matches  # as nearly always, which saves a look at each of thousands
+        ends = _live_ends(request, peers) if len(peers) > len(matches) else self._ends
         live = ((known.variable, *ends[number]) for number, known, _ in peers if number in ends)
         self._site_result.contexts = runs.told(request, live)
         self._site_result.holes = _holes(request, matches, siblings) if siblings else []
@@ -181,6 +184,16 @@ def _live_ends(request: Request, matches: list[Match]) -> dict[int, tuple[Moment
         allowed = asked_of(request, own[0].streams)
         ends |= live_ends(allowed, [match.number for match in own])
     return ends
+
+
+def _span_their_runs(
+    matches: list[Match], ends: dict[int, tuple[Moment, Moment]], peers: list[Match]
+) -> bool:
+    """Whether the matches are live from the first to the last step of all the peers' streams."""
+    groups = set(map(attrgetter("streams"), peers))
+    spans = {(match.streams, ends.get(match.number)) for match in matches}
+    is_spanned = all(span and not reach_beyond(streams, *span) for streams, span in spans)
+    return is_spanned and groups == {streams for streams, _ in spans}
 
 
 def _holes(request: Request, matches: list[Match], others: list[Match]) -> list[Sighting]:
