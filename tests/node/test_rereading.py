@@ -23,8 +23,8 @@ def spoil_under_the_cache(monkeypatch, path, offset, *, unreadable=False):
     """Only direct reads meet the damage."""
     read = os.preadv
 
-    def read_spoilt(fd, buffers, start):
-        count = read(fd, buffers, start)
+    def read_spoilt(fd, buffers, start, *flags):
+        count = read(fd, buffers, start, *flags)
         is_direct = fcntl.fcntl(fd, fcntl.F_GETFL) & os.O_DIRECT
         if is_direct and path.samefile(f"/proc/self/fd/{fd}") and start <= offset < start + count:
             if unreadable:

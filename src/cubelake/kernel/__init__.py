@@ -5,7 +5,15 @@ try:
 except ImportError:  # A client does without it: see `portable`.
     _native = None  # type: ignore[assignment]
 
-from cubelake.kernel.extraction import DAMAGED, OK, OPAQUE, Extracted, StoredFields, extract
+from cubelake.kernel.extraction import (
+    DAMAGED,
+    OK,
+    OPAQUE,
+    Extracted,
+    StoredFields,
+    extract,
+    read_in_turns,
+)
 from cubelake.kernel.index import build_index, seal
 from cubelake.kernel.tiles import (
     compact_tile,
@@ -29,6 +37,7 @@ __all__ = [
     "float_tile",
     "has_strips",
     "join_tiles",
+    "read_in_turns",
     "seal",
     "values_of",
 ]

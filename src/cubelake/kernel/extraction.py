@@ -5,8 +5,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from cubelake.flow.disk_queue import take_turn
 from cubelake.kernel import _native
 from cubelake.model.ranges import START, STOP, count_cells
+from cubelake.runtime import runtime
 
 OK = 0
 DAMAGED = 1  # unreadable, or not the bytes that were indexed: ask another copy
@@ -63,3 +65,8 @@ def checked_ranges(ranges: ArrayLike) -> NDArray[np.int64]:
     if edges.size and (edges[0] < 0 or edges[-1] >= 2**32 or (edges[1:] < edges[:-1]).any()):
         raise ValueError("ranges must be ascending, disjoint and within a field")
     return np.ascontiguousarray(pairs[pairs[:, START] < pairs[:, STOP]])
+
+
+def read_in_turns() -> None:
+    """From now on, a read that would wait for the disk first takes a turn in its queue."""
+    _native.read_in_turns(take_turn, runtime().shows_cache)

@@ -121,6 +121,11 @@ class Read(Call[Tiles]):
     grid_cells: int = 0  # of the whole grid. With `ranges`, it tells a gateway which shard to ask.
     shards: tuple[int, ...] = ()  # Only the first's chunks are cut. Other calls have the others'.
     newest_tiles: int = FIRST_TILES  # The encoding. An older node sends an older one.
+    analyst: str = ""  # whose share of the disk it uses. Only a site of format 3 names one.
+
+    @property
+    def is_bulk(self) -> bool:
+        return self.bulk or bool(self.reduce) or self.want == "messages"
 
     def needs_format(self) -> int:
         if self.reduce and any(step.stage.needs_format_3 for step in self.reduce.steps):
@@ -319,7 +324,8 @@ class ReadShards(Call[bytes]):
     ranges: bytes  # int64 rows of (stripe, offset, length)
     verify: bool  # Each range then lies in one block. Otherwise the caller has its own checksums.
     haste: int = 0  # if it is for upkeep, which gives way to users: see RightOfWay
-    bulk: bool = False  # as in Read
+    bulk: bool = False  # These two are as in Read.
+    analyst: str = ""
 
     @property
     def table(self) -> Ints:

@@ -9,8 +9,10 @@ from concurrent.futures import Executor
 from pathlib import Path
 from typing import Any
 
+from cubelake import kernel
 from cubelake.config import LakeConfig, NodeConfig, load_config
 from cubelake.errors import StorageFull, Unavailable
+from cubelake.flow.disk_queue import UPKEEP, DiskQueue, DiskUser, disk_user
 from cubelake.host.file_systems import unfit_for_data
 from cubelake.host.process import Background, halt, log_as, until_stopped
 from cubelake.model.arrays import Buffer
@@ -31,6 +33,7 @@ from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.label import DiskLabel
 from cubelake.node.storage.removal import Remover
 from cubelake.node.storage.room import Reserves, Room
+from cubelake.node.storage.sharing import USERS_A_POOL, SharedPool, on_behalf
 from cubelake.node.storage.watchdog import PROBE_PAUSE, Watchdog
 from cubelake.node.table import ENTRY_WIDTH
 from cubelake.node.upkeep import DiskUpkeep
@@ -83,9 +86,13 @@ class Node:
         # Apart, so that neither reads nor commits wait behind the other's disk work.
         self.watchdog = watchdog = Watchdog()
         threads, silence = config.settings.threads, config.settings.silence
-        self._readers = watchdog.pool(threads, "read", READ_SILENCES * silence)
-        self._bulk_readers = watchdog.pool(threads, "read", READ_SILENCES * silence)
+        self._readers, self._bulk_readers = (
+            SharedPool(watchdog.pool(USERS_A_POOL * threads, "read", deadline), threads)
+            for deadline in [READ_SILENCES * silence] * 2
+        )
         self._reducers = watchdog.pool(threads, "read", SYNC_SILENCES * silence)
+        self._disk_queue = DiskQueue()
+        kernel.read_in_turns()
         self._writers = watchdog.pool(threads, "write", SYNC_SILENCES * silence)
         self._log_writer = watchdog.pool(1, "write", SYNC_SILENCES * silence)
         self.other_work = watchdog.pool(None, "call", SYNC_SILENCES * silence)
@@ -150,11 +157,13 @@ class Node:
                 None,
             ),
         }
-        return handlers | {kind: self.watchdog.guard(handlers[kind]) for kind in FOR_NODES}
+        handlers |= {kind: self.watchdog.guard(handlers[kind]) for kind in FOR_NODES}
+        return {kind: on_behalf(self._disk_queue, handler) for kind, handler in handlers.items()}
 
     async def look_after_disk(self) -> None:
         """Not before it is accepted, so that another lake's disk stays as it is."""
         await self.accepted.wait()
+        disk_user.set(DiskUser(self._disk_queue, UPKEEP))
         self.upkeep.start(self.background)
         self.background.repeat(self.probe_disk, PROBE_PAUSE)
 
@@ -223,8 +232,7 @@ class Node:
             return reply
         reading = (Reducing if call.reduce else Reading)(self.disk, call)
         pool = self._reducers if call.reduce else self._bulk_readers if call.bulk else self._readers
-        is_bulk = call.bulk or bool(call.reduce) or call.want == "messages"
-        gatherer = Gatherer(self._peers, call.holders, bulk=is_bulk)
+        gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)
         with contextlib.nullcontext() if call.bulk else self._peers.readers.taken():
             reply = await drive(reading.steps(), pool, gatherer)
         reply.value.unsure = gatherer.unreached

@@ -9,12 +9,15 @@ import sqlite3
 import threading
 import time
 from collections.abc import Callable, Coroutine
-from concurrent.futures import Executor, ThreadPoolExecutor
-from contextlib import AbstractContextManager
-from contextvars import ContextVar
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from contextlib import AbstractContextManager, suppress
+from contextvars import ContextVar, copy_context
+from functools import partial
 from pathlib import Path
 from random import Random, SystemRandom
-from typing import IO, Any, NamedTuple, NoReturn
+from typing import IO, Any, NamedTuple, NoReturn, TypeVar
+
+T = TypeVar("T")
 
 
 class DiskSpace(NamedTuple):
@@ -27,6 +30,13 @@ class FileIdentity(NamedTuple):
 
     inode: int
     changed: int  # when the system last changed it
+
+
+class _ThreadPool(ThreadPoolExecutor):
+    """Work runs in the context of whoever gave it, as with `asyncio.to_thread`."""
+
+    def submit(self, work: Callable[..., T], /, *arguments: Any, **named: Any) -> Future[T]:
+        return super().submit(copy_context().run, partial(work, *arguments, **named))
 
 
 class Runtime:
@@ -65,13 +75,16 @@ class Runtime:
     def thread_pool(
         self, threads: int | None, name: str, prepare: Callable[[], object] | None = None
     ) -> Executor:
-        return ThreadPoolExecutor(threads, name, prepare)
+        return _ThreadPool(threads, name, prepare)
 
     def lock(self) -> AbstractContextManager[object]:
         return threading.Lock()
 
     def reentrant_lock(self) -> AbstractContextManager[object]:
         return threading.RLock()
+
+    def event(self) -> threading.Event:
+        return threading.Event()
 
     def sleep(self, seconds: float) -> None:
         """Blocks the thread."""
@@ -96,6 +109,12 @@ class Runtime:
 
     def preadv(self, fd: int, buffers: list[memoryview], offset: int) -> int:
         return os.preadv(fd, buffers, offset)
+
+    def read_cached(self, fd: int, view: memoryview, offset: int) -> int:
+        """Only what the page cache has of its start. Returns how many bytes that is."""
+        with suppress(OSError, AttributeError):
+            return os.preadv(fd, [view], offset, os.RWF_NOWAIT) if self.shows_cache else 0
+        return 0
 
     def pwrite(self, fd: int, data: bytes | memoryview, offset: int) -> int:
         return os.pwrite(fd, data, offset)

@@ -11,6 +11,7 @@ import os
 
 import numpy as np
 
+from cubelake.flow.disk_queue import write_in_turns
 from cubelake.host import buffers
 from cubelake.host.buffers import PAGE
 from cubelake.model.arrays import Buffer, Ints
@@ -99,7 +100,8 @@ class DirectWriter:
     def _write_pages(self, pages: memoryview) -> None:
         try:
             fcntl.fcntl(self._file, fcntl.F_SETFL, os.O_DIRECT * self._direct)
-            write_at(self._file.fileno(), pages, self._offset)
+            done = write_in_turns(self._file.fileno(), pages, self._offset)
+            write_at(self._file.fileno(), pages[done:], self._offset + done)
         except OSError as error:
             if error.errno != errno.EINVAL or not self._direct:
                 raise

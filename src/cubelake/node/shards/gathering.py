@@ -13,6 +13,7 @@ import numpy as np
 
 from cubelake import sealed
 from cubelake.errors import Unavailable
+from cubelake.flow.disk_queue import analyst
 from cubelake.flow.fair_queue import FairQueue, Turn
 from cubelake.flow.hedging import REBUILD_COST, HedgeBudget, Hedging, Pace, first_of, hedge_delay
 from cubelake.flow.right_of_way import RightOfWay
@@ -237,7 +238,7 @@ class StripeGroup:
     async def _ask(self, index: int, ranges: Ints) -> Got:
         if (source := self._holders.sources[index]) is None:
             raise Unavailable("that shard's node is down")
-        call = ReadShards(index, ranges.tobytes(), self._verify, self._haste, self._bulk)
+        call = ReadShards(index, ranges.tobytes(), self._verify, self._haste, self._bulk, analyst())
         try:
             reply = await self._peers.read(source, call, ranges)
         except Unavailable:

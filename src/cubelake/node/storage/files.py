@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import IO
 
 from cubelake.errors import BadRequest
+from cubelake.flow.disk_queue import read_in_turns
 from cubelake.model.arrays import Buffer
 from cubelake.runtime import runtime
 
@@ -26,7 +27,7 @@ def read_into(fd: int, view: memoryview, offset: int) -> bool:
     """False if the file is too short or the disk cannot read it."""
     try:
         while view:
-            count = runtime().preadv(fd, [view], offset)
+            count = runtime().read_cached(fd, view, offset) or read_in_turns(fd, view, offset)
             if not count:
                 return False
             view, offset = view[count:], offset + count

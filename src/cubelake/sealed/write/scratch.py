@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 import numpy as np
 
+from cubelake.flow.disk_queue import read_in_turns, write_in_turns
 from cubelake.host import buffers
 from cubelake.host.buffers import PAGE, take_pages, to_next_page
 from cubelake.kernel.sheets import new_workspace, read_ranges
@@ -41,7 +42,7 @@ class Scratch:
             with contextlib.suppress(
                 OSError
             ):  # The plain write then says what is wrong, if anything.
-                done = runtime().pwrite(
+                done = write_in_turns(
                     self._direct.fileno(), view[: len(view) // PAGE * PAGE], start
                 )
         while done < len(view):
@@ -83,7 +84,7 @@ def read_pages(fd: int, offset: int, length: int, room: memoryview | None = None
     stop = skipped + length
     size = stop + -stop % PAGE
     pages = room[:size] if room else take_pages(size)
-    if runtime().preadv(fd, [pages], offset - skipped) < stop:
+    if read_in_turns(fd, pages, offset - skipped) < stop:
         raise OSError("the read fell short")
     return pages[skipped:stop]
 

@@ -1,24 +1,9 @@
-#define _POSIX_C_SOURCE 200809L
-#define _FILE_OFFSET_BITS 64
 #include "pieces.h"
-
-#include <errno.h>
-#include <unistd.h>
 
 #include "common/crc32c.h"
 
 #define LARGEST_GAP 8      /* unwanted pieces that are cheaper to read than to skip */
 #define LONGEST_READ 512   /* pieces; keeps a read within the processor's cache */
-
-bool read_fully(int fd, uint64_t offset, size_t length, void *to) {
-    for (uint8_t *at = to; length;) {
-        ssize_t got = pread(fd, at, length, offset);
-        if (got < 0 && errno == EINTR) continue;
-        if (got <= 0) return false;
-        at += got, offset += got, length -= got;
-    }
-    return true;
-}
 
 static bool read_exactly(Reader *reader, uint64_t offset, size_t length, uint8_t *to) {
     reader->read_bytes += length;

@@ -1,6 +1,7 @@
 /* Reading a stored field: only the pieces that some ranges touch, each one verified. */
 #pragma once
 
+#include "common/disk.h"
 #include "index.h"
 
 /* An index up to this size is read whole with its header, which saves a system call. */
@@ -41,8 +42,6 @@ typedef struct {
 } Piece;
 
 typedef bool (*Visitor)(void *context, const Piece *piece);
-
-bool read_fully(int fd, uint64_t offset, size_t length, void *to);
 
 /* These two return false for a field that is damaged or cannot be read. */
 bool reader_open(Reader *reader, const StoredField *field);

@@ -1,23 +1,10 @@
-#define _GNU_SOURCE
-#define _FILE_OFFSET_BITS 64
 #include "sheet_read.h"
-
-#include <fcntl.h>
-#include <pthread.h>
-#include <sys/uio.h>
-#ifdef __linux__
-#include <linux/magic.h>
-#include <sys/vfs.h>
-#endif
 
 #include "fields/pieces.h"
 
 #define LONGEST_EXTENT (128 << 10) /* of several chunks; stays in the processor's cache */
 #define WORTH_A_TABLE (96 << 10)   /* bytes that looking up a few runs must save */
-#define LONGEST_ANNOUNCED (1 << 20)
-/* What a cold disk reads faster than it skips: between whole chunks, and between smaller ranges. */
-#define CHUNK_GAP (48 << 10)
-#define SMALL_GAP (8 << 10)
+#define MANY_RANGES 1024
 #define RUNS_AT_ONCE 4
 
 #define LANDMARK_GAP 16
@@ -26,6 +13,7 @@
 typedef struct {
     int64_t start, length;
     size_t first_piece, pieces;
+    bool is_brought_in;
 } Extent;
 
 static void add(Reading *reading, Growing *array, const void *item, size_t size) {
@@ -111,74 +99,6 @@ void make_jobs(Reading *reading) {
     }
 }
 
-/* Ranges that will be read soon, told to the disk so that cold reads overlap. */
-typedef struct {
-    int fd;
-    int64_t gap, start, stop;
-} Announcer;
-
-static void flush(Announcer *announcer) {
-#ifdef POSIX_FADV_WILLNEED
-    if (announcer->stop > announcer->start)
-        posix_fadvise(announcer->fd, announcer->start, announcer->stop - announcer->start,
-                      POSIX_FADV_WILLNEED);
-#endif
-    announcer->start = announcer->stop;
-}
-
-static void announce(Announcer *announcer, int64_t start, int64_t length) {
-    if (start < announcer->start || start > announcer->stop + announcer->gap ||
-        announcer->start == announcer->stop ||
-        start + length > announcer->start + LONGEST_ANNOUNCED) {
-        flush(announcer);
-        announcer->start = announcer->stop = start;
-    }
-    announcer->stop = MAX(announcer->stop, start + length);
-}
-
-/* Consecutive fields share pages, and threads that bring in the same ones at once spin on a lock.
- */
-#define MANY_RANGES 1024
-static pthread_mutex_t announcing_many = PTHREAD_MUTEX_INITIALIZER;
-
-/* False unless the page cache has all of it. Until then, announcing would only cost time. */
-static bool read_cached(int fd, int64_t offset, size_t length, void *to) {
-#ifdef RWF_NOWAIT
-    return preadv2(fd, &(struct iovec){to, length}, 1, offset, RWF_NOWAIT) == (ssize_t)length;
-#else
-    return false;
-#endif
-}
-
-bool is_in_memory(int fd) {
-#ifdef __linux__
-    struct statfs system;
-    return !fstatfs(fd, &system) && system.f_type == TMPFS_MAGIC;
-#else
-    return false;
-#endif
-}
-
-bool read_ranges(const FileRange *range, size_t count, uint8_t *out, int64_t ahead) {
-    const FileRange *end = range + count;
-    for (; range + 1 < end && read_cached(range->fd, range->offset, range->length, out); range++)
-        out += range->length;
-    Announcer announcer = {-1};
-    bool many = end - range > MANY_RANGES;
-    if (many) pthread_mutex_lock(&announcing_many);
-    for (const FileRange *one = range; range + 1 < end && one < end; one++) {
-        if (one->fd != announcer.fd) flush(&announcer), announcer.fd = one->fd;
-        announcer.gap = one->length > SMALL_GAP ? CHUNK_GAP : SMALL_GAP;
-        int64_t block = MAX(ahead, 1), start = one->offset / block * block;
-        announce(&announcer, start, divide_up(one->offset + one->length, block) * block - start);
-    }
-    flush(&announcer);
-    if (many) pthread_mutex_unlock(&announcing_many);
-    for (; range < end; out += range++->length)
-        if (!read_fully(range->fd, range->offset, range->length, out)) return false;
-    return true;
-}
-
 static const Fetched *find_patch(const Reading *reading, const Job *job, Extent extent) {
     Fetched key = {job->parts->volume, extent.start, extent.length};
     if (!reading->patch_count) return NULL;
@@ -205,20 +125,22 @@ static void require(Reading *reading, Job *job, Extent extent) {
         want(reading, job, extent, false);
 }
 
-/* All that this job and the later ones will read of their own files. */
-static void announce_rest(Reading *reading, const Job *job, size_t first) {
-    const Extent *extents = reading->extents.at;
-    bool many = job->stop_extent - first > MANY_RANGES;
-    if (many) pthread_mutex_lock(&announcing_many);
-    for (; job < (Job *)reading->jobs.at + COUNT_OF(reading->jobs, Job); job++) {
-        Announcer announcer = {job->held->fd, job->by_table ? SMALL_GAP : CHUNK_GAP};
-        for (size_t i = MAX(first, job->first_extent); !job->waiting && i < job->stop_extent; i++)
-            if (is_local(job->held, extents[i]))
-                announce(&announcer, offset_of(job->held, extents[i]), extents[i].length);
-        flush(&announcer);
-    }
-    if (many) pthread_mutex_unlock(&announcing_many);
-    reading->announced = true;
+static FileRange range_of(const SealedVolume *held, Extent extent) {
+    return (FileRange){held->fd, offset_of(held, extent), extent.length};
+}
+
+/* The next that this job and the later ones will read of their own files, as one turn allows. */
+static void bring_in_next(Reading *reading, const Job *own, size_t first) {
+    const Job *end = (Job *)reading->jobs.at + COUNT_OF(reading->jobs, Job);
+    Extent *extents = reading->extents.at, *chosen[MANY_RANGES];
+    FileRange ranges[MANY_RANGES];
+    size_t count = 0;
+    for (const Job *job = own; job < end && count < MANY_RANGES; job++)
+        for (size_t i = job == own ? first : job->first_extent;
+             (job == own || !job->waiting) && i < job->stop_extent && count < MANY_RANGES; i++)
+            if (is_local(job->held, extents[i]) && !find_patch(reading, job, extents[i]))
+                chosen[count] = extents + i, ranges[count++] = range_of(job->held, extents[i]);
+    for (count = bring_in(ranges, count); count--;) chosen[count]->is_brought_in = true;
 }
 
 /* Of one that was required. `number` is its place among the extents, or SIZE_MAX for a table.
@@ -229,13 +151,15 @@ static bool load(Reading *reading, Job *job, Extent extent, size_t number, void 
     int64_t offset = offset_of(job->held, extent);
     reading->read_bytes += extent.length;
     if (patch) return memcpy(to, (const void *)(intptr_t)patch->detail, extent.length);
-    if ((number != SIZE_MAX || reading->at_once) && !reading->announced &&
+    if ((number != SIZE_MAX || reading->at_once) && !extent.is_brought_in &&
         !job->held->in_memory) {
-        if (read_cached(job->held->fd, offset, extent.length, to)) return true;
+        /* Even asking the cache starts a read, which has had no turn. So one miss is enough. */
+        if (!reading->is_cold && read_cached(job->held->fd, offset, extent.length, to)) return true;
         if (reading->at_once) return !(job->waiting = reading->gave_up = true);
-        announce_rest(reading, job, number);
+        reading->is_cold = true;
+        bring_in_next(reading, job, number);
     }
-    if (read_fully(job->held->fd, offset, extent.length, to)) return true;
+    if (read_now(job->held->fd, offset, extent.length, to)) return true;
     return want(reading, job, extent, true), false;
 }
 
@@ -268,17 +192,19 @@ static void distrust_tables(Reading *reading, Job *job, size_t piece) {
 
 static void plan_runs(Reading *reading, Job *job, const size_t *pieces, size_t count) {
     size_t band = job->sheet->band_pieces;
-    Announcer announcer = {job->held->fd, SMALL_GAP};
+    reading->bytes.length = 0;
     for (size_t i = 0; i < count; i++) {
         if (i && pieces[i] / band == pieces[i - 1] / band) continue;
         for (size_t end = 0; end < 2; end++) {
             Extent table = table_of(job, pieces[i], end ? job->stop_run : job->first_run);
             require(reading, job, table);
+            FileRange range = range_of(job->held, table);
             if (table.length && is_local(job->held, table) && !reading->at_once)
-                announce(&announcer, offset_of(job->held, table), table.length);
+                add(reading, &reading->bytes, &range, sizeof range);
         }
     }
-    flush(&announcer);
+    bring_all_in(reading->bytes.at, COUNT_OF(reading->bytes, FileRange));
+    reading->bytes.length = 0;
     uint32_t *starts = room_in(&reading->bytes, 2 * band * sizeof *starts);
     reading->out_of_memory |= !starts;
     if (job->waiting || !starts) return;

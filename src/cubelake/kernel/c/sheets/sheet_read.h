@@ -1,6 +1,7 @@
 /* Reading sealed volumes: from addresses to byte ranges, and from those to verified records. */
 #pragma once
 
+#include "common/disk.h"
 #include "sheet_record.h"
 
 /* Consecutive positions of a column, at consecutive rows of a sheet. */
@@ -74,12 +75,10 @@ struct Reading {
 
     Growing parts, jobs, wanted, extents, pieces, bytes;
     uint64_t read_bytes;
-    bool announced, gave_up, out_of_memory;
+    bool is_cold, gave_up, out_of_memory;
     uint16_t rows[MOST_ROWS]; /* of the sheet, for each of the job's fields */
     Decoder *decoder;
 };
-
-bool is_in_memory(int fd);
 
 /* Adds the parts of a row of pieces. `held` is NULL for a volume that is not here. */
 void add_parts(Reading *reading, const int64_t *piece, const SealedVolume *held);
@@ -94,10 +93,3 @@ void run_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes);
 bool is_skipped(const Reading *reading, const Job *job, size_t piece);
 
 void reading_free(Reading *reading);
-
-typedef struct {
-    int64_t fd, offset, length;
-} FileRange;
-
-/* End to end. A cold disk gets them all at once, each widened to whole blocks of `ahead` bytes. */
-bool read_ranges(const FileRange *ranges, size_t count, uint8_t *out, int64_t ahead);

@@ -123,10 +123,10 @@ static const uint8_t *read_directly(int fd, uint64_t offset, size_t length, Grow
     if (!room_in(to, whole + PAGE) || (fd = open(path, O_RDONLY | O_DIRECT | O_CLOEXEC)) < 0)
         return NULL;
     uint8_t *pages = (uint8_t *)to->at + -(uintptr_t)to->at % PAGE;
-    ssize_t got = pread(fd, pages, whole, offset - skipped);
+    int64_t got = read_direct(fd, offset - skipped, whole, pages);
     close(fd);
     memset(pages + skipped + length, 0, SLACK);
-    if (got >= (ssize_t)(skipped + length)) return pages + skipped;
+    if (got >= (int64_t)(skipped + length)) return pages + skipped;
 #endif
     return NULL;
 }

@@ -1,0 +1,185 @@
+"""Orders one disk's work, so that a small read never waits behind much of a large one.
+
+The kernel serves what it is given in no order of ours. So it is given only a little at a time,
+and the rest waits here, where whoever has had the least goes next. Threads take their turns just
+before they would wait for the disk, so what the page cache has costs nothing.
+See journal/sharing-disks.md.
+"""
+
+import math
+from collections.abc import Callable
+from contextvars import ContextVar
+from typing import NamedTuple
+
+from cubelake.flow.decay import Decaying
+from cubelake.runtime import runtime
+
+# Work is counted in reads. A hard disk moves this many bytes in the time that it takes for one.
+BYTES_A_READ = 4e6 / 3
+TRANSFER_BYTES = 4 << 20  # Longer ones are cut up, and a hard disk seeks a quarter of the time.
+DEPTH_SECONDS = 0.04  # of work that the disk is given at once
+LEAST_DEPTH, MOST_DEPTH = 2, 2048
+MEASURED_WORK = 256  # The disk's speed is that of about so much of its latest work.
+QUICK_TURN = 16  # A small answer's reads are not cut up, unless they are more than this.
+HEAD_START = 32  # that small answers have on all other work
+FORGET_IN = 2.0  # the half-life of what a user has had
+UPKEEP_SHARE = 1 / 8  # at least, however many others are waiting
+LAPSE = 1.0  # A turn that has lasted so long holds up no others.
+UPKEEP, INGEST = " upkeep", " ingest"  # No analyst has these names.
+
+
+class DiskUser(NamedTuple):
+    queue: "DiskQueue"
+    name: str
+    quick: bool = False  # It is reading for a small answer.
+
+
+disk_user = ContextVar[DiskUser | None]("disk_user", default=None)
+
+
+class DiskTurn:
+    """`with` gives how many of the reads may be made now, and they must be over when it ends."""
+
+    __slots__ = ("began", "called", "reads", "user", "work")
+
+    def __init__(self, user: DiskUser | None, reads: int, work: float) -> None:
+        self.user, self.reads, self.work = user, reads, work
+        self.began = math.inf
+        self.called: Callable[[], object] | None = None
+
+    def __enter__(self) -> int:
+        return self.reads
+
+    def __exit__(self, *_: object) -> None:
+        if self.user:
+            self.user.queue.leave(self)
+
+
+def take_turn(reads: int, size: int) -> DiskTurn:
+    """Waits until the first of these reads or writes, of so many bytes in all, may be made."""
+    user = disk_user.get()
+    return user.queue.enter(user, reads, size) if user else DiskTurn(None, reads, 0)
+
+
+def read_in_turns(fd: int, view: memoryview, offset: int) -> int:
+    """Like `preadv`, it may fall short, and returns the bytes read."""
+    return _in_turns(lambda part, at: runtime().preadv(fd, [part], at), view, offset)
+
+
+def write_in_turns(fd: int, view: memoryview, offset: int) -> int:
+    """For a file that is open for direct writes. Like `pwrite`, it may fall short."""
+    return _in_turns(lambda part, at: runtime().pwrite(fd, part, at), view, offset)
+
+
+def _in_turns(move: Callable[[memoryview, int], int], view: memoryview, offset: int) -> int:
+    done = 0
+    while left := len(view) - done:
+        with take_turn(-(-left // TRANSFER_BYTES), left) as count:
+            part = view[done : done + count * TRANSFER_BYTES]
+            moved = move(part, offset + done)
+        done += moved
+        if moved < len(part):
+            break
+    return done
+
+
+def analyst() -> str:
+    """For whom the present work is done, as other nodes are told. Empty if it is for none."""
+    user = disk_user.get()
+    return user.name if user and user.name not in (UPKEEP, INGEST) else ""
+
+
+def seconds_a_read() -> float:
+    """Of the present user's disk."""
+    user = disk_user.get()
+    return user.queue.seconds_a_read if user else 0.0
+
+
+class DiskQueue:
+    """Thread-safe."""
+
+    def __init__(self) -> None:
+        self._lock, self._now = runtime().lock(), runtime().monotonic
+        self._waiting: list[DiskTurn] = []
+        self._running: list[DiskTurn] = []
+        self._served: dict[tuple[str, bool], Decaying] = {}
+        self._passed_upkeep = 0.0  # the work that has gone ahead of it
+        # Of late, by a guess at first: the seconds for which the disk was busy, and its work.
+        self._seconds, self._work = 0.04, 16.0
+        self._counted_until = self._pruned = 0.0
+
+    @property
+    def seconds_a_read(self) -> float:
+        """While the disk is busy. One that works on many reads at once takes less for each."""
+        return self._seconds / self._work
+
+    @property
+    def depth(self) -> float:
+        """The work that the disk is given at once."""
+        return min(max(DEPTH_SECONDS / self.seconds_a_read, LEAST_DEPTH), MOST_DEPTH)
+
+    def enter(self, user: DiskUser, reads: int, size: int) -> DiskTurn:
+        each = 1 + size / reads / BYTES_A_READ
+        with self._lock:
+            most = max(self.depth / 2, QUICK_TURN * user.quick)
+            reads = max(1, min(reads, int(most / each)))
+            self._waiting.append(turn := DiskTurn(user, reads, reads * each))
+            self._advance()
+            if turn.began < math.inf:
+                return turn
+            turn.called = (called := runtime().event()).set
+        while not called.wait(LAPSE / 4):  # Waking also shows the watchdog that it has not hung.
+            with self._lock:
+                self._advance()
+        return turn
+
+    def leave(self, turn: DiskTurn) -> None:
+        with self._lock:
+            self._count_busy_time(self._now())
+            self._running.remove(turn)
+            kept = math.exp(-turn.work / MEASURED_WORK)
+            self._seconds, self._work = self._seconds * kept, (self._work + turn.work) * kept
+            if self._waiting:
+                self._advance()
+
+    def _count_busy_time(self, now: float) -> None:
+        if self._running:
+            self._seconds += min(now - self._counted_until, LAPSE)
+        self._counted_until = now
+
+    def _advance(self) -> None:
+        now = self._now()
+        self._count_busy_time(now)
+        in_flight = sum(turn.work for turn in self._running if now < turn.began + LAPSE)
+        while self._waiting:
+            turn = self._choose(now)
+            assert turn.user
+            # The second half of the depth is kept for small answers.
+            if in_flight and in_flight + turn.work > self.depth * (1 + turn.user.quick):
+                return
+            self._waiting.remove(turn)
+            self._running.append(turn)
+            self._charge(turn.user, turn.work, now)
+            in_flight, turn.began = in_flight + turn.work, now
+            if turn.called:
+                turn.called()
+
+    def _choose(self, now: float) -> DiskTurn:
+        def rank(turn: DiskTurn) -> float:
+            assert turn.user
+            is_owed = turn.work <= UPKEEP_SHARE * (self._passed_upkeep + turn.work)
+            if is_owed and turn.user.name == UPKEEP:
+                return -math.inf
+            served = self._served.get(turn.user[1:])
+            return turn.work + (served.at(now) if served else 0) - HEAD_START * turn.user.quick
+
+        return min(self._waiting, key=rank) if len(self._waiting) > 1 else self._waiting[0]
+
+    def _charge(self, user: DiskUser, work: float, now: float) -> None:
+        served = self._served.setdefault(user[1:], Decaying(FORGET_IN))
+        served.set(served.at(now) + work, now)
+        upkeep_waits = any(turn.user and turn.user.name == UPKEEP for turn in self._waiting)
+        self._passed_upkeep = (self._passed_upkeep + work) * (upkeep_waits and user.name != UPKEEP)
+        if now > self._pruned + FORGET_IN:
+            self._served = {key: own for key, own in self._served.items() if own.at(now) >= 1}
+            self._pruned = now

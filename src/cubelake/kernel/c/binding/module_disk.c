@@ -1,0 +1,42 @@
+/* Lets the kernel's reads take their turns in Python's queue for the disk. */
+#include "binding.h"
+
+static PyObject *take_turn; /* of flow/disk_queue.py */
+
+/* After an error the read goes ahead with no turn. */
+static void *take(size_t *reads, uint64_t bytes) {
+    PyGILState_STATE state = PyGILState_Ensure();
+    PyObject *turn =
+        PyObject_CallFunction(take_turn, "nK", (Py_ssize_t)*reads, (unsigned long long)bytes);
+    PyObject *allowed = turn ? PyObject_CallMethod(turn, "__enter__", NULL) : NULL;
+    if (allowed)
+        *reads = PyLong_AsSize_t(allowed);
+    else
+        PyErr_WriteUnraisable(take_turn);
+    Py_XDECREF(allowed);
+    PyGILState_Release(state);
+    return turn;
+}
+
+static void end(void *turn) {
+    PyGILState_STATE state = PyGILState_Ensure();
+    PyObject *outcome = PyObject_CallMethod(turn, "__exit__", NULL);
+    if (!outcome) PyErr_WriteUnraisable(turn);
+    Py_XDECREF(outcome);
+    Py_DECREF((PyObject *)turn);
+    PyGILState_Release(state);
+}
+
+static PyObject *py_read_in_turns(PyObject *module, PyObject *args) {
+    PyObject *function;
+    int shows_cache;
+    if (!PyArg_ParseTuple(args, "Op", &function, &shows_cache)) return NULL;
+    Py_XSETREF(take_turn, Py_NewRef(function));
+    disk_turns = (DiskTurns){take, end, !shows_cache};
+    Py_RETURN_NONE;
+}
+
+PyMethodDef disk_methods[] = {
+    {"read_in_turns", py_read_in_turns, METH_VARARGS, NULL},
+    {NULL, NULL, 0, NULL},
+};

@@ -1,0 +1,175 @@
+#define _GNU_SOURCE
+#define _FILE_OFFSET_BITS 64
+#include "disk.h"
+
+#include <errno.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <sys/uio.h>
+#include <unistd.h>
+#ifdef __linux__
+#include <linux/magic.h>
+#include <sys/vfs.h>
+#endif
+
+#define MOST_READS 256 /* of a turn */
+#define LONGEST_JOINED (1 << 20)
+#define TRANSFER_BYTES (4 << 20) /* as in flow/disk_queue.py */
+
+DiskTurns disk_turns;
+
+/* Consecutive fields share pages, and threads that bring in the same ones at once spin on a lock.
+ */
+static pthread_mutex_t announcing_many = PTHREAD_MUTEX_INITIALIZER;
+
+static void *take_turn(size_t *reads, uint64_t bytes) {
+    return disk_turns.take ? disk_turns.take(reads, bytes) : NULL;
+}
+
+static void end_turn(void *turn) {
+    if (turn) disk_turns.end(turn);
+}
+
+bool is_in_memory(int fd) {
+#ifdef __linux__
+    struct statfs system;
+    return !fstatfs(fd, &system) && system.f_type == TMPFS_MAGIC;
+#else
+    return false;
+#endif
+}
+
+/* The bytes that the page cache had. If -1, errno is EOPNOTSUPP where the system cannot tell. */
+static ssize_t read_without_waiting(int fd, uint64_t offset, size_t length, void *to) {
+    if (disk_turns.hides_cache) return 0;
+#ifdef RWF_NOWAIT
+    return preadv2(fd, &(struct iovec){to, length}, 1, offset, RWF_NOWAIT);
+#else
+    return errno = EOPNOTSUPP, -1;
+#endif
+}
+
+bool read_cached(int fd, uint64_t offset, size_t length, void *to) {
+    return read_without_waiting(fd, offset, length, to) == (ssize_t)length;
+}
+
+bool read_now(int fd, uint64_t offset, size_t length, void *to) {
+    for (uint8_t *at = to; length;) {
+        ssize_t got = pread(fd, at, length, offset);
+        if (got < 0 && errno == EINTR) continue;
+        if (got <= 0) return false;
+        at += got, offset += got, length -= got;
+    }
+    return true;
+}
+
+int64_t read_direct(int fd, uint64_t offset, size_t length, void *to) {
+    size_t done = 0;
+    while (done < length) {
+        size_t count = divide_up(length - done, TRANSFER_BYTES);
+        void *turn = take_turn(&count, length - done);
+        size_t part = MIN(length - done, count * TRANSFER_BYTES);
+        ssize_t got = pread(fd, (uint8_t *)to + done, part, offset + done);
+        end_turn(turn);
+        if (got < 0) return -1;
+        done += got;
+        if ((size_t)got < part) break;
+    }
+    return done;
+}
+
+bool read_fully(int fd, uint64_t offset, size_t length, void *to) {
+    for (uint8_t *at = to; length;) {
+        size_t part = MIN(length, TRANSFER_BYTES), one = 1;
+        ssize_t got = read_without_waiting(fd, offset, part, at);
+        if (got < 0 && errno == EOPNOTSUPP) return read_now(fd, offset, length, at);
+        if (got <= 0) {
+            void *turn = take_turn(&one, part);
+            bool sound = read_now(fd, offset, got = part, at);
+            end_turn(turn);
+            if (!sound) return false;
+        }
+        at += got, offset += got, length -= got;
+    }
+    return true;
+}
+
+/* Ranges that lie close together, as one read. */
+typedef struct {
+    int64_t fd, start, stop;
+    size_t stop_range;
+} Joined;
+
+static size_t join(const FileRange *ranges, size_t count, int64_t block, Joined *reads) {
+    size_t joined = 0;
+    for (size_t i = 0; i < count; i++) {
+        const FileRange *one = ranges + i;
+        int64_t start = one->offset / block * block;
+        int64_t stop = divide_up(one->offset + one->length, block) * block;
+        int64_t gap = one->length > SMALL_GAP ? CHUNK_GAP : SMALL_GAP;
+        Joined *last = joined ? reads + joined - 1 : NULL;
+        if (last && one->fd == last->fd && start >= last->start && start <= last->stop + gap &&
+            stop <= last->start + LONGEST_JOINED)
+            last->stop = MAX(last->stop, stop), last->stop_range = i + 1;
+        else if (joined < MOST_READS)
+            reads[joined++] = (Joined){one->fd, start, stop, i + 1};
+        else
+            break;
+    }
+    return joined;
+}
+
+/* Takes a turn, and tells the disk of as many reads as that allows, so that they overlap. */
+static void *announce(const Joined *reads, size_t *count) {
+    uint64_t bytes = 0;
+    for (size_t i = 0; i < *count; i++) bytes += reads[i].stop - reads[i].start;
+    void *turn = take_turn(count, bytes);
+#ifdef POSIX_FADV_WILLNEED
+    if (*count == MOST_READS) pthread_mutex_lock(&announcing_many);
+    for (const Joined *one = reads; one < reads + *count; one++)
+        if (one->stop > one->start)
+            posix_fadvise(one->fd, one->start, one->stop - one->start, POSIX_FADV_WILLNEED);
+    if (*count == MOST_READS) pthread_mutex_unlock(&announcing_many);
+#endif
+    return turn;
+}
+
+size_t bring_in(const FileRange *ranges, size_t count) {
+    Joined reads[MOST_READS];
+    size_t allowed = join(ranges, count, 1, reads);
+    if (!allowed) return 0;
+    void *turn = announce(reads, &allowed);
+    uint8_t last; /* A failure shows when the range itself is read. */
+    for (size_t i = 0; i < allowed; i++) read_now(reads[i].fd, reads[i].stop - 1, 1, &last);
+    end_turn(turn);
+    return reads[allowed - 1].stop_range;
+}
+
+void bring_all_in(const FileRange *range, size_t count) {
+    const FileRange *end = range + count;
+    uint8_t first;
+    while (range < end && read_cached(range->fd, range->offset, 1, &first)) range++;
+    while (range < end) range += bring_in(range, end - range);
+}
+
+bool read_ranges(const FileRange *range, size_t count, uint8_t *out, int64_t ahead) {
+    const FileRange *end = range + count;
+    for (; range + 1 < end && read_cached(range->fd, range->offset, range->length, out); range++)
+        out += range->length;
+    bool sound = true;
+    while (sound && range < end) {
+        if (range + 1 == end || range->length > TRANSFER_BYTES) {
+            sound = read_fully(range->fd, range->offset, range->length, out);
+            out += range++->length;
+            continue;
+        }
+        Joined reads[MOST_READS];
+        size_t allowed = join(range, end - range, MAX(ahead, 1), reads);
+        void *turn = announce(reads, &allowed);
+        for (const FileRange *stop = range + reads[allowed - 1].stop_range; sound && range < stop;
+             out += range++->length)
+            sound = read_now(range->fd, range->offset, range->length, out);
+        end_turn(turn);
+    }
+    return sound;
+}

@@ -1,0 +1,44 @@
+/* Reading files. Whatever would wait for a disk first takes a turn: see flow/disk_queue.py. */
+#pragma once
+
+#include "machine.h"
+
+/* What a cold disk reads faster than it skips: between whole chunks, and between smaller ranges. */
+#define CHUNK_GAP (48 << 10)
+#define SMALL_GAP (8 << 10)
+
+typedef struct {
+    int64_t fd, offset, length;
+} FileRange;
+
+/* The binding sets these. Until then, nothing waits for a turn. */
+typedef struct {
+    void *(*take)(size_t *reads, uint64_t bytes); /* It may lower `reads`. NULL without a turn. */
+    void (*end)(void *turn);
+    bool hides_cache; /* Every read takes a turn, so that a simulation repeats. */
+} DiskTurns;
+
+extern DiskTurns disk_turns;
+
+bool is_in_memory(int fd);
+
+/* False unless the page cache has all of it. */
+bool read_cached(int fd, uint64_t offset, size_t length, void *to);
+
+/* With no turn, for what was brought in or lies in memory. */
+bool read_now(int fd, uint64_t offset, size_t length, void *to);
+
+/* In turns, unless the page cache has it. */
+bool read_fully(int fd, uint64_t offset, size_t length, void *to);
+
+/* Of a file that is open for direct reads. Returns the bytes read, or -1. */
+int64_t read_direct(int fd, uint64_t offset, size_t length, void *to);
+
+/* Has the disk read the first of these into the page cache, in one turn. Returns how many. */
+size_t bring_in(const FileRange *ranges, size_t count);
+
+/* All of them, unless the page cache has them already. */
+void bring_all_in(const FileRange *ranges, size_t count);
+
+/* End to end. A cold disk gets many at once, each widened to whole blocks of `ahead` bytes. */
+bool read_ranges(const FileRange *ranges, size_t count, uint8_t *out, int64_t ahead);

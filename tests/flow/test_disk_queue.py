@@ -1,0 +1,78 @@
+"""How a disk's time is shared, on model disks in the simulator's time."""
+
+import pytest
+
+from checks.simulation.machine.scheduler import Process, Thread, current, world
+from cubelake.flow.disk_queue import LAPSE, UPKEEP, UPKEEP_SHARE, DiskUser, disk_user, take_turn
+from tests.flow.spindles import Spindles
+
+
+@pytest.mark.parametrize("count", [1, 12])
+@pytest.mark.parametrize("size", [64 << 10, 4 << 20])
+def test_a_point_waits_little_behind_a_reader_of_whole_fields(count, size):
+    disk = Spindles(count)
+
+    def main():
+        disk.keep_reading("greedy", size=size)
+        disk.shares(1)
+        return disk.points(200)
+
+    assert disk.run(main)[197] < 0.11
+
+
+@pytest.mark.parametrize(
+    ("count", "seek", "share"), [(1, 1 / 150, 0.9), (12, 1 / 150, 0.55), (32, 1e-3, 0.7)]
+)
+def test_a_disk_is_given_enough_at_once_to_keep_it_busy(count, seek, share):
+    disk = Spindles(count, seek)
+
+    def main():
+        disk.keep_reading("greedy", size=1000)
+        return disk.shares(2)["greedy"]
+
+    assert disk.run(main) > share * count / seek
+    assert disk.queue.seconds_a_read == pytest.approx(seek / count, rel=0.8)
+
+
+def test_analysts_get_equal_time_however_much_each_asks_for_at_once():
+    disk = Spindles()
+
+    def main():
+        disk.keep_reading("many threads", threads=16)
+        disk.keep_reading("long reads", threads=2, size=4 << 20)
+        disk.keep_reading("points", threads=8, reads=3, quick=True)
+        return disk.shares(60)
+
+    reads = disk.run(main)
+    seconds = [reads["many threads"] * 0.007, reads["long reads"] * 0.0276, reads["points"] * 0.007]
+    assert min(seconds) > 0.25
+
+
+def test_upkeep_is_not_starved_by_any_number_of_analysts():
+    disk = Spindles()
+
+    def main():
+        disk.keep_reading(UPKEEP, threads=2)
+        for number in range(40):
+            disk.keep_reading(f"analyst {number}", threads=1, reads=3, quick=True)
+        return disk.shares(30)
+
+    reads = disk.run(main)
+    assert reads[UPKEEP] / sum(reads.values()) == pytest.approx(UPKEEP_SHARE, rel=0.2)
+
+
+def test_a_read_that_hangs_holds_up_others_only_briefly():
+    disk = Spindles()
+
+    def hang():
+        disk_user.set(DiskUser(disk.queue, UPKEEP))
+        with take_turn(1, 1 << 30):
+            current().sleep(3600)
+
+    def main():
+        Thread(Process("node"), hang)
+        current().sleep(0.1)
+        return disk.read("analyst", 3)
+
+    began = world.now
+    assert disk.run(main) < 2 * LAPSE > world.now - began

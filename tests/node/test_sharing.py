@@ -1,0 +1,107 @@
+"""Whose turns a node's reads take, and which take none."""
+
+import contextvars
+import os
+import threading
+from concurrent.futures import wait
+
+import numpy as np
+import pytest
+
+from cubelake import kernel, sealed
+from cubelake.flow.disk_queue import INGEST, UPKEEP, DiskQueue, DiskUser, disk_user
+from cubelake.host.buffers import take_pages
+from cubelake.node import calls
+from cubelake.node.copies.uncached import read_range, write_range
+from cubelake.node.storage.sharing import SharedPool, user_of
+from cubelake.runtime import runtime
+
+
+class Noting(DiskQueue):
+    """As shallow as one hard disk's."""
+
+    depth = 6
+
+    def __init__(self):
+        super().__init__()
+        self.turns = []
+
+    def leave(self, turn):
+        self.turns.append(turn.reads)
+        super().leave(turn)
+
+
+@pytest.fixture
+def queue():
+    kernel.read_in_turns()
+    token = disk_user.set(DiskUser(Noting(), "ada"))
+    yield disk_user.get().queue
+    disk_user.reset(token)
+
+
+@pytest.fixture
+def cold(tmp_path):
+    """A file's descriptor, and its bytes."""
+    content = np.random.default_rng(1).bytes(10 << 20)
+    with (tmp_path / "file").open("w+b", buffering=0) as file:
+        file.write(content)
+        os.fsync(file.fileno())
+        if not runtime().read_cached(file.fileno(), take_pages(1), 0):
+            pytest.skip("the file system does not tell what it has cached")
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        yield file.fileno(), content
+
+
+def test_cold_reads_go_a_few_at_a_time_and_cached_ones_take_no_turn(queue, cold):
+    fd, content = cold
+    ranges = np.array([(start, 1000) for start in range(0, 10 << 20, 1 << 18)])
+    expected = b"".join(content[start : start + 1000] for start, _ in ranges.tolist())
+    assert sealed.read_ranges(fd, ranges) == expected
+    assert sum(queue.turns) >= len(ranges) / 2
+    assert max(queue.turns) <= 3
+    queue.turns.clear()
+    assert sealed.read_ranges(fd, ranges) == expected
+    assert read_range(fd, 0, 1000, direct=False) == content[:1000]
+    assert queue.turns == []
+
+
+def test_long_transfers_are_cut_up(queue, cold):
+    fd, content = cold
+    write_range(fd, content[::-1], 0)
+    assert len(queue.turns) == 3
+    assert read_range(fd, 0, len(content), direct=True) == content[::-1]
+    assert len(queue.turns) == 6
+
+
+def test_a_call_is_its_analysts_or_ingests_or_upkeeps():
+    def whose(call):
+        return user_of(None, call)[1:]
+
+    assert whose(calls.Read("values", b"", analyst="ada")) == ("ada", True)
+    assert whose(calls.Read("messages", b"", analyst="ada")) == ("ada", False)
+    assert whose(calls.ReadShards(0, b"", False, bulk=True, analyst="ada")) == ("ada", False)
+    assert whose(calls.ReadShards(0, b"", True, haste=1)) == (UPKEEP, False)
+    assert whose(calls.AppendFields(1, b"")) == (INGEST, False)
+
+
+def test_one_analyst_cannot_take_every_thread():
+    pool, go_on, ran = SharedPool(runtime().thread_pool(3, "read"), 2), threading.Event(), []
+
+    def submit(name, work):
+        disk_user.set(DiskUser(None, name))
+        return pool.submit(work)
+
+    def note():
+        go_on.wait()
+        ran.append(disk_user.get().name)
+
+    run = contextvars.copy_context().run
+    greedy = [run(submit, "greedy", note) for _ in range(6)]
+    try:
+        assert run(submit, "ada", lambda: 7).result(30) == 7
+        assert greedy.pop(3).cancel()
+    finally:
+        go_on.set()
+    wait(greedy)
+    assert ran == ["greedy"] * 5
