@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import permutations
 
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.gaps import Gap
@@ -130,7 +131,10 @@ class _Day:
         # whose own gateways are down.
         faults = [] if read.final else self._history.faults_near(read, AFTERSHOCK)
         is_cut_off = is_named or any(fault.may_part(read.entry, owed.site) for fault in faults)
-        if not (is_cut_off and _may_be_parted(self._history, owed, owed.site, step.site)):
+        # Of two uploads, it is the later one that has to find the other.
+        later = [one for one, other in permutations((owed, step)) if other.start < one.end]
+        is_unseen = any(_may_be_parted(self._history, one, owed.site, step.site) for one in later)
+        if not (is_cut_off and is_unseen):
             yield Promise.SNAPSHOT, "a lower attempt is delivered after a higher one was saved"
 
     def _left_out(self) -> Iterator[tuple[Promise, str]]:
