@@ -13,7 +13,6 @@ from cubelake.simulations.record import RunName, Versions
 from cubelake.transport import Call
 
 Epoch = tuple[int, float]  # the two parts of an attempt's rank
-Reach = tuple[Epoch, float]  # and the time of the last withdrawal that a writer made in it
 
 
 def epoch_of(rank: complex) -> Epoch:
@@ -56,7 +55,6 @@ class Entry(msgspec.Struct, array_like=True):
     undone_at: float | None = None  # Only gateways of format 2 set or read it.
     rivalled: bool = False  # a withdrawal of other bytes than another site has
     named: int = 0
-    undone: Reach | None = None  # of the withdrawal `undone_by`, if that is known
 
     @property
     def epoch(self) -> Epoch:
@@ -65,12 +63,6 @@ class Entry(msgspec.Struct, array_like=True):
     @property
     def is_undone(self) -> bool:
         return self.hidden or self.undone_by > 0
-
-    @property
-    def reach(self) -> Reach:
-        """How far a subscriber has come who has heard it."""
-        is_timed = self.kind == "withdrawn" and not self.opens
-        return self.epoch, (self.saved_at or 0.0) * is_timed
 
 
 class SiteSource(msgspec.Struct):
@@ -93,7 +85,6 @@ class SiteSource(msgspec.Struct):
     # Only if asked for in full. Moments are packed.
     standing: dict[str, bytes] = {}  # by shape of stream: moments heard, and not withdrawn
     withdrawing: bytes = b""  # the moments of unheard withdrawals
-    reach: Reach = ((0, 0.0), 0.0)  # of what was heard
     variables: dict[str, bytes] = {}  # by shape: a hash of each
 
 

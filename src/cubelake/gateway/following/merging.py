@@ -45,7 +45,6 @@ class Log:
         self.site, self.source, self.mark = site, source, mark
         self.settled = settled  # Changes up to it were there before the other sites were asked.
         self.entries, self.heard = deque(source.entries), source.heard
-        self.reach = source.reach
         self.is_short = False  # whether the merge needs a change beyond `entries`
         self.withdrawing = Counter[Moment | None](Moments.unpack(source.withdrawing).pairs())
 
@@ -72,7 +71,6 @@ class Log:
 
     def hear(self, entry: Entry, *, with_withdrawal: bool) -> None:
         self.heard = self.heard.adding(entry.number)
-        self.reach = max(self.reach, entry.reach)
         if entry.kind == "withdrawn":
             self.withdrawing[entry.moment] -= 1
         if with_withdrawal and entry.undone_by and not self.heard.has(entry.undone_by):
@@ -89,7 +87,6 @@ class Told:
     """
 
     def __init__(self, logs: list[Log]) -> None:
-        self._logs = logs
         self._steps: defaultdict[Moment, dict[Log, Variables]] = defaultdict(dict)
         ahead = [entry.moment for log in logs for entry in log.entries if entry.moment]
         for log in logs if ahead else ():
@@ -125,8 +122,9 @@ class Told:
         others = self.others_with(log)
         if entry.kind == "withdrawn":
             return self._withdraw(log, entry, moment, others)
-        if self._is_outdated(log, entry, others):
-            return None
+        is_held = any(own & log.variables[entry.stream] for own in others.values())
+        if is_held and entry.undone_by and not self.has(log, moment):
+            return None  # The subscriber has another version, which this one would only disturb.
         self._add(log, entry.stream, moment)
         if self.head is None or moment > self.head:
             self.head = moment
@@ -150,15 +148,6 @@ class Told:
             return "withdrawn"
         stays = any(other.withdrawing[moment] < 1 for other in others)
         return "backfill" if entry.rivalled and stays else None  # These bytes may have been read.
-
-    def _is_outdated(self, log: Log, entry: Entry, others: dict[Log, Variables]) -> bool:
-        """Whether another log has replaced a hidden step, or gone on past its withdrawal."""
-        if not entry.undone_by or (entry.moment and self.has(log, entry.moment)):
-            return False
-        if any(own & log.variables[entry.stream] for own in others.values()):
-            return True
-        reaches = (other.reach for other in self._logs if other is not log)
-        return entry.undone is not None and any(entry.undone <= reach for reach in reaches)
 
     def _add(self, log: Log, stream: str, moment: Moment) -> None:
         holders = self._steps[moment]

@@ -15,7 +15,7 @@ from cubelake.catalog.simulations.whole_log import WholeLog
 from cubelake.catalog.state.roster import Roster
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
-from cubelake.gateway.following.calls import Entry, Followed, Reach, SiteSource, epoch_of
+from cubelake.gateway.following.calls import Entry, Followed, SiteSource, epoch_of
 from cubelake.gateway.following.position import LatestStep
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import TIME_AXES, Moments
@@ -69,7 +69,7 @@ class SourceReader:
             source.entries.append(self._entry(change, selected, stamps))
         if log:
             self._add_past(source, log, unheard)
-            self._place_entries(source, changes, log, stamps)
+            self._place_entries(source, changes, log)
         return source
 
     def _describe(self, name: str, heard: Bookmark) -> SiteSource:
@@ -140,29 +140,14 @@ class SourceReader:
             selected = self._selected_steps(stream, log["sequence"][numbers], moments)
             source.standing[self._shape_of(source, stream)] = moments[selected].pack()
 
-    def _place_entries(
-        self, source: SiteSource, changes: list[Change], log: WholeLog, stamps: Stamps
-    ) -> None:
+    def _place_entries(self, source: SiteSource, changes: list[Change], log: WholeLog) -> None:
         """Adds what the merge needs to order the entries among those of other logs."""
-
-        def reach_of(number: int) -> Reach:
-            is_timed = log["withdraws"][number] and not log["opens"][number]
-            return epoch_of(log["epoch"][number]), (
-                stamps.of(number)[0] or 0.0
-            ) if is_timed else 0.0
-
-        heard = slice(source.heard.after + 1)
-        lasts = (np.flatnonzero(own[heard])[-1:].tolist() for own in (log.saves, log["withdraws"]))
-        source.reach = max(
-            (reach_of(number) for last in lasts for number in last), default=source.reach
-        )
         for entry, change in zip(source.entries, changes, strict=True):
             entry.named, entry.opened = epoch_of(log["epoch"][entry.number])
             entry.opens = bool(log["opens"][entry.number])
             entry.stream = self._shape_of(source, change.stream) if change.stream else ""
-            if entry.kind != "withdrawn" and (undone_by := int(log["undone_by"][entry.number])):
-                entry.undone_by, reach = undone_by, reach_of(undone_by)
-                entry.undone = reach if reach[1] or log["opens"][undone_by] else None
+            if entry.kind != "withdrawn":
+                entry.undone_by = int(log["undone_by"][entry.number])
 
     def _shape_of(self, source: SiteSource, stream: Stream) -> str:
         """Returns a name for the stream's shape, under which the source has its variables."""
