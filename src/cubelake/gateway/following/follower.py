@@ -276,7 +276,7 @@ class Follower:
 
     def _look_further(self, logs: list[Log]) -> bool:
         """Has the next look bring more changes, if one that must go first has not been sent."""
-        if is_short := any(log.is_short for log in logs):
+        if is_short := any(k.is_short and self._limit < len(logs) * k.source.last for k in logs):
             self._limit *= FURTHER
         return is_short
 

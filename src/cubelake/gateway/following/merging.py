@@ -8,7 +8,7 @@ read is left untold only as the copy of one that stands, and that no log is abou
 
 import functools
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -168,63 +168,66 @@ def merge(
     their records since the settled changes were made.
     """
     simulation = logs[0].source.simulation
+    if _differing(pair for log in logs for pair in log.source.heeded.items()):
+        return  # One site has applied an attempt that may still hide steps at another.
     told = Told(logs) if any(log.source.variables for log in logs) else None
-    if _differ_on_attempts(logs):
-        return
     agreed = exchanged or not differing_records(logs)
     if len(logs) == 1 and simulation not in position.heads:
         position.set_head(simulation, logs[0].source.latest)
-    while all(log.entries or log.is_heard for log in logs):
-        if not (unread := [log for log in logs if log.entries]):
-            return
-        log = _next_of(unread)
-        if told and (other := told.in_the_way_of(log)):
-            # Jobs side by side can each replace a step of the other before their sites hear of it.
-            if not other.bring_forward(log.entries[0].moment):
-                return
-            log = other
+    while log := _next_log(logs, told):
         entry, head = log.entries[0], position.heads.get(simulation)
-        # A silent site that has the last step told may have taken it back since.
-        is_sure = not doubt.silent or (told and head and told.head == head.moment)
-        if entry.selected and not _is_due(log, len(logs) == 1, head if is_sure else None, doubt):
+        if entry.selected and not _is_due(log, len(logs) == 1, _sure(head, told, doubt), doubt):
             return
         if told and told.others_with(log) and not agreed:
             return  # What looks like a copy may be another attempt's, and either may have to go.
-        kind: EventKind | None = entry.kind
-        left_out = False
-        if entry.selected and entry.moment:
-            if told:
-                kind = told.take(log, entry, entry.moment)
-                left_out = not told.has(log, entry.moment)
-            elif kind == "step" and head and entry.moment <= head.moment:
-                kind = "backfill"
-            if kind == "step":
-                position.set_head(simulation, _moved(head, entry, entry.moment))
-            elif kind == "withdrawn" and not entry.partial and head:
-                last = told.head if told else head.moment if entry.moment < head.moment else None
-                position.set_head(simulation, last and head._replace(moment=last))
-        log.hear(entry, with_withdrawal=left_out)
-        position.bookmarks.setdefault(log.site, {})[log.source.name] = log.heard
-        position.marks[log.site] = log.mark
-        position.sequence += kind is not None
-        if told and entry.moment and (entry.kind, kind) == ("withdrawn", "backfill"):
-            log, entry = told.holder_of(entry.moment), replace(entry, hidden=False, expired=False)
-        yield _event(log, entry, kind, position.sequence) if kind and entry.selected else None
+        yield _tell(log, told, position, simulation)
 
 
 def differing_records(logs: list[Log]) -> list[RunName]:
     """Returns the records of which the logs' sites have different copies."""
-    known: dict[str, Versions] = {}
     copies = [pair for log in logs for pair in log.source.seen]
-    names = {run.name for run, seen in copies if known.setdefault(run.name, seen) != seen}
+    names = _differing((run.name, seen) for run, seen in copies)
     return sorted({run for run, _ in copies if run.name in names})
 
 
-def _differ_on_attempts(logs: list[Log]) -> bool:
-    """Whether one site has applied an attempt that may still hide steps at another."""
-    known: dict[str, Versions] = {}
-    pairs = (pair for log in logs for pair in log.source.heeded.items())
-    return any(known.setdefault(name, heeded) != heeded for name, heeded in pairs)
+def _differing(pairs: Iterable[tuple[str, Versions]]) -> set[str]:
+    first: dict[str, Versions] = {}
+    return {name for name, versions in pairs if first.setdefault(name, versions) != versions}
+
+
+def _tell(log: Log, told: Told | None, position: Position, simulation: str) -> Event | None:
+    """Moves the position over the log's next change. Returns its event, if it has one."""
+    entry, head = log.entries[0], position.heads.get(simulation)
+    moment = entry.moment if entry.selected else None
+    kind: EventKind | None = entry.kind
+    if moment and told:
+        kind = told.take(log, entry, moment)
+    elif moment and head and kind == "step" and moment <= head.moment:
+        kind = "backfill"
+    if moment and kind == "step":
+        position.set_head(simulation, _moved(head, entry, moment))
+    elif moment and head and kind == "withdrawn" and not entry.partial:
+        last = told.head if told else head.moment if moment < head.moment else None
+        position.set_head(simulation, last and head._replace(moment=last))
+    log.hear(entry, with_withdrawal=bool(moment and told and not told.has(log, moment)))
+    position.bookmarks.setdefault(log.site, {})[log.source.name] = log.heard
+    position.marks[log.site] = log.mark
+    position.sequence += kind is not None
+    if moment and told and (entry.kind, kind) == ("withdrawn", "backfill"):
+        log, entry = told.holder_of(moment), replace(entry, hidden=False, expired=False)
+    return _event(log, entry, kind, position.sequence) if kind and entry.selected else None
+
+
+def _next_log(logs: list[Log], told: Told | None) -> Log | None:
+    """Returns the log whose change is next, or None if a site must first send more of its own."""
+    unread = [log for log in logs if not log.is_heard]
+    if not (unread and all(log.entries for log in unread)):
+        return None
+    log = _next_of(unread)
+    # Jobs side by side can each replace a step of the other before their sites hear of it.
+    if told and (other := told.in_the_way_of(log)):
+        return other if other.bring_forward(log.entries[0].moment) else None
+    return log
 
 
 def _next_of(unread: list[Log]) -> Log:
@@ -255,6 +258,11 @@ def _turn(entry: Entry) -> tuple[Epoch, bool]:
 def _is_plain_step(entry: Entry) -> bool:
     """Plain steps are told in the order of their moments, whenever they were saved."""
     return entry.kind == "step" and not (entry.behind or entry.is_undone)
+
+
+def _sure(head: LatestStep | None, told: Told | None, doubt: Doubt) -> LatestStep | None:
+    """Returns the last step told, unless a silent site has it and may have taken it back."""
+    return head if not doubt.silent or (told and head and told.head == head.moment) else None
 
 
 def _is_due(log: Log, alone: bool, head: LatestStep | None, doubt: Doubt) -> bool:
