@@ -81,7 +81,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [What is due](what-is-due.md) | One judge, which goes by schedules, siblings and cadences that have lasted |
 | [Upkeep that stalls](stalls.md) | Repairs that were starved and not hung, and two other ways in which work was left undone |
 | [The simulator](simulator.md) | Greenlets under a simulated machine, so that the real client, faults and judge run unchanged |
-| [Following](following.md) | A subscriber holds a number for each site's log, and its gateway merges them |
+| [Following](following.md) | A subscriber holds a number for each site's log, and its gateway merges them. Its rules for silent sites were [later replaced](order-near-faults.md) |
 | [Projects](projects.md) | The holding site narrows its view, so that a hidden run is as if never saved |
 | [A light install](light-install.md) | NumPy and little else, with a second tile reader where there is no compiler |
 | [The lazy view](lazy-view.md) | One listing, then a request for each read, also under Dask |
@@ -109,3 +109,4 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Cubes](cubes.md) | Tiles of 32 cells by 32 steps beside records, a lane for each variable, and why cubes are not yet the default |
 | [Merging by copying](merging-by-copying.md) | A deep stripe is made a window at a time from shallow ones, and four variables share a lane to keep the catalog small |
 | [Judging attempts](judging-attempts.md) | Jobs side by side, joins, publishing and reinstating under faults |
+| [Order near faults](order-near-faults.md) | Sites exchange their records before a step passes for a copy, and subscribers wait for the site of their last step |

@@ -88,7 +88,7 @@ Once the simulator judged jobs that run side by side, it found five more:
 
 Two attempts that save one step at the same instant do not see each other. Sending every claim before the receipt would cost two more round trips a step,
 so that is done only while another attempt has written at another site in the last ten minutes. Any other such pair is settled within a second or two by the
-background exchange, or by a read that finds the same key at both sites. A subscriber that took the higher one for a copy then hears it as a backfill.
+background exchange, or by a read that finds the same key at both sites. A subscriber that took the higher one for a copy then heard it as a backfill, which [was later fixed](order-near-faults.md).
 
 A run with both releases side by side showed that each passed over the other's withdrawn steps, because I had given one field of a reply a new meaning. It has a new name now.
 

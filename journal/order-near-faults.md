@@ -1,0 +1,51 @@
+# Subscribers' order near a fault
+
+## The problem
+
+About one simulator seed in twelve broke Snapshot or Exactly once on a simulation with attempts, and the judge had gained five allowances after earlier failures.
+A seed takes five minutes. So the model in `tests/gateway/test_merging.py` was given jobs side by side and reinstatements. It runs 80 histories a second on four cores.
+
+## What was wrong
+
+| Found by | Fault | Now |
+| --- | --- | --- |
+| Seeds 830039 and 830051 | Two attempts saved one step at once. The second passed for a copy. When the loser was withdrawn, nobody knew which had been told, so the winner came again | No step passes for a copy while its sites have different records. The subscriber's gateway has them exchange those, and looks again |
+| The model, 9 of 2,000 histories | The withdrawal of a replaced step lay beyond the changes that its site had sent, so the winner came first, and again after it | The gateway asks for eight times as many, until it has it |
+| The model, 1 of 1,500, and seed 830040 | A step that had been withdrawn and reinstated was ordered as if it had never gone | Its log says whether a withdrawal follows |
+| Seed 830058 | A site told its last step, and then could not compare keys. A restart elsewhere passed for added variables, and hid nothing | A site that answers in part counts as silent |
+| Seed 830066 | Two sites were in doubt about a project at a snapshot. One then settled it, and `as_of` got `Conflict` | The other is left out and marked, as in any request |
+| Seed 841213 | A site died before it had passed on an attempt, and the answer blamed the site that was to hear it | Both are read again |
+| Seed 842118 | A site withdrew its last step and saved it again. The run left it behind a cut, and subscribers heard the next steps first | They wait while the site of their last step is silent |
+
+The readings of 830058 and 830066 come from their records. Each has a test that fails without its fix. The seeds pass too, but with other histories.
+
+## Copies
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep in the position which copy was told | It grows with every mirrored step, and a cursor is kept in parts at several sites |
+| Send each step's attempt with the log | A site would go through all claims for all steps that were heard, at every look |
+| Make every claim urgent | Two more round trips for each step of every numbered job |
+| Wait for the background exchange | A job that saves a step a second keeps the records different for good |
+| **Exchange the records when a step is at two sites** | Chosen. A run that only moved pays nothing |
+
+## A run that leaves a silent site
+
+Version 0.2 told the next step whoever was silent, so that subscribers followed a job to another site at once. That cannot be right: the silent site may have
+taken back the last step, and nobody on this side can know. The promise says "possibly late", so they now wait. The price is real, since a run often moves because its site is down.
+A selector that names the other sites goes on. Waiting for every site that holds any part would be simpler, but would stop a running job's subscribers for a site that it left months ago.
+
+That also made a rule needless which left out a silent site's withdrawn step once later withdrawals had been heard. Such a step is now told.
+
+## The judge's allowances
+
+| Allowance | Verdict |
+| --- | --- |
+| A simultaneous winner may come as a backfill | It hid the first two faults. Removed |
+| A step that was saved and withdrawn at a silent site goes untold | Narrowed to a run that went behind a cut, did that, and came back. On this side, that history is the same as a job that never left. To tell them apart, every subscriber in the lake would have to stop at every outage. Telling it afterwards would withdraw a step that stands. The step itself is told once and in order |
+| A subscriber may wait for any site | Kept. Any silent site may hold the next step, so this is the price of order. Each wait still needs a fault that parts it from a site |
+| A join may name the site of an attempt that is under way | Kept. That attempt may have hidden the step, so its site is the one to name, and the answer is marked |
+| A site that missed a publication keeps new steps private, in a marked answer | Kept. Data stays private while its project is in doubt |
+
+One rule was wrong. It let a lower attempt be read only if the higher one's upload had been cut off. In seed 842219 the higher one was saved first, and its site died a moment after
+the other had. The rule now asks that of whichever upload came later.
