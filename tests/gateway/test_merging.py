@@ -217,38 +217,39 @@ def test_rival_writers_mirrors_and_wrong_clocks_lose_no_step_that_can_be_read(se
 
 
 def side_by_side(seed):
-    """Three attempts write one run at any sites, which hear of each other at random.
+    """Attempts write one run at any sites, which hear of each other at random.
 
-    Returns the site of each day's winner, and the events of a live and of a late subscriber.
+    Returns the site of each step that is left, and the events of a live and of a late subscriber.
     """
-    dice, subscriber, winners = random.Random(seed), Subscriber(), {}
-    sites = [Site(name) for name in ("kestrel", "orca", "lynx")]
-    jobs = {n: (dice.choice(sites), itertools.count(dice.randrange(2))) for n in (1, 2, 3)}
-    for now in range(100, 140):
-        act, attempt = dice.choice("sshhhpp"), dice.choice(list(jobs))
+    dice, subscriber = random.Random(seed), Subscriber()
+    sites = [Site(name, dice.uniform(-5, 5)) for name in ("kestrel", "orca", "lynx")]
+    jobs = {n: (dice.choice(sites), itertools.count(dice.randrange(3))) for n in range(1, 5)}
+    for now in range(100, 150):
+        act, attempt = dice.choice("sssssshhhhhhhpppppwu"), dice.choice(list(jobs))
+        site, days = jobs[attempt]
         if act == "s":
-            site, day = jobs[attempt][0], next(jobs[attempt][1])
+            terms = {"restart": dice.random() < 0.1, "sees_others": dice.random() < 0.8}
             with contextlib.suppress(Conflict):
-                site.save(day, now, attempt=attempt, sees_others=dice.random() < 0.8)
-                winners[day] = max((attempt, site.name), winners.get(day, (0, "")))
+                site.save(next(days), now, attempt=attempt, **terms)
+        elif act in "wu":
+            (site.withdraw if act == "w" else site.reinstate)([dice.randrange(4)], now)
         elif act == "h":
-            speaker = dice.choice(sites)
-            for site in dice.sample(sites, dice.choice([1, 3, 3])):
-                site.hear(speaker)
+            for other in dice.sample(sites, dice.choice([1, 3, 3])):
+                other.hear(site)
         else:
             silent = dice.sample(sites, dice.choice([0, 0, 0, 1]))
             subscriber.poll(sites, silent, dice.choice([1, 2, 1000]), dice.choice([1, 1000]))
     for site, other in itertools.product(sites, sites):
         site.hear(other)
     heard = [one.catch_up(sites, dice.choice([2, 1000])) for one in (subscriber, Subscriber())]
-    return {date(day): site for day, (_, site) in winners.items()}, heard
+    return {date(day): s.name for day in range(30) for s in sites if s.holds(day)}, heard
 
 
 @pytest.mark.parametrize("seed", range(60))
 def test_of_jobs_side_by_side_each_step_is_told_once_and_withdrawn_before_its_winner(seed):
-    winners, heard = side_by_side(seed)
+    left, heard = side_by_side(seed)
     for events in heard:
-        assert picture(events) == winners
+        assert picture(events) == left
 
 
 def test_two_restarts_during_one_cut():
