@@ -100,10 +100,18 @@ def test_a_subscriber_ends_with_the_highest_attempt(heard, rule):
     assert rules(*SAVED, life) == ([rule] if rule else [])
 
 
-def test_the_winner_of_two_steps_that_were_saved_at_once_may_come_as_other_bytes():
+def test_the_winner_of_two_steps_that_were_saved_at_once_may_not_come_as_other_bytes():
     events = [
         Told(30.0, 1, "step", 0, "orca", False, None, ""),
         Told(30.0, 2, "backfill", 0, "lynx", False, None, ""),
     ]
     life = JobFollow(run=0, entry="orca", after=None, events=events, final=True)
-    assert not rules(step(1, "orca", 5), step(2, "lynx", 5.5), life)
+    broken = rules(step(1, "orca", 5), step(2, "lynx", 5.5), life)
+    assert broken == ["a step and its withdrawal are announced out of turn"]
+
+
+def test_a_lower_attempt_is_read_only_if_the_later_upload_was_cut_off():
+    higher, lower = step(2, "lynx", -40), step(1, "orca", 20)
+    before = replace(CUT, start=-50.0, end=-30.0)
+    assert not rules(higher, lower, read(1, 1), CUT)
+    assert LOWER in rules(higher, lower, read(1, 1), before, replace(CUT, start=25.0))

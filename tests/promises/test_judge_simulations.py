@@ -75,10 +75,14 @@ def test_only_a_step_that_a_silent_site_saved_and_withdrew_is_left_out():
     changes = [("step", "kestrel", 1), ("step", "orca", 2), ("withdrawal", "orca", 2)]
     changes.append(("step", "kestrel", 2))
     heard = "step 1 kestrel, step 2 kestrel"
-    assert not rules_broken_by(heard, CUT, changes=changes)
-    elsewhere = Fault(kind="cut-link", targets=["kestrel", "lynx"], start=0.0, end=9.0)
-    assert rules_broken_by(heard, elsewhere, changes=changes)
-    assert rules_broken_by("step 1 kestrel", CUT, changes=changes)
+    alone = Fault(kind="cut-link", targets=["orca", "kestrel", "lynx"], start=0.0, end=9.0)
+    assert not rules_broken_by(heard, alone, changes=changes)
+    assert rules_broken_by("step 1 kestrel", alone, changes=changes)
+    for site in "kestrel", "lynx":  # The run's site, or the subscriber's, could have known.
+        cut = Fault(kind="cut-link", targets=["orca", site], start=0.0, end=9.0)
+        assert rules_broken_by(heard, cut, changes=changes)
+    changes[0] = "step", "orca", 1
+    assert rules_broken_by("step 1 orca, step 2 kestrel", alone, changes=changes)
 
 
 def test_a_reinstated_step_is_announced_again():
