@@ -7,7 +7,7 @@ from cubelake import sealed
 from cubelake.kernel import sheets
 from cubelake.model.arrays import aranges
 from cubelake.model.slices import expand
-from cubelake.sealed.head import lay_out
+from cubelake.sealed.head import Head, lay_out
 from cubelake.sealed.write.scratch import Scratch
 from tests import gribs
 from tests.kernel.fields import encode, patchwork, random_ranges, with_holes
@@ -86,7 +86,7 @@ def test_damaged_shards(tmp_path, fields, spare):
 def test_every_byte_of_a_body_is_checked_or_harmless(tmp_path):
     fields = {(0, at): field_of(gribs.message(packing="grid_ccsds", seed=at)) for at in range(2)}
     site = Site(tmp_path, fields)
-    body, unnoticed = lay_out(site.volumes[NUMBER].head), []
+    body, unnoticed = lay_out(Head.decode(site.head)), []
     for at in range(site.volumes[NUMBER].length):
         site.shards[0][at] ^= 1 << at % 8
         site.hold(0)
@@ -100,7 +100,7 @@ def test_every_byte_of_a_body_is_checked_or_harmless(tmp_path):
 
 def test_a_shard_that_is_cut_short_is_rebuilt(tmp_path, fields):
     site = Repairing(tmp_path, fields, sealed.Code(2, 1))
-    site.file.truncate(1000)
+    site.file.truncate(site.volumes[NUMBER].offset + 1000)
     site.check_values(list(fields), [0, CELLS])
     site.check_messages([(0, 100)])
 
@@ -119,14 +119,14 @@ def test_records_that_make_no_sense_stay_within_their_buffers(tmp_path, fields):
     from google_crc32c import extend
 
     rng, site, answered = np.random.default_rng(3), Site(tmp_path, fields), 0
-    head, sound = site.volumes[NUMBER].head, bytes(site.shards[0])
+    head, sound = Head.decode(site.head), bytes(site.shards[0])
     for _ in range(40):
         body = site.shards[0] = bytearray(sound)
         for chunk, (at, length) in enumerate(
             zip(lay_out(head)[0], head.chunk_lengths, strict=True)
         ):
             end, run = at + length, 0
-            while at < end:
+            while at < end and any(body[at : min(at + 8, end)]):  # Then comes only padding.
                 stop = at + 8 + int.from_bytes(body[at + 4 : at + 8], "little")
                 if rng.random() < 0.02:
                     spoil(rng, memoryview(body)[at + 9 : stop], 2)

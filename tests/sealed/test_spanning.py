@@ -87,7 +87,7 @@ def test_a_read_at_once_gives_what_a_thread_would(site, steps):
 def test_a_read_at_once_asks_a_disk_no_more_after_its_first_miss(site):
     """Each miss starts a read, and the event loop may have to wait even for that."""
     site.hold(0)
-    closed = sealed.Sealed(site.volumes[NUMBER].head.encode(), -1, 0, site.volumes[NUMBER].length)
+    closed = sealed.Sealed(site.head, -1, 0, site.volumes[NUMBER].length)
     slices = slices_at([(NUMBER, 1, 100)]).tobytes()
     asked = [
         sheets.cut_at_once({NUMBER: closed}, slices, np.array([0, stop]).tobytes(), 0, 1 << 22)

@@ -59,9 +59,10 @@ class Site:
 
     def hold(self, own):
         self.file.seek(0)
-        self.file.write(b"label" + self.shards[own])
-        span = own * self.length, (own + 1) * self.length
-        self.volumes = {NUMBER: sealed.Sealed(self.head, self.file.fileno(), *span, 5, self.length)}
+        self.file.write(b"label" + self.head + self.shards[own])
+        span = own * self.length, (own + 1) * self.length, 5 + len(self.head), self.length
+        volume = sealed.Sealed(self.head, self.file.fileno(), *span, follows_head=True)
+        self.volumes = {NUMBER: volume}
 
     def fetch(self, wants):
         self.asked.append(wants)

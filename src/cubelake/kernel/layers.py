@@ -15,6 +15,7 @@ from cubelake.model.arrays import Buffer
 TILE_CELLS = LAYER_ROWS = 32
 NO_TILES, TILES_IN_LINE, TILES_NESTED, TILES_OF_ROWS = range(4)
 RUN_HEADER_BYTES = 8
+CHUNK_GRAIN = 64  # A chunk of cubes is padded to a multiple of this.
 ENCODER_BYTES = 2112  # of the state in which a row's restoring goes on from one range to the next
 
 Words = NDArray[np.uint32]
@@ -92,6 +93,11 @@ class Layer:
         return self._start, self._stop, self._rows, stride, self._integers, self._present
 
 
+def padded(lengths: Words) -> Words:
+    """The lengths of chunks whose runs take so many bytes."""
+    return lengths + -lengths % np.uint32(CHUNK_GRAIN)
+
+
 def tiles_in(slab: Slab) -> range:
     piece, slots = int(slab.sheet["piece_cells"]), int(slab.sheet["slots"])
     first = slab.first_piece * piece
@@ -110,9 +116,11 @@ def write_cube_chunks(slab: Slab, layers: Sequence[CodedLayer]) -> Chunks:
     addresses = np.array(
         [(address_of(a.cubes), b.ctypes.data) for a, b in zip(layers, lengths, strict=True)]
     )
-    data = buffers.take_pages(sum(sizes) + RUN_HEADER_BYTES * own[-1].size + SLACK)
+    run_ends = own[-1]
+    framing = RUN_HEADER_BYTES * run_ends.size + CHUNK_GRAIN * slab.pieces
+    data = buffers.take_pages(sum(sizes) + framing + SLACK)
     _native.write_cube_chunks(*own, addresses, data)
-    return Chunks(data[:-SLACK], own[-1])
+    return Chunks(data[: run_ends[:, -1].sum()], run_ends)
 
 
 def read_cube_chunks(

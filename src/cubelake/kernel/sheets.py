@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from cubelake.host import buffers
 from cubelake.kernel import _native
+from cubelake.kernel.chunk_table import HeldChunks
 from cubelake.kernel.extraction import StoredFields
 from cubelake.kernel.tiles import room_for_floats
 from cubelake.model.arrays import Buffer, Ints
@@ -105,13 +106,14 @@ def open_volume(
     fd: int,
     seed: int,
     span: tuple[int, int, int, int],
-    tables: tuple[Records, Records, Records, Ints, NDArray[np.uint32], NDArray[np.uint32]],
+    tables: tuple[Records, Records, Records, NDArray[np.uint32]],
+    chunks: HeldChunks,
 ) -> object:
     """`span` is the body's part in the file (start, stop, offset), and any shard's length.
 
-    The result keeps `tables`.
+    The result keeps `tables` and `chunks`.
     """
-    return _native.open_volume(fd, seed, span, *tables)
+    return _native.open_volume(fd, seed, span, *tables, chunks)
 
 
 class OpenBody(Protocol):

@@ -1,6 +1,7 @@
 """A sealed volume's head: the tables that say where everything lies in its body."""
 
 import sys
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -8,6 +9,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from cubelake.kernel.chunk_table import ChunkTable, pack_chunks, pieces_in
 from cubelake.kernel.sheets import FIRST_SHEET, ROW, SHEET, STRETCH, Records
 from cubelake.model.arrays import Buffer, Ints, ramps
 from cubelake.sealed.errors import BadHead
@@ -17,17 +19,15 @@ if sys.version_info >= (3, 14):
 else:
     from backports import zstd
 
-__all__ = ["zstd"]
+__all__ = ["pieces_in", "zstd"]
 
 MAGIC = b"sealed\0"  # followed by the version: 2 if any sheet is of cubes, or else 1
 WHOLE_GRID = 1 << 30  # places on a grid are shares of this
-LANDMARK_GAP = 16
 NOTE = np.dtype([("first_field", "<i8"), ("length", "<i8"), ("checksum", "<u8")])
 _WORD = np.dtype("<u4")
-_TABLES = {
-    b"\x01": (STRETCH, FIRST_SHEET, ROW, _WORD, NOTE, NOTE),
-    b"\x02": (STRETCH, SHEET, ROW, _WORD, NOTE, NOTE, NOTE, _WORD),
-}
+_FIRST_TABLES = STRETCH, FIRST_SHEET, ROW, _WORD, NOTE, NOTE
+_TABLES = STRETCH, SHEET, ROW, NOTE, NOTE, NOTE, _WORD, np.dtype("<i8"), _WORD
+_NO_WORDS = np.zeros(0, _WORD)
 
 
 class Head(NamedTuple):
@@ -40,27 +40,62 @@ class Head(NamedTuple):
     frame_notes: Records
     # One for each layer of each sheet of cubes, in order. `first_field` is the layer's first row.
     length_notes: Records = np.zeros(0, NOTE)
-    tile_tables: NDArray[np.uint32] = np.zeros(0, _WORD)  # of grids in rows
+    tile_tables: NDArray[np.uint32] = _NO_WORDS  # of grids in rows
 
     def encode(self) -> bytes:
-        """Each table is stored a byte of its rows at a time, which compresses far better."""
-        version, tables = b"\x02", list(self[1:])
-        if not self.sheets["tile_order"].any():
+        if self.sheets["tile_order"].any():
+            chunks = _chunk_table(self)
+            tables = _compressed(self.seed, [*self[1:4], *self[5:], chunks.starts, chunks.offsets])
+            version, rest = b"\x02", len(tables).to_bytes(4, "little") + tables + chunks.packed
+        else:
             first_sheets = self.sheets[list(FIRST_SHEET.names or ())].astype(FIRST_SHEET)
-            version, tables = b"\x01", [self.stretches, first_sheets, *self[3:7]]
-        packed = zstd.compress(msgspec.msgpack.encode([self.seed, list(map(transposed, tables))]))
-        return MAGIC + version + xxhash.xxh3_64_digest(packed) + packed
+            tables = _compressed(self.seed, [self.stretches, first_sheets, *self[3:7]])
+            version, rest = b"\x01", tables
+        return MAGIC + version + xxhash.xxh3_64_digest(rest) + rest
 
     @classmethod
     def decode(cls, stored: Buffer) -> "Head":
-        stored = memoryview(stored)
-        if stored[:7] != MAGIC or not (rows := _TABLES.get(bytes(stored[7:8]))):
-            raise BadHead("it is not the head of a sealed volume of a known version")
-        if stored[8:16] != xxhash.xxh3_64_digest(stored[16:]):
-            raise BadHead("the head of a sealed volume fails its checksum")
-        seed, planes = msgspec.msgpack.decode(zstd.decompress(stored[16:]))
-        stretches, sheets, *others = (table_in(*own) for own in zip(planes, rows, strict=True))
-        return cls(seed, stretches, _with_slots(sheets), *others)
+        head, chunks, _ = open_head(stored)
+        return head._replace(chunk_lengths=chunks.lengths(head.sheets))
+
+
+class OpenHead(NamedTuple):
+    head: Head  # without its chunks' lengths, which take 6 MB for a deep stripe
+    chunks: ChunkTable
+    ends_in_chunks: bool  # whether the stored head ends in `chunks.packed`
+
+
+def open_head(stored: Buffer) -> OpenHead:
+    stored = memoryview(stored)
+    version, rest = bytes(stored[7:8]), stored[16:]
+    if stored[:7] != MAGIC or version not in (b"\x01", b"\x02"):
+        raise BadHead("it is not the head of a sealed volume of a known version")
+    if stored[8:16] != xxhash.xxh3_64_digest(rest):
+        raise BadHead("the head of a sealed volume fails its checksum")
+    if version == b"\x01":
+        seed, (stretches, sheets, *others) = _expanded(rest, _FIRST_TABLES)
+        head = Head(seed, stretches, _with_slots(sheets), *others)
+        return OpenHead(head._replace(chunk_lengths=_NO_WORDS), _chunk_table(head), False)
+    end = 4 + int.from_bytes(rest[:4], "little")
+    seed, (stretches, sheets, rows, *others, starts, offsets) = _expanded(rest[4:end], _TABLES)
+    head = Head(seed, stretches, sheets, rows, _NO_WORDS, *others)
+    return OpenHead(head, ChunkTable(starts, offsets, rest[end:]), True)
+
+
+def _chunk_table(head: Head) -> ChunkTable:
+    body = lay_out(head)
+    end = int(body.note_starts[0])
+    return pack_chunks(head.sheets, head.seed, body.chunk_starts, head.chunk_lengths, end)
+
+
+def _compressed(seed: int, tables: Sequence[NDArray[Any]]) -> bytes:
+    """Each table is stored a byte of its rows at a time, which compresses far better."""
+    return zstd.compress(msgspec.msgpack.encode([seed, list(map(transposed, tables))]))
+
+
+def _expanded(packed: Buffer, rows: Sequence[np.dtype[Any]]) -> tuple[int, list[NDArray[Any]]]:
+    seed, planes = msgspec.msgpack.decode(zstd.decompress(packed))
+    return seed, [table_in(*own) for own in zip(planes, rows, strict=True)]
 
 
 def transposed(table: NDArray[Any]) -> bytes:
@@ -74,15 +109,9 @@ def table_in(planes: Buffer, row: np.dtype[Any]) -> NDArray[Any]:
 
 
 def _with_slots(stored: Records) -> Records:
-    if stored.dtype == SHEET:
-        return stored
     sheets = np.zeros(len(stored), SHEET)
     sheets[list(FIRST_SHEET.names or ())], sheets["slots"] = stored, stored["cells"]
     return sheets
-
-
-def pieces_in(sheets: Records | np.void) -> Ints:
-    return np.asarray(-(-sheets["slots"] // sheets["piece_cells"]))
 
 
 def runs_in(sheets: Records | np.void) -> Ints:
@@ -121,19 +150,13 @@ def lay_out(head: Head) -> Body:
     order, sizes = places[firsts].argsort(kind="stable"), chunk_bytes + table_bytes
     starts = np.empty_like(sizes)
     starts[order] = sizes[order].cumsum() - sizes[order]
-    tables = head.digest_notes, head.frame_notes, head.length_notes
-    notes = np.concatenate([[sizes.sum()], *(table["length"] for table in tables)])
     chunk_starts = before[:-1] + (starts - before[firsts]).repeat(counts)
-    return Body(chunk_starts, places, starts + chunk_bytes, table_bytes, notes.cumsum())
+    return Body(
+        chunk_starts, places, starts + chunk_bytes, table_bytes, note_starts(head, sizes.sum())
+    )
 
 
-def landmarks(head: Head, body: Body) -> Ints:
-    """For the kernel: where every 16th chunk of each band starts, after each sheet's place here.
-
-    All the chunks' starts would triple the memory that an open head takes.
-    """
-    pieces = pieces_in(head.sheets)
-    in_band = ramps(pieces) % head.sheets["band_pieces"].repeat(pieces)
-    marked = np.flatnonzero(in_band % LANDMARK_GAP == 0)
-    firsts = len(pieces) + marked.searchsorted(head.sheets["first_chunk"])
-    return np.concatenate([firsts, body.chunk_starts[marked]])
+def note_starts(head: Head, first: int) -> Ints:
+    """As in Body, from where the first note starts."""
+    tables = head.digest_notes, head.frame_notes, head.length_notes
+    return np.concatenate([[first], *(table["length"] for table in tables)]).cumsum()

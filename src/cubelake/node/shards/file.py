@@ -91,7 +91,8 @@ class Shard:
         if self.info.data_shards == 1:  # Each shard is then the whole body.
             start, data = 0, True
         stop = start + self.info.length * data
-        self.sealed = sealed.Sealed(head, self.fd, start, stop, self.body_at, self.info.length)
+        span = start, stop, self.body_at, self.info.length
+        self.sealed = sealed.Sealed(head, self.fd, *span, follows_head=True)
         self.scattered = ScatteredReader(self.fd, direct=self.info.length >= UNCACHED_FROM)
 
     def head(self) -> bytes:

@@ -74,7 +74,7 @@ class Disk:
         self._grib_bytes = {n: size for n, size in self._sizes.items() if n not in shards}
         self.largest_volume = max(self._grib_bytes.values(), default=0)
         self.shard_changes = 0
-        self._open_shards: Recent[int, Shard] = Recent(HEAD_MEMORY, MOST_OPEN_SHARDS)
+        self._open_shards: Recent[int, Shard] = Recent(HEAD_MEMORY, MOST_OPEN_SHARDS, share=1 / 2)
         self.holdings = digest_volumes(self._sizes)
         self.field_bytes = sum(self._sizes.values())
         self.aside_bytes = 0

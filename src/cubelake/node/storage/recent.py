@@ -23,13 +23,14 @@ def announce(paths: list[Path], length: int = 0) -> None:
 class Recent(Generic[K, V]):
     """Drops the least recently used. Not thread-safe."""
 
-    def __init__(self, budget: int | None = None, most: int = MOST) -> None:
+    def __init__(self, budget: int | None = None, most: int = MOST, share: float = 1 / 8) -> None:
+        """It keeps at most `most` entries, and that `share` of the process's limit of files."""
         self.has_overflowed = False
         self._budget = budget or BUDGET
         self._held: OrderedDict[K, tuple[V, int]] = OrderedDict()
         self._bytes = 0
         files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-        self._most = most if files == resource.RLIM_INFINITY else min(most, files // 8)
+        self._most = most if files == resource.RLIM_INFINITY else min(most, int(files * share))
 
     def __contains__(self, key: K) -> bool:
         return key in self._held

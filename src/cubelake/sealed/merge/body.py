@@ -15,6 +15,7 @@ from cubelake.kernel.layers import (
     LAYER_ROWS,
     RUN_HEADER_BYTES,
     TILE_CELLS,
+    padded,
     tiles_in,
     write_cube_chunks,
 )
@@ -110,7 +111,7 @@ class Merged:
                 0
             )
             chunk_lengths = self._tables.chunk_lengths[sheet["first_chunk"] + band * each :]
-            if not np.array_equal(ends[-1], chunk_lengths[: ends.shape[1]]):
+            if not np.array_equal(padded(ends[-1]), chunk_lengths[: ends.shape[1]]):
                 raise BadScratch
             parts.append(_Part(int(starts[band]), ends[:-1].astype("<u4").tobytes()))
         return parts
@@ -172,7 +173,7 @@ def merge(
         arranged.stretches,
         arranged.sheets,
         arranged.rows,
-        np.concatenate(chunk_lengths),
+        padded(np.concatenate(chunk_lengths)),
         digest_table,
         frame_table,
         length_table,

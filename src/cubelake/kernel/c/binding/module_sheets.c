@@ -100,14 +100,54 @@ static PyObject *py_write_integers(PyObject *module, PyObject *args) {
     return chunks;
 }
 
+static PyObject *py_pack_sections(PyObject *module, PyObject *args) {
+    Py_buffer sheets, starts, lengths, ends;
+    unsigned seed;
+    if (!PyArg_ParseTuple(args, "y*Iy*y*w*", &sheets, &seed, &starts, &lengths, &ends)) return NULL;
+    Growing packed = {0};
+    uint32_t *end = ends.buf;
+    uint8_t *to = room_in(&packed, 0);
+    Py_BEGIN_ALLOW_THREADS
+    for (const Sheet *sheet = sheets.buf, *stop = sheet + sheets.len / sizeof *sheet; sheet < stop;
+         sheet++)
+        for (size_t piece = 0; to && piece < pieces_in(sheet); piece += SECTION_CHUNKS)
+            if ((to = room_in(&packed, LONGEST_SECTION)))
+                *end++ = packed.length +=
+                    pack_section(sheet, piece, seed, starts.buf, lengths.buf, to) - to;
+    Py_END_ALLOW_THREADS
+    PyObject *result = to ? PyBytes_FromStringAndSize(packed.at, packed.length) : PyErr_NoMemory();
+    free(packed.at);
+    RELEASE(&sheets, &starts, &lengths, &ends);
+    return result;
+}
+
+static PyObject *py_unpack_lengths(PyObject *module, PyObject *args) {
+    Py_buffer sheets, packed, offsets, lengths;
+    if (!PyArg_ParseTuple(args, "y*y*y*w*", &sheets, &packed, &offsets, &lengths)) return NULL;
+    const uint32_t *offset = offsets.buf;
+    Section section;
+    for (const Sheet *sheet = sheets.buf, *stop = sheet + sheets.len / sizeof *sheet; sheet < stop;
+         sheet++)
+        for (size_t piece = 0; piece < pieces_in(sheet); piece += SECTION_CHUNKS) {
+            section.sheet = sheet, section.first_piece = piece;
+            unpack_section((const uint8_t *)packed.buf + *offset++, 0, &section);
+            memcpy((uint32_t *)lengths.buf + sheet->first_chunk + piece, section.lengths,
+                   MIN(SECTION_CHUNKS, pieces_in(sheet) - piece) * sizeof *section.lengths);
+        }
+    RELEASE(&sheets, &packed, &offsets, &lengths);
+    Py_RETURN_NONE;
+}
+
+#define VOLUME_TABLES 8
+
 typedef struct {
     SealedVolume volume;
-    Py_buffer tables[6];
+    Py_buffer tables[VOLUME_TABLES];
 } HeldVolume;
 
 static void release_volume(PyObject *capsule) {
     HeldVolume *held = PyCapsule_GetPointer(capsule, NULL);
-    for (size_t i = 0; i < 6; i++) PyBuffer_Release(held->tables + i);
+    for (size_t i = 0; i < VOLUME_TABLES; i++) PyBuffer_Release(held->tables + i);
     PyMem_Free(held);
 }
 
@@ -117,16 +157,19 @@ static PyObject *py_open_volume(PyObject *module, PyObject *args) {
     Py_buffer *table = held->tables;
     int fd;
     unsigned seed;
-    long long start, stop, offset, shard;
-    if (!PyArg_ParseTuple(args, "iI(LLLL)y*y*y*y*y*y*", &fd, &seed, &start, &stop, &offset, &shard,
-                          table, table + 1, table + 2, table + 3, table + 4, table + 5)) {
+    long long start, stop, offset, shard, sections_at;
+    if (!PyArg_ParseTuple(args, "iI(LLLL)y*y*y*y*(y*y*y*y*L)", &fd, &seed, &start, &stop, &offset,
+                          &shard, table, table + 1, table + 2, table + 3, table + 4, table + 5,
+                          table + 6, table + 7, &sections_at)) {
         PyMem_Free(held);
         return NULL;
     }
-    held->volume = (SealedVolume){fd,           seed,         start,        stop,
+    ChunkTable chunks = {table[4].len / sizeof(int64_t) - 1, table[4].buf, table[5].buf,
+                         table[6].buf, table[7].buf, sections_at};
+    held->volume = (SealedVolume){fd,           seed,         start,  stop,
                                   offset,       table[0].buf, table[0].len / sizeof(Stretch),
-                                  table[1].buf, table[2].buf, table[3].buf, table[4].buf,
-                                  table[5].buf, MAX(shard, 1), is_in_memory(fd)};
+                                  table[1].buf, table[2].buf, chunks, table[3].buf,
+                                  MAX(shard, 1), is_in_memory(fd)};
     return PyCapsule_New(held, NULL, release_volume);
 }
 
@@ -332,6 +375,8 @@ PyMethodDef sheet_methods[] = {
     {"new_workspace", py_new_workspace, METH_NOARGS, NULL},
     {"write_fields", py_write_fields, METH_VARARGS, NULL},
     {"write_plane", py_write_integers, METH_VARARGS, NULL},
+    {"pack_sections", py_pack_sections, METH_VARARGS, NULL},
+    {"unpack_lengths", py_unpack_lengths, METH_VARARGS, NULL},
     {"open_volume", py_open_volume, METH_VARARGS, NULL},
     {"locate", py_locate, METH_VARARGS, NULL},
     {"sealed_tile", py_sealed_tile, METH_VARARGS, NULL},

@@ -101,6 +101,8 @@ void write_cube_chunks(const Sheet *sheet, uint32_t seed, Range pieces, CodedLay
             out += sizeof header + header.length, layer->cubes += header.length;
             *run_ends++ = out - chunk;
         }
+        const size_t padding = padding_after(out - chunk);
+        out = (uint8_t *)memset(out, 0, padding) + padding, run_ends[-1] += padding;
     }
 }
 
@@ -118,6 +120,7 @@ bool read_cube_chunks(const Sheet *sheet, uint32_t seed, Range pieces, Bytes chu
                       LayerRoom *layers) {
     for (size_t piece = pieces.start; piece < pieces.stop; piece++) {
         const Range tiles = tiles_in(sheet, piece);
+        const uint8_t *chunk = chunks.at;
         for (size_t number = 0; number < runs_in(sheet); number++) {
             RunHeader header;
             if (chunks.length < sizeof header) return false;
@@ -133,6 +136,9 @@ bool read_cube_chunks(const Sheet *sheet, uint32_t seed, Range pieces, Bytes chu
             layer->cubes = append(layer->cubes, cubes, header.length);
             layer->lengths += tiles.stop - tiles.start;
         }
+        const size_t padding = padding_after(chunks.at - chunk);
+        if (padding > chunks.length) return false;
+        chunks.at += padding, chunks.length -= padding;
     }
     return !chunks.length;
 }

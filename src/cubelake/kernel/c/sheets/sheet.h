@@ -14,6 +14,7 @@
 #define MOST_PIECE_CELLS 8192
 #define GROUP_VALUES 32 /* share a base and a width, where a row is not CCSDS */
 #define LONG_RECORD 255 /* in place of a record's length, which then follows in 4 bytes */
+#define CHUNK_GRAIN 64
 #define SUMMED_CELLS 64 /* in a small block of the block sums */
 
 typedef struct {
@@ -64,6 +65,9 @@ INLINE Range tiles_in(const Sheet *sheet, size_t piece) {
     return (Range){first / TILE_CELLS,
                    MIN(first + sheet->piece_cells, (uint64_t)sheet->slots) / TILE_CELLS};
 }
+
+/* The zeros that end a chunk of cubes, so that the chunk table needs about a byte for it. */
+INLINE size_t padding_after(size_t length) { return -length % CHUNK_GRAIN; }
 
 /* `run` points at its header. */
 INLINE uint32_t sealed_run_checksum(uint32_t seed, const Sheet *sheet, size_t piece, size_t number,

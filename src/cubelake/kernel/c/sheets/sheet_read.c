@@ -7,8 +7,6 @@
 #define MANY_RANGES 1024
 #define RUNS_AT_ONCE 4
 
-#define LANDMARK_GAP 16
-
 /* One read: whole chunks that adjoin, or some runs of one. */
 typedef struct {
     int64_t start, length;
@@ -163,31 +161,60 @@ static bool load(Reading *reading, Job *job, Extent extent, size_t number, void 
     return want(reading, job, extent, true), false;
 }
 
-static Extent chunk_of(const Job *job, size_t piece) {
-    const int64_t *starts = job->held->chunk_starts;
-    const uint32_t *length = job->held->chunk_lengths + job->sheet->first_chunk + piece;
-    uint32_t band = job->sheet->band_pieces, place = (uint32_t)piece % band;
-    size_t mark = (uint32_t)piece / band * divide_up(band, LANDMARK_GAP) + place / LANDMARK_GAP;
-    int64_t start = starts[starts[job->sheet - job->held->sheets] + mark];
-    for (const uint32_t *at = length - place % LANDMARK_GAP; at < length; at++) start += *at;
-    return (Extent){start, *length, piece, 1};
+INLINE const SheetSections *sections_of(const Job *job) {
+    return job->held->chunks.sheets + (job->sheet - job->held->sheets);
+}
+
+/* One that is not held is read from the file's head. It is left empty if that fails. */
+static void open_section(Reading *reading, const Job *job, size_t first_piece) {
+    const SealedVolume *held = job->held;
+    const SheetSections *own = sections_of(job);
+    const uint32_t *offsets = held->chunks.offsets;
+    const int64_t number = own->first + first_piece / SECTION_CHUNKS;
+    Section *section = &reading->section;
+    section->sheet = job->sheet, section->first_piece = first_piece;
+    uint8_t fetched[LONGEST_SECTION];
+    Bytes packed = {fetched, offsets[number + 1] - offsets[number]};
+    if (own->first_held <= number && number < own->stop_held) {
+        packed.at = held->chunks.held + own->held_at + offsets[number] - offsets[own->first_held];
+    } else {
+        const FileRange range = {held->fd, held->chunks.file_offset + offsets[number], packed.length};
+        bool is_read = reading->is_patient || held->in_memory
+                           ? read_fully(range.fd, range.offset, range.length, fetched)
+                           : reading->at_once && read_cached(range.fd, range.offset, range.length, fetched);
+        if (!is_read || !is_section(job->sheet, first_piece, held->seed, packed)) {
+            add(reading, &reading->lacking, &range, sizeof range);
+            memset(section->starts, 0, sizeof section->starts);
+            memset(section->lengths, 0, sizeof section->lengths);
+            reading->lacks_section = true;
+            return;
+        }
+    }
+    unpack_section(packed.at, held->chunks.starts[number], section);
+}
+
+INLINE Extent chunk_of(Reading *reading, const Job *job, size_t piece) {
+    const Section *section = &reading->section;
+    const size_t place = piece % SECTION_CHUNKS;
+    if (section->sheet != job->sheet || section->first_piece != piece - place)
+        open_section(reading, job, piece - place);
+    return (Extent){section->starts[place], section->lengths[place], piece, 1};
 }
 
 /* Where a run starts in each chunk of a piece's band. Empty for the first run, and past the last.
  */
-static Extent table_of(const Job *job, size_t piece, size_t run) {
+static Extent table_of(Reading *reading, const Job *job, size_t piece, size_t run) {
     const Sheet *sheet = job->sheet;
     size_t first = piece - piece % sheet->band_pieces;
-    size_t count =
-        MIN((size_t)sheet->band_pieces, divide_up(sheet->slots, sheet->piece_cells) - first);
-    Extent last = chunk_of(job, first + count - 1);
+    size_t count = MIN((size_t)sheet->band_pieces, pieces_in(sheet) - first);
+    Extent last = chunk_of(reading, job, first + count - 1);
     int64_t length = run && run < runs_in(sheet) ? count * sizeof(uint32_t) : 0;
     return (Extent){last.start + last.length + ((int64_t)run - 1) * length, length, first, count};
 }
 
 static void distrust_tables(Reading *reading, Job *job, size_t piece) {
-    want(reading, job, table_of(job, piece, job->first_run), true);
-    want(reading, job, table_of(job, piece, job->stop_run), true);
+    want(reading, job, table_of(reading, job, piece, job->first_run), true);
+    want(reading, job, table_of(reading, job, piece, job->stop_run), true);
 }
 
 static void plan_runs(Reading *reading, Job *job, const size_t *pieces, size_t count) {
@@ -196,7 +223,7 @@ static void plan_runs(Reading *reading, Job *job, const size_t *pieces, size_t c
     for (size_t i = 0; i < count; i++) {
         if (i && pieces[i] / band == pieces[i - 1] / band) continue;
         for (size_t end = 0; end < 2; end++) {
-            Extent table = table_of(job, pieces[i], end ? job->stop_run : job->first_run);
+            Extent table = table_of(reading, job, pieces[i], end ? job->stop_run : job->first_run);
             require(reading, job, table);
             FileRange range = range_of(job->held, table);
             if (table.length && is_local(job->held, table) && !reading->at_once)
@@ -209,13 +236,13 @@ static void plan_runs(Reading *reading, Job *job, const size_t *pieces, size_t c
     reading->out_of_memory |= !starts;
     if (job->waiting || !starts) return;
     for (size_t i = 0; i < count;) {
-        Extent one = table_of(job, pieces[i], job->first_run);
-        Extent other = table_of(job, pieces[i], job->stop_run);
+        Extent one = table_of(reading, job, pieces[i], job->first_run);
+        Extent other = table_of(reading, job, pieces[i], job->stop_run);
         bool sound = load(reading, job, one, SIZE_MAX, starts) &
                      load(reading, job, other, SIZE_MAX, starts + band);
         for (; i < count && pieces[i] < one.first_piece + one.pieces; i++) {
             if (!sound) continue;
-            Extent extent = chunk_of(job, pieces[i]);
+            Extent extent = chunk_of(reading, job, pieces[i]);
             int64_t start = one.length ? starts[pieces[i] - one.first_piece] : 0;
             int64_t stop =
                 other.length ? starts[band + pieces[i] - one.first_piece] : extent.length;
@@ -229,9 +256,9 @@ static void plan_runs(Reading *reading, Job *job, const size_t *pieces, size_t c
 
 static void plan_chunks(Reading *reading, Job *job, const size_t *pieces, size_t count) {
     for (size_t i = 0; i < count;) {
-        Extent extent = chunk_of(job, pieces[i]);
+        Extent extent = chunk_of(reading, job, pieces[i]);
         for (i++; i < count && pieces[i] == pieces[i - 1] + 1; i++) {
-            Extent next = chunk_of(job, pieces[i]);
+            Extent next = chunk_of(reading, job, pieces[i]);
             if (next.start != extent.start + extent.length ||
                 extent.length + next.length > LONGEST_EXTENT)
                 break;
@@ -241,9 +268,21 @@ static void plan_chunks(Reading *reading, Job *job, const size_t *pieces, size_t
     }
 }
 
-bool is_skipped(const Reading *reading, const Job *job, size_t piece) {
-    uint64_t skipped = reading->skipped_shards;
-    return skipped && skipped >> MIN(63, chunk_of(job, piece).start / job->held->shard_length) & 1;
+INLINE unsigned shard_at(const Job *job, int64_t start) {
+    return MIN(63, start / job->held->shard_length);
+}
+
+/* Another node's chunk is mostly told by where its section starts and ends, which takes no read. */
+bool is_skipped(Reading *reading, const Job *job, size_t piece) {
+    const uint64_t skipped = reading->skipped_shards;
+    if (!skipped) return false;
+    const ChunkTable *table = &job->held->chunks;
+    const int64_t *start = table->starts + sections_of(job)->first + piece / SECTION_CHUNKS;
+    const bool is_last = piece / SECTION_CHUNKS == (pieces_in(job->sheet) - 1) / SECTION_CHUNKS;
+    const unsigned last = shard_at(job, is_last ? table->starts[table->count] : start[1]);
+    const uint64_t shards = (2ull << last) - (1ull << shard_at(job, *start));
+    if (!(skipped & shards) || !(~skipped & shards)) return skipped & shards;
+    return skipped >> shard_at(job, chunk_of(reading, job, piece).start) & 1;
 }
 
 static void plan(Reading *reading, Job *job, const Taker *taker) {
@@ -254,9 +293,10 @@ static void plan(Reading *reading, Job *job, const Taker *taker) {
         /* A strip of cells may lie in several pieces of cubes, so their takers do the skipping. */
         if (!job->sheet->tile_order && is_skipped(reading, job, piece)) continue;
         add(reading, &reading->pieces, &piece, sizeof piece);
-        bytes += chunk_of(job, piece).length;
+        bytes += chunk_of(reading, job, piece).length;
     }
     size_t count = COUNT_OF(reading->pieces, size_t);
+    if (reading->lacks_section) return;
     job->by_table = 2 * spanned <= runs && bytes / runs * (runs - spanned) > WORTH_A_TABLE;
     if (reading->at_once) {
         uint64_t cost = MAX(job->by_table ? bytes / runs * spanned : bytes, count * SMALL_GAP);
@@ -277,6 +317,30 @@ static void plan(Reading *reading, Job *job, const Taker *taker) {
     for (size_t i = job->first_extent; i < job->stop_extent; i++)
         if (is_local(job->held, extents[i]) && !find_patch(reading, job, extents[i]))
             want(reading, job, extents[i], false);
+}
+
+static void forget_section(Reading *reading) {
+    reading->lacks_section = false, reading->section.sheet = NULL;
+}
+
+/* The head of this file is damaged, so the fields are left to another node. */
+static void abandon(Reading *reading, Job *job) {
+    for (size_t i = 0; i < job->part_count; i++) job->parts[i].fate = ABSENT;
+    job->waiting = true;
+    forget_section(reading);
+}
+
+/* A job that lacks a section is put off at first, so that the disk reads all jobs' at once. */
+static void try_to_plan(Reading *reading, Job *job, const Taker *taker) {
+    const size_t extents = reading->extents.length, wanted = reading->wanted.length;
+    plan(reading, job, taker);
+    job->is_put_off = reading->lacks_section && !reading->is_patient;
+    if (reading->lacks_section) {
+        reading->extents.length = extents, reading->wanted.length = wanted;
+        job->first_extent = job->stop_extent = job->waiting = 0;
+        job->is_put_off ? forget_section(reading) : abandon(reading, job);
+    }
+    reading->gave_up |= reading->at_once && job->is_put_off;
 }
 
 typedef struct {
@@ -363,7 +427,7 @@ static void execute(Reading *reading, Job *job, const Taker *taker) {
         for (size_t piece = extent.first_piece; piece < extent.first_piece + extent.pieces;
              piece++) {
             chunk.at += chunk.length;
-            chunk.length = job->by_table ? extent.length : chunk_of(job, piece).length;
+            chunk.length = extent.pieces == 1 ? extent.length : chunk_of(reading, job, piece).length;
             start_piece(reading->decoder, job->sheet, piece);
             if (!open_chunk(job, piece, chunk, needed, records) ||
                 !(job->waiting || taker->take(reading, job, piece, records))) {
@@ -373,6 +437,7 @@ static void execute(Reading *reading, Job *job, const Taker *taker) {
             }
         }
     }
+    if (reading->lacks_section) abandon(reading, job);
     taker->close(reading, job, !job->waiting);
     for (size_t i = 0; !job->waiting && i < job->part_count; i++) job->parts[i].fate = SERVED;
 }
@@ -383,9 +448,14 @@ void run_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes) 
     reading->out_of_memory |= !(reading->decoder = malloc(sizeof(Decoder)));
     for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++) {
         if (!jobs[i].waiting)
-            plan(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);
+            try_to_plan(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);
         reading->gave_up |= reading->at_once && jobs[i].waiting;
     }
+    if ((reading->is_patient = !reading->at_once))
+        bring_all_in(reading->lacking.at, COUNT_OF(reading->lacking, FileRange));
+    for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++)
+        if (jobs[i].is_put_off)
+            try_to_plan(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);
     for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++)
         if (!jobs[i].waiting)
             execute(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);
@@ -393,7 +463,7 @@ void run_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes) 
 
 void reading_free(Reading *reading) {
     Growing *arrays[] = {&reading->parts,   &reading->jobs,   &reading->wanted,
-                         &reading->extents, &reading->pieces, &reading->bytes};
+                         &reading->extents, &reading->pieces, &reading->bytes, &reading->lacking};
     for (size_t i = 0; i < sizeof arrays / sizeof *arrays; i++) free(arrays[i]->at);
     free(reading->decoder);
 }

@@ -1,6 +1,7 @@
 /* Reading sealed volumes: from addresses to byte ranges, and from those to verified records. */
 #pragma once
 
+#include "chunk_table.h"
 #include "common/disk.h"
 #include "sheet_record.h"
 
@@ -17,8 +18,7 @@ typedef struct {
     size_t stretch_count;
     const Sheet *sheets;
     const SheetRow *rows;
-    const int64_t *chunk_starts; /* of only some: see landmarks() in sealed/head.py */
-    const uint32_t *chunk_lengths;
+    ChunkTable chunks;
     const uint32_t *tile_tables;
     int64_t shard_length;
     bool in_memory; /* its file system has no disk */
@@ -50,6 +50,7 @@ typedef struct {
     size_t first_run, stop_run;
     size_t first_extent, stop_extent;
     bool by_table, waiting;
+    bool is_put_off; /* until the disk has read its sections of the chunk table */
 } Job;
 
 typedef struct Reading Reading;
@@ -78,6 +79,10 @@ struct Reading {
     bool is_cold, gave_up, out_of_memory;
     uint16_t rows[MOST_ROWS]; /* of the sheet, for each of the job's fields */
     Decoder *decoder;
+    Section section;    /* the last one that was used */
+    Growing lacking;    /* where the files have the sections that jobs were put off for */
+    bool is_patient;    /* It reads a section that is not held, and puts off no job. */
+    bool lacks_section; /* Some chunk's place could not be told. */
 };
 
 /* Adds the parts of a row of pieces. `held` is NULL for a volume that is not here. */
@@ -90,6 +95,6 @@ void make_jobs(Reading *reading);
 void run_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes);
 
 /* Whether the piece starts in a shard that is left to another node. */
-bool is_skipped(const Reading *reading, const Job *job, size_t piece);
+bool is_skipped(Reading *reading, const Job *job, size_t piece);
 
 void reading_free(Reading *reading);
