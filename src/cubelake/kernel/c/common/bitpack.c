@@ -9,10 +9,6 @@ static void unpack_eights(const uint8_t *data, unsigned phase, unsigned width, s
         _mm256_storeu_si256((__m256i *)(out + i), unpack_eight(&unpacker, data));
 }
 
-/* A pair of values then fills the byte in which the next pair starts, and fits a word with it. */
-#define NARROWEST_BY_PAIRS 3
-#define WIDEST_BY_PAIRS 28
-
 /* Each pair is stored as a word, which begins with the bits that the pair before left over. */
 __attribute__((target("avx2")))
 static uint8_t *pack_eights(const uint32_t *values, size_t count, uint32_t base, unsigned width,

@@ -3,6 +3,10 @@
 
 #include "machine.h"
 
+/* A pair of values then fills the byte in which the next pair starts, and fits a word with it. */
+#define NARROWEST_BY_PAIRS 3
+#define WIDEST_BY_PAIRS 28
+
 /* At least 57 bits from `bit` on, at the top of a word. */
 INLINE uint64_t bits_from(const uint8_t *data, uint64_t bit) {
     uint64_t word;

@@ -1,8 +1,5 @@
 #include "cube_cut.h"
 
-#include "common/transpose.h"
-#include "tiles/record_wide.h"
-
 #define SPARE_ROWS 16 /* after the last column, which whole vectors may touch */
 
 INLINE uint64_t first_cell_of(WantedStrip strip) {
@@ -198,67 +195,6 @@ bool cut_cubes(CubeCut *cut, Reading *reading, const Job *job, size_t piece, con
         if (ends_belt && !pass_on(cut, reading, job, tile.belt.stop, sink)) return false;
     }
     return true;
-}
-
-/* Eight rows of up to 16 columns, each as 16 integers in a row. */
-INLINE void turn_rows(const uint32_t *integers, size_t stride, unsigned count,
-                      uint32_t rows[][STRIP_CELLS]) {
-    for (unsigned first = 0; first < count; first += 8) {
-        Eight square[8];
-        for (unsigned i = 0; i < 8; i++)
-            square[i] = *(const Eight *)(integers + MIN(first + i, count - 1) * stride);
-        transpose_eights(square);
-        for (unsigned i = 0; i < 8; i++) *(Eight *)(rows[i] + first) = square[i];
-    }
-}
-
-/* Moves the integers of the present cells to the front, and returns which cells those are. */
-INLINE CellSet keep_present(uint32_t *integers, const bool *missing, size_t stride,
-                            unsigned count) {
-    CellSet present = 0;
-    for (unsigned cell = 0, kept = 0; cell < count; cell++) {
-        bool has = !missing[cell * stride];
-        integers[kept] = integers[cell], kept += has, present |= has << (15 - cell);
-    }
-    return present;
-}
-
-#ifdef X86_DISPATCH
-WIDE static uint8_t *write_wide_strip(const uint32_t *integers, size_t stride, unsigned count,
-                                      size_t rows, uint8_t *to) {
-    const CellSet all = first_cells(count);
-    for (size_t first = 0; first < rows; first += 8) {
-        uint32_t turned[8 + 1][STRIP_CELLS];
-        turn_rows(integers + first, stride, count, turned);
-        for (size_t i = 0; i < MIN(8, rows - first); i++) {
-            __m512i too_wide = _mm512_srli_epi32(_mm512_loadu_si512(turned[i]), WIDEST_WIDE_RECORD);
-            to = _mm512_mask_test_epi32_mask((1u << count) - 1, too_wide, too_wide)
-                     ? write_record(turned[i], all, count, to)
-                     : write_wide_record(turned[i], all, to);
-        }
-    }
-    return to;
-}
-#endif
-
-VECTORISED uint8_t *write_strip(const uint32_t *integers, const bool *missing, size_t stride,
-                                unsigned count, size_t rows, uint8_t *to) {
-    bool lacks_any = false;
-    for (unsigned cell = 0; missing && !lacks_any && cell < count; cell++)
-        lacks_any = memchr(missing + cell * stride, true, rows);
-#ifdef X86_DISPATCH
-    if (!lacks_any && has_wide()) return write_wide_strip(integers, stride, count, rows, to);
-#endif
-    for (size_t first = 0; first < rows; first += 8) {
-        uint32_t turned[8 + 1][STRIP_CELLS];
-        turn_rows(integers + first, stride, count, turned);
-        for (size_t i = 0; i < MIN(8, rows - first); i++) {
-            CellSet present = lacks_any ? keep_present(turned[i], missing + first + i, stride, count)
-                                        : first_cells(count);
-            to = write_record(turned[i], present, count, to);
-        }
-    }
-    return to;
 }
 
 void cube_cut_free(CubeCut *cut) {

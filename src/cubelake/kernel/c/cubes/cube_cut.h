@@ -45,8 +45,4 @@ typedef bool (*ColumnSink)(Reading *reading, const Job *job, const OwnStrip *str
 bool cut_cubes(CubeCut *cut, Reading *reading, const Job *job, size_t piece, const Bytes *runs,
                ColumnSink sink);
 
-/* Appends a wire record for each row, from `count` columns. `missing` may be NULL. */
-uint8_t *write_strip(const uint32_t *integers, const bool *missing, size_t stride, unsigned count,
-                     size_t rows, uint8_t *to);
-
 void cube_cut_free(CubeCut *cut);

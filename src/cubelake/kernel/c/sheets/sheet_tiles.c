@@ -1,4 +1,5 @@
 #include "sheet_takers.h"
+#include "tiles/strip_write.h"
 
 #define FEWEST_STRIP_CELLS 8 /* in a row of a tile; fewer travel as float64 */
 #define NAN_BITS (0xFFFll << 51)

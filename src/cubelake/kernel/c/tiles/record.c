@@ -1,10 +1,10 @@
 #include "record_wide.h"
 
 #ifdef X86_DISPATCH
-PairPacking pair_packings[WIDEST_WIDE_RECORD + 1];
+PairPacking pair_packings[WIDEST_BY_PAIRS + 1];
 
 __attribute__((constructor)) static void make_pair_packings(void) {
-    for (unsigned width = 0; width <= WIDEST_WIDE_RECORD; width++)
+    for (unsigned width = 0; width <= WIDEST_BY_PAIRS; width++)
         for (unsigned pair = 0, start = 0; pair < 8; pair++, start += 2 * width) {
             pair_packings[width].phases[pair] = start % 8;
             for (unsigned byte = 0; byte < 8; byte++)

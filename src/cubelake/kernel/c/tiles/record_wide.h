@@ -5,7 +5,6 @@
 
 #ifdef X86_DISPATCH
 #define WIDEST_WIDE_RECORD 24 /* bits of the integers, so that a base takes at most 3 bytes */
-#define NARROWEST_WIDE_RECORD 3 /* a pair then fills the byte in which the next pair starts */
 
 /* For each width: where each pair of offsets starts in its first byte, and from which byte of
  * which pair each byte of the record's offsets comes. */
@@ -14,7 +13,19 @@ typedef struct {
     uint8_t picks[64];
 } __attribute__((aligned(64))) PairPacking;
 
-extern PairPacking pair_packings[WIDEST_WIDE_RECORD + 1];
+extern PairPacking pair_packings[WIDEST_BY_PAIRS + 1];
+
+/* It writes 64 bytes, whatever the width. */
+WIDE INLINE void pack_sixteen(__m512i offsets, unsigned width, uint8_t *to) {
+    const PairPacking *packing = pair_packings + width;
+    __m512i widths = _mm512_set1_epi64(width), left = _mm512_load_si512(packing->phases);
+    __m512i pairs = _mm512_sllv_epi64(offsets & _mm512_set1_epi64(UINT32_MAX), widths) |
+                    _mm512_srli_epi64(offsets, 32);
+    left = _mm512_sub_epi64(_mm512_set1_epi64(64), left);
+    __m512i words = _mm512_sllv_epi64(pairs, left - widths - widths) |
+                    _mm512_sllv_epi64(_mm512_alignr_epi64(pairs, pairs, 7), left);
+    _mm512_storeu_si512(to, _mm512_permutexvar_epi8(_mm512_load_si512(packing->picks), words));
+}
 
 WIDE INLINE uint8_t *write_wide_record(const uint32_t *integers, CellSet wanted, uint8_t *to) {
     __mmask16 lanes = _mm256_test_epi16_mask(
@@ -34,22 +45,14 @@ WIDE INLINE uint8_t *write_wide_record(const uint32_t *integers, CellSet wanted,
     uint32_t base = found, most = ~(found >> 32);
 
     unsigned width = 32 - _lzcnt_u32(most - base);
-    width = MAX(width, NARROWEST_WIDE_RECORD * (width > 0));
+    width = MAX(width, NARROWEST_BY_PAIRS * (width > 0));
     unsigned coarse = !((most - (base & 0xFF00)) >> width | base >> 16);
     unsigned form = 1 - coarse + (base >> 16 > 0), stored = base >> 8 * coarse;
     memcpy(to, &(uint32_t){stored << 8 | form << 6 | width}, 4);
     to += 2 + form;
 
-    const PairPacking *packing = pair_packings + width;
     __m512i offsets = _mm512_sub_epi32(values, _mm512_set1_epi32(stored << 8 * coarse));
-    offsets = _mm512_maskz_compress_epi32(lanes, offsets);
-    __m512i widths = _mm512_set1_epi64(width), left = _mm512_load_si512(packing->phases);
-    __m512i pairs = _mm512_sllv_epi64(offsets & _mm512_set1_epi64(UINT32_MAX), widths) |
-                    _mm512_srli_epi64(offsets, 32);
-    left = _mm512_sub_epi64(_mm512_set1_epi64(64), left);
-    __m512i words = _mm512_sllv_epi64(pairs, left - widths - widths) |
-                    _mm512_sllv_epi64(_mm512_alignr_epi64(pairs, pairs, 7), left);
-    _mm512_storeu_si512(to, _mm512_permutexvar_epi8(_mm512_load_si512(packing->picks), words));
+    pack_sixteen(_mm512_maskz_compress_epi32(lanes, offsets), width, to);
     return to + (__builtin_popcount(wanted) * width + 7) / 8;
 }
 #endif
