@@ -69,6 +69,7 @@ The others were about subscribers and reinstating, and belong to [attempts](atte
 | 830002 | A full site refuses steps after the expiry | Disks kept room to seal 1/32 of their size, and a volume's last step takes it past that. An order to seal waited for the expiry, and the filler then took the freed room | The reserve follows the largest volume on the disk, sealed or not |
 | 830002, 810001 | Refused tries stay on a full site | One node refuses while two have written. Those bytes went aside for three days: 1.2 MB of one 10 MB disk within five seconds | An upload that fails before its commit frees what it wrote |
 | 841006, and probably 820021 | During a hung disk, a read calls its own site unreachable | Both gateways had refused a step, so the client sent its next read to another site, beyond a cut link | Only a gateway that does not answer, or refuses a read, is passed over for reads |
+| 845207 | The status shows a failing job for 20 minutes | A merge failed because its fields had just expired. Only a success cleared that, and the volume was dropped | The failure goes with the volume, or with the janitor's duty |
 | 820000, 830083 | The simulator runs out of descriptors | Its own leak. A killed process's objects are never collected, so each restart kept that node's volumes open | A process's files are closed when it dies |
 
 With these, `fill-site` again demands that no expired field is in any file, under any brakes.

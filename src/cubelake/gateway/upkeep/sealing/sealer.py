@@ -100,7 +100,8 @@ class Sealer:
 
     def stand_down(self) -> None:
         self._on_duty = False
-        self._background.failures.clear(NO_ROOM)
+        for key in (NO_ROOM, *(("sealing", number) for number in self._setbacks)):
+            self._background.failures.clear(key)
 
     def is_using(self, number: int) -> bool:
         """A job reads that volume, or writes that stripe, or may be about to learn that it does."""
@@ -126,6 +127,7 @@ class Sealer:
         for known in (self._live, self._dead_since, self._setbacks, self._families):
             known.pop(number, None)
         self._broken.pop(number, None)
+        self._background.failures.clear(("sealing", number))
 
     def hurry(self, before: int) -> SealProgress:
         """What is left to do for the volumes that are older than that one."""
