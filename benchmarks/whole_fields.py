@@ -1,7 +1,4 @@
-"""Whole 100 MB fields and a one-step map, from cold disks. Every answer is checked.
-
-It uses only the public interface, so it also runs on a release that has no sealing.
-"""
+"""Whole 100 MB fields and a one-step map, from cold disks. Every answer is checked."""
 
 import itertools
 import os
@@ -20,36 +17,37 @@ import numpy as np
 import psutil
 from sealing import FIRST_DAY, SITE
 
-from cubelake.config import Settings
+from cubelake.bench.layout import true_size_settings
 from cubelake.grib import decode
 from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster
 
 DATE_AT = 28  # in a GRIB2 message
 EUROPE = {"type": "boundingbox", "points": [[35, -10], [71, 40]]}
+DIFFERENT = 3  # Equal neighbouring steps would make cubes far smaller than real ones.
 Check = Callable[[], None]
 
 
 class Archive:
-    """One field under many dates, since making it takes longer than saving it."""
+    """A few fields under many dates, since making one takes longer than saving it."""
 
-    def __init__(self, lake: Any, kept: Path) -> None:
-        if not kept.exists():
-            kept.write_bytes(climate_field("icon", "t", FIRST_DAY, nside=2048))
-        self._lake, self._message = lake, bytearray(kept.read_bytes())
-        self._values = decode(self._message)
+    def __init__(self, lake: Any, kept: Path, nside: int) -> None:
+        self._lake, self._messages = lake, []
+        for day in range(DIFFERENT):
+            if not (path := kept / f"field-{day}.grib").exists():
+                path.write_bytes(climate_field("icon", "t", FIRST_DAY + timedelta(day), nside=nside))
+            self._messages.append(bytearray(path.read_bytes()))
 
     def message(self, day: int) -> bytearray:
-        date = (FIRST_DAY + timedelta(day)).timetuple()[:3]
-        struct.pack_into(">H2B", self._message, DATE_AT, *date)
-        return self._message
+        date, message = (FIRST_DAY + timedelta(day)).timetuple()[:3], self._messages[day % DIFFERENT]
+        struct.pack_into(">H2B", message, DATE_AT, *date)
+        return message
 
     def fill(self, steps: int) -> None:
         for day in range(steps):
             with self._lake.step(set={"expver": "huge"}) as step:
                 step.put(self.message(day))
-        if hasattr(self._lake, "seal"):
-            self._lake.seal()
+        self._lake.seal()
 
     def download(self, first: int, count: int = 1) -> Check:
         path = Path(f"/dev/shm/cubelake-{os.getpid()}-{first}.grib")
@@ -59,7 +57,7 @@ class Archive:
             with path.open("rb") as file:
                 path.unlink()
                 for day in range(first, first + count):
-                    assert file.read(len(self._message)) == self.message(day)
+                    assert file.read(len(self.message(day))) == self.message(day)
                 assert not file.read(1)
 
         return check
@@ -69,9 +67,15 @@ class Archive:
             checks = list(threads.map(self.download, range(first, first + count)))
         return lambda: [check() for check in checks] and None
 
-    def map(self, day: int) -> Check:
-        (series,) = self._lake.extract(self._request(day, 1), feature=EUROPE).series()
-        return lambda: np.testing.assert_array_equal(series.values[0], self._values[series.index])
+    def map(self, first: int, count: int = 1) -> Check:
+        (series,) = self._lake.extract(self._request(first, count), feature=EUROPE).series()
+
+        def check() -> None:
+            assert len(series.values) == count
+            for day, values in enumerate(series.values, first):
+                np.testing.assert_array_equal(values, decode(self.message(day))[series.index])
+
+        return check
 
     def _request(self, first: int, count: int) -> dict[str, Any]:
         days = (FIRST_DAY + timedelta(day) for day in range(first, first + count))
@@ -105,19 +109,22 @@ def peak_memory(cluster: LocalCluster) -> int:
 @click.argument("folder", type=Path)
 @click.option("--nodes", default=14)
 @click.option("--steps", default=64, help="Each needs 0.6 GB at first, and 0.14 once sealed.")
+@click.option("--nside", default=2048, help="A smaller grid is cut and placed as this one is.")
+@click.option("--copies", default=3, help="With one copy on one node, a shard is a whole stripe.")
 @click.option("--repeats", default=3)
 @click.option("--dead", default=0, help="Nodes that are killed first.")
 @click.option("--only", help="The start of a case's name.")
-def main(folder: Path, nodes: int, steps: int, repeats: int, dead: int, only: str | None) -> None:
+def main(folder: Path, nodes: int, steps: int, nside: int, copies: int, repeats: int, dead: int, only: str | None) -> None:
     """FOLDER gets a site with TLS, which later runs use again."""
-    wanted = {"seal_after": 600, "series_copy": False, "scrub_rate": 1, "repair_after": 3600}
-    settings = {name: value for name, value in wanted.items() if hasattr(Settings(), name)}
+    settings = {"seal_after": 600, "scrub_rate": 1, "repair_after": 3600}
+    settings |= true_size_settings(12 * nside**2)
     with LocalCluster(folder) as cluster:
         known = cluster.config_path.exists()
-        cluster.up(sites=(SITE,), gateways=1, nodes=nodes, tls=True, settings=settings)
-        archive = Archive(cluster.connect(), folder / "field.grib")
+        cluster.up(sites=(SITE,), gateways=1, nodes=nodes, copies=copies, tls=True, settings=settings)
+        archive = Archive(cluster.connect(), folder, nside)
         if not known:
             archive.fill(steps)
+            click.echo(f"Largest shard: {max(p.stat().st_size for p in folder.rglob('*.shard')):,}")
         cluster.kill(*cluster.names(role="node")[:dead])
         time.sleep(4 * bool(dead))
         running = [psutil.Process(pid) for pid in map(cluster.pid, cluster.names()) if pid]
@@ -125,9 +132,10 @@ def main(folder: Path, nodes: int, steps: int, repeats: int, dead: int, only: st
             "One field": archive.download,
             "Europe": archive.map,
             "16 consecutive fields": lambda day: archive.download(day, 16),
+            "16 consecutive maps": lambda day: archive.map(day, 16),
             "8 analysts, a field each": lambda day: archive.analysts(day, 8),
         }
-        days = itertools.cycle(range(1, steps - 15, 23))
+        days = itertools.cycle(range(1, steps - 15, 71))  # Nodes keep a layer for a minute.
         click.echo("| Median | Seconds | CPU | Disk reads | MB read | Largest node, MB |")
         for name, case in cases.items():
             seen = []

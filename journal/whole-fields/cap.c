@@ -11,7 +11,9 @@
 #include <unistd.h>
 
 #define CACHESTAT 451
-#define A_READ 500000  /* ns */
+#ifndef A_READ
+#define A_READ 500000 /* ns. For a hard disk: -DA_READ=6666667 */
+#endif
 #define BURST 20000000 /* ns of reads that can be saved up */
 
 static void take_turns(int64_t bytes) {

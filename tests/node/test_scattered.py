@@ -66,6 +66,13 @@ def test_it_settles_on_the_quicker_way(file, monkeypatch, a_read, a_byte, batche
     assert disk.reads <= batches_skipped * BATCH + 9
 
 
+def test_later_windows_of_a_field_go_by_what_the_first_found(file, monkeypatch):
+    disk, reader = CountedDisk(monkeypatch, 5e-3, 1e-9), ScatteredReader(file.fileno(), direct=True)
+    for window in np.array_split(step(3), 4):
+        check(file, reader, window)
+    assert len(disk.aheads) == 1
+
+
 def test_ranges_may_overlap_lie_far_apart_and_come_in_any_order(file, monkeypatch):
     CountedDisk(monkeypatch, 1.0, 0.0)
     rng = np.random.default_rng(2)
@@ -88,7 +95,8 @@ def test_it_reads_ahead_only_on_a_slow_disk_while_steps_follow(file, monkeypatch
     seen = []
     for number in (20, 22, 21, 23, 40, 10):
         check(file, reader, step(number))
-        seen.append(disk.aheads[-1] > 0)
+        seen.append(any(disk.aheads))
+        disk.aheads.clear()
     assert seen == [False, False, is_slow, is_slow, False, False]
 
 

@@ -112,5 +112,6 @@ class Locator:
         nodes = list(self._nodes.answering(volumes[stripe].disks).values())
         runtime().random.shuffle(nodes)
         nodes.sort(key=lambda node: node is not first)
-        holders = self.pack_holders([stripe])
-        return [Origin(node.source, stripe, shift, holders) for node in nodes[:ORIGINS]]
+        holders, layout = self.pack_holders([stripe]), volumes[stripe].stripe
+        size = volumes[stripe].bytes // (layout.data_shards if layout else 1)
+        return [Origin(node.source, stripe, shift, holders, size) for node in nodes[:ORIGINS]]

@@ -21,6 +21,7 @@ from cubelake.kernel.tiles import (
     float_tile,
     has_strips,
     join_tiles,
+    side_by_side,
     values_of,
 )
 
@@ -39,5 +40,6 @@ __all__ = [
     "join_tiles",
     "read_in_turns",
     "seal",
+    "side_by_side",
     "values_of",
 ]

@@ -189,12 +189,27 @@ def restore(
     patches: Ints,
     destinations: Records,
     cells: tuple[int, int],
+    plain: bool = False,
 ) -> Outcome:
     """Writes the messages' own bits for these cells, to each row's destination.
 
-    The cells are whole pieces of a sheet of records, and whole bytes of a bitmap.
+    The cells are whole pieces of a sheet of records, and whole bytes of a bitmap. With `plain`
+    they are any cells of cubes, and the integers are packed simply, whatever the messages' coding.
     """
-    return _outcome(*_native.restore(volumes, _packed(slices), patches, destinations, *cells))
+    own = _packed(slices), patches, destinations
+    return _outcome(*_native.restore(volumes, *own, *cells, plain))
+
+
+def recode_plain(row: np.void, plain: Buffer, count: int, to: Records, *, last: bool) -> bool:
+    """Adds so many integers to one destination, in that row's coding. False if they do not fit."""
+    if len(plain) < count * int(row["bits"]) // 8 + SLACK:
+        raise ValueError("there are too few integers")
+    return _native.recode_plain(row.tobytes(), plain, count, last, to)
+
+
+def belt_start(volume: OpenBody, sheet: int, tile: int) -> int:
+    """The first cell of the belt that has this tile, which must be one of that sheet of cubes."""
+    return _native.belt_start(volume.handle, sheet, tile)
 
 
 def _packed(table: Ints) -> Ints:

@@ -12,6 +12,7 @@ from cubelake.model.arrays import Buffer
 
 _FLOAT, _STRIPS, _SERIES = 1, 3, 4
 _FEWEST_SERIES_ROWS = 8
+_WIDTHS_AT, _STRIPS_PADDING = portable.HEADER.size + 4, 64  # in a tile of strips
 
 
 def float_tile(values: NDArray[np.float64]) -> bytes:
@@ -56,6 +57,32 @@ def join_tiles(tiles: Sequence[tuple[Buffer, bytes]]) -> tuple[Buffer, bytes] | 
     room = buffers.take(sum(len(tile) for tile, _ in tiles))
     length, spans = _native.join_tiles(tuple(tiles), room)
     return (room[:length], spans) if length else None
+
+
+def side_by_side(tiles: Sequence[Buffer]) -> Buffer:
+    """One tile from those of consecutive cells, which were cut from the same rows of one sheet."""
+    if len(tiles) == 1:
+        return tiles[0]
+    if not has_strips(tiles[0]):
+        return float_tile(np.hstack(list(map(values_of, tiles))))
+    widths, lengths, records, cells = [], [], [], 0
+    for tile in [memoryview(one) for one in tiles]:
+        _, rows, own_cells = portable.HEADER.unpack_from(tile)
+        count, rest = int.from_bytes(tile[portable.HEADER.size :][:4], "little"), tile[_WIDTHS_AT:]
+        widths.append(rest[:count])
+        lengths.append(rest[count + 4 :][: 4 * count])
+        stop = len(rest) - _STRIPS_PADDING
+        start = stop - int(np.frombuffer(lengths[-1], "<u4").sum())
+        records.append(rest[start:stop])
+        scalings, cells = rest[5 * count + 4 : start], cells + own_cells
+    strips = sum(map(len, widths)).to_bytes(4, "little")
+    head: list[Buffer] = [
+        portable.HEADER.pack(_STRIPS, rows, cells),
+        strips,
+        *widths,
+        rows.to_bytes(4, "little"),
+    ]
+    return buffers.joined([*head, *lengths, scalings, *records, bytes(_STRIPS_PADDING)])
 
 
 def decode_tile(tile: Buffer, out: NDArray[np.float64], spans: ArrayLike) -> None:

@@ -223,6 +223,7 @@ class Origin(msgspec.Struct, array_like=True):
     volume: int
     shift: int = 0  # of their positions there
     holders: bytes = b""
+    shard_bytes: int = 0  # all of which one field may need
 
 
 class Fill(Call[int]):
@@ -330,6 +331,27 @@ class ReadShards(Call[bytes]):
     @property
     def table(self) -> Ints:
         return table_of(self.ranges, LENGTH + 1)
+
+
+class DecodedWindow(msgspec.Struct):
+    lengths: list[int]  # of each step's plain row in the body. Empty if the cubes are lost.
+    read_bytes: int = 0
+    unsure: bool = False  # as in Tiles
+
+
+class DecodeWindow(Call[DecodedWindow]):
+    """Some cells of a layer of cubes, for a node that makes whole fields of them."""
+
+    layer: tuple[int, int, int]  # as in sealed/read/layers.py
+    mark: int
+    window: tuple[int, int]
+    steps: tuple[int, ...]
+    holders: Holders
+    verify: bool = False  # as in Read
+    analyst: str = ""  # likewise. Without one, it is for upkeep.
+
+    def needs_format(self) -> int:
+        return 3
 
 
 class FetchHead(Call[ShardInfo]):

@@ -26,6 +26,7 @@ from cubelake.node.reads.reading import Reading
 from cubelake.node.reads.reducing import Reducing
 from cubelake.node.shards.building import Builder
 from cubelake.node.shards.gathering import Gatherer, Peers
+from cubelake.node.shards.layers import LayerDecoder
 from cubelake.node.shards.reading import drive, fetch_sealed
 from cubelake.node.shards.repairing import ShardRepairer
 from cubelake.node.shards.store import ShardStore
@@ -54,6 +55,7 @@ FOR_NODES = (
     calls.Fetch,
     calls.FetchHead,
     calls.ReadShards,
+    calls.DecodeWindow,
     calls.PutShard,
     calls.FinishShard,
 )
@@ -101,6 +103,7 @@ class Node:
         self._at_once = AtOnce(self.disk)
         self.shards = ShardStore(self.disk)
         self._peers = Peers(self.credentials, self.addressee, self._read_shards)
+        self._layers = LayerDecoder(self.disk, self._peers, self._reducers, threads)
         self.deposits = Deposits(self._peers, threads)
         self._builder = Builder(
             self.disk, self._peers, threaded(self._put_shard, None), config.settings
@@ -137,6 +140,7 @@ class Node:
             calls.PutShard: threaded(self._put_shard, None),
             calls.FinishShard: lambda call, head: self._shard_repairer.finish(call.info, head),
             calls.ReadShards: lambda call, _: self._read_shards(call),
+            calls.DecodeWindow: lambda call, _: self._layers.serve(call),
             calls.FetchHead: threaded(self._fetch_head, None),
             calls.InspectShard: self._inspect_shard,
             calls.FillShard: self._fill_shard,
@@ -234,7 +238,7 @@ class Node:
         pool = self._reducers if call.reduce else self._bulk_readers if call.bulk else self._readers
         gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)
         with contextlib.nullcontext() if call.bulk else self._peers.readers.taken():
-            reply = await drive(reading.steps(), pool, gatherer)
+            reply = await drive(reading.steps(), pool, gatherer, self._layers.collect)
         reply.value.unsure = gatherer.unreached
         self.disk.counters["reads"] += 1
         if reply.value.lacking:
@@ -255,7 +259,8 @@ class Node:
         stripe = int(slices[0, VOLUME])
         if call.holders and (shard := await asyncio.to_thread(self.shards.get, stripe)):
             gatherer = Gatherer(self._peers, call.holders, bulk=True)
-            return await drive(fetch_sealed(shard, slices), self._builder.pool, gatherer)
+            steps = fetch_sealed(shard, slices)
+            return await drive(steps, self._builder.pool, gatherer, self._layers.collect)
         return await asyncio.to_thread(serve_fetch, self.disk, call)
 
     def _put_shard(self, call: calls.PutShard, body: memoryview) -> None:

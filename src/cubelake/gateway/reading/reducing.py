@@ -35,6 +35,8 @@ from cubelake.reductions.planning.portions import Portion, work_of
 PORTION_SECONDS = 0.1  # of work, after which other analysts get their turn
 SHORTEST_PORTION = 0.005
 PORTIONS_AT_ONCE = 6  # of one batch, which mostly lies on one node
+# Of a portion, however few its steps. Their cubes then take 32 MB, and mostly lie in one shard.
+MOST_SEALED_CELLS = 1 << 19
 MOST_UNSETTLED = 1 << 20  # numbers
 _decode_heads = msgspec.msgpack.Decoder(list[PartialHead]).decode
 
@@ -122,6 +124,9 @@ class Reducer:
         most = min(max(most, SHORTEST_PORTION), PORTION_SECONDS)
 
         async def reduce_all(part: Portion, way: GridRead) -> None:
+            if read.sealed > 0.5:
+                widest = MOST_SEALED_CELLS * read.values // max(1, way.values)
+                part = part._replace(band=min(part.band, widest))
             portions = _smaller(part, way.seconds / flow.columns, most, by_cells=read.sealed > 0.5)
             await all_of([reduce_portion(own, way) for own in portions])
 

@@ -32,6 +32,7 @@ from cubelake.transport import Credentials, Peer, Reply
 BATCH_BYTES = 8 << 20
 FETCH_FIELDS = 4096
 FETCH_WAIT = 30.0
+LEAST_SHARD_RATE = 20e6  # of a busy hard disk that also helps to rebuild three other shards
 _restoring = runtime().lock()
 
 
@@ -94,13 +95,13 @@ async def fetch_fields(
     turn: asyncio.Lock | None = None,
 ) -> FieldList:
     """Hands `keep` the entries and records of each batch. Returns what is still wanted."""
-    passed = 0
+    passed, wait = 0, FETCH_WAIT + origin.shard_bytes / LEAST_SHARD_RATE
     with contextlib.suppress(Unavailable):
         while passed < len(wanted):
             asked = gather(wanted[passed : passed + FETCH_FIELDS])
             asked[:, VOLUME], asked[:, POSITION] = origin.volume, asked[:, POSITION] + origin.shift
             async with turn or contextlib.nullcontext():
-                reply = await peer.call(Fetch(asked.tobytes(), origin.holders), timeout=FETCH_WAIT)
+                reply = await peer.call(Fetch(asked.tobytes(), origin.holders), timeout=wait)
                 entries = table_of(reply.value, ENTRY_WIDTH).copy()
                 if not len(entries):
                     passed += FETCH_FIELDS

@@ -15,7 +15,7 @@ from cubelake.host.buffers import PAGE
 from cubelake.model.arrays import Buffer, Flags, Ints, aranges
 from cubelake.node.calls import LENGTH, OFFSET, ShardInfo
 from cubelake.node.copies.uncached import read_range, write_range
-from cubelake.node.shards.scattered import BATCH, ScatteredReader
+from cubelake.node.shards.scattered import FEWEST_RANGES, ScatteredReader
 from cubelake.node.storage.files import write_at
 from cubelake.runtime import runtime
 
@@ -170,7 +170,7 @@ def read_unchecked(shards: list[Shard], counts: Ints, ranges: Ints) -> Buffer:
     """So many of the ranges from each shard in turn. Raises OSError."""
     fds, starts = np.array([(shard.fd, shard.body_at) for shard in shards]).repeat(counts, 0).T
     ranges = np.column_stack([ranges[:, OFFSET] + starts, ranges[:, LENGTH]])
-    if len(shards) == 1 and len(ranges) > BATCH:
+    if len(shards) == 1 and len(ranges) > FEWEST_RANGES:
         return shards[0].scattered.read(ranges)
     return sealed.read_ranges(fds, ranges)
 

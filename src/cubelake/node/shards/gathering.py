@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+import xxhash
 
 from cubelake import sealed
 from cubelake.errors import Unavailable
@@ -32,6 +33,7 @@ from cubelake.node.calls import (
     SourceNode,
 )
 from cubelake.node.shards.file import BLOCK
+from cubelake.node.shards.shared import SharedWork
 from cubelake.runtime import runtime
 from cubelake.sealed.read.fetching import FAILURES
 from cubelake.transport import Credentials, Peer, Reply
@@ -61,6 +63,7 @@ class Peers:
         self.hedges, self.stragglers = HedgeBudget(REBUILD_COST), Stragglers[str]()
         self.readers = RightOfWay()  # at this node
         self.gathering, self.rebuilding = FairQueue(MOST_BYTES), FairQueue(MOST_BYTES)
+        self.shared = SharedWork()
         self._paces = Pace(), Pace()  # of small calls, and of large
         self._credentials, self._read_own = credentials, read_own
         self._peers: dict[tuple[str, str, int, bool], Peer] = {}
@@ -154,6 +157,8 @@ class StripeGroup:
 
         def lags_behind() -> bool:
             """If the other shards of the read are as slow, rebuilding would only slow them more."""
+            if self._is_own(index) and self._bulk and not (is_slow or self._haste):
+                return False  # Whoever asked this node can judge that better.
             waited, others_took = runtime().monotonic() - began, self._last_got - began
             return self._getting <= self._code.spare and waited > 2 * others_took
 
@@ -225,13 +230,16 @@ class StripeGroup:
             return self._holders.slow
         return [at for at, one in enumerate(self._holders.sources) if one and one.name == name]
 
+    def _is_own(self, index: int) -> bool:
+        source = self._holders.sources[index]
+        return source is not None and source.name == self._peers.own_name
+
     def _helpers(self, index: int | None, stripe: int) -> list[int]:
         """This node first and slow ones last. The rest take turns, stripe by stripe."""
         sources, slow = self._holders.sources, self._slow()
 
         def rank(at: int) -> tuple[int, ...]:
-            is_own = (source := sources[at]) and source.name == self._peers.own_name
-            return not is_own, at in slow, self._misses[at], (at + stripe) % len(sources)
+            return not self._is_own(at), at in slow, self._misses[at], (at + stripe) % len(sources)
 
         return sorted((at for at, one in enumerate(sources) if one and at != index), key=rank)
 
@@ -267,26 +275,57 @@ class Wanted(NamedTuple):
 
     ranges: Ints  # rows of (stripe, start in its body, length, times that those bytes were bad)
     stripes: Mapping[int, ShardInfo]
+    shared: bool = False  # Other reads are likely to want just these bytes soon.
 
 
 class Gatherer:
     """For one read. `holders` is decoded only if something is wanted."""
 
-    def __init__(self, peers: Peers, holders: bytes, *, bulk: bool, upkeep: bool = False) -> None:
+    def __init__(
+        self,
+        peers: Peers,
+        holders: bytes,
+        *,
+        bulk: bool,
+        upkeep: bool = False,
+        is_window: bool = False,
+    ) -> None:
+        """A window of a layer takes no turn, since the read that waits for it holds one."""
         self._peers, self._packed, self._bulk, self._upkeep = peers, holders, bulk, upkeep
+        self._is_window, self._unreached = is_window, False
         self._groups: dict[tuple[int, int, bool], StripeGroup] = {}
         self._turn: Turn | None = None
 
     @property
     def unreached(self) -> bool:
-        return any(group.unreached for group in self._groups.values())
+        return self._unreached or any(group.unreached for group in self._groups.values())
 
-    async def get(self, wanted: Wanted) -> Buffer:
-        """One call for each shard, however many stripes."""
-        size = int(wanted.ranges[:, LENGTH].sum())
-        if self._bulk and size >= QUEUED_FROM and not self._turn:
+    def note_unreached(self, unreached: bool) -> None:
+        self._unreached |= unreached
+
+    def holders_of(self, stripe: int) -> Holders:
+        return self._holders[stripe]
+
+    async def take_turn(self, size: int) -> None:
+        """Before the read comes to hold so many bytes."""
+        if self._bulk and size >= QUEUED_FROM and not (self._turn or self._is_window):
             self._turn = self._peers.gathering.turn("", size, size)
             await self._turn.wait()
+
+    async def get(self, wanted: Wanted) -> Buffer:
+        await self.take_turn(int(wanted.ranges[:, LENGTH].sum()))
+        if not wanted.shared or wanted.ranges[:, FAILURES].any():
+            return await self._gather(wanted)
+
+        async def gather() -> dict[int, Buffer]:
+            return {0: await self._gather(wanted)}
+
+        mark = wanted.stripes[int(wanted.ranges[0, STRIPE])].mark
+        key = xxhash.xxh3_128_digest(wanted.ranges.tobytes(), mark)
+        return (await self._peers.shared.get(key, None, (0,), gather))[0]
+
+    async def _gather(self, wanted: Wanted) -> Buffer:
+        """One call for each shard, however many stripes."""
         ranges, keys = self._by_shard(wanted)
         edges = [0, *(np.flatnonzero(np.diff(keys)) + 1).tolist(), len(keys)]
         order, sizes = keys[edges[:-1]].tolist(), np.add.reduceat(ranges[:, LENGTH], edges[:-1])

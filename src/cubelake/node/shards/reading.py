@@ -2,9 +2,9 @@
 
 import asyncio
 import contextlib
-from collections.abc import Generator, Mapping
+from collections.abc import Awaitable, Callable, Generator, Mapping
 from concurrent.futures import Executor
-from typing import TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
@@ -19,25 +19,59 @@ from cubelake.node import table
 from cubelake.node.calls import Read, ShardInfo
 from cubelake.node.shards.file import Shard
 from cubelake.node.shards.gathering import Gatherer, Wanted
+from cubelake.sealed.read import layers
 from cubelake.transport import Reply
 
 T = TypeVar("T")
-Steps = Generator[Wanted, Buffer, T]
 FETCH_BYTES = 8 << 20
 
 
-async def drive(steps: Steps[T], pool: Executor | None, gatherer: Gatherer) -> T:
+class WantedLayer(NamedTuple):
+    """Whole fields of a large layer of cubes, which the shards' own nodes must decode."""
+
+    shard: Shard
+    layer: layers.Layer
+    steps: tuple[int, ...]
+    verify: bool
+
+    @property
+    def bytes(self) -> int:
+        head, (_, sheet, first_field) = self.shard.sealed.head, self.layer
+        bits = head.rows["bits"][first_field + np.array(self.steps)].sum(dtype=np.int64)
+        return int(head.sheets["cells"][sheet] * bits // 8)
+
+
+class PlainRows(NamedTuple):
+    rows: Mapping[int, layers.PlainRow]  # by field, and empty if they are lost
+    read_bytes: int
+
+
+# It is sent the bytes of a Wanted, and the PlainRows of a WantedLayer.
+Steps = Generator[Wanted | WantedLayer, Any, T]
+Collect = Callable[[WantedLayer, Gatherer], Awaitable[PlainRows]]
+
+
+async def drive(
+    steps: Steps[T], pool: Executor | None, gatherer: Gatherer, collect: Collect | None = None
+) -> T:
     """With a healthy stripe and cells in this node's shard, that is one turn on a thread."""
-    loop, got = asyncio.get_running_loop(), None
+    loop = asyncio.get_running_loop()
+    got: object = None
     with contextlib.closing(gatherer):
-        while isinstance(outcome := await loop.run_in_executor(pool, _step, steps, got), Wanted):
-            got = await gatherer.get(outcome)
-    return outcome
+        while True:
+            outcome = await loop.run_in_executor(pool, _step, steps, got)
+            if isinstance(outcome, Wanted):
+                got = await gatherer.get(outcome)
+            elif isinstance(outcome, WantedLayer):
+                assert collect
+                got = await collect(outcome, gatherer)
+            else:
+                return outcome
 
 
-def _step(steps: Steps[T], got: Buffer | None) -> Wanted | T:
+def _step(steps: Steps[T], got: object) -> Wanted | WantedLayer | T:
     try:
-        return next(steps) if got is None else steps.send(got)
+        return steps.send(got)
     except StopIteration as stop:
         result: T = stop.value
         return result
@@ -49,28 +83,71 @@ def read_sealed(shards: Mapping[int, Shard], slices: Ints, call: Read) -> Steps[
         ranges = as_ranges(call.ranges)
         try:
             how = Cutting(floats=bool(call.reduce), skipped_shards=call.skipped_shards())
+            if layers.is_large_area(ranges):
+                return (yield from _large_area(shards, slices, ranges, how))
             return (yield from fetching(sealed.values(forms, slices, ranges, how), shards))
         except ValueError:  # Indexed by a release that took its grid for a smaller one.
-            served = yield from fetching(sealed.messages(forms, slices), shards)
+            served = yield from _messages(shards, slices)
             served.parts = [_values_of(part, ranges) for part in served.parts]
             return served
+    if call.want == "messages":
+        return (yield from _messages(shards, slices))
     if call.want == "digests" and call.verify:
-        served = yield from fetching(sealed.messages(forms, slices), shards)
+        served = yield from _messages(shards, slices, verify=True)
         served.parts = list(map(_digests_of, served.parts))
         return served
-    read = {"messages": sealed.messages, "digests": sealed.digests, "headers": sealed.headers}
+    read = {"digests": sealed.digests, "headers": sealed.headers}
     return (yield from fetching(read[call.want](forms, slices), shards))
 
 
-def fetching(task: sealed.Task[T], shards: Mapping[int, Shard]) -> Steps[T]:
-    return wanting(task, {stripe: shard.info for stripe, shard in shards.items()})
+def _large_area(
+    shards: Mapping[int, Shard], slices: Ints, ranges: Ints, how: Cutting
+) -> Steps[sealed.Served]:
+    """A large layer is cut a window at a time. Its cubes are kept for the next steps of a map."""
+    forms, served = {stripe: shard.sealed for stripe, shard in shards.items()}, sealed.Served()
+    for own, layer, _ in layers.portions(forms, slices):
+        if not layer or ranges[-1, -1] > forms[layer.volume].head.sheets["cells"][layer.sheet]:
+            served.add((yield from fetching(sealed.values(forms, own, ranges, how), shards)))
+            continue
+        tiles = []
+        for part in layers.in_windows(ranges):
+            cut = yield from fetching(sealed.values(forms, own, part, how), shards, not how.floats)
+            served.read_bytes += cut.read_bytes
+            if len(cut.damaged):
+                served.lack(damaged=own)
+                break
+            ((spans, (tile,), _),) = cut.parts
+            tiles.append(tile)
+        else:
+            served.parts.append(sealed.Part(spans, [kernel.side_by_side(tiles)]))
+    return served
 
 
-def wanting(task: sealed.Task[T], infos: Mapping[int, ShardInfo]) -> Steps[T]:
+def _messages(
+    shards: Mapping[int, Shard], slices: Ints, *, verify: bool = False
+) -> Steps[sealed.Served]:
+    forms, served = {stripe: shard.sealed for stripe, shard in shards.items()}, sealed.Served()
+    for own, layer, steps in layers.portions(forms, slices):
+        plain = None
+        if layer:
+            plain, read_bytes = yield WantedLayer(shards[layer.volume], layer, steps, verify)
+            served.read_bytes += read_bytes
+        if layer and not plain:
+            served.lack(damaged=own)
+        else:
+            served.add((yield from fetching(sealed.messages(forms, own, plain), shards)))
+    return served
+
+
+def fetching(task: sealed.Task[T], shards: Mapping[int, Shard], shared: bool = False) -> Steps[T]:
+    return wanting(task, {stripe: shard.info for stripe, shard in shards.items()}, shared)
+
+
+def wanting(task: sealed.Task[T], infos: Mapping[int, ShardInfo], shared: bool = False) -> Steps[T]:
     try:
         wants = next(task)
         while True:
-            wants = task.send((yield Wanted(wants, infos)))
+            wants = task.send((yield Wanted(wants, infos, shared)))
     except StopIteration as stop:
         result: T = stop.value
         return result

@@ -4,6 +4,7 @@ A fast disk skips what lies between them. One that allows few operations a secon
 reading through it. Each read finds out which, by trying both.
 """
 
+import os
 from dataclasses import dataclass
 
 import numpy as np
@@ -14,8 +15,10 @@ from cubelake.model.arrays import Ints
 from cubelake.node.copies.uncached import read_range
 from cubelake.runtime import runtime
 
-BATCH = 256  # ranges that are read one way. No more than this are not worth a choice.
-QUICK_RANGE = 2e-4  # seconds. At this pace a 100 MB field is read in time anyway.
+BATCH = 256  # ranges that are read one way
+FEWEST_RANGES = 32  # No more than this are not worth a choice.
+QUICK_RANGE, QUICK_FILE = 2e-4, 2.0  # seconds. At such a pace a field is read in time anyway.
+TRUSTED_FOR = 30.0  # seconds, in which further windows of a field go by what the first found
 QUICK_BYTE = 0.3e-9
 NEIGHBOURS = 8  # steps between two reads, up to which one follows the other
 AHEAD_FROM = 3  # such reads in a row
@@ -28,6 +31,8 @@ WIDEST_GAP = 1 << 20  # that is read through. It takes a disk operation of its o
 class Costs:
     """What one read has found so far. It starts from hopeful guesses, so that each way is tried."""
 
+    began: float
+    quick_range: float
     ranges: int = 0
     skipping: float = 0.0  # seconds for those
     bytes: int = 0
@@ -35,7 +40,7 @@ class Costs:
 
     @property
     def is_slow(self) -> bool:
-        return self.skipping > self.ranges * QUICK_RANGE
+        return self.skipping > self.ranges * self.quick_range
 
     def favour_through(self, ranges: int, spanned: int, steps: float) -> bool:
         """`steps` share the cost of skipping."""
@@ -45,12 +50,13 @@ class Costs:
 
 
 class ScatteredReader:
-    """Of one file. Its threads take turns, so that each times only its own reads."""
+    """Of one file. Waits for the disk count in its timings, whichever way it reads."""
 
     def __init__(self, fd: int, *, direct: bool) -> None:
-        self._fd, self._direct, self._turn = fd, direct, runtime().lock()
+        self._fd, self._direct = fd, direct
         self._last_start = self._in_a_row = 0
         self._was_slow = False  # for any of those in a row
+        self._costs: Costs | None = None
 
     def read(self, ranges: Ints) -> memoryview:
         """Rows of offset and length, end to end. Raises OSError."""
@@ -62,20 +68,22 @@ class ScatteredReader:
         self._was_slow &= bool(follows)
         ahead = AHEAD_BYTES * (in_a_row >= AHEAD_FROM and self._was_slow)
         # Reading ahead also serves later steps. As many are expected as there have been.
-        steps, costs = max(1, min(in_a_row, ahead / usual)), Costs()
+        steps, costs = max(1, min(in_a_row, ahead / usual)), self._costs
+        if follows or not costs or runtime().monotonic() > costs.began + TRUSTED_FOR:
+            share = float(np.ptp(starts)) / len(ranges) / max(1, os.fstat(self._fd).st_size)
+            costs = self._costs = Costs(runtime().monotonic(), min(QUICK_RANGE, QUICK_FILE * share))
         out = left = buffers.take(int(lengths.sum()))
         for batch in np.split(ranges, range(BATCH, len(ranges), BATCH)):
             size, spanned = int(batch[:, 1].sum()), int(_gaps(batch).clip(0, WIDEST_GAP).sum())
-            with self._turn:
-                began = runtime().monotonic()
-                if costs.favour_through(len(batch), size + spanned, steps):
-                    self._read_through(batch, left)
-                    costs.bytes += size + spanned
-                    costs.through += runtime().monotonic() - began
-                else:
-                    sealed.read_ranges(self._fd, batch, left[:size], ahead)
-                    costs.ranges += len(batch)
-                    costs.skipping += runtime().monotonic() - began
+            began = runtime().monotonic()
+            if costs.favour_through(len(batch), size + spanned, steps):
+                self._read_through(batch, left)
+                costs.bytes += size + spanned
+                costs.through += runtime().monotonic() - began
+            else:
+                sealed.read_ranges(self._fd, batch, left[:size], ahead)
+                costs.ranges += len(batch)
+                costs.skipping += runtime().monotonic() - began
             left = left[size:]
             self._was_slow |= costs.is_slow
         return out

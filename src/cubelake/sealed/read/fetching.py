@@ -38,6 +38,11 @@ class Served:
         self.absent = np.concatenate([self.absent, absent[:, :FATE]])
         self.damaged = np.concatenate([self.damaged, damaged[:, :FATE]])
 
+    def add(self, other: "Served") -> None:
+        self.parts += other.parts
+        self.read_bytes += other.read_bytes
+        self.lack(absent=other.absent, damaged=other.damaged)
+
 
 def run(task: Task[T], fetch: Callable[[Ints], Buffer]) -> T:
     """For a caller that can block."""

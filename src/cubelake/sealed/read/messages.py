@@ -27,6 +27,7 @@ from cubelake.model.slices import (
 )
 from cubelake.sealed.notes import DIGEST_BYTES, Frame, Note, decode_frames, notes_of, read_notes
 from cubelake.sealed.read.fetching import Part, Served, Task, until_served
+from cubelake.sealed.read.layers import PlainRow, recode
 from cubelake.sealed.read.volume import Sealed
 
 NOTE_BYTES = 16 << 20  # read at a time
@@ -34,6 +35,7 @@ FILL_CELLS = 1 << 23  # decoded at a time
 ALL_CELLS = (0, 1 << 32)
 
 Volumes = Mapping[int, Sealed]
+PlainRows = Mapping[int, PlainRow]  # by each field's number in its volume's table
 
 
 class _Group(NamedTuple):
@@ -51,13 +53,15 @@ class _Group(NamedTuple):
 
 class _Noted(NamedTuple):
     fields: FieldList
+    numbers: Ints
     digests: list[bytes]
     frames: list[Frame]
 
 
-def messages(volumes: Volumes, slices: Ints) -> Task[Served]:
+def messages(volumes: Volumes, slices: Ints, plain: PlainRows | None = None) -> Task[Served]:
+    """With `plain`, the fields are of one volume, and their cubes have been decoded already."""
     served, found = Served(), dict[int, Buffer]()
-    yield from each_message(volumes, slices, served, found.__setitem__)
+    yield from each_message(volumes, slices, served, found.__setitem__, plain)
     return _with(served, found)
 
 
@@ -93,14 +97,24 @@ def headers(volumes: Volumes, slices: Ints) -> Task[Served]:
 
 
 def each_message(
-    volumes: Volumes, slices: Ints, served: Served, take: Callable[[int, memoryview], None]
+    volumes: Volumes,
+    slices: Ints,
+    served: Served,
+    take: Callable[[int, memoryview], None],
+    plain: PlainRows | None = None,
 ) -> Task[None]:
     """`take` gets the row and the message of each field that gives its digest."""
     for groups in _in_turn(_locate(volumes, slices, served)):
-        fields, digests, frames = yield from _read_notes(volumes, groups, served)
+        fields, numbers, digests, frames = yield from _read_notes(volumes, groups, served)
         if not frames:
             continue
-        made = yield from _restore(volumes, fields, frames, served)
+        made = _room_for(frames)
+        if plain is None:
+            yield from _restore(volumes, fields, frames, made, served)
+        else:
+            rows = volumes[int(fields.volume[0])].head.rows
+            for number, frame, message in zip(numbers.tolist(), frames, made, strict=True):
+                recode(rows[number], plain[number], frame.outline, message)
         for frame, message in zip(frames, made, strict=True):
             frame.put_in(message)
         if hollow := {at: message for at, message in enumerate(made) if message[:1] != b"G"}:
@@ -112,16 +126,26 @@ def each_message(
             served.lack(damaged=gather(fields[np.logical_not(sound)]))
 
 
-def _restore(
-    volumes: Volumes, fields: FieldList, frames: Sequence[Frame], served: Served
-) -> Task[list[memoryview]]:
-    """Room for each message, with what its frame lacks. What fails is left to the digests."""
-    lengths, bitmap_at, bitmap_bytes, data_at, data_bytes = np.array([f.outline for f in frames]).T
+def _room_for(frames: Sequence[Frame]) -> list[memoryview]:
+    """For each message, with SLACK after it."""
+    lengths = np.array([frame.outline.length for frame in frames])
     stops = (lengths + SLACK).cumsum()
     starts, room = stops - lengths - SLACK, buffers.take(int(stops[-1]))
+    return [room[a:b] for a, b in zip(starts.tolist(), (starts + lengths).tolist(), strict=True)]
+
+
+def _restore(
+    volumes: Volumes,
+    fields: FieldList,
+    frames: Sequence[Frame],
+    made: Sequence[memoryview],
+    served: Served,
+) -> Task[None]:
+    """Puts in what each frame lacks. What fails is left to the digests."""
+    lengths, bitmap_at, bitmap_bytes, data_at, data_bytes = np.array([f.outline for f in frames]).T
     if (coded := bitmap_bytes + data_bytes > 0).any():
         own, to = Served(), np.zeros(len(fields), DESTINATION)
-        addresses = sheets.address_of(room) + starts
+        addresses = sheets.address_of(made[0]) + (lengths + SLACK).cumsum() - lengths - SLACK
         to["bitmap"], to["data"] = addresses + bitmap_at, addresses + data_at
         to["limit"] = to["data"] + data_bytes
         yield from until_served(
@@ -130,7 +154,6 @@ def _restore(
             own,
         )
         served.read_bytes += own.read_bytes
-    return [room[a:b] for a, b in zip(starts.tolist(), (starts + lengths).tolist(), strict=True)]
 
 
 def _fill(
@@ -193,16 +216,17 @@ def _in_turn(groups: Sequence[_Group]) -> Iterator[Sequence[_Group]]:
 def _read_notes(volumes: Volumes, groups: Sequence[_Group], served: Served) -> Task[_Noted]:
     wanted = [*(group.frame_note for group in groups), *(group.digest_note for group in groups)]
     notes = yield from read_notes(volumes, wanted, served)
-    columns, digests, frames = [np.zeros((4, 0), np.int64)], [], []
+    columns, digests, frames = [np.zeros((5, 0), np.int64)], [], []
     for group in groups:
         own, numbers, digest_note, frame_note = group
         if frame_note in notes and digest_note in notes:
-            columns.append(np.array([own.volume, own.column, own.position, own.row]))
+            columns.append(np.array([own.volume, own.column, own.position, own.row, numbers]))
             digests += group.digests(notes)
             frames += decode_frames(notes[frame_note], numbers - frame_note.first_field)
         else:
             served.lack(damaged=gather(own))
-    return _Noted(FieldList(*np.hstack(columns)), digests, frames)
+    table = np.hstack(columns)
+    return _Noted(FieldList(*table[:4]), table[4], digests, frames)
 
 
 def _with(served: Served, found: Mapping[int, Buffer]) -> Served:

@@ -18,6 +18,7 @@ from cubelake.gateway.reading.fetching.routing import route
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
+from cubelake.model.ranges import as_ranges, count_cells
 from cubelake.model.slices import COUNT, POSITION, SLOT_POSITIONS, VOLUME, table_of
 from cubelake.node.calls import Read, Tiles
 from cubelake.query.completeness.gaps import LOST, UNREACHABLE
@@ -26,6 +27,7 @@ from cubelake.transport import Reply
 
 SEALED_MESSAGE_COST = 10  # times that of a copy: it is gathered from every piece of its grid
 MAP_COST, MAP_STEPS = 1e-3, 8  # A few steps of so costly an area are gathered much like that.
+HARD_DISK_RATE = 100e6  # bytes a second, beside other reads
 COLD_MESSAGE_PACE = 3.0  # Gathering it twice would only make slow disks slower.
 
 
@@ -170,6 +172,8 @@ class Fanout:
 
         ask = functools.partial(self._ask, node, slices, asked, cost)
         delay = hedge_delay(pace * (cost + node.reading))
+        if volume and stripe and (self._call.want == "messages" or is_map or self._call.reduce):
+            delay = max(delay, self._spanned(volume.bytes, stripe.data_shards) / HARD_DISK_RATE)
         hedging, budget = Hedging(delay), self._nodes.hedges
         if stripe and stripe.data_shards > 1:
             hedging, budget = Hedging(delay, growth=2), self._nodes.rebuilds
@@ -179,6 +183,11 @@ class Fanout:
             if isinstance(error, PeerBug) or not short:
                 raise
             return short[0]
+
+    def _spanned(self, stripe_bytes: int, shards: int) -> float:
+        """The bytes of one shard among which the cells lie. A hard disk reads through them all."""
+        cells, grid_cells = count_cells(as_ranges(self._call.ranges)), self._call.grid_cells
+        return stripe_bytes * min(cells / grid_cells if cells and grid_cells else 1, 1 / shards)
 
     async def _ask(self, node: NodeLink, slices: Ints, asked: Asked, cost: float) -> Fetched:
         late = asked.tried - asked.lacking - {node}

@@ -325,11 +325,12 @@ static PyObject *py_restore(PyObject *module, PyObject *args) {
     PyObject *volumes;
     Py_buffer pieces, patches, destinations;
     long long start, stop;
-    if (!PyArg_ParseTuple(args, "O!y*y*w*LL", &PyDict_Type, &volumes, &pieces, &patches,
-                          &destinations, &start, &stop))
+    int plain;
+    if (!PyArg_ParseTuple(args, "O!y*y*w*LLp", &PyDict_Type, &volumes, &pieces, &patches,
+                          &destinations, &start, &stop, &plain))
         return NULL;
-    Restoring restoring = {
-        {patches.buf, patches.len / sizeof(Fetched)}, {start, stop}, destinations.buf};
+    Restoring restoring = {{patches.buf, patches.len / sizeof(Fetched), .by_caller = plain},
+                           {start, stop}, destinations.buf, plain};
     PyObject *kept = find_parts(&restoring.reading, volumes, &pieces), *outcome = NULL;
     if (kept) {
         Py_BEGIN_ALLOW_THREADS
@@ -341,6 +342,31 @@ static PyObject *py_restore(PyObject *module, PyObject *args) {
     restoring_free(&restoring);
     RELEASE(&pieces, &patches, &destinations);
     return outcome;
+}
+
+static PyObject *py_recode_plain(PyObject *module, PyObject *args) {
+    Py_buffer row, plain, destination;
+    Py_ssize_t count;
+    int last;
+    if (!PyArg_ParseTuple(args, "y*y*npw*", &row, &plain, &count, &last, &destination)) return NULL;
+    Restoring restoring = {.destinations = destination.buf};
+    bool fits;
+    Py_BEGIN_ALLOW_THREADS
+    fits = recode_plain(&restoring, ((SheetRow *)row.buf)->coding, plain.buf, count, last);
+    Py_END_ALLOW_THREADS
+    restoring_free(&restoring);
+    RELEASE(&row, &plain, &destination);
+    return restoring.reading.out_of_memory ? PyErr_NoMemory() : PyBool_FromLong(fits);
+}
+
+static PyObject *py_belt_start(PyObject *module, PyObject *args) {
+    PyObject *handle;
+    Py_ssize_t sheet, tile;
+    if (!PyArg_ParseTuple(args, "Onn", &handle, &sheet, &tile)) return NULL;
+    const SealedVolume *held = PyCapsule_GetPointer(handle, NULL);
+    if (!held) return NULL;
+    const TileMap map = map_of(&(Job){.held = held, .sheet = held->sheets + sheet});
+    return PyLong_FromUnsignedLongLong(tile_at(&map, tile).belt.start);
 }
 
 static PyObject *py_read_ranges(PyObject *module, PyObject *args) {
@@ -382,6 +408,8 @@ PyMethodDef sheet_methods[] = {
     {"sealed_tile", py_sealed_tile, METH_VARARGS, NULL},
     {"sealed_sums", py_sealed_sums, METH_VARARGS, NULL},
     {"restore", py_restore, METH_VARARGS, NULL},
+    {"recode_plain", py_recode_plain, METH_VARARGS, NULL},
+    {"belt_start", py_belt_start, METH_VARARGS, NULL},
     {"read_ranges", py_read_ranges, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

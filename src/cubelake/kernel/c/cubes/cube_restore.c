@@ -5,6 +5,7 @@
 
 #define GATHERED_VALUES (1 << 16) /* of all rows, that are encoded together unless a belt has more */
 #define FEWEST_GATHERED 512       /* cells */
+#define RECODED_VALUES 4096       /* at a time */
 
 /* What a row's output carries from one range of cells to the next. It starts zeroed. */
 typedef struct {
@@ -37,6 +38,21 @@ static size_t next_piece(Reading *reading, const Job *job, size_t piece, size_t 
     return piece * each < tiles.stop ? piece : SIZE_MAX;
 }
 
+static void open_output(RowOutput *output, Destination *to, Coding coding) {
+    *output = (RowOutput){to, coding};
+    if (to->encoder) memcpy(&output->encoder, (void *)(intptr_t)to->encoder, sizeof(Encoder));
+    if (coding.kind == KIND_CCSDS && coding.bits &&
+        !ccsds_options(coding.bits, coding.ccsds_flags, coding.ccsds_block_size,
+                       coding.ccsds_interval, &output->options))
+        output->coding.bits = 0; /* Its digest then shows that it did not come back. */
+}
+
+static void close_output(const RowOutput *output) {
+    Destination *to = output->to;
+    to->bits += 8 * output->data_bytes;
+    if (to->encoder) memcpy((void *)(intptr_t)to->encoder, &output->encoder, sizeof(Encoder));
+}
+
 static void open_job(Reading *reading, const Job *job) {
     CubeRestoring *own = &((Restoring *)reading)->cubes;
     if (!own->layers) own->layers = malloc(sizeof *own->layers);
@@ -48,14 +64,9 @@ static void open_job(Reading *reading, const Job *job) {
     const uint16_t *row = reading->rows;
     for (const Part *part = job->parts; part < job->parts + job->part_count; part++)
         for (int64_t i = 0; i < part->count; i++, output++) {
-            Destination *to = ((Restoring *)reading)->destinations + part->row + i;
-            const Coding coding = rows[*row++].coding;
-            *output = (RowOutput){to, coding};
-            if (to->encoder) memcpy(&output->encoder, (void *)(intptr_t)to->encoder, sizeof(Encoder));
-            if (coding.kind == KIND_CCSDS && coding.bits &&
-                !ccsds_options(coding.bits, coding.ccsds_flags, coding.ccsds_block_size,
-                               coding.ccsds_interval, &output->options))
-                output->coding.bits = 0; /* Its digest then shows that it did not come back. */
+            Coding coding = rows[*row++].coding;
+            if (((Restoring *)reading)->plain) coding.kind = KIND_SIMPLE;
+            open_output(output, ((Restoring *)reading)->destinations + part->row + i, coding);
         }
 }
 
@@ -96,26 +107,41 @@ INLINE void spread_steps(CubeRestoring *own, const Cube *cube, const Tile *tile,
     }
 }
 
-/* Writes the bitmap's whole bytes, and moves the present values to the front. Returns their count. */
+/* Writes up to `most_bits` of the bitmap, and moves the present values to the front. Returns their
+ * count. */
 INLINE size_t add_mask(RowOutput *output, uint32_t *values, const uint32_t *present, unsigned step,
                        size_t count, size_t most_bits) {
     uint8_t *bitmap = (uint8_t *)(intptr_t)output->to->bitmap;
     size_t kept = 0, bit = output->mask_bits;
-    for (size_t cell = 0; cell < count; cell++, bit++) {
-        unsigned has = present[cell] >> step & 1;
+    for (size_t cell = 0; cell < count;) {
+        if (bit % 8 == 0 && cell + 8 <= count) { /* Most bytes are all land or all sea. */
+            uint32_t all = UINT32_MAX, any = 0;
+            for (size_t i = 0; i < 8; i++) all &= present[cell + i], any |= present[cell + i];
+            if (!((all ^ any) >> step & 1)) {
+                const unsigned has = all >> step & 1;
+                *(Eight *)(values + kept) = *(Eight *)(values + cell);
+                bitmap[bit / 8] = -has, kept += 8 * has, cell += 8, bit += 8;
+                continue;
+            }
+        }
+        const unsigned has = present[cell] >> step & 1;
         values[kept] = values[cell], kept += has;
-        if (bit < most_bits) bitmap[bit / 8] = bitmap[bit / 8] << 1 | has;
+        if (bit < most_bits)
+            bitmap[bit / 8] = (bit % 8 ? bitmap[bit / 8] : 0) | has << (7 - bit % 8);
+        cell++, bit++;
     }
     output->mask_bits = bit;
     return kept;
 }
 
+/* With `padded`, the last bits get a byte of their own. */
 static size_t pack_simply(Encoder *encoder, unsigned bits, const uint32_t *values, size_t count,
-                          uint8_t *out) {
-    if (!encoder->pending_bits && count * bits % 8 == 0)
-        return pack_bits(values, count, 0, bits, out) - out;
+                          bool padded, uint8_t *out) {
     BitWriter writer = {out, encoder->pending, encoder->pending_bits};
-    for (size_t i = 0; i < count; i++) write_bits(&writer, values[i], bits);
+    for (; count && writer.pending_bits; count--) write_bits(&writer, *values++, bits);
+    writer.at = pack_bits(values, count / 8 * 8, 0, bits, writer.at);
+    for (size_t i = count / 8 * 8; i < count; i++) write_bits(&writer, values[i], bits);
+    if (padded && writer.pending_bits) write_bits(&writer, 0, 8 - writer.pending_bits);
     encoder->pending = writer.pending, encoder->pending_bits = writer.pending_bits;
     return writer.at - out;
 }
@@ -127,9 +153,11 @@ static bool add_values(Restoring *restoring, RowOutput *output, const uint32_t *
     size_t most = is_ccsds ? ccsds_most_bytes(&output->options, count) : (count + 2) * 4;
     uint8_t *coded = room_in(&restoring->cubes.coded, most);
     if (!coded) return !(restoring->reading.out_of_memory = true);
+    Encoder *encoder = &output->encoder;
     size_t length =
-        is_ccsds ? ccsds_write(&output->options, &output->encoder.ccsds, values, count, last, coded)
-                 : pack_simply(&output->encoder, output->coding.bits, values, count, coded);
+        is_ccsds ? ccsds_write(&output->options, &encoder->ccsds, values, count, last, coded)
+                 : pack_simply(encoder, output->coding.bits, values, count,
+                               last && restoring->plain, coded);
     const Destination *to = output->to;
     const int64_t start = to->data + to->bits / 8 + output->data_bytes;
     if ((int64_t)length > to->limit - start) return false;
@@ -137,12 +165,28 @@ static bool add_values(Restoring *restoring, RowOutput *output, const uint32_t *
     return true;
 }
 
+bool recode_plain(Restoring *restoring, Coding coding, const uint8_t *plain, size_t count,
+                  bool last) {
+    RowOutput output;
+    open_output(&output, restoring->destinations, coding);
+    uint32_t values[RECODED_VALUES + SLACK];
+    for (size_t done = 0, now; output.coding.bits; done += now) {
+        now = MIN(RECODED_VALUES, count - done);
+        unpack_bits(plain, done * coding.bits, coding.bits, now, values);
+        if (!add_values(restoring, &output, values, now, last && done + now == count)) return false;
+        if (done + now == count) break;
+    }
+    return close_output(&output), true;
+}
+
 /* Encodes those of the gathered cells that were asked for. */
 VECTORISED static bool encode_gathered(Restoring *restoring, const Job *job) {
     CubeRestoring *own = &restoring->cubes;
     const Range asked = cells_of(restoring, job->sheet);
     const uint64_t start = MAX(asked.start, own->held.start), stop = MIN(asked.stop, own->held.stop);
-    const size_t skipped = start - own->held.start, mask_bits = (asked.stop - asked.start) / 8 * 8;
+    const size_t skipped = start - own->held.start;
+    const size_t mask_bits = restoring->plain ? SIZE_MAX : (asked.stop - asked.start) / 8 * 8;
+    const bool last = stop == (restoring->plain ? asked.stop : (uint64_t)job->sheet->cells);
     own->held.start = own->held.stop;
     for (size_t number = 0; number < own->layers->count; number++) {
         const StepRun steps = own->layers->runs[number];
@@ -153,7 +197,6 @@ VECTORISED static bool encode_gathered(Restoring *restoring, const Job *job) {
             size_t count = stop - start;
             if (output->coding.has_bitmap)
                 count = add_mask(output, values + skipped, present, step, count, mask_bits);
-            bool last = stop == (uint64_t)job->sheet->cells;
             if (output->coding.bits && !add_values(restoring, output, values + skipped, count, last))
                 return false;
         }
@@ -195,11 +238,8 @@ VECTORISED static bool take_piece(Reading *reading, const Job *job, size_t piece
 
 static void close_job(Reading *reading, const Job *job, bool served) {
     const RowOutput *outputs = ((Restoring *)reading)->cubes.outputs.at;
-    for (size_t i = 0; served && !reading->out_of_memory && i < job->row_count; i++) {
-        Destination *to = outputs[i].to;
-        to->bits += 8 * outputs[i].data_bytes;
-        if (to->encoder) memcpy((void *)(intptr_t)to->encoder, &outputs[i].encoder, sizeof(Encoder));
-    }
+    for (size_t i = 0; served && !reading->out_of_memory && i < job->row_count; i++)
+        close_output(outputs + i);
 }
 
 const Taker cube_restorer = {next_piece, open_job, take_piece, close_job};

@@ -313,7 +313,8 @@ static void plan(Reading *reading, Job *job, const Taker *taker) {
     /* Many of its own are wanted too. They are then read while the other nodes read theirs, and
      * small ones in the way that suits the disk. */
     bool are_small = job->by_table && bytes / runs * spanned <= count * SMALL_GAP;
-    if (!(job->waiting || are_small) || job->stop_extent - job->first_extent <= MANY_RANGES) return;
+    bool are_many = job->stop_extent - job->first_extent > MANY_RANGES;
+    if (!reading->by_caller && !(are_many && (job->waiting || are_small))) return;
     for (size_t i = job->first_extent; i < job->stop_extent; i++)
         if (is_local(job->held, extents[i]) && !find_patch(reading, job, extents[i]))
             want(reading, job, extents[i], false);

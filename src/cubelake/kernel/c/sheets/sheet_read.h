@@ -77,6 +77,7 @@ struct Reading {
     Growing parts, jobs, wanted, extents, pieces, bytes;
     uint64_t read_bytes;
     bool is_cold, gave_up, out_of_memory;
+    bool by_caller; /* It wants all its bytes, so that its caller chooses how to read them. */
     uint16_t rows[MOST_ROWS]; /* of the sheet, for each of the job's fields */
     Decoder *decoder;
     Section section;    /* the last one that was used */

@@ -134,10 +134,17 @@ typedef struct {
     Reading reading;
     Range cells;               /* whole pieces of records, and whole bytes of a bitmap */
     Destination *destinations; /* by row of the answer */
+    bool plain;                /* Any cells of cubes, in simple packing, padded to whole bytes. */
     BitWriter writers[MOST_ROWS];
     Destination *own[MOST_ROWS];
     CubeRestoring cubes;
 } Restoring;
 
 void restore_fields(Restoring *restoring);
+
+/* Adds integers that were restored `plain` to the first destination, in their row's own coding.
+ * False if it has no room for them. */
+bool recode_plain(Restoring *restoring, Coding coding, const uint8_t *plain, size_t count,
+                  bool last);
+
 void restoring_free(Restoring *restoring);
