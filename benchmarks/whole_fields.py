@@ -35,11 +35,16 @@ class Archive:
         self._lake, self._messages = lake, []
         for day in range(DIFFERENT):
             if not (path := kept / f"field-{day}.grib").exists():
-                path.write_bytes(climate_field("icon", "t", FIRST_DAY + timedelta(day), nside=nside))
+                path.write_bytes(
+                    climate_field("icon", "t", FIRST_DAY + timedelta(day), nside=nside)
+                )
             self._messages.append(bytearray(path.read_bytes()))
 
     def message(self, day: int) -> bytearray:
-        date, message = (FIRST_DAY + timedelta(day)).timetuple()[:3], self._messages[day % DIFFERENT]
+        date, message = (
+            (FIRST_DAY + timedelta(day)).timetuple()[:3],
+            self._messages[day % DIFFERENT],
+        )
         struct.pack_into(">H2B", message, DATE_AT, *date)
         return message
 
@@ -114,13 +119,24 @@ def peak_memory(cluster: LocalCluster) -> int:
 @click.option("--repeats", default=3)
 @click.option("--dead", default=0, help="Nodes that are killed first.")
 @click.option("--only", help="The start of a case's name.")
-def main(folder: Path, nodes: int, steps: int, nside: int, copies: int, repeats: int, dead: int, only: str | None) -> None:
+def main(
+    folder: Path,
+    nodes: int,
+    steps: int,
+    nside: int,
+    copies: int,
+    repeats: int,
+    dead: int,
+    only: str | None,
+) -> None:
     """FOLDER gets a site with TLS, which later runs use again."""
     settings = {"seal_after": 600, "scrub_rate": 1, "repair_after": 3600}
     settings |= true_size_settings(12 * nside**2)
     with LocalCluster(folder) as cluster:
         known = cluster.config_path.exists()
-        cluster.up(sites=(SITE,), gateways=1, nodes=nodes, copies=copies, tls=True, settings=settings)
+        cluster.up(
+            sites=(SITE,), gateways=1, nodes=nodes, copies=copies, tls=True, settings=settings
+        )
         archive = Archive(cluster.connect(), folder, nside)
         if not known:
             archive.fill(steps)
