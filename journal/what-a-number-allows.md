@@ -49,7 +49,8 @@ the rises are kept, so a dry cell gains rain with every step. Here the differenc
 sign, and the next stage's result is raised to zero. A month's sum is then the last total minus the first.
 
 An area's mean was first taken before subtracting, which is far less work and can use stored block sums. But a storm in half of the cells hid
-that all had been emptied, and the day lost 8 mm without a mark. Rain is now subtracted cell by cell. An emptied total is still not noticed if every cell asked for gains more
+that all had been emptied, and the day lost 8 mm without a mark. Rain is now subtracted cell by cell. Daily global means of 32 sealed fields of a million cells
+took 420 ms, against 189, in one run each, and more is lost where block sums would have served. An emptied total is still not noticed if every cell asked for gains more
 in that step than it held.
 
 ## Uneven steps

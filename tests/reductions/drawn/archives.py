@@ -65,6 +65,8 @@ def draw_archive(seed):
     form |= {"edition": 1} if kind == "monthly rain" else {"packing": str(random.choice(PACKINGS))}
     if form["grid"].startswith("healpix") and form["packing"] == "grid_jpeg":
         form["packing"] = "grid_ccsds"  # ecCodes cannot write it
+    if form.get("packing") == "grid_ieee":
+        form["bits"] = 32  # They are packed first, and no float would own up to a coarser rounding.
     latitude, longitude = _centres(gribs.message(**form))
     members = 3 if kind != "monthly rain" and random.random() < 0.2 else 1
     values = _weather(KINDS[kind][0], random, (len(own), members, len(latitude)))
