@@ -235,6 +235,8 @@ def test_steps_that_are_in_doubt_at_one_site_still_keep_other_bytes_out_of_anoth
     member.ingest(run.steps([0]))
     with pytest.raises(cubelake.Conflict, match="kestrel holds different bytes"):
         admin.ingest(rival.steps([0]), "lynx")
+    dry = admin.ingest(rival.steps([0]), "lynx", supersede=True, dry_run=True)
+    assert (dry.hidden, dry.unasked) == ([], ["kestrel"])  # It may turn out to be another run.
 
 
 def test_a_correction_names_the_site_that_may_still_have_the_old_bytes(make_cluster):

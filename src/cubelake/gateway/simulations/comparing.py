@@ -265,6 +265,9 @@ class Comparer:
 
     async def _preview(self, call: Preview, body: memoryview) -> list[Changed]:
         view = await self._current()
+        for name, project in (facts.run for facts in call.facts):
+            if has_run(view, Run(name, None, project)) and view.project_by_keys(name) != project:
+                raise Unavailable("what that hides is not known until the run's project is")
         selections = [one for facts in call.facts for one in view.hidden_by(facts)]
         return summarize(view, self._here, view.readable_among(selections))
 
