@@ -77,20 +77,23 @@ async def find_owners(
     """This site's catalog decides, and asks the others about what it cannot know."""
     view = catalog.view
     samples = list({(one.stream, one.variable): one for one in fields}.values())
-    defaults = _default_names(view, samples)
     if view.format < 2:  # Such a site cannot hold a project's steps.
-        if theirs := {owner.project for owner in map(summaries.owner_of, defaults) if owner}:
+        heard = map(summaries.owner_of, {one.stream for one in samples})
+        if theirs := {owner.project for owner in heard if owner}:
             _choose(theirs, terms, "this upload")
             await catalog.require_format(2, "saving a project's simulation")
         return Owners()
     known = all(view.owner_by_name(one.stream) and view.streams_of(one.variable) for one in samples)
-    is_settled = known and not _to_ask(view, defaults, terms)
-    if not (terms.project or view.has_projects) and (is_settled or not comparer.others):
+    is_all_open = not (terms.project or view.has_projects)
+    if is_all_open and (not comparer.others or (known and _goes_on_openly(view, samples, terms))):
         return Owners()
+    defaults = _default_names(view, samples)
     if not known:
         await catalog.sync()
     await _settle_doubts(catalog, comparer, defaults, terms)
-    holders = await comparer.owners_elsewhere(_to_ask(catalog.view, defaults, terms))
+    pairs = ((name, one) for name, own in defaults.items() for one in own)
+    asked = {one for name, one in pairs if _must_ask(catalog.view, name, one, terms)}
+    holders = await comparer.owners_elsewhere(sorted(asked))
     chooser = _Chooser(catalog.view, terms, holders)
     for name, own in defaults.items():
         chooser.decide(name, own, summaries.owner_of(name))
@@ -117,9 +120,10 @@ async def _settle_doubts(
             await comparer.settle(default, named)
 
 
-def _to_ask(view: View, defaults: dict[str, list[str]], terms: Terms) -> list[str]:
-    pairs = ((name, one) for name, own in defaults.items() for one in own)
-    return sorted({one for name, one in pairs if _must_ask(view, name, one, terms)})
+def _goes_on_openly(view: View, samples: list[UploadedField], terms: Terms) -> bool:
+    """It goes by the names that saved streams have, since working them out is slow."""
+    names = {name for one in samples for name in view.streams_of(one.variable)[0].default_names}
+    return all(_is_meant_open(view, name, terms) for name in names)
 
 
 def _must_ask(view: View, name: str, default: str, terms: Terms) -> bool:

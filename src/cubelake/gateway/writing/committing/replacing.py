@@ -12,6 +12,7 @@ from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.writing.committing.claiming import RunUpload
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, key_of
 from cubelake.simulations import attempts, doubt
+from cubelake.simulations.attempts import Attempt, Claims
 from cubelake.simulations.record import RunRecord, Withdrawal
 
 WAY_ON = (
@@ -76,11 +77,7 @@ class Replacer:
             upload.refuse_if_lower(attempt)
             claims = upload.claims_for(attempt, onwards=terms.supersede)
             found.keys |= {one.key for one in upload.fields if upload.rank_of(one) != attempt.rank}
-            reaches_others = bool(others.silent) or upload.run in others.overlapping
-            reaches_others = reaches_others and not attempt.job  # It has claimed them onwards.
-            reaches_others |= upload.is_new(attempt)
-            reaches_others |= upload.is_contested(attempt, self._site, self._now - STILL_RUNNING)
-            reaches_others |= bool(attempts.is_open_ended(claims).any())
+            reaches_others = self._may_hide_elsewhere(upload, attempt, claims)
         found.attempt = max(found.attempt, (attempt or upload.current()).number)
         orders = self._corrections(upload.fields) if terms.replace else ()
         facts = RunRecord(
@@ -95,6 +92,16 @@ class Replacer:
             urgent = reaches_others and bool(len(claims))
             urgent = urgent or any(order.site != self._site for order in orders)
             found.facts.append(AddFacts(facts, self._site, self._now, urgent))
+
+    def _may_hide_elsewhere(self, upload: RunUpload, attempt: Attempt, claims: Claims) -> bool:
+        if upload.is_new(attempt) or attempts.is_open_ended(claims).any():
+            return True
+        if upload.is_contested(attempt, self._site, self._now - STILL_RUNNING):
+            return True
+        # An attempt that `supersede` opened has claimed these steps already.
+        return not attempt.job and (
+            bool(self._others.silent) or upload.run in self._others.overlapping
+        )
 
     def _corrections(self, fields: list[UploadedField]) -> tuple[Withdrawal, ...]:
         """Returns the orders that hide, at each site, the fields with other bytes than these."""
