@@ -5,6 +5,9 @@
 The earlier release writes the lake. Then each process is restarted as this release, while a writer
 saves steps, short streams expire, a reader compares what it gets and a subscriber counts. It exits
 with 1 if any call failed, any answer was wrong, or the upgraded site lacks anything.
+
+The first release cannot run beside this one. With `--order all-at-once` it writes the lake, the
+whole site is restarted as this release, and the same load then runs on that.
 """
 
 import random
@@ -27,7 +30,7 @@ from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster
 from cubelake.protocol.formats import NEWEST_FORMAT
 
-RELEASE = "5957533"
+FIRST_RELEASE, RELEASE = "5a6c5d5", "5957533"
 OLD_STREAMS, OLD_STEPS = 12, 20
 SETTLE_WAIT = 120.0
 BOX = {"type": "boundingbox", "points": [[10, 10], [40, 60]]}
@@ -73,10 +76,12 @@ class Load:
         jobs = (self._write, self._write_short_lived, self._read, self._listen)
         self._threads = [threading.Thread(target=self._repeat, args=[job]) for job in jobs]
 
-    def __enter__(self) -> "Load":
+    def write_old_streams(self) -> None:
         with self._cluster.connect() as lake:
             for run, days in self.saved.items():
                 lake.ingest([field(run, day) for day in range(days)], stream=run)
+
+    def __enter__(self) -> "Load":
         for thread in self._threads:
             thread.start()
         return self
@@ -113,11 +118,11 @@ class Load:
         self.heard += [event.sequence for event in events]
 
 
-def build_release(folder: Path) -> Path:
+def build_release(folder: Path, commit: str) -> Path:
     """From this repository's history."""
     repository = Path(__file__).parents[1]
     subprocess.run(
-        ["git", "archive", "-o", folder / "release.tar", RELEASE], cwd=repository, check=True
+        ["git", "archive", "-o", folder / "release.tar", commit], cwd=repository, check=True
     )
     with tarfile.open(folder / "release.tar") as archive:
         archive.extractall(folder / "release", filter="data")
@@ -165,23 +170,32 @@ def check_afterwards(cluster: LocalCluster, load: Load) -> None:
 
 @click.command(help=__doc__)
 @click.option("--catalog", type=click.Choice(["embedded", "etcd"]), default="embedded")
-@click.option("--order", type=click.Choice(["shuffled", *ORDERS]), default="shuffled")
+@click.option(
+    "--order", type=click.Choice(["shuffled", "all-at-once", *ORDERS]), default="shuffled"
+)
 @click.option("--nodes", default=5)
 @click.option("--seed", default=0)
-@click.option("--release", type=Path, help=f"A built checkout.  [default: builds {RELEASE}]")
+@click.option("--release", type=Path, help="A built checkout.  [default: builds the release]")
 def main(catalog: str, order: str, nodes: int, seed: int, release: Path | None) -> None:
     with tempfile.TemporaryDirectory() as scratch, LocalCluster(Path(scratch, "lake")) as cluster:
-        source = (release or build_release(Path(scratch))).resolve() / "src"
+        rolling = order != "all-at-once"
+        commit = RELEASE if rolling else FIRST_RELEASE
+        source = (release or build_release(Path(scratch), commit)).resolve() / "src"
         cluster.configure(sites=["kestrel"], nodes=nodes, catalog=catalog)
         names = [name for role in ORDERS.get(order, [None]) for name in cluster.names(role=role)]
         if order == "shuffled":
             random.Random(seed).shuffle(names)
         cluster.start(*names, env={"PYTHONPATH": str(source)})
         with cluster.connect() as lake:
-            began_at = lake.status()["catalog"]["format"]
+            began_at = lake.status()["catalog"].get("format", 1)
             assert began_at < NEWEST_FORMAT, f"{source} is not the earlier release"
-        with Load(cluster, seed) as load:
-            upgrade(cluster, names)
+        load = Load(cluster, seed)
+        load.write_old_streams()
+        if not rolling:
+            cluster.down()
+            cluster.up()
+        with load:
+            upgrade(cluster, names if rolling else [])
             time.sleep(5)
         click.echo(f"{dict(load.done)}; the longest call took {load.longest_wait:.1f} s")
         if load.failures:
