@@ -55,10 +55,13 @@ def unpacked(name, make_cluster):
 def start_and_lose(cluster, node):
     """Leaves the site serving in its old format, with every process but that node.
 
-    A site starts only with all its nodes, so a new gateway holds the format back meanwhile.
+    Started without it, the site must wait and name it, since it might hold later entries. Once it
+    has been heard it is lost again. A new gateway holds the format back meanwhile.
     """
     stored = cluster.names()
     cluster.configure(gateways=len(cluster.names(role="gateway")) + 1)
+    cluster.start(*(name for name in stored if name != node), wait=False)
+    eventually(lambda: f"waits for {node}" in refusal(cluster))
     cluster.start(*stored)
     cluster.kill(node)
     eventually(lambda: not nodes_of(cluster.connect())[node]["up"])
@@ -185,15 +188,20 @@ def test_a_disk_of_another_stored_lake_is_refused_though_they_were_fed_alike(clu
     node = f"{SITE}-node-1"
     with tarfile.open(STORED / "0.1.0.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
-    cluster.configure(settings={"repair_after": 2})
-    start_and_lose(cluster, node)
-    put_in(cluster, node, tmp_path / "data" / node)
+    own = shutil.copytree(cluster.data(node), tmp_path / "own")
+    put_in(cluster, node, foreign := tmp_path / "data" / node)
     before = contents(cluster.data(node) / "v1" / "volumes")
+    cluster.configure(settings={"repair_after": 2})
+    cluster.start(*cluster.names(), wait=False)  # No disk has a label yet.
+    eventually(lambda: f"{node} is not used: its disk belongs to another lake" in refusal(cluster))
+    cluster.down()
+    assert contents(cluster.data(node) / "v1" / "volumes") == before
+
+    put_in(cluster, node, own)
+    start_and_lose(cluster, node)
+    put_in(cluster, node, foreign)
     cluster.start(node)
     lake = cluster.connect()
     eventually(lambda: "another lake" in (nodes_of(lake)[node]["refused"] or ""))
     check_contents(cluster, lake, upgraded=False)  # The site waits for the refused node.
-    cluster.down()
-    cluster.start(*cluster.names(), wait=False)
-    eventually(lambda: f"{node} is not used: its disk belongs to another lake" in refusal(cluster))
     assert contents(cluster.data(node) / "v1" / "volumes") == before

@@ -43,6 +43,8 @@ def test_a_restored_machine_waits_for_the_node_that_knows_more(make_cluster):
     lake = cluster.connect()
     lake.ingest(RUN.steps(range(2)), stream="run")
     copy_aside(cluster)
+    start_without(cluster, THREE)  # Nothing tells this start from the one after the restore.
+    eventually(lambda: f"waits for {THREE}" in refusal(cluster))
     cluster.up()
     cluster.kill(THREE)
     lake.ingest(RUN.steps([2, 3]), stream="run")
