@@ -28,7 +28,6 @@ MAY_DESTROY = {
     "node/copies/volume.py": "punches holes for removal.py",
     "node/storage/disk.py": "moves in a finished shard, and what removal.py kept aside",
     "node/shards/store.py": "drafts of shards, which nothing depends on",
-    "node/shards/building.py": "a job's own scratch files, which have no names",
     "node/journal.py": "a damaged copy of the catalog's log, and ballast",
     "catalog/supervisor/directory.py": "etcd's folder, which the other members or nodes rebuild",
     "catalog/stores/sqlite.py": "a damaged embedded catalog, which is renamed and kept",
@@ -55,13 +54,14 @@ def disk(tmp_path):
 
 def test_only_removal_takes_fields_off_a_disk():
     destroying, releasing = set(), set()
+    scratch = "node/shards/building.py", "scratch.truncate"  # a job's own nameless files
     for folder in ("node", "gateway", "catalog", "membership", "layout", "frontends"):
         for path in (SOURCE / folder).rglob("*.py"):
             name = str(path.relative_to(SOURCE))
             for call in ast.walk(ast.parse(path.read_text())):
                 if isinstance(call, ast.Call):
                     owner, _, called = ast.unparse(call.func).rpartition(".")
-                    if called in DESTRUCTIVE:
+                    if called in DESTRUCTIVE and (name, f"{owner}.{called}") != scratch:
                         destroying.add(name)
                     if called == "detach" or (called == "release" and "volume" in owner):
                         releasing.add(name)
