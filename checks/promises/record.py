@@ -316,6 +316,7 @@ class JobRead(Call, kw_only=True):
     entry: str
     keys: list[Key]
     joined: bool
+    answered_by: str = ""  # the entry site, or the one that the client went to when that failed
     digests: list[int] = []
     missing: list[Missing] = []
 

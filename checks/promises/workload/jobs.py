@@ -3,6 +3,7 @@
 A second run fills the same days, as a scenario would, so that the two can be joined.
 """
 
+import copy
 import itertools
 import random
 from collections.abc import Sequence
@@ -19,6 +20,9 @@ from checks.promises.workload.changes import PARAMS, REALIZATIONS
 from checks.promises.workload.clients import Clients
 from checks.promises.workload.writers import KEPT, RETRY_PAUSE
 from cubelake import Overloaded, StorageFull, Unavailable
+from cubelake.client import Lake
+from cubelake.client.net.connection import Endpoint
+from cubelake.client.net.exchange import Exchange
 
 DAYS = range(6)
 ATTEMPTS = range(1, 4)
@@ -81,8 +85,24 @@ def read_jobs(clients: Clients, dice: random.Random, run: int, *, joined: bool) 
     keys = [_key(run, param, day) for day in days for param in PARAMS]
     call = JobRead(run=run, entry=clients.pick_entry(dice), keys=keys, joined=joined)
     with clients.calling(call):
-        answer: Any = clients.lakes[call.entry].download(request, partial=True)
+        lake, tried = _noting_sites(clients.lakes[call.entry])
+        answer: Any = lake.download(request, partial=True)
+        call.answered_by = tried[-1]
         call.digests, call.missing = list(map(record.digest, answer.messages())), answer.missing
+
+
+def _noting_sites(lake: Lake) -> tuple[Lake, list[str]]:
+    """The same client, and a list that gets the site of each gateway that it posts to."""
+    twin, tried = copy.copy(lake), list[str]()
+    gateways = twin._gateways = copy.copy(lake._gateways)
+
+    def open_noting(endpoint: Endpoint, method: str, *rest: Any) -> Exchange:
+        if method == "POST":
+            tried.extend(site for site, own in gateways.sites.items() if endpoint in own)
+        return lake._gateways.open(endpoint, method, *rest)
+
+    gateways.open = open_noting  # type: ignore[method-assign, assignment]
+    return twin, tried
 
 
 class _Job:

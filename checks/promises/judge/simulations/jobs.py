@@ -127,10 +127,9 @@ class _Day:
             ):
                 yield Promise.NEVER_SILENT, "a join passes over a step of its first run unmarked"
             return
-        # A site that is cut off serves the attempts that it knows, also to the clients of a site
-        # whose own gateways are down.
-        faults = [] if read.final else self._history.faults_near(read, AFTERSHOCK)
-        is_cut_off = is_named or any(fault.may_part(read.entry, owed.site) for fault in faults)
+        # A site that is cut off serves the attempts that it knows. It must be the answering one.
+        answering = read.answered_by or read.entry
+        is_cut_off = is_named or _may_be_parted(self._history, read, answering, owed.site)
         # Of two uploads, it is the later one that has to find the other.
         later = [one for one, other in permutations((owed, step)) if other.start < one.end]
         is_unseen = any(_may_be_parted(self._history, one, owed.site, step.site) for one in later)
