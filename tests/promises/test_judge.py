@@ -386,6 +386,14 @@ def test_only_an_outage_on_the_way_to_its_stream_excuses_a_subscriber(targets, o
     assert any("server-sent" in finding.detail for finding in findings) != excused
 
 
+def test_refusals_that_an_outage_demands_make_up_for_no_others():
+    run = r.Run(seed=0, expver="test", sites=[], start=0, seconds=60, wall_offset=0)
+    outage = r.Fault(kind="kill-site", targets=["lynx"], start=25, end=35, outage=True)
+    refused = [download(at, gap="unreachable", site="lynx") for at in (26, 28, 30, 40, 42)]
+    findings = judge_progress(History([run, STREAM, outage, download(5), *refused]))
+    assert "1 of 6, 3 rightly refused: download" in [finding.detail for finding in findings]
+
+
 def progress_rules(*entries):
     sites = ["orca", "lynx", "kestrel"]
     run = r.Run(seed=0, expver="test", sites=sites, start=0, seconds=600, wall_offset=0)

@@ -29,7 +29,7 @@ from checks.promises.record import (
 
 LONGEST_WAIT = 120.0  # for one call, and for a step that is sent again and again
 PROMPT = 60.0  # for a try, in which the client itself goes round the gateways many times
-LEAST_SHARE = 0.5  # of each sort of call, that must be served, or refused as a fault demands
+LEAST_SHARE = 0.5  # of each sort of call, that must be served, unless a fault forbids it
 
 
 def judge_progress(history: History) -> Iterator[Finding]:
@@ -84,7 +84,7 @@ def _shares(history: History) -> Iterator[Finding]:
     for sort in sorted(needed | set(outcomes)):
         served = outcomes[sort]
         never = sort in needed and not any(served)
-        if never or sum(served) + forbidden[sort] < LEAST_SHARE * len(served):
+        if never or sum(served) < LEAST_SHARE * (len(served) - forbidden[sort]):
             detail = f"{sum(served)} of {len(served)}, {forbidden[sort]} rightly refused: {sort}"
             yield Finding(Promise.PROGRESS, "too few calls are served", detail)
 

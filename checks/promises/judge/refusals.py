@@ -16,7 +16,8 @@ def has_a_cause(history: History, call: Call) -> bool:
         return True
     if isinstance(call, Write):
         site = history.streams[call.stream].site
-        bad_disk = any(f.kind in BAD_DISKS and f.may_be_inside(site) for f in faults)
+        during = history.faults_near(call, 0)
+        bad_disk = any(f.kind in BAD_DISKS and f.may_be_inside(site) for f in during)
         return _stops_write(history, call, faults) or (bad_disk and call.error != "storage_full")
     return _parts_it_from_its_sites(history, call, faults)
 

@@ -167,16 +167,14 @@ class Clients:
         return dice.choice(list(self.lakes))
 
     def at_any_gateway(self, dice: random.Random, entry: str, attempt: Callable[[str], T]) -> T:
-        """Of the entry site, for as long as the Python client would, though the run has ended."""
+        """Of the entry site, for as long as the Python client would try them."""
         deadline = time.monotonic() + cubelake.Timeouts().retry
         while True:
             try:
                 return attempt(dice.choice(self.lakes[entry].sites[entry]))
             except cubelake.Unavailable:
-                if time.monotonic() > deadline:
+                if time.monotonic() > deadline or not self.rest(dice, 0.3):
                     raise
-                if not self.rest(dice, 0.3):
-                    time.sleep(0.3)
 
     def rest(self, dice: random.Random, mean: float) -> bool:
         """False once it is time to stop."""
