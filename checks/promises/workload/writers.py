@@ -130,7 +130,7 @@ class Writer:
         key = self.stream.keys(sequence)[changed]
         rival = kept and self.dice.random() < 0.5
         # On another grid it is a new field, which only its own stream must refuse: see rivals.py.
-        grid = self._grids[key] if rival or not kept else self.dice.choice(fields.SMALL_GRIDS)
+        grid = self._grids[key] if rival else self.dice.choice(fields.SMALL_GRIDS)
         messages[changed] = self._make(key, decoy=True, grid=grid)
         name = f"{self.progress.name}-rival" if rival else self.progress.name
         self._send_step(call := self._write("conflict", [sequence]), messages, name)
