@@ -16,7 +16,6 @@ from cubelake.catalog.simulations import hiding, overtaking
 from cubelake.config import SiteConfig
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray, growth
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
-from cubelake.gateway.upkeep.sealing.sealer import Sealer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.membership import clocks
 from cubelake.membership.link import Link
@@ -30,20 +29,13 @@ from cubelake.node.storage.room import Reserves, Room
 from cubelake.simulations import attempts
 
 
-def _never_seal() -> None:
-    """For a bug of copies, which must last for more than a few seconds to show it."""
-    Sealer.look = lambda sealer: None
-
-
 def dropped_repairs() -> None:
     """A janitor that was cut off finds each node as before, and queues no repairs."""
-    _never_seal()
     Link.outages = property(lambda link: 0, lambda link, count: None)
 
 
 def overlapping_repairs() -> None:
     """Two repairs of one volume each find a field absent."""
-    _never_seal()
     CopyRepairer.fill = CopyRepairer._fill
 
 
@@ -74,7 +66,6 @@ def last_copy_deletion() -> None:
     DiskLabel.__init__, Strays._is_complete = label_by_name, unchecked
     rebind(fate_of_stray, never_adopt)
     rebind(grow, grow_from_a_holder)
-    _never_seal()
 
 
 def unsynced_shards() -> None:
