@@ -40,7 +40,9 @@ def _delays(history: History, fault: Fault) -> Iterator[Finding]:
             early = call.start < fault.start + DISK_DEADLINE
             if call.end - call.start <= DISK_DEADLINE and (early or served):
                 continue
-            if not (_needs_third_disk(history, fault, call) and _is_prompt(fault, call, served)):
+            if not (
+                _needs_third_disk(history, fault, call) and _is_prompt(history, fault, call, served)
+            ):
                 rule = "a disk that hangs or fails costs more than seconds"
                 yield Finding(Promise.PROGRESS, rule, f"{fault.targets}: {call}", call.start)
 
@@ -63,10 +65,18 @@ def _needs_third_disk(history: History, fault: Fault, call: Call) -> bool:
     )
 
 
-def _is_prompt(fault: Fault, call: Call, served: bool) -> bool:
-    """Once the disk is marked, each try is refused at once. The client may try for longer."""
+def _is_prompt(history: History, fault: Fault, call: Call, served: bool) -> bool:
+    """Once the disk is marked, each try is refused at once. The client may try for longer.
+
+    A try may also meet the site's next hang, which has its own time to be marked.
+    """
     refusals = call.refused_at if isinstance(call, Write) else []
     tries = list(pairwise([call.start, *refusals, call.end]))
     if served and (last := tries.pop())[1] - last[0] > DISK_DEADLINE:
         return False
-    return all(end <= max(fault.start + MARKED_WITHIN, start + AT_ONCE) for start, end in tries)
+    site = fault.targets[0]
+    hangs = [f.start for f in history.all(Fault) if f.kind == fault.kind and f.targets[0] == site]
+    return all(
+        end <= start + AT_ONCE or any(at < end <= at + MARKED_WITHIN for at in hangs)
+        for start, end in tries
+    )
