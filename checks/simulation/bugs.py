@@ -98,6 +98,7 @@ def clocks_vote_by_process() -> None:
     """A machine with many processes outvotes the others, and a jump is believed at once."""
     SiteConfig.machine_of = lambda site, process: process.name if process in site.nodes else ""
     clocks.JUMP = math.inf
+    clocks.SiteClock._move_expiry_limit = lambda clock, note: None
 
 
 def snapshots_are_believed() -> None:
