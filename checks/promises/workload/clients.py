@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import itertools
 import random
 import ssl
 import threading
@@ -167,12 +168,14 @@ class Clients:
         return dice.choice(list(self.lakes))
 
     def at_any_gateway(self, dice: random.Random, entry: str, attempt: Callable[[str], T]) -> T:
-        """Of the entry site, for as long as the Python client would try them."""
-        deadline = time.monotonic() + cubelake.Timeouts().retry
+        """Of the entry site, in turn, for as long as the Python client would try them."""
+        urls, deadline = self.lakes[entry].sites[entry], 0.0
+        turns = itertools.cycle(dice.sample(urls, len(urls)))
         while True:
             try:
-                return attempt(dice.choice(self.lakes[entry].sites[entry]))
+                return attempt(next(turns))
             except cubelake.Unavailable:
+                deadline = deadline or time.monotonic() + cubelake.Timeouts().retry
                 if time.monotonic() > deadline or not self.rest(dice, 0.3):
                     raise
 
