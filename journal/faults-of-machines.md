@@ -70,6 +70,7 @@ The others were about subscribers and reinstating, and belong to [attempts](atte
 | 830002, 810001 | Refused tries stay on a full site | One node refuses while two have written. Those bytes went aside for three days: 1.2 MB of one 10 MB disk within five seconds | An upload that fails before its commit frees what it wrote |
 | 841006, and probably 820021 | During a hung disk, a read calls its own site unreachable | Both gateways had refused a step, so the client sent its next read to another site, beyond a cut link | Only a gateway that does not answer, or refuses a read, is passed over for reads |
 | 845207 | The status shows a failing job for 20 minutes | A merge failed because its fields had just expired. Only a success cleared that, and the volume was dropped | The failure goes with the volume, or with the janitor's duty |
+| 845103 | Dead bytes stay aside | A node dated them while its clock was four days ahead | What is dated in the future is timed by the monotonic clock. Dating it anew would free it early after a jump backwards |
 | 820000, 830083 | The simulator runs out of descriptors | Its own leak. A killed process's objects are never collected, so each restart kept that node's volumes open | A process's files are closed when it dies |
 
 With these, `fill-site` again demands that no expired field is in any file, under any brakes.
@@ -85,11 +86,12 @@ With these, `fill-site` again demands that no expired field is in any file, unde
 The first failure used to cancel the other copies' writes, which then landed unseen. Now they run on, for two seconds at most, and the
 volume stays open until they are released. What a failed commit or a killed gateway leaves is still kept aside.
 
-### Two mistakes of the checks
+### Mistakes of the checks
 
 | Seed | Mistake | Now |
 | --- | --- | --- |
 | 830049 | A withdrawal needs every site, and for 177 s one or another was down. The workload's loop of tries counted as one call of over 120 s | A try that is refused within 60 s, during an outage, does not count. This is weaker than before, for changes to simulations only |
+| 842458 | A bare upload spent its 20 s of tries on one paused gateway, and the lake was blamed | It tries them in turn, and counts from the first failure, as the client does |
 | 841363 | With shared machines, the runs that are to expire did not fit into the 6 MiB that `fill-site` leaves. Most had expired before the site was full | It leaves 10 MiB, so all of them expire on a full site |
 
 A second profile of a seed found [no hot spot](simulator.md#speed) either: the collector and ecCodes take 5% each. Nothing was changed for speed.

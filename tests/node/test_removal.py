@@ -128,6 +128,17 @@ def test_an_old_word_of_the_site_s_time_shortens_no_stay(disk, monkeypatch, own_
     assert [kept.since for kept in remover.kept()] == [since]
 
 
+def test_a_date_from_a_clock_that_was_far_ahead_prolongs_no_stay(disk, monkeypatch):
+    elapsed = [0]
+    monkeypatch.setattr(Runtime, "monotonic", lambda _: elapsed[0])
+    remover = Remover(disk, Settings(keep_aside=100))
+    remover.delete(1, Delete([1], 0, "surplus"))  # before any word of the site's time
+    for elapsed[0], left in ((99, 1), (101, 0)):
+        remover.note_time(1000 + elapsed[0])
+        remover.free()
+        assert len(remover.kept()) == left
+
+
 def test_a_field_whose_row_is_damaged_keeps_its_bytes(disk):
     data, rows = volume_files(disk.folder, 1)
     with rows.open("r+b") as file:

@@ -81,6 +81,7 @@ class Remover:
         self._disk = disk
         self._settings = settings
         self._aside = list_aside(disk.root)
+        self._seen_at = dict.fromkeys(self._aside, runtime().monotonic())
         self._site_time: float | None = None
         self._told_at = 0.0  # that time, by the monotonic clock
         self._permitted_until = 0.0
@@ -161,9 +162,15 @@ class Remover:
         """Deletes what has been kept aside for long enough, or with `early`, all of it."""
         with self._lock:
             for folder, kept in list(self._aside.items()):
-                if early or kept.since + self._settings.keep_aside < (self._site_time or 0):
+                if early or self._is_due(folder):
                     log.info("volume %d: freed what was kept in %s", kept.volume, folder)
                     self._free(folder)
+
+    def _is_due(self, folder: Path) -> bool:
+        since, stay = self._aside[folder].since, self._settings.keep_aside
+        if since > self._now():  # A wrong clock dated it, so the stay is timed here.
+            return self._seen_at[folder] + stay < runtime().monotonic()
+        return since + stay < (self._site_time or 0)
 
     def _move_aside(self, number: int, reason: str) -> bool:
         with self._lock:
@@ -213,6 +220,7 @@ class Remover:
             sync_folder(parent)
         yield folder
         kept = self._aside[folder] = KeptAside(number, reason, since, _stored_bytes(folder))
+        self._seen_at[folder] = runtime().monotonic()
         self._disk.aside_bytes += kept.bytes
         log.warning("volume %d: %d bytes (%s) are kept in %s", number, kept.bytes, reason, folder)
         sync_folder(folder)
@@ -236,6 +244,7 @@ class Remover:
         with contextlib.suppress(FileNotFoundError):
             shutil.rmtree(folder)
         self._disk.aside_bytes -= self._aside.pop(folder).bytes
+        del self._seen_at[folder]
 
     def _now(self) -> float:
         """Without news of the site's time it errs late, so that nothing is freed too soon."""
