@@ -233,7 +233,8 @@ class SiteStream:
         began = runtime().monotonic()
         batch = await self._route.call(call, bulk=True)
         if self._short and batch.body:
-            self._window.note_short_answer(runtime().monotonic() - began)
+            at_disks = batch.value.disk_seconds if isinstance(batch.value, ShortBatch) else 0.0
+            self._window.note_short_answer(runtime().monotonic() - began - at_disks)
         return batch
 
     def _take_first(self) -> asyncio.Task[Drawn]:

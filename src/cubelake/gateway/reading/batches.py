@@ -1,5 +1,6 @@
 """Decides how each grid of a plan is read, what that costs, and which rows travel together."""
 
+import bisect
 import logging
 from collections.abc import Iterable
 
@@ -13,6 +14,7 @@ from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import NodesSilent, TooLarge, Unavailable
 from cubelake.flow.threads import Threads
+from cubelake.gateway.locator import into_stripes
 from cubelake.gateway.reading.calls import STRAYS, OpenResult, ShortBatch
 from cubelake.gateway.reading.fetching.fanout import Fetched
 from cubelake.gateway.reading.fetching.reader import FieldReader
@@ -38,6 +40,7 @@ from cubelake.transport import Reply
 
 log = logging.getLogger(__name__)
 BATCH_BYTES = 2 << 20
+MOST_EXCESS = 1 / 4  # of a batch, to take in the rest of a stripe
 # Sealed messages are gathered from every piece of their grid, at one price for many neighbours.
 SEALED_BATCH_BYTES = 8 << 20
 # About the seconds that a node takes, through its byte index.
@@ -59,6 +62,7 @@ class GridRead(msgspec.Struct, frozen=True):
     regions: Regions | None = None  # of a reduction over an area
     by_blocks: "GridRead | None" = None  # what is left to read where there are block sums
     batch_bytes: int = 0  # if more than usual
+    edges: list[int] = []  # rows at which a batch had best end
 
     @property
     def expected(self) -> "GridRead":
@@ -101,9 +105,9 @@ class Batch(msgspec.Struct):
             log.warning("%d fields of a read are %s", slices[:, COUNT].sum(), reason)
             self.gaps.append(Gap(grid, slices[:, [ROW, COUNT]].tobytes(), reason))
 
-    def reply(self) -> Reply[int | ShortBatch]:
-        short = ShortBatch(self.read_bytes, self.gaps)
-        return Reply(short if self.gaps else self.read_bytes, self.frames)
+    def reply(self, seconds: float = 0.0) -> Reply[int | ShortBatch]:
+        short = ShortBatch(self.read_bytes, self.gaps, seconds)
+        return Reply(short if self.gaps or seconds else self.read_bytes, self.frames)
 
 
 class Batcher:
@@ -175,6 +179,8 @@ class Batcher:
         if reduction:
             read = _reduced(read, reduction, 0, sealed)
             site_result.reach[grid.name] = Reach(read.values, read.seconds)
+        elif site_result.rows[grid.name] * read.sent_bytes > BATCH_BYTES:
+            read = replace(read, edges=_stripe_edges(self._catalog.view, plan.slices[grid.name]))
         return read
 
     async def _select(
@@ -270,7 +276,7 @@ def check_work(values: int, settings: Settings) -> None:
 
 
 def _fill_batches(grids: Iterable[tuple[str, int, GridRead]]) -> list[list[RowRange]]:
-    """From each grid's name, rows and read. Only a batch of one row passes the size."""
+    """From each grid's name, rows and read. One passes the size only for a row or a stripe."""
     batches: list[list[RowRange]] = []
     room = 0
     for name, rows, read in grids:
@@ -280,6 +286,25 @@ def _fill_batches(grids: Iterable[tuple[str, int, GridRead]]) -> list[list[RowRa
                 batches.append([])
                 room = max(BATCH_BYTES, read.batch_bytes, row_bytes)
             stop = min(rows, start + room // row_bytes)
+            room -= (stop - start) * row_bytes
+            if stop < rows:
+                stop = _near_edge(read.edges, start, stop)
             batches[-1].append(RowRange(name, start, stop))
-            room, start = room - (stop - start) * row_bytes, stop
+            start = stop
     return batches
+
+
+def _near_edge(edges: list[int], start: int, stop: int) -> int:
+    """Where to end a batch. Two that share a stripe would each have a disk seek to its chunks."""
+    at = bisect.bisect_left(edges, stop)
+    if at < len(edges) and edges[at] <= stop + (stop - start) * MOST_EXCESS:
+        return edges[at]
+    return edges[at - 1] if at and edges[at - 1] > start else stop
+
+
+def _stripe_edges(view: View, slices: Ints) -> list[int]:
+    """The rows at which the slices enter or leave a stripe."""
+    stripes = into_stripes(view.volumes, slices)[:, VOLUME]
+    stripes[stripes == slices[:, VOLUME]] = 0
+    edges: list[int] = slices[np.flatnonzero(np.diff(stripes)) + 1, ROW].tolist()
+    return [*edges, int(slices[-1, ROW] + slices[-1, COUNT])] if stripes[-1] else edges

@@ -52,8 +52,11 @@ class Opened(msgspec.Struct):
 
 
 class ShortBatch(msgspec.Struct):
+    """Of a batch that lacks some fields, or that waited for a disk."""
+
     read_bytes: int
     gaps: list[Gap]
+    disk_seconds: float = 0.0
 
 
 class OpenResult(Call[Opened], tag="OpenShare"):

@@ -44,6 +44,7 @@ from cubelake.transport.server import Handlers
 
 HOLD_WAIT = 15.0
 BATCH_TURNS = 4  # More only make points wait behind basins
+LEAST_BUSY_RATE = 40e6  # bytes a second. A slower batch is waiting for a disk, and ends its turn.
 LONG_ANSWER = 32  # batches. Up to here, a shorter answer gets a larger share of the turns
 
 
@@ -73,7 +74,7 @@ class SiteReads:
         self._plans = Plans(site_name, settings.most_fields)
         self._batcher = Batcher(site_name, catalog, reader, settings, threads)
         self._opened = asyncio.Event()
-        self._batch_turns = FairQueue(BATCH_TURNS)
+        self._batch_turns, self._message_turns = FairQueue(BATCH_TURNS), FairQueue(BATCH_TURNS)
         turns = reducing_turns(section)
         self._new_reducer = partial(Reducer, site_name, reader, settings, threads, turns=turns)
         self.handlers: Handlers = {
@@ -148,8 +149,18 @@ class SiteReads:
         snapshot = await self._snapshot(call.ticket)
         count = len(snapshot.batches.row_ranges)
         cost = snapshot.batches.cost.node_seconds / count * min(count, LONG_ANSWER)
-        async with self._batch_turns.turn(snapshot.call.analyst, cost):
-            return (await self._read(snapshot, call.number)).reply()
+        if snapshot.call.want == "messages":  # Apart, since one may take a hard disk seconds.
+            async with self._message_turns.turn(snapshot.call.analyst, cost):
+                return (await self._read(snapshot, call.number)).reply()
+        patience = snapshot.batches.cost.answer_bytes / count / LEAST_BUSY_RATE
+        async with self._batch_turns.turn(snapshot.call.analyst, cost) as turn:
+            loop = asyncio.get_running_loop()
+            lapse = loop.call_at(lapses := loop.time() + patience, turn.end)
+            try:
+                batch = await self._read(snapshot, call.number)
+            finally:
+                lapse.cancel()
+        return batch.reply(max(0.0, loop.time() - lapses))
 
     async def _reduce_batch(self, call: ReduceBatch, body: memoryview) -> Reply[int | ShortBatch]:
         reducer = (await self._snapshot(call.ticket)).reducer
