@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Mapping
 
@@ -89,6 +90,11 @@ class Nodes:
 
     def up(self) -> list[NodeLink]:
         return [node for node in self.all.values() if node.up]
+
+    def seconds_a_read(self) -> float:
+        """Of the site's usual disk."""
+        speeds = [node.vitals.seconds_a_read for node in self.all.values() if node.vitals]
+        return statistics.median(speeds or [0.0])
 
     def straggler(self) -> NodeLink | None:
         """The node whose shards it is quicker to rebuild than to read."""

@@ -209,6 +209,7 @@ class Node:
             for_sealing=room.for_sealing,
             stripe_bytes=room.stripe_bytes,
             unfit=self._unfit,
+            seconds_a_read=self._disk_queue.seconds_a_read,
         )
 
     def _room(self) -> Room:

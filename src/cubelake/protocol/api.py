@@ -33,7 +33,11 @@ class SiteCost(msgspec.Struct):
     values: int = 0
     answer_bytes: int = 0
     whole_bytes: int = 0  # of these fields as GRIB
-    node_seconds: float = 0.0  # what fair sharing charges
+    node_seconds: float = 0.0  # of processors
+    # If nothing is cached. The seconds are of all disks together, at the speed they have shown.
+    disk_reads: int = 0
+    disk_bytes: int = 0
+    disk_seconds: float = 0.0
 
 
 class Cost(msgspec.Struct):

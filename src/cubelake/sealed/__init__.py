@@ -12,6 +12,7 @@ from cubelake.sealed.read.sums import sums
 from cubelake.sealed.read.values import values
 from cubelake.sealed.read.volume import Sealed
 from cubelake.sealed.write.building import Built, build
+from cubelake.sealed.write.planning import piece_cells
 from cubelake.sealed.write.recoding import Recoding
 
 __all__ = [
@@ -34,6 +35,7 @@ __all__ = [
     "headers",
     "merge",
     "messages",
+    "piece_cells",
     "read_ranges",
     "run",
     "split",

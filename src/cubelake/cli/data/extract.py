@@ -112,10 +112,12 @@ def _print_cost(cost: Cost) -> None:
             name,
             *(f"{own.fields:,}", f"{own.values:,}"),
             *(size_text(own.answer_bytes), size_text(own.whole_bytes), f"{own.node_seconds:.2f}"),
+            *(f"{own.disk_reads:,}", size_text(own.disk_bytes), f"{own.disk_seconds:.2f}"),
         ]
         for name, own in [*cost.sites.items(), ("total", cost.total)]
     ]
-    print_table(["site", "fields", "values", "answer", "whole fields", "node seconds"], rows)
+    names = ["site", "fields", "values", "answer", "whole fields", "node seconds"]
+    print_table([*names, "disk reads", "from disk", "disk seconds"], rows)
     warn_missing(cost.missing)
 
 

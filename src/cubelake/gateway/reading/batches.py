@@ -16,6 +16,7 @@ from cubelake.errors import NodesSilent, TooLarge, Unavailable
 from cubelake.flow.threads import Threads
 from cubelake.gateway.locator import into_stripes
 from cubelake.gateway.reading.calls import STRAYS, OpenResult, ShortBatch
+from cubelake.gateway.reading.costs import Area, add_cold_cost
 from cubelake.gateway.reading.fetching.fanout import Fetched
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.gridfiles import GridFiles
@@ -121,6 +122,7 @@ class Batcher:
     ) -> None:
         self._catalog, self._settings, self._threads = catalog, settings, threads
         self._grid_files = GridFiles(site_name, catalog, reader, settings, threads)
+        self._reader = reader
         self._latest_grid = ""  # whose tables are therefore built
 
     async def divide(self, plan: Plan, call: OpenResult, as_of: int | None) -> Batches:
@@ -144,9 +146,22 @@ class Batcher:
             check_work(work, self._settings)
             total.fields += rows
             total.answer_bytes += rows * read.sent_bytes
-            total.node_seconds += rows * read.expected.seconds
+            if call.want != "cost" or request.reduce:
+                total.node_seconds += rows * read.expected.seconds
+            if call.want == "cost":
+                self._add_cold_cost(total, plan.slices[name], read, request.feature)
         sizes = [(name, site_result.rows[name], read) for name, read in reads.items()]
         return Batches(reads, [] if request.reduce else _fill_batches(sizes), total, gaps)
+
+    def _add_cold_cost(
+        self, cost: SiteCost, slices: Ints, read: GridRead, feature: geometry.Feature | None
+    ) -> None:
+        call, scale = read.call, self._settings.piece_scale
+        cells = call.grid_cells if call.want == "messages" else max(1, read.expected.values)
+        ranges = max(1, len(as_ranges(call.ranges)))
+        scattered = feature is not None and geometry.is_points(feature)
+        area = Area(call.grid_cells, cells, ranges, scattered=scattered)
+        add_cold_cost(cost, self._catalog.view, slices, area, scale, self._reader.seconds_a_read())
 
     async def _read_of(
         self, grid: GridSpec, plan: Plan, call: OpenResult, as_of: int | None

@@ -154,6 +154,14 @@ def cube_shapes(
         yield shape(count, own, 0 if is_missing else 2 * TILE_CELLS * len(rows), 0)
 
 
+def piece_cells(cells: int, rows: int, value_bytes: float, scale: int, *, cubes: bool) -> int:
+    """About the cells of a piece, for a reader that does not have the sheet's head."""
+    if not cubes:
+        return min(_power_of_two(max(cells * scale / MOST_PIECES, blocks.SMALL)), MOST_PIECE_CELLS)
+    size = int(cells * rows * value_bytes)
+    return next(cube_shapes(cells, in_line(cells), 0, range(rows), size, scale))[1]
+
+
 def _plane_cells(cells: int, plane: int) -> int:
     return -(-cells // (blocks.SMALL if plane <= MISSING else blocks.LARGE))
 

@@ -1,0 +1,75 @@
+"""What a cold request takes of the disks, and that `cost` says so beforehand."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from cubelake.bench.driving import page_cache
+from cubelake.bench.layout import true_size_settings
+from cubelake.bench.load import numbered_archives
+from cubelake.bench.workload.oracle import Oracle
+from cubelake.config import Settings, SiteConfig
+from cubelake.gateway.reading.batches import BATCH_BYTES, Batch, Batches, GridRead, _fill_batches
+from cubelake.gateway.reading.calls import OpenResult, ReadBatch
+from cubelake.gateway.reading.site_reads import BATCH_TURNS, SiteReads, Snapshot
+from cubelake.node.calls import Read
+from cubelake.protocol.api import SiteCost
+
+
+def test_cost_tells_what_is_read_from_the_disks(make_cluster):
+    shape = {"nside": 32, "packing": "noisy-16", "models": ("icon",), "params": ("2t",)}
+    (archive,) = numbered_archives(1, most_days=512, **shape)
+    cluster = make_cluster(nodes=4, settings=true_size_settings(archive.cells) | {"sealing": True})
+    folders, atlas = [cluster.folder / "data"], Oracle(archive).atlas()
+    rng, request = np.random.default_rng(1), archive.request()
+    with cluster.connect() as lake:
+        days = [archive.date(day) for day in range(512)]
+        lake.ingest(b"".join(message for day in days for message in archive.step("icon", day)))
+        lake.seal()
+        for cells in (1, 125, 1000):
+            said, found = np.zeros(2), np.zeros(2)
+            for _ in range(10):
+                place = atlas.basin(cells, rng) if cells > 1 else atlas.point_near(5000, rng)
+                cost = lake.cost(request, feature=place.feature).total
+                page_cache.evict_page_cache(folders)
+                if page_cache.read_since_eviction(folders).bytes:
+                    pytest.skip("the file system keeps its files in memory")
+                lake.extract(request, feature=place.feature)
+                read = page_cache.read_since_eviction(folders)
+                said += cost.disk_reads, cost.disk_bytes
+                found += read.reads, read.bytes
+            assert (abs(np.log2(said / found)) < 1).all()
+            assert cost.disk_seconds > 0
+
+
+@pytest.mark.parametrize("first", [1, 200, 700, 1024])
+@pytest.mark.parametrize("cells", [125, 1000])
+def test_no_stripe_is_shared_by_two_batches_that_one_could_hold(first, cells):
+    edges = list(range(first, 30_000, 1024))
+    read = GridRead(Read("values", b""), 0, 2 * cells + 16, cells, edges=edges)
+    parts = [part for batch in _fill_batches([("grid", edges[-1], read)]) for part in batch]
+    assert [part.start for part in parts[1:]] == [part.stop for part in parts[:-1]]
+    assert {part.stop for part in parts} <= set(edges)
+    assert max(part.stop - part.start for part in parts) * read.sent_bytes <= 1.25 * BATCH_BYTES
+
+
+def test_batches_that_wait_for_disks_hold_up_no_others_and_say_how_long_they_waited():
+    count = 2 * BATCH_TURNS
+
+    async def main():
+        reads = SiteReads("orca", SiteConfig(gateways=[], nodes=[]), None, None, Settings(), None)
+        all_began = asyncio.Barrier(count)
+
+        async def read_slowly(snapshot, number):
+            await all_began.wait()
+            return Batch()
+
+        batches = Batches({}, [[]] * count, SiteCost(answer_bytes=1000))
+        call = OpenResult("ticket", None, "values", "ada", "")
+        reads._read, reads._held["ticket"] = read_slowly, Snapshot(None, call, batches)
+        read = reads.handlers[ReadBatch]
+        async with asyncio.timeout(30):
+            return await asyncio.gather(*(read(ReadBatch("ticket", n), b"") for n in range(count)))
+
+    assert asyncio.run(main())[0].value.disk_seconds > 0
