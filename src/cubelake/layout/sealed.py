@@ -1,7 +1,7 @@
 """The layout in which each disk holds one shard of an erasure-coded stripe."""
 
 import statistics
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Container, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -58,12 +58,28 @@ def site_code(health: SiteHealth, copies: int, size: int = 0) -> StripeCode:
         code = code_for(len(usable), copies)
 
 
+def next_turn(earlier: Sequence[tuple[tuple[str, ...], int]]) -> tuple[str, ...]:
+    """Where a family's next stripe should lie, from the disks and bytes of its earlier ones.
+
+    It keeps their disks, so that a series calls few nodes, but starts at the one that has the least
+    of the first shards. So no disk reads all of a place's series, one stripe after another.
+    """
+    home = earlier[-1][0] if earlier else ()
+    if sum(set(disks) == set(home) for disks, _ in earlier) >= STRIPES_A_HOME:
+        return ()
+    firsts = Counter[str]()
+    for disks, size in earlier:
+        firsts[disks[0]] += size
+    start = min(range(len(home)), key=lambda at: firsts[home[at]], default=0)
+    return home[start:] + home[:start]
+
+
 def choose_shard_disks(
     health: SiteHealth, code: StripeCode, size: int, after: Sequence[str], seed: object
 ) -> tuple[str, ...] | None:
     """For a new stripe, if so many disks can take one.
 
-    Each shard goes to its disk in `after`, so that one node has a place's series.
+    Each shard goes to its disk in `after`, if that can take it.
     """
     candidates = _takers(health, size // code.data)
     fit = _fit(candidates)
@@ -142,18 +158,20 @@ class Takers:
     """Spreads repair evenly over a site's disks, yet keeps neighbouring stripes together."""
 
     def __init__(self) -> None:
-        self._given: dict[str, set[tuple[str, ...]]] = defaultdict(set)  # homes, by disk
+        self._given: dict[str, set[frozenset[str]]] = defaultdict(set)  # homes, by disk
 
     def plan(
         self, layout: SealedLayout, health: SiteHealth, found: Mapping[str, int], size: int
     ) -> list[str | None]:
+        home = frozenset(layout.disks)
+
         def cost(disk: str) -> int:
-            return -1 if layout.disks in self._given[disk] else len(self._given[disk])
+            return -1 if home in self._given[disk] else len(self._given[disk])
 
         plan = layout.repaired(health, found, size, cost)
         for disk in plan:
             if disk and disk not in layout.disks:
-                self._given[disk].add(layout.disks)
+                self._given[disk].add(home)
         return plan
 
     def forget(self) -> None:

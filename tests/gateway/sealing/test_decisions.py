@@ -17,6 +17,7 @@ from cubelake.layout.sealed import (
     Takers,
     choose_shard_disks,
     code_for,
+    next_turn,
     site_code,
     underfilled,
 )
@@ -167,3 +168,15 @@ def test_a_round_of_moves_cannot_stop_the_clean_up_of_a_disk_that_gives():
     view = SimpleNamespace(volumes=volumes, volumes_on=dict.fromkeys(old, volumes))
     given = Counter(giver for _, giver, _ in balance.moves(view, site(30, **sizes)))
     assert given.keys() == set(old) and max(given.values()) < USUAL_VOLUMES
+
+
+def test_a_series_keeps_its_disks_but_each_deep_stripe_starts_at_another():
+    health, code, deep = site(42, 14), StripeCode(10, 3), []
+    for number in range(13):
+        earlier = list(deep)
+        for size in [1] * 32 + [32]:  # Shallow ones, and the one that they merge into.
+            earlier.append((choose_shard_disks(health, code, 1, next_turn(earlier), number), size))
+        deep.append(earlier[-1])
+    homes = [disks for disks, _ in deep]
+    assert len({frozenset(disks) for disks in homes}) == 1
+    assert all(len(set(holders)) == 13 for holders in zip(*homes, strict=True))

@@ -20,7 +20,7 @@ from cubelake.gateway.upkeep.strays import Strays
 from cubelake.host.process import Background
 from cubelake.layout import SealedLayout, SiteHealth
 from cubelake.layout.health import WAITED_FOR
-from cubelake.layout.sealed import STRIPES_A_HOME, StripeCode, choose_shard_disks, site_code
+from cubelake.layout.sealed import StripeCode, choose_shard_disks, next_turn, site_code
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
@@ -387,9 +387,9 @@ class Sealer:
     ) -> tuple[str, ...] | None:
         view = self._catalog.view
         stripes = sorted(view.stripes_of.get(family, ()))
-        homes = [view.volumes[number].disks for number in stripes]
-        homes += [job.layout.disks for job in self._jobs if job.family == family]
-        after = homes[-1] if homes and homes.count(homes[-1]) < STRIPES_A_HOME else ()
+        earlier = [(view.volumes[number].disks, view.volumes[number].bytes) for number in stripes]
+        earlier += [(job.layout.disks, job.bytes) for job in self._jobs if job.family == family]
+        after = next_turn(earlier)
         return choose_shard_disks(health, code, size, after, (family, stripes[-1:]))
 
     def _note_obstacle(self, health: SiteHealth, code: StripeCode, size: int) -> None:
