@@ -38,6 +38,12 @@ Writing this showed an older fault: a volume whose merge had failed once, for a 
 A deep stripe of a rolling window expires over 1.8 hours at the mission's rate. With the old grace of one hour, every one would have been copied once more just
 before its end. The grace now grows with the stripe's size.
 
+## Short layers
+
+I counted a stripe's depth in layers at first: 32 of them made it full. In the first trial with real 100 MB fields, 16 writers saturated the three nodes of a volume, nodes were
+marked slow, and volumes moved on early. They averaged about 20 steps, so stripes would have stopped at 650. Depth is now counted in steps, and a sheet may have 64 layers.
+Making the next volume complete the layer would also have worked, but two volumes that share a layer cannot expire apart.
+
 ## The catalog paid for shallow volumes
 
 A lane for each variable, closed at 32 steps, makes ten times the volumes. These are 10 million fields of 256 variables, without their data, loaded three times

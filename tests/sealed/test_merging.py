@@ -85,7 +85,7 @@ def test_full_and_short_layers_of_two_columns_merge_into_a_sheet_each(tmp_path, 
     merge = Merge(tmp_path, olds, whole(olds)[::-1])
     assert merge.counts == (len(fields), sum(len(field.message) for field in fields.values()))
     assert Head.decode(merge.head).sheets["rows"].tolist() == [128, 128]
-    assert sealed.depth_of(merge.head) == 4
+    assert sealed.depth_of(merge.head) == 89
     assert merge.scratch_bytes < merge.length / 20
     check(merge.site, cells, rng)
 
@@ -101,22 +101,33 @@ def test_full_layers_give_the_very_stripe_that_sealing_them_together_would(tmp_p
     assert (merged.head, merged.shards) == (direct.head, direct.shards)
 
 
-def test_a_merged_stripe_is_copied_again_without_some_layers_and_past_1024_rows(tmp_path):
+def test_a_merged_stripe_is_copied_again_without_some_layers_and_past_64_layers(tmp_path):
     rng = np.random.default_rng(3)
-    fields, cells = series_on("one row", 8 * 35, rng)
-    olds = stripes_of(tmp_path, fields, [8] * 35)
+    fields, cells = series_on("one row", 8 * 67, rng)
+    olds = stripes_of(tmp_path, fields, [8] * 67)
     deep = Merge(tmp_path, olds, whole(olds))
-    assert Head.decode(deep.head).sheets["rows"].tolist() == [1000, 72]
-    slots = [(5, [(0, slot * SLOT_POSITIONS + at) for at in range(8)]) for slot in (1, 20, 34)]
+    assert Head.decode(deep.head).sheets["rows"].tolist() == [2024, 72]
+    check(deep.site, cells, rng)
+    slots = [(5, [(0, slot * SLOT_POSITIONS + at) for at in range(8)]) for slot in (1, 50, 66)]
     again = Merge(tmp_path, {5: deep.site}, slots)
     assert again.length < deep.length / 8
     check(again.site, cells, rng)
 
 
+def test_a_sheet_takes_1024_fields_however_many_layers_they_are_in(tmp_path):
+    rng = np.random.default_rng(7)
+    fields, cells = series_on("nested", 30, rng, holes=True)
+    (old,) = stripes_of(tmp_path, fields, [30]).values()
+    olds = dict.fromkeys(range(36), old)
+    deep = Merge(tmp_path, olds, whole(olds))
+    assert Head.decode(deep.head).sheets["rows"].tolist() == [33 * 32 + 30, 32 + 30]
+    check(deep.site, cells, rng)
+
+
 def test_part_of_a_layer_is_not_copied_and_neither_are_records(tmp_path):
     fields, _ = series_on("nested", 23, np.random.default_rng(4))
     olds = stripes_of(tmp_path, fields, [20, 3])
-    assert [sealed.depth_of(site.head) for site in olds.values()] == [1, 0]
+    assert [sealed.depth_of(site.head) for site in olds.values()] == [20, 0]
     for members in [[(11, [(0, at) for at in range(19)])], [(11, [(0, 20)])], whole(olds)]:
         with pytest.raises(sealed.NotWholeLayers):
             Merge(tmp_path, olds, members)

@@ -119,11 +119,11 @@ class Seal(Record):
     fields: int
     bytes: int
     cubes: bool = False
-    layers: int = 0
+    depth: int = 0
 
     @classmethod
     def of(cls, info: ShardInfo) -> "Seal":
-        contents = info.fields, info.bytes, info.cubes, info.layers
+        contents = info.fields, info.bytes, info.cubes, info.depth
         return cls(info.stripe, info.volumes, info.cuts, info.length, info.mark, *contents)
 
 

@@ -13,6 +13,7 @@ from cubelake.kernel.sheets import SLACK, Chunks, Slab, address_of
 from cubelake.model.arrays import Buffer
 
 TILE_CELLS = LAYER_ROWS = 32
+MOST_LAYERS = 64  # of a sheet, as in cube_runs.h
 NO_TILES, TILES_IN_LINE, TILES_NESTED, TILES_OF_ROWS = range(4)
 RUN_HEADER_BYTES = 8
 CHUNK_GRAIN = 64  # A chunk of cubes is padded to a multiple of this.

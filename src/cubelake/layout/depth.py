@@ -8,7 +8,7 @@ from cubelake.kernel.layers import LAYER_ROWS
 from cubelake.kernel.sheets import MOST_ROWS
 from cubelake.node.calls import SHARD_ROOM
 
-LAYERS_A_STRIPE = MOST_ROWS // LAYER_ROWS
+DEEP_STEPS = MOST_ROWS
 WORTH_A_STRIPE = 1 / 64  # of `volume_bytes`
 SHARED_LANE = 1 / 80  # of `volume_bytes`: by default, four fields of 100 MB
 LARGE_STEP_BYTES = 16 << 20  # of a lane
@@ -28,4 +28,4 @@ def room_for_a_layer(step_bytes: int, lowered: int, volume_bytes: int) -> int:
 
 def shared_lane_bytes(volume_bytes: int, data_shards: int) -> int:
     """The most of a step that large variables may share a lane with, and still merge fully."""
-    return int(volume_bytes * min(SHARED_LANE, SHARD_ROOM * data_shards / MOST_ROWS))
+    return int(volume_bytes * min(SHARED_LANE, SHARD_ROOM * data_shards / DEEP_STEPS))

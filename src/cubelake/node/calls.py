@@ -263,7 +263,7 @@ class ShardInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     fields: int
     bytes: int  # of GRIB
     cubes: bool = False  # It was sealed as cubes wherever its fields allowed.
-    layers: int = 0  # of its deepest column, if it can be merged by copying them
+    depth: int = 0  # the steps of its longest column, if it can be merged by copying its layers
 
     @property
     def sealing_bytes(self) -> int:
@@ -271,7 +271,7 @@ class ShardInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
 
         Layers are copied straight into new shards, and other volumes are sealed one by one.
         """
-        if not self.layers:
+        if not self.depth:
             return self.bytes
         return max(int(self.length / SHARD_ROOM), self.bytes // len(self.volumes))
 

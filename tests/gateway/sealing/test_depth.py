@@ -17,7 +17,7 @@ SMALL_VOLUMES = {"volume_bytes": 200_000, "seal_after": 3600, "abandon_after": 3
 
 
 def layers(count, first=1):
-    return [Unit(1000 + n, (n,), 32, 32 * 10**8, 1) for n in range(first, first + count)]
+    return [Unit(1000 + n, (n,), 32, 32 * 10**8, 32) for n in range(first, first + count)]
 
 
 def test_shallow_stripes_wait_until_they_fill_a_deep_one_or_no_more_come():
@@ -27,8 +27,13 @@ def test_shallow_stripes_wait_until_they_fill_a_deep_one_or_no_more_come():
     assert plan.to_deepen(layers(1), VOLUME, 10, has_ended=True) == []
 
 
+def test_volumes_that_closed_early_still_make_a_stripe_of_a_thousand_steps():
+    short = [unit._replace(fields=20, depth=20) for unit in layers(60)]
+    assert plan.to_deepen(short, VOLUME, 10, has_ended=False) == short[:51]
+
+
 def test_a_deep_stripe_is_not_merged_again():
-    deep = Unit(2000, tuple(range(1, 33)), 1024, 1024 * 10**8, 32)
+    deep = Unit(2000, tuple(range(1, 33)), 1024, 1024 * 10**8, 1024)
     assert plan.to_deepen([deep, *layers(3, 33)], VOLUME, 10, has_ended=True) == layers(3, 33)
 
 
@@ -55,7 +60,7 @@ def test_months_in_any_order_with_many_variables_end_in_one_sheet_a_variable(mak
 
 
 def test_one_stripe_that_fits_beside_no_other_does_not_hold_up_the_rest():
-    odd = [Unit(2000 + n, (n,), 700, 7 * 10**10, 22) for n in (1, 2)]
+    odd = [Unit(2000 + n, (n,), 700, 7 * 10**10, 700) for n in (1, 2)]
     assert plan.to_deepen([*odd, *layers(12, 3)], VOLUME, 10, has_ended=False) == [
         odd[1],
         *layers(10, 3),
@@ -70,7 +75,7 @@ def test_a_deep_shard_fits_into_the_room_that_is_kept_for_sealing():
 
 def stripes(cluster):
     infos = {path.stem: Shard(path, int(path.stem)).info for path in files(cluster)}
-    return sorted((info.fields, info.layers) for info in infos.values())
+    return sorted((info.fields, info.depth) for info in infos.values())
 
 
 def test_a_merge_copies_layers_without_a_node_and_past_damage(make_cluster):
@@ -85,7 +90,7 @@ def test_a_merge_copies_layers_without_a_node_and_past_damage(make_cluster):
         file.write(b"rot" * 100)
     home = next(path.parts[-4] for path in others if path.parts[-4] != first.parts[-4])
     cluster.kill(home)
-    eventually(lambda: lake.seal() or (2 * len(DAYS), 8) in stripes(cluster))
+    eventually(lambda: lake.seal() or (2 * len(DAYS), len(DAYS)) in stripes(cluster))
     assert total(lake, "merged_bytes") == len(RUN.steps(DAYS))
     check_all(lake, RUN, DAYS)
 
@@ -97,10 +102,10 @@ def test_a_deep_stripe_loses_what_has_expired_and_only_a_cut_layer_is_sealed_aga
     lake.ingest(RUN.steps(DAYS[: kept[0]]), expires=BRIEF)
     lake.ingest(RUN.steps(kept), expires="9d")
     lake.seal()
-    assert stripes(cluster) == [(2 * len(DAYS), 8)]
+    assert stripes(cluster) == [(2 * len(DAYS), len(DAYS))]
     full, sealed = stored(cluster), total(lake, "sealed_bytes")
     cluster.expire_brief_steps()
-    eventually(lambda: lake.seal() or stripes(cluster) == [(2 * len(kept), 6)])
+    eventually(lambda: lake.seal() or stripes(cluster) == [(2 * len(kept), len(kept))])
     assert total(lake, "sealed_bytes") - sealed == len(RUN.steps(kept[:22]))
     assert stored(cluster) < 0.8 * full
     check_all(lake, RUN, kept)

@@ -43,7 +43,7 @@ def seal(state: State, record: r.Seal) -> bool:
         shard_bytes=record.shard_bytes,
         mark=record.mark,
         cubes=record.cubes,
-        layers=record.layers,
+        depth=record.depth,
     )
     sealed = replace(draft, stripe=stripe, fields=record.fields, bytes=record.bytes)
     state.put_volume(record.stripe, sealed)

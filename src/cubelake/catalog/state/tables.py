@@ -37,7 +37,7 @@ class Stripe(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkn
     mark: int = 0  # in the header of each of its shards
     successors: tuple[int, ...] = ()  # the stripes that volumes have left it for
     cubes: bool = False  # These two are as in its shards' ShardInfo.
-    layers: int = 0
+    depth: int = 0
 
 
 class Volume(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):

@@ -67,7 +67,7 @@ def _of_stripe(
     """The reads, their bytes, and the values that are decoded."""
     stripe = volume.stripe
     assert stripe
-    depth = min(volume.fields, LAYER_ROWS * stripe.layers or MOST_ROWS)
+    depth = min(volume.fields, stripe.depth or MOST_ROWS, MOST_ROWS)
     a_value = stripe.shard_bytes * stripe.data_shards / volume.fields / area.grid_cells
     piece = piece_cells(area.grid_cells, depth, a_value, scale, cubes=stripe.cubes)
     spanned = int(((slices[:, COUNT] - 1) * slices[:, STRIDE] + 1).sum())

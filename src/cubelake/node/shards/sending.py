@@ -77,7 +77,7 @@ class ShardSender:
             fields=stripe.fields,
             bytes=stripe.bytes,
             cubes=call.cubes,
-            layers=sealed.depth_of(body.head) if call.cubes else 0,
+            depth=sealed.depth_of(body.head) if call.cubes else 0,
         )
 
     def _puts(self, infos: list[ShardInfo], body_at: int, offset: int, data: list[Buffer]) -> Puts:

@@ -6,16 +6,15 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.kernel.layers import LAYER_ROWS, Words
+from cubelake.kernel.layers import LAYER_ROWS, MOST_LAYERS, Words
 from cubelake.kernel.sheets import MOST_ROWS, OPAQUE, ROW, SHEET, Records
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.slices import SLOT_POSITIONS, FieldList, expand
 from cubelake.sealed.errors import NotWholeLayers
-from cubelake.sealed.head import Head, pieces_in, runs_in
+from cubelake.sealed.head import Head, pieces_in
 from cubelake.sealed.write.planning import cube_shapes, stretches_of
 from cubelake.sealed.write.tiles import TileTables, stored_tiles
 
-LAYERS_A_SHEET = MOST_ROWS // LAYER_ROWS
 MOST_FRAME_SHARE = 1 / 8  # of a body that can be merged, since its frames go to a scratch file
 NO_FIELD = -1
 
@@ -41,14 +40,13 @@ class Arrangement(NamedTuple):
 
 
 def depth_of(stored_head: Buffer) -> int:
-    """Returns the most layers that one column has, or 0 if the stripe cannot be copied."""
+    """Returns the most steps that one column has, or 0 if the stripe cannot be copied."""
     head = Head.decode(stored_head)
     frame_bytes = int(head.frame_notes["length"].sum())
     body_bytes = frame_bytes + int(head.chunk_lengths.sum(dtype=np.int64))
     if not head.sheets["tile_order"].all() or frame_bytes > MOST_FRAME_SHARE * body_bytes:
         return 0
-    columns, sheets = np.unique([head.stretches["column"], head.stretches["sheet"]], axis=1)
-    return int(np.bincount(columns, runs_in(head.sheets)[sheets]).max())
+    return int(np.bincount(head.stretches["column"], head.stretches["count"]).max())
 
 
 def arrange(heads: Mapping[int, Head], members: Sequence[Ints], scale: int) -> Arrangement:
@@ -123,9 +121,14 @@ def _by_sheet(heads: Mapping[int, Head], addresses: dict[int, Ints]) -> Iterator
             kind = int(columns[0]), int(sheet["cells"]), tiles.order, tiles.table.tobytes()
             alike[kind].append((int(slots[0]), int(positions[0]), layer))
     for kind in sorted(alike):
-        layers = [layer for _, _, layer in sorted(alike[kind])]
-        for first in range(0, len(layers), LAYERS_A_SHEET):
-            yield layers[first : first + LAYERS_A_SHEET]
+        layers, fields = list[OldLayer](), 0
+        for _, _, layer in sorted(alike[kind]):
+            if len(layers) == MOST_LAYERS or fields + layer.rows > MOST_ROWS:
+                yield layers
+                layers, fields = [], 0
+            layers.append(layer)
+            fields += layer.rows
+        yield layers
 
 
 def _layers_of(stripe: int, head: Head) -> Iterator[OldLayer]:

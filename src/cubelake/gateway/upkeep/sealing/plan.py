@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from cubelake.layout.depth import LAYERS_A_STRIPE, WORTH_A_STRIPE
+from cubelake.layout.depth import DEEP_STEPS, WORTH_A_STRIPE
 from cubelake.node.calls import SHARD_ROOM
 
 MOST_VOLUMES = 1024  # of a stripe
@@ -20,7 +20,7 @@ class Unit(NamedTuple):
     volumes: tuple[int, ...]
     fields: int
     bytes: int
-    layers: int = 0  # of cubes, if it is just whole layers, which can be copied
+    depth: int = 0  # in steps, if it is just whole layers of cubes, which can be copied
 
 
 class Merging(NamedTuple):
@@ -64,7 +64,7 @@ def to_merge(small: Sequence[Unit], most_bytes: int, rule: Merging) -> list[Unit
 
 def can_copy(unit: Unit, volume_bytes: int) -> bool:
     """Small stripes are sealed again instead, since their layers may be mostly empty."""
-    return bool(unit.layers) and not is_small(unit, volume_bytes, cubes=True)
+    return bool(unit.depth) and not is_small(unit, volume_bytes, cubes=True)
 
 
 def to_deepen(
@@ -75,16 +75,16 @@ def to_deepen(
     If no more are to come, they merge however few they are. A shard must fit into the room that
     its disk keeps for sealing, so that a full site can copy it again.
     """
-    shallow = [unit for unit in stripes if 0 < unit.layers < LAYERS_A_STRIPE * (1 - SMALL)]
+    shallow = [unit for unit in stripes if 0 < unit.depth < DEEP_STEPS * (1 - SMALL)]
     shallow.sort(key=lambda unit: min(unit.volumes))
     largest = max([volume_bytes, *(unit.bytes // len(unit.volumes) for unit in shallow)])
-    chosen, layers = list[Unit](), 0
+    chosen, depth = list[Unit](), 0
     for unit in fitting(shallow, int(SHARD_ROOM * largest) * data_shards):
-        if layers + unit.layers > LAYERS_A_STRIPE:
+        if depth + unit.depth > DEEP_STEPS:
             break
         chosen.append(unit)
-        layers += unit.layers
-    is_full = layers == LAYERS_A_STRIPE or len(chosen) < len(shallow)
+        depth += unit.depth
+    is_full = depth == DEEP_STEPS or len(chosen) < len(shallow)
     if len(chosen) == 1 and is_full:  # The oldest fits beside no other, and must not hold them up.
         return to_deepen(shallow[1:], volume_bytes, data_shards, has_ended=has_ended)
     return chosen if len(chosen) > 1 and (is_full or has_ended) else []

@@ -241,11 +241,11 @@ class Sealer:
     def _divided(self, stripe: int, volumes: tuple[int, ...]) -> list[Unit]:
         """A deep stripe is too large to seal again. What cannot be copied goes volume by volume."""
         unit = self._unit(stripe, volumes)
-        if unit.layers or unit.bytes <= self._most_bytes or not self._layers_of(stripe):
+        if unit.depth or unit.bytes <= self._most_bytes or not self._depth_of(stripe):
             return [unit]
         alone = [self._unit(stripe, (number,)) for number in volumes]
-        whole = tuple(one.volumes[0] for one in alone if one.layers)
-        return [one for one in alone if not one.layers] + [self._unit(stripe, whole)] * bool(whole)
+        whole = tuple(one.volumes[0] for one in alone if one.depth)
+        return [one for one in alone if not one.depth] + [self._unit(stripe, whole)] * bool(whole)
 
     def _rewrite_as_cubes(self, health: SiteHealth) -> None:
         """Stripes of records, as the release before wrote them, follow a few at a time."""
@@ -309,7 +309,7 @@ class Sealer:
             if unit.volumes and max(map(self._failures, unit.volumes)) < STUCK_FROM
         ]
         free = [unit for unit in waiting if all(map(self._is_free, unit.volumes))]
-        small = [unit for unit in free if plan.is_small(unit, most_bytes, cubes=unit.layers > 0)]
+        small = [unit for unit in free if plan.is_small(unit, most_bytes, cubes=unit.depth > 0)]
         hurried = now < self._hurried_until
         if chosen := plan.to_merge(small, most_bytes, plan.IN_A_HURRY if hurried else plan.USUALLY):
             return self._start(family, chosen, health, is_small=True)
@@ -454,9 +454,9 @@ class Sealer:
     def _may_merge(self, number: int) -> bool:
         return self._is_free(number) and self._failures(number) < STUCK_FROM
 
-    def _layers_of(self, number: int) -> int:
+    def _depth_of(self, number: int) -> int:
         stripe = self._catalog.view.volumes[number].stripe
-        return stripe.layers if stripe else 0
+        return stripe.depth if stripe else 0
 
     def _stripe_unit(self, number: int) -> Unit:
         """Leaving out a volume that has copies again, which is sealed for that reason."""
@@ -474,8 +474,8 @@ class Sealer:
             return Unit(number, inside, fields, size)
         held = volumes[number].fields
         is_whole = fields in (held, sum(volumes[one].fields for one in inside))
-        layers = -(-self._layers_of(number) * fields // held) if is_whole and held else 0
-        return Unit(number, inside, fields, size, layers)
+        depth = -(-self._depth_of(number) * fields // held) if is_whole and held else 0
+        return Unit(number, inside, fields, size, depth)
 
 
 def _in_turn(queue: OrderedDict[int, None], most: int) -> list[int]:

@@ -5,6 +5,8 @@
 #include "cube.h"
 #include "sheets/sheet_read.h"
 
+#define MOST_LAYERS 64 /* A merged sheet has at most MOST_ROWS fields, but its layers may be short. */
+
 /* Consecutive rows of a job that are also consecutive steps of one layer. */
 typedef struct {
     uint16_t first, layer;
@@ -14,9 +16,9 @@ typedef struct {
 typedef struct {
     TileMap map;
     size_t count;
-    StepRun runs[MOST_ROWS];                /* by layer */
-    uint32_t steps[MOST_ROWS / LAYER_ROWS]; /* that each layer has */
-    Bytes rest[MOST_ROWS / LAYER_ROWS];     /* of each layer's run, from the cube of `next_tile` */
+    StepRun runs[MOST_ROWS];     /* by layer */
+    uint32_t steps[MOST_LAYERS]; /* that each layer has */
+    Bytes rest[MOST_LAYERS];     /* of each layer's run, from the cube of `next_tile` */
     size_t next_tile;
 } Layers;
 
