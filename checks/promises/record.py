@@ -244,6 +244,7 @@ class Change(Entry):
     attempt: int | None = None
     only_at_site: bool = False  # a withdrawal that does not wait for the others
     names_project: bool = True  # The first step must.
+    names_params: bool = False
 
     @property
     def reason(self) -> str:

@@ -117,6 +117,7 @@ def _send_once(clients: Clients, simulation: Simulation, change: Change) -> str 
     lake = clients.lakes[change.site]
     selector = simulation.selector() | {"date": list(map(date_text, change.days))}
     selector |= {"site": change.site} if change.only_at_site else {}
+    selector |= {"param": list(change.messages)} if change.names_params else {}
     if change.kind == "withdrawal":
         lake.withdraw(selector, change.reason)
     elif change.kind == "reinstatement":
@@ -160,6 +161,7 @@ class Author:
         self._live: dict[int, str] = {}  # by day, its site
         self._holes: dict[int, str] = {}  # withdrawn days, before the last live one
         self._widened: set[int] = set()
+        self._ever_widened: set[int] = set()
         self._saves: dict[int, Change] = {}  # by day, the latest
         self._reinstatable: dict[int, Change] = {}  # those that were withdrawn, and not replaced
         self._restarted_at: str | None = None
@@ -231,9 +233,12 @@ class Author:
         self._live[day] = saved.site
         self._holes.pop(day, None)
         alone = self._dice.random() < 0.6
-        return self._change(
+        change = self._change(
             "reinstatement", saved.site, [day], messages=saved.messages, only_at_site=alone
         )
+        # Or a variable that an earlier version of the step was given would come back too.
+        change.names_params = day in self._ever_widened
+        return change
 
     def publish(self) -> Change:
         return self._change("publication", self._clients.pick_entry(self._dice), [])
@@ -242,6 +247,7 @@ class Author:
         if not (narrow := sorted(self._live.keys() - self._widened)):
             return self._step()
         self._widened.add(day := self._dice.choice(narrow))
+        self._ever_widened.add(day)
         return self._save("backfill", self._live[day], day, [fields.EXTRA_PARAM])
 
     def precede(self) -> Change:
