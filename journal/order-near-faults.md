@@ -16,8 +16,9 @@ A seed takes five minutes. So the model in `tests/gateway/test_merging.py` was g
 | Seed 830066 | Two sites were in doubt about a project at a snapshot. One then settled it, and `as_of` got `Conflict` | The other is left out and marked, as in any request |
 | Seed 841213 | A site died before it had passed on an attempt, and the answer blamed the site that was to hear it | Both are read again |
 | Seed 842118 | A site withdrew its last step and saved it again. The run left it behind a cut, and subscribers heard the next steps first | They wait while the site of their last step is silent |
+| Seed 850004 | One site was in doubt about a run's project and another was not, so their attempts were in two records. The second saved a lower attempt. Reads left out the first, and gave that one as whole | Such an upload gets `Unavailable`. An answer that leaves out a site's steps of a run with attempts, because they cannot be compared, is marked |
 
-The readings of 830058 and 830066 come from their records. Each has a test that fails without its fix. The seeds pass too, but with other histories.
+The readings of 830058, 830066 and 850004 come from their records. Each has a test that fails without its fix. The seeds pass too, but with other histories.
 
 ## Copies
 
@@ -49,3 +50,5 @@ That also made a rule needless which left out a silent site's withdrawn step onc
 
 One rule was wrong. It let a lower attempt be read only if the higher one's upload had been cut off. In seed 842219 the higher one was saved first, and its site died a moment after
 the other had. The rule now asks that of whichever upload came later.
+
+The workload was wrong in seed 845107. It reinstated a day without naming variables, and so also brought back one that an earlier version of the step had been given, as the manual says. It now names them for such a day.

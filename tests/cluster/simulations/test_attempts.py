@@ -283,6 +283,30 @@ def test_a_snapshot_is_not_refused_because_one_site_has_settled_a_doubt_since(ma
     assert {missing.reason for missing in again.missing} <= {"unreachable"}
 
 
+def test_no_lower_attempt_passes_for_one_that_is_in_doubt_at_another_site(make_cluster):
+    cluster, (low, high) = make_cluster(sites=["kestrel", "orca", "lynx"]), versions("0001")
+    admin = cluster.connect("orca")
+    member = admin.with_token(admin.issue_token("ana", "write", "orca", projects=["p"])["token"])
+    kestrel = cluster.connect("kestrel")
+    writer = kestrel.with_token(kestrel.issue_token("bo", "write", "kestrel")["token"])
+    cluster.links.cut("orca", "lynx")
+    writer.ingest(low.steps([2]), attempt=1)
+    member.ingest(high.steps([0]), attempt=3)
+    with pytest.raises(cubelake.Unavailable, match="orca holds different bytes"):
+        writer.ingest(low.steps([0]), attempt=1)
+    cluster.links.cut("orca", "kestrel")
+    writer.ingest(low.steps([1]), attempt=1)
+    member.ingest(low.steps([1]), attempt=3)  # Other bytes would soon be marked as rivals.
+    cluster.links.heal("orca", "kestrel")
+    eventually(lambda: all(link["up"] for link in kestrel.status()["links"]))
+    every_key = next(iter(kestrel.keys(low.request([1]) | {"site": "kestrel"})))
+    (missing,) = kestrel.download(every_key, partial=True).missing
+    assert (missing.reason, missing.site) == ("unreachable", "orca")
+    cluster.links.heal("orca", "lynx")
+    eventually(lambda: not kestrel.download(low.request([0, 1]), partial=True).missing)
+    high.check_readable(kestrel, [0])
+
+
 def test_an_outsider_who_uses_the_same_keys_behind_a_cut_opens_no_step_of_a_member(make_cluster):
     cluster = make_cluster(sites=["kestrel", "orca", "lynx"])
 

@@ -10,12 +10,12 @@ import msgspec
 from msgspec.structs import astuple
 
 from cubelake import query
-from cubelake.errors import BadRequest, Conflict, NodesSilent, PeerBug, Unavailable
+from cubelake.errors import BadRequest, Conflict, Missing, NodesSilent, PeerBug, Unavailable
 from cubelake.flow.fair_queue import Turn
 from cubelake.flow.tasks import all_of
 from cubelake.flow.threads import Threads
 from cubelake.gateway.coordinator.admission import Admission
-from cubelake.gateway.coordinator.histories import Lag, lagging, snapshot_of
+from cubelake.gateway.coordinator.histories import Lag, lagging, snapshot_of, uncompared
 from cubelake.gateway.coordinator.judging import Evidence, Judge, Ruling
 from cubelake.gateway.coordinator.site_stream import Outlet, SiteOrder, SiteStream
 from cubelake.gateway.coordinator.strays import stray_points
@@ -66,6 +66,7 @@ class Answer:
             then = [*map(routes.check_site, request.as_of)]
             self._names = [name for name in self._names if name in then]
         self._streams: dict[str, SiteStream] = {}
+        self._uncompared: list[Missing] = []
         self._ruling = Ruling()
         self._ruled_on: Evidence | None = None
         self._place: Turn | None = None  # among the large answers
@@ -223,8 +224,9 @@ class Answer:
     def _streams_in_order(self) -> dict[str, SiteStream]:
         return {name: self._streams[name] for name in self._names if name in self._streams}
 
-    def _withdraw(self, name: str) -> None:
+    def _withdraw(self, name: str, *, may_be_higher: bool = False) -> None:
         if stream := self._streams.pop(name, None):
+            self._uncompared += uncompared(name, stream.opened) if may_be_higher else []
             stream.close()
 
     def _evidence(self) -> Evidence:
@@ -244,8 +246,8 @@ class Answer:
         """Gets a ruling on the streams as they stand, and acts on it. Raises if it is a refusal."""
         while (evidence := self._evidence()) != self._ruled_on:
             if behind := self._lagging():  # News came while results were being sent.
-                for name in behind:
-                    self._withdraw(name)
+                for name, lags in behind.items():
+                    self._withdraw(name, may_be_higher=any(lag.in_doubt for lag in lags))
                 continue
             ruling = await self._rule(evidence)
             if ruling.missing and not self._order.partial:
@@ -257,8 +259,9 @@ class Answer:
 
     async def _rule(self, evidence: Evidence) -> Ruling:
         ruling = await self._judge.rule(evidence)
-        strays = stray_points(evidence.request.feature, evidence.site_results, ruling.omitted)
-        return replace(ruling, missing=ruling.missing + strays) if strays else ruling
+        more = stray_points(evidence.request.feature, evidence.site_results, ruling.omitted)
+        more += [one for one in self._uncompared if all(m.site != one.site for m in ruling.missing)]
+        return replace(ruling, missing=ruling.missing + more) if more else ruling
 
     async def _compare(self, twin: query.Twin, evidence: Evidence) -> None:
         """Two sites must agree on a key that both hold. One that cannot say is withdrawn."""
@@ -274,7 +277,7 @@ class Answer:
             try:
                 return await self._routes.ask(name, call, expected=1.0)
             except Unavailable:
-                self._withdraw(name)
+                self._withdraw(name, may_be_higher=True)
                 return []
 
         first, second = await all_of([digests(twin.site_a), digests(twin.site_b)])

@@ -20,6 +20,7 @@ from cubelake.simulations import attempts, doubt
 from cubelake.simulations.record import RunName
 
 _MAY_BE_MIXED = "it may have restarted this run: if not, name the other sites in `site`"
+_MAY_BE_HIGHER = "it may hold a higher attempt's steps, and they cannot be compared yet"
 
 
 class Lag(NamedTuple):
@@ -62,6 +63,16 @@ def _lacks(own: dict[RunName, RunHistory], news: RunHistory, site: str, opened: 
     if site in unheeded and (run in own or opened.history.stamp < news.heeded[site]):
         return True  # It was read just before it saved what has hidden the other's steps.
     return bool(unheeded) and _delivers(opened, run.name)
+
+
+def uncompared(site: str, opened: Opened) -> list[Missing]:
+    """Returns what keeps an answer from being whole once that site's result is left out."""
+    names = [one.run.name for one in opened.history.runs if one.heeded]
+    return [
+        Missing({"source": name}, "unreachable", None, site, _MAY_BE_HIGHER)
+        for name in names
+        if _delivers(opened, name)
+    ]
 
 
 def _delivers(opened: Opened, name: str) -> bool:

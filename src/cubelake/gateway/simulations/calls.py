@@ -94,6 +94,7 @@ class Compared(msgspec.Struct):
     seen: Versions | None = None  # of the site's record. None before format 3
     places: dict[int, Place] = {}  # as `digests`, if asked for
     mark: str = ""
+    in_doubt: bool = False  # Just one of the two sites knows the project, so their records differ.
 
 
 class Compare(Call[Compared]):

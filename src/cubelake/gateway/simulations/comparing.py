@@ -55,6 +55,7 @@ class Elsewhere:
     silent: list[str] = field(default_factory=list)
     holders: set[str] = field(default_factory=set)  # sites with live steps of any
     older: set[str] = field(default_factory=set)  # those of them that are not in format 3 yet
+    in_doubt: set[str] = field(default_factory=set)  # sites whose attempts cannot be ranked here
     overlapping: set[Run] = field(default_factory=set)  # those with steps among the upload's
     heads: dict[Run, Moment] = field(default_factory=dict)
     digests: dict[Key, dict[str, bytes]] = field(default_factory=dict)  # by site
@@ -190,6 +191,7 @@ class Comparer:
         if await self._agree_on(span.run.of_record, name, compared.seen):
             compared = await self.compare(name, span, numbers, keys, places)
         found.marks[name] = compared.mark
+        found.in_doubt.update([name] * compared.in_doubt)
         for at, digest in compared.digests.items():
             found.digests.setdefault(keys[at], {})[name] = digest
         found.places |= {(keys[at], name): place for at, place in compared.places.items()}
@@ -250,6 +252,7 @@ class Comparer:
             numbers = [view.numbers.get(variable.identity) for variable in call.variables]
             latest = view.last_of_series(call.variables, call.span.first, end_of(run.base))
             compared = Compared({}, latest, mark=str(view.mark()))
+            compared.in_doubt = view.project_by_keys(run.name) != run.project
             compared.seen = view.record(run.of_record).seen if view.format >= 3 else None
             which, addresses = np.frombuffer(call.which, "<i8").tolist(), {}
             fields = zip(which, Moments.unpack(call.moments).pairs(), strict=True)

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from cubelake.catalog.records import AddFacts
 from cubelake.catalog.view import View
-from cubelake.errors import Conflict
+from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.simulations.calls import Place, Run
 from cubelake.gateway.simulations.comparing import Elsewhere, Key
 from cubelake.gateway.simulations.selecting import selections_of
@@ -61,6 +61,12 @@ class Replacer:
         for one in [*self._sorting.differing, *self._sorting.new]:
             if one.key in self._changed and one.key not in self._found.keys:
                 raise Conflict(f"{self._holding(one)} {key_of(self._view, one)}. {WAY_ON}")
+            sites = self._others.in_doubt.intersection(self._rivals.get(one.key, ()))
+            if sites and self._terms.attempt is not None:
+                raise Unavailable(
+                    f"{min(sites)} holds different bytes for {key_of(self._view, one)}. Attempts"
+                    " are compared once both sites know the run's project: try again later"
+                )
         return self._found
 
     def _holding(self, one: UploadedField) -> str:
