@@ -163,10 +163,14 @@ def test_a_hang_just_after_two_other_disks_were_lost_excuses_only_prompt_refusal
     for refusals in ([], [*range(26, 32)], [21, 24, *range(27, 32)]):
         assert rule in rules(*third, msgspec.structs.replace(slow, refused_at=refusals))
     late = msgspec.structs.replace(slow, end=40, refused_at=[*range(21, 33), 39])
-    assert rule in rules(*third, late)
+    ended = third[0], fault("hung-disk", end=32)
+    assert rule in rules(*ended, late)
     for at, targets, excused in (33, [site], True), (28, [site], False), (33, ["far"], False):
         next_hang = r.Fault(kind="hung-disk", targets=[*targets, "b"], start=at, end=at + 20)
-        assert (rule not in rules(*third, next_hang, late)) == excused
+        assert (rule not in rules(*ended, next_hang, late)) == excused
+    for end, outage, excused in (38, True, True), (36, True, False), (38, False, False):
+        pause = r.Fault(kind="pause", targets=[site], start=33, end=end, outage=outage)
+        assert (rule not in rules(*ended, pause, late)) == excused
     for other in (loss([site, "b"], 1), loss(["far", "b", "c"], 1), loss([site, "b", "c"], 21)):
         assert rule in rules(other, hung, slow)
     assert rule in rules(loss([*hung.targets, "b"], 1), hung, slow)

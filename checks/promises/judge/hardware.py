@@ -68,15 +68,18 @@ def _needs_third_disk(history: History, fault: Fault, call: Call) -> bool:
 def _is_prompt(history: History, fault: Fault, call: Call, served: bool) -> bool:
     """Once the disk is marked, each try is refused at once. The client may try for longer.
 
-    A try may also meet the site's next hang, which has its own time to be marked.
+    A try may also meet the site's next hang, which has its own time to be marked, or be held up
+    by an outage of the site that began once this disk was back.
     """
     refusals = call.refused_at if isinstance(call, Write) else []
     tries = list(pairwise([call.start, *refusals, call.end]))
     if served and (last := tries.pop())[1] - last[0] > DISK_DEADLINE:
         return False
-    site = fault.targets[0]
-    hangs = [f.start for f in history.all(Fault) if f.kind == fault.kind and f.targets[0] == site]
+    own = [f for f in history.all(Fault) if f.may_be_inside(fault.targets[0])]
+    excused = [(f.start, f.start + MARKED_WITHIN) for f in own if f.kind == fault.kind]
+    stops = [f for f in own if f.outage and f.start > fault.end and f.kind != "hung-third-disk"]
+    excused += [(f.start, f.end + AT_ONCE) for f in stops]
     return all(
-        end <= start + AT_ONCE or any(at < end <= at + MARKED_WITHIN for at in hangs)
+        end <= start + AT_ONCE or any(since < end <= until for since, until in excused)
         for start, end in tries
     )
