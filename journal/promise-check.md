@@ -583,7 +583,15 @@ The examples that were read all follow one `snapshot-rollback` at Kestrel. This 
 The manual says that etcd bears one machine's snapshot, and that after restoring several, every node must start before the gateways. So this fault goes beyond
 what the operator is told is safe. But the first promise does not list that assumption, the check draws the fault, and the manual gives the wait as 30 s whatever `repair_after` is.
 With default timers this node would have been in time. By the code, one that is over 30 s late would not. Nothing points at cubes.
-The gateways now [wait without a limit](retiring-nodes.md#with-etcd).
+The gateways now [wait without a limit](retiring-nodes.md#with-etcd). The seed was then run five times, on shared machines and with cubes. None lost a step.
+
+| Timers | Faults | Verdict |
+| --- | --- | --- |
+| Default | 12 of `snapshot-rollback` alone | Passed |
+| Short | 13 of `snapshot-rollback` alone | Passed |
+| Default | 32 of all kinds, without a snapshot | Passed |
+| Short | 40 of all kinds | **Failed** on progress: one refusal during a third disk's hang took 2.6 s, where 2 are allowed. The machine had a load of about 30 on 8 cores |
+| Short, with a load of 11 to 17 | 46 of all kinds | Passed |
 
 ### Upgrades from 5957533
 
