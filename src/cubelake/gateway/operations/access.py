@@ -56,7 +56,7 @@ class Access:
     def identify(self, token: str) -> Identity:
         identity: Identity = self._signed(token)
         if (now := self._nodes.now()) >= identity.expires:
-            if self._nodes.clock.passed_by_most() is None:  # This gateway's clock may be wrong.
+            if (self._nodes.clock.passed_by_most() or 0) < identity.expires:  # A clock is wrong.
                 raise Unavailable("too few nodes answer to tell whether the token has expired")
             self._verify(token, now)
         if not self._catalog.ready:
