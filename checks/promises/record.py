@@ -331,6 +331,44 @@ class JobFollow(Call, kw_only=True):
     events: list[Told] = []
 
 
+MendKind = Literal[
+    "save",
+    "try replace",
+    "try supersede",
+    "try withdraw",
+    "replace",
+    "free",
+    "reinstate",
+    "dead part",
+    "other part",
+    "same part",
+]
+
+
+class Mend(Call, kw_only=True):
+    """A mistake in one step is made or mended. The call is repeated until it is answered."""
+
+    run: int
+    kind: MendKind
+    day: int
+    site: str
+    messages: dict[int, bytes] = {}  # by parameter
+    hidden: int = 0  # fields, as the receipt says
+    unasked: list[str] = []
+    free_at: float | None = None
+
+    @property
+    def is_settled(self) -> bool:
+        """The part that shows a step to be mixed is rightly refused."""
+        return not self.error or (self.kind, self.error) == ("same part", "conflict")
+
+
+class MendedRead(JobRead, kw_only=True):
+    """A download of such a run."""
+
+    joined: bool = False
+
+
 class Pry(Call, kw_only=True):
     """Someone outside a simulation's project asks about it."""
 
@@ -477,6 +515,8 @@ AnyEntry = (
     | JobStep
     | JobRead
     | JobFollow
+    | Mend
+    | MendedRead
     | Pry
     | Grant
     | Revoke

@@ -13,10 +13,13 @@ from checks.simulation.machine.install import rebind
 from checks.simulation.machine.scheduler import current
 from cubelake.catalog.log import belief
 from cubelake.catalog.simulations import hiding, overtaking
+from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.view import View
 from cubelake.config import SiteConfig
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray, growth
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.strays import Strays
+from cubelake.gateway.writing.committing.commit import Committer
 from cubelake.membership import clocks
 from cubelake.membership.link import Link
 from cubelake.node.calls import ShardInfo
@@ -122,6 +125,13 @@ def reinstate_nothing() -> None:
     hiding._reinstate = lambda *_: None
 
 
+def mend_badly() -> None:
+    """A dry run is carried out, `free` cannot be undone, and a mixed step stays."""
+    Committer.rehearse = Committer.commit
+    Stream.restore_expiries = lambda stream, sequences: None
+    View.mixed_steps = lambda view, step, part, job: []
+
+
 _OLD = (
     dropped_repairs,
     overlapping_repairs,
@@ -131,5 +141,11 @@ _OLD = (
     clocks_vote_by_process,
     snapshots_are_believed,
 )
-_PLANTED = unsynced_shards, dropped_shard_repairs, keep_lower_attempts, reinstate_nothing
+_PLANTED = (
+    unsynced_shards,
+    dropped_shard_repairs,
+    keep_lower_attempts,
+    reinstate_nothing,
+    mend_badly,
+)
 BUGS: dict[str, Callable[[], None]] = {bug.__name__: bug for bug in (*_OLD, *_PLANTED)} | bugs.BUGS

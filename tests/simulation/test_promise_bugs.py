@@ -6,6 +6,8 @@ Any change to the servers gives a seed another history, so the workload must mee
 import pytest
 
 from checks.promises.bugs import BUGS, RULES
+from checks.promises.judge.simulations.mistakes import MIXED
+from checks.promises.judge.simulations.mistakes import RULES as MENDING_RULES
 from tests.simulation.test_runs import PLAIN, simulate
 
 
@@ -27,3 +29,9 @@ def test_one_run_finds_it(bug):
 def test_one_run_finds_a_bug_of_attempts_or_reinstating(bug, rule):
     _, report = simulate("--seconds", 15, "--bug", bug, "--fault", "cut-link", *PLAIN)
     assert f": {rule} (" in report, report
+
+
+def test_one_run_finds_the_bugs_of_mending():
+    _, report = simulate("--seconds", 15, "--bug", "mend_badly", "--fault", "cut-link", *PLAIN)
+    for rule in MIXED, MENDING_RULES["try replace"], MENDING_RULES["reinstate"]:
+        assert f": {rule} (" in report, report

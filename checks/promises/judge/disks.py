@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator
 from checks.promises import record
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import History
-from checks.promises.record import Census, Change, Found, JobStep, Read, StoredFile, Stream
+from checks.promises.record import Census, Change, Found, JobStep, Mend, Read, StoredFile, Stream
 from checks.promises.stripes import Kept, Stripes, shard_in
 
 COPIES = 3
@@ -69,6 +69,7 @@ class _Owed:
         }
         changed = [grib for change in history.all(Change) for grib in change.messages.values()]
         changed += [grib for step in history.all(JobStep) for grib in step.messages.values()]
+        changed += [grib for call in history.all(Mend) for grib in call.messages.values()]
         self.room |= {record.digest(grib): len(grib) * BYTES_PER_LIVE_BYTE for grib in changed}
 
 
@@ -115,6 +116,7 @@ def _space(history: History, censuses: list[Census], room: int) -> Iterator[Find
             used[f"{census.node}/{file.path}"] = max(0, file.disk_bytes - fixed)
     steps = sum(bool(step.parts_sent) for step in history.steps.values())
     steps += len(history.all(Change)) + len(history.all(JobStep))
+    steps += sum(bool(call.messages) for call in history.all(Mend))
     overhead = BYTES_PER_NODE + BYTES_PER_STEP * steps // len(history.run.sites)
     allowed = room + overhead * len(censuses)
     if used.total() > allowed:

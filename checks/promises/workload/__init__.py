@@ -16,6 +16,7 @@ from checks.promises.workload import (
     front_ends,
     jobs,
     large,
+    mistakes,
     periods,
     readers,
     rivals,
@@ -76,6 +77,7 @@ def run_workload(
     writing["own-steps"] = scripted.read_own_steps
     writing["every-way"] = partial(scripted.change_in_every_way, board=board, project=embargoed)
     writing["jobs"] = jobs.run_jobs
+    writing["mistakes"] = mistakes.make_mistakes
     writing["published"] = partial(scripted.publish, board=board, project=f"brief-{clients.expver}")
     for name, project in {"open": None, "embargoed": embargoed}.items():
         writing[f"changes-{name}"] = partial(changes.write_changes, board=board, project=project)

@@ -17,6 +17,7 @@ from checks.promises.workload.audience import sweep_simulations
 from checks.promises.workload.clients import Clients, Progress, Target
 from checks.promises.workload.fields import PARAMS
 from checks.promises.workload.jobs import sweep_jobs
+from checks.promises.workload.mistakes import sweep_mistakes
 from checks.promises.workload.readers import read, whole_stream
 from checks.promises.workload.subscribers import poll
 from checks.promises.workload.tokens import gateways, knock
@@ -63,6 +64,7 @@ def sweep(target: Target, folder: Path) -> None:
         list(threads.map(read_back, clients.streams))
     sweep_simulations(clients, dice, entries)
     sweep_jobs(clients, dice, entries)
+    sweep_mistakes(clients, dice, entries)
     for entry in entries:
         if isinstance(entry, record.Revoke) and entry.token:
             for url in gateways(clients):

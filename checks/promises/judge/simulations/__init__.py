@@ -9,6 +9,7 @@ from checks.promises.judge.history import AFTERSHOCK, History
 from checks.promises.judge.simulations.answers import judge_answers
 from checks.promises.judge.simulations.events import judge_subscriber
 from checks.promises.judge.simulations.jobs import judge_jobs
+from checks.promises.judge.simulations.mistakes import judge_mistakes
 from checks.promises.judge.simulations.timeline import Timeline, timelines_of
 from checks.promises.record import Follow, Pry, Send, Simulation
 
@@ -17,6 +18,7 @@ def judge_simulations(history: History) -> Iterator[Finding]:
     timelines = timelines_of(history)
     yield from judge_answers(history, timelines)
     yield from judge_jobs(history)
+    yield from judge_mistakes(history)
     subscribers: dict[str, list[Follow]] = defaultdict(list)
     for life in history.all(Follow):
         subscribers[life.subscriber].append(life)
