@@ -92,6 +92,15 @@ background exchange, or by a read that finds the same key at both sites. A subsc
 
 A run with both releases side by side showed that each passed over the other's withdrawn steps, because I had given one field of a reply a new meaning. It has a new name now.
 
+## Receipts, and sites of format 2
+
+Once the promise check corrected fields and tried dry runs, its receipts were held to what was really hidden. Three cases had left a site out of `unasked`: a correction behind
+a cut, a site that fell silent between the comparison and the commit, and one whose steps were in doubt. The first two came from writing the check, and the last from 2 of its first 18 seeds.
+Counting steps in doubt would have told an outsider their name and dates, so the receipt only names the site.
+
+A site of format 2 keeps no records, so it served superseded steps for as long as it was not upgraded. Sending it the old kind of restart would have brought back the old rules
+for the length of an upgrade. Calls that hide anything are refused instead, but only for runs that have steps there.
+
 ## Long histories
 
 Every restart or backfill that goes back in time can open a stream, and almost everything looped over a simulation's streams or a stream's hidings.
