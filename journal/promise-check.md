@@ -603,12 +603,12 @@ Two sites at different releases were tried by hand, without load or faults.
 | --- | --- |
 | Download, extract, `all`, an area mean, listings and a subscription, through both sites, with both releases' clients | Passed. Fields and events were compared with what was sent. Listings and means were only checked to answer |
 | Ingest at the other site, and other bytes for its keys | Saved, and `Conflict`, in both directions |
-| `supersede` at the new site, of a run that the old site holds | **Open: a wrong answer.** The receipt's `unasked` is empty, yet the old site's gateways serve the superseded later steps, unmarked. The new site's refuse them |
+| `supersede` at the new site, of a run that the old site holds | A wrong answer, which is [now refused](attempts.md#receipts-and-sites-of-format-2). The receipt's `unasked` was empty, yet the old site's gateways served the superseded later steps, unmarked |
 | `supersede` at the old site, of a run that the new site holds | Reads are refused through both |
 | `withdraw` | Worked only from the old client, at the old site, for its own run. Otherwise it is refused, mostly with `Unavailable`, which suggests trying again. An old gateway refuses the new client's field `free`. Naming a `site` was not tried |
 | The old site is upgraded | Both restarted runs then read rightly through both sites |
 
 ### What the check still does not judge
 
-A search of `checks/` finds no use of `dry_run`, `replace`, `withdraw(free=True)`, declared schedules, quotas, grid files, the lazy view, `nearest` or `year_starts`.
-No seed draws `sealed_form: cubes`. `dry_run`, `replace` and `declare` each did what the manual says in one trial by hand, the last two after a kill of every process.
+A search of `checks/` finds no use of declared schedules, quotas, grid files, the lazy view, `nearest` or `year_starts`.
+No seed draws `sealed_form: cubes`. `declare` did what the manual says in one trial by hand, after a kill of every process.
