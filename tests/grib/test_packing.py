@@ -74,6 +74,7 @@ def test_every_packing_validates_and_decodes(edition, packing):
     validate(memoryview(message))
     np.testing.assert_array_equal(decode(message), values)  # the real 9999 included
     kind = {"grid_simple": "simple", "grid_ccsds": "ccsds"}.get(packing, "other")
+    kind = "floats" if (edition, packing) == (2, "grid_ieee") else kind
     assert describe(message).packing.kind == kind
 
 

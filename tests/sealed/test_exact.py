@@ -117,7 +117,7 @@ def test_every_packing(tmp_path, edition, packing, steps):
     site, addresses = Site(tmp_path, fields, sealed.Code(2, 1)), list(fields)
     site.check_messages(addresses)
     site.check_values(addresses, [[3, 9], [200, 260]])
-    if steps > 16 and packing != "grid_ieee":
+    if steps > 16:
         assert site.volumes[NUMBER].head.sheets["cells"].all()  # so none is decoded whole
     expected = {at: header_of(field.message) for (_, at), field in fields.items()}
     assert site.messages(addresses, sealed.headers) == expected

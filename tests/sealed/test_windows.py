@@ -11,10 +11,11 @@ from cubelake.model.slices import COUNT, rows_of, slices_at
 from cubelake.node.calls import Read
 from cubelake.node.shards.reading import PlainRows, WantedLayer, read_sealed
 from cubelake.sealed.read import layers
+from tests import gribs
 from tests.kernel.fields import random_ranges
 from tests.node.bench import varied_fields
 from tests.sealed.test_cubes import GRIDS, series_on
-from tests.sealed.volumes import NUMBER, Site
+from tests.sealed.volumes import NUMBER, Site, field_of
 
 pytestmark = pytest.mark.parametrize("form", ["cubes"], indirect=True)
 SOME = [(0, 40), (0, 3), (0, 33), (0, 3), (0, 4)]
@@ -88,6 +89,19 @@ def test_a_layer_may_mix_widths_packings_and_columns(tmp_path):
     assert site.volumes[NUMBER].head.sheets["tile_order"].any()
     assert messages(site, list(fields))[0] == dict(enumerate(one.message for one in varied))
     check_map(site, list(fields), [3, 2001])
+
+
+@pytest.mark.parametrize("packing", ["grid_complex", "grid_jpeg", "grid_ieee"])
+def test_other_packings_are_cubes_too(tmp_path, packing):
+    gaps = 0.2 * (packing != "grid_ieee")
+    made = [
+        gribs.message(packing=packing, bits=10, seed=n, missing=n % 2 * gaps) for n in range(41)
+    ]
+    fields = {(0, at): field_of(message) for at, message in enumerate(made)}
+    site = Site(tmp_path, fields, sealed.Code(2, 1))
+    assert site.volumes[NUMBER].head.sheets["tile_order"].all()
+    assert messages(site, SOME)[0] == {row: fields[at].message for row, at in enumerate(SOME)}
+    check_map(site, SOME, [1, len(fields[0, 0].values)])
 
 
 def test_a_window_that_is_lost_takes_its_layer_with_it(tmp_path):

@@ -46,6 +46,7 @@ def extract(
     status: NDArray[np.uint8],
     ranges: NDArray[np.int64],
     cells: int,
+    words: bool,
     /,
 ) -> tuple[bytes, int]: ...
 def series_tile(floats: Buffer, /) -> bytes: ...
@@ -117,7 +118,7 @@ def sealed_tile(
     slices: NDArray[np.int64] | bytes,
     patches: NDArray[np.int64] | bytes,
     ranges: NDArray[np.int64] | bytes,
-    how: tuple[int, bool, int, int],
+    how: tuple[int, bool, int, bool, int],
     take: _Take,
     /,
 ) -> _Outcome: ...

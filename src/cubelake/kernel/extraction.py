@@ -49,13 +49,17 @@ def extract(
     index_lengths: ArrayLike,
     seals: ArrayLike,
     ranges: ArrayLike,
+    words: bool = False,
 ) -> Extracted:
-    """Cut `ranges`, ascending disjoint [start, stop) pairs of cells, from every field."""
+    """Cut `ranges`, ascending disjoint [start, stop) pairs of cells, from every field.
+
+    Doubles are OPAQUE, unless the ranges are of their `words`: see `doubles_of`.
+    """
     fields = StoredFields.of(fds, offsets, message_lengths, index_lengths, seals)
     pairs = checked_ranges(ranges)
     cells = count_cells(pairs)
     status = np.empty(fields.fds.size, np.uint8)
-    tile, read_bytes = _native.extract(*fields, status, pairs, cells)
+    tile, read_bytes = _native.extract(*fields, status, pairs, cells, words)
     return Extracted(tile, status, read_bytes)
 
 

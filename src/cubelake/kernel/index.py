@@ -1,11 +1,13 @@
 """The byte index of one field, which lets a node read and verify only the pieces it needs."""
 
+from msgspec.structs import replace
+
 from cubelake.errors import BadGrib
 from cubelake.kernel import _native
 from cubelake.model.arrays import Buffer
 from cubelake.model.field import Packing
 
-_KINDS = {"other": 0, "simple": 1, "ccsds": 2}
+_KINDS = {"other": 0, "simple": 1, "ccsds": 2, "floats": 3, "doubles": 4}
 _OPAQUE = Packing("other", 0)
 _SPACINGS = (256, 512, 1024)
 _SMALLEST_PIECE = 250  # bytes on average; below this a mark costs more than 4% of its piece
@@ -19,6 +21,8 @@ def build_index(message: Buffer, packing: Packing, *, spacing: int | None = None
     """
     if packing.kind != "other":
         _check_sections(packing, memoryview(message).nbytes)
+    if packing.kind == "doubles":  # Each is two words.
+        packing = replace(packing, cells=2 * packing.cells, count=2 * packing.count, bits=32)
     if not _fits_header(packing):
         packing = _OPAQUE
     try:
@@ -58,7 +62,7 @@ def _check_sections(packing: Packing, message_length: int) -> None:
             raise BadGrib(f"{packing.count} packed values for {packing.cells} cells and no bitmap")
     elif not 0 < packing.bitmap_offset <= message_length - (packing.cells + 7) // 8:
         raise BadGrib(f"the bitmap is too short for {packing.cells} cells")
-    if packing.kind == "simple" and packing.count * packing.bits > 8 * packing.data_length:
+    if packing.kind != "ccsds" and packing.count * packing.bits > 8 * packing.data_length:
         raise BadGrib(
             f"the data are cut short: {packing.data_length} bytes "
             f"for {packing.count} values of {packing.bits} bits"

@@ -14,8 +14,8 @@ from numpy.typing import NDArray
 from cubelake.model.arrays import Buffer, Flags, Floats, Ints, aranges
 
 HEADER = struct.Struct("<BII")  # encoding, rows, cells
-_ROW = struct.Struct("<BBhh")  # flags, width, binary scale, decimal scale
-_WIDE_REFERENCE, _BASE, _MASK, _HOLES, _CONSTANT, _ALL_FLAGS = 1, 2, 4, 8, 16, 31
+ROW = struct.Struct("<BBhh")  # flags, width, binary scale, decimal scale
+WIDE_REFERENCE, _BASE, MASK, _HOLES, CONSTANT, _FLOATS, _ALL_FLAGS = 1, 2, 4, 8, 16, 32, 63
 _STRIP_CELLS, _STRIPS_PADDING = 16, 64
 _MASKED, _ALL_MISSING = 3, 255  # a record's form, and the first byte of one without values
 _BLOCK = struct.Struct("<Bbhd")  # width, decimal scale, binary scale, reference
@@ -56,13 +56,13 @@ def _packed(data: bytes, rows: int, cells: int) -> tuple[Floats, int]:
         base, count = 0, cells
         if flags & _BASE:
             (base,), at = struct.unpack_from("<I", data, at), at + 4
-        if flags & _MASK:
+        if flags & MASK:
             mask = np.frombuffer(data, np.uint8, -(-cells // 8), at)
             present[row], at = np.unpackbits(mask, count=cells), at + len(mask)
         elif flags & _HOLES:
             holes = np.frombuffer(data, "<u2", data[at], at + 1)
             present[row, holes], at = False, at + 1 + holes.nbytes
-        if flags & (_MASK | _HOLES):
+        if flags & (MASK | _HOLES):
             count = int(np.count_nonzero(present[row]))
         factors.append(own)
         places.append((at, width, base))
@@ -169,19 +169,26 @@ def _integers(data: bytes, start: Ints, width: Ints, base: Ints, present: Flags)
 
 def _scaled(integers: Floats, factors: list[tuple[float, ...]]) -> Floats:
     binary, reference, decimal = np.array(factors).reshape(-1, 3).T[:, :, None]
-    return np.where(np.isnan(integers), np.nan, (integers * binary + reference) * decimal)
+    values, floats = (integers * binary + reference) * decimal, np.isnan(binary[:, 0])
+    values[floats] = np.nan_to_num(integers[floats]).astype(np.uint32).view(np.float32)
+    return np.where(np.isnan(integers), np.nan, values)
 
 
 def _scaling(data: bytes, at: int) -> tuple[int, int, tuple[float, ...], int]:
-    """A row's flags, width and factors, and where they end."""
-    flags, width, binary_scale, decimal_scale = _ROW.unpack_from(data, at)
+    """A row's flags, width and factors, and where they end. Floats have NaN as their first."""
+    flags, width, binary_scale, decimal_scale = ROW.unpack_from(data, at)
     if flags > _ALL_FLAGS or width > 32:
         raise ValueError(_DAMAGED)
-    form, size = ("<d", 8) if flags & _WIDE_REFERENCE else ("<f", 4)
-    (reference,) = struct.unpack_from(form, data, at + _ROW.size)
+    form, size = ("<d", 8) if flags & WIDE_REFERENCE else ("<f", 4)
+    (reference,) = struct.unpack_from(form, data, at + ROW.size)
     # A constant field is its reference, and adding -0.0 changes not even the sign of a zero.
-    binary, decimal = (-0.0, 1.0) if flags & _CONSTANT else _factors(binary_scale, decimal_scale)
-    return flags, width, (binary, reference, decimal), at + _ROW.size + size
+    binary, decimal = (-0.0, 1.0) if flags & CONSTANT else _factors(binary_scale, decimal_scale)
+    return (
+        flags,
+        width,
+        (math.nan if flags & _FLOATS else binary, reference, decimal),
+        at + ROW.size + size,
+    )
 
 
 @functools.lru_cache(1024)
@@ -198,4 +205,6 @@ _READERS: dict[int, Callable[[bytes, int, int], tuple[Floats, int]]] = {
     2: _packed,
     3: _strips,
     4: _series,
+    10: _packed,
+    11: _strips,
 }

@@ -17,7 +17,7 @@ SLACK = 64  # bytes that the kernel may write past what it fills
 MOST_ROWS = 1024
 SUM_TERMS = 4
 FEWEST_PIECE_CELLS, MOST_PIECE_CELLS = 32, 8192
-OPAQUE, SIMPLE, CCSDS = range(3)  # kinds
+OPAQUE, SIMPLE, CCSDS, FLOATS, DOUBLES = range(5)  # kinds
 ABSENT, WAITING, ONLY_WHOLE = 1, 2, 3  # fates
 FATE, FIRST_FIELD = 6, 7  # the columns that a part has beyond those of a slice
 
@@ -147,6 +147,7 @@ class Cutting(NamedTuple):
     plane: int = 0  # of block sums, in place of the values
     floats: bool = False  # Not packed, which is quicker if they stay here.
     skipped_shards: int = 0  # a bit for each whose strips are left empty
+    words: bool = False  # The cells are the words of doubles: see `doubles_of`.
 
 
 def cut_tile(
@@ -163,7 +164,7 @@ def cut_at_once(
 ) -> tuple[Buffer | None, bytes, int]:
     """The tile, its spans and the bytes read. No tile unless all rows need only so many bytes,
     and the page cache has those."""
-    how = 0, False, skipped_shards, most
+    how = 0, False, skipped_shards, False, most
     tile, spans, others, _, size = _native.sealed_tile(
         volumes, slices, b"", ranges, how, buffers.take
     )

@@ -10,7 +10,8 @@ from cubelake.host import buffers
 from cubelake.kernel import _native, portable
 from cubelake.model.arrays import Buffer
 
-_FLOAT, _STRIPS, _SERIES = 1, 3, 4
+_FLOAT, _PACKED, _STRIPS, _SERIES = 1, 2, 3, 4
+_WITH_FLOATS, _KNOWS_FLOATS = 8, 5  # added to an encoding, and the `newest` that reads those
 _FEWEST_SERIES_ROWS = 8
 _WIDTHS_AT, _STRIPS_PADDING = portable.HEADER.size + 4, 64  # in a tile of strips
 
@@ -20,6 +21,15 @@ def float_tile(values: NDArray[np.float64]) -> bytes:
     rows, cells = values.shape
     header = portable.HEADER.pack(_FLOAT, rows, cells)
     return b"".join((header, np.ascontiguousarray(values, "<f8").data))
+
+
+def packed_tile(
+    cells: int, data: Buffer, bits: int, has_mask: bool, binary: int, decimal: int, reference: float
+) -> bytes:
+    """A tile of one row, from any mask and the packed integers, and their scaling."""
+    flags = portable.WIDE_REFERENCE | portable.MASK * has_mask | portable.CONSTANT * (not bits)
+    row = portable.ROW.pack(flags, bits, binary, decimal), np.float64(reference).tobytes()
+    return b"".join([portable.HEADER.pack(_PACKED, 1, cells), *row, data])
 
 
 def room_for_floats(size: int) -> memoryview:
@@ -48,8 +58,21 @@ def compact_tile(tile: Buffer, newest: int) -> Buffer:
     return min(tile, _native.series_tile(tile), key=len)
 
 
+def readable_tile(tile: Buffer, newest: int) -> Buffer:
+    """The same values for a client that may be too old for rows of float32."""
+    return (
+        float_tile(values_of(tile)) if newest < _KNOWS_FLOATS and tile[0] & _WITH_FLOATS else tile
+    )
+
+
+def doubles_of(words: Buffer) -> bytes:
+    """The tile of some cells of 64-bit fields, from that of their words: cells 2n and 2n + 1."""
+    pairs = values_of(words).astype(">u4")
+    return float_tile(pairs.view(">f8").astype(np.float64))
+
+
 def has_strips(tile: Buffer) -> bool:
-    return tile[0] == _STRIPS
+    return tile[0] & ~_WITH_FLOATS == _STRIPS
 
 
 def join_tiles(tiles: Sequence[tuple[Buffer, bytes]]) -> tuple[Buffer, bytes] | None:
@@ -77,7 +100,7 @@ def side_by_side(tiles: Sequence[Buffer]) -> Buffer:
         scalings, cells = rest[5 * count + 4 : start], cells + own_cells
     strips = sum(map(len, widths)).to_bytes(4, "little")
     head: list[Buffer] = [
-        portable.HEADER.pack(_STRIPS, rows, cells),
+        portable.HEADER.pack(tiles[0][0], rows, cells),
         strips,
         *widths,
         rows.to_bytes(4, "little"),

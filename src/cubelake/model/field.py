@@ -59,7 +59,7 @@ class GridSpec(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fiel
 class Packing(msgspec.Struct, frozen=True):
     """Where a message keeps its values. Only ecCodes decodes the kind `other`."""
 
-    kind: Literal["simple", "ccsds", "other"]
+    kind: Literal["simple", "ccsds", "floats", "doubles", "other"]
     cells: int
     count: int = 0  # packed values: the cells that are present
     bits: int = 0

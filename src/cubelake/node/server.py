@@ -104,7 +104,7 @@ class Node:
         self.shards = ShardStore(self.disk)
         self._peers = Peers(self.credentials, self.addressee, self._read_shards)
         self._layers = LayerDecoder(self.disk, self._peers, self._reducers, threads)
-        self.deposits = Deposits(self._peers, threads)
+        self.deposits = Deposits(self.disk, self._peers, threads)
         self._builder = Builder(
             self.disk, self._peers, threaded(self._put_shard, None), config.settings
         )
@@ -260,7 +260,7 @@ class Node:
         stripe = int(slices[0, VOLUME])
         if call.holders and (shard := await asyncio.to_thread(self.shards.get, stripe)):
             gatherer = Gatherer(self._peers, call.holders, bulk=True)
-            steps = fetch_sealed(shard, slices)
+            steps = fetch_sealed(shard, slices, self.disk.format)
             return await drive(steps, self._builder.pool, gatherer, self._layers.collect)
         return await asyncio.to_thread(serve_fetch, self.disk, call)
 

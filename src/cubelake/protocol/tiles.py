@@ -3,4 +3,4 @@
 TILES_HEADER = "Cubelake-Tiles"  # its newest
 STRAYS_HEADER = "Cubelake-Strays"  # It reads the columns of points that are off a grid.
 FIRST_TILES = 3  # Every client reads those up to this.
-NEWEST_TILES = 4
+NEWEST_TILES = 5  # which stands for encodings 10 and 11

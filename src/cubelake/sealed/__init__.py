@@ -7,7 +7,7 @@ from cubelake.sealed.merge.body import Merged, merge
 from cubelake.sealed.merge.checking import check_merged
 from cubelake.sealed.parity import Code, split
 from cubelake.sealed.read.fetching import Part, Served, Task, run
-from cubelake.sealed.read.messages import digests, headers, messages
+from cubelake.sealed.read.messages import digests, from_plain_rows, headers, messages, read_frames
 from cubelake.sealed.read.sums import sums
 from cubelake.sealed.read.values import values
 from cubelake.sealed.read.volume import Sealed
@@ -32,10 +32,12 @@ __all__ = [
     "check_merged",
     "depth_of",
     "digests",
+    "from_plain_rows",
     "headers",
     "merge",
     "messages",
     "piece_cells",
+    "read_frames",
     "read_ranges",
     "run",
     "split",

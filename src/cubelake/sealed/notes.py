@@ -46,6 +46,15 @@ class Frame(NamedTuple):
     outline: MessageOutline
     data: Buffer
 
+    @property
+    def has_gaps(self) -> bool:
+        """Whether a bitmap or coded values belong between its parts."""
+        return len(self.data) < self.outline.length
+
+    @property
+    def is_hollow(self) -> bool:
+        return self.data[:1] != b"G"
+
     def parts(self) -> list[Buffer]:
         first, second, _ = (stop - start for start, stop in self.outline.framing)
         return [self.data[:first], self.data[first : first + second], self.data[first + second :]]

@@ -21,16 +21,19 @@ from tests.skipping import BRIEF, SkippingCluster
 ON_DEMAND = {"sealing": True, "seal_after": 3600, "scrub_pause": 0.5}
 RUN, DAYS = Simulation(nside=32), range(48)
 WIDE = {"type": "boundingbox", "points": [[60, -100], [-60, 100]]}
+OTHER_PACKINGS = {0: "grid_complex"} | dict.fromkeys((1, 2, 36, 37), "grid_ieee")
 
 
-class WithFloats(Simulation):
+class WithOtherPackings(Simulation):
     def field(self, day, param="2t"):
         message = super().field(day, param)
-        if day:
+        if day not in OTHER_PACKINGS:
             return message
         handle = eccodes.codes_new_from_message(message)
         values = eccodes.codes_get_values(handle)
-        eccodes.codes_set(handle, "packingType", "grid_ieee")
+        eccodes.codes_set(handle, "packingType", OTHER_PACKINGS[day])
+        if day in (2, 37):
+            eccodes.codes_set(handle, "precision", 2)
         eccodes.codes_set_values(handle, values)
         message = eccodes.codes_get_message(handle)
         eccodes.codes_release(handle)
@@ -96,8 +99,12 @@ def test_six_nodes_hold_under_two_bytes_a_byte_and_any_two_may_fail(make_cluster
 
 
 def test_each_node_cuts_its_own_part_of_an_area(make_cluster):
-    """Beside fields that only ecCodes decodes, and some that are not sealed."""
-    cluster, run, days = make_cluster(nodes=6, settings=ON_DEMAND), WithFloats(nside=32), range(40)
+    """Beside floats, fields that only ecCodes decodes, and some that are not sealed."""
+    cluster, run, days = (
+        make_cluster(nodes=6, settings=ON_DEMAND),
+        WithOtherPackings(nside=32),
+        range(40),
+    )
     lake = cluster.connect()
     lake.ingest(run.steps(days[:36]))
     lake.seal()

@@ -11,6 +11,7 @@ from functools import partial
 
 import msgspec
 
+from cubelake import kernel
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
@@ -36,6 +37,7 @@ from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.gateway.reading.planning.plans import Plans
 from cubelake.gateway.reading.reducing import Reducer, reducing_turns
 from cubelake.host.process import request_id
+from cubelake.model.arrays import Buffer
 from cubelake.model.moments import Moments
 from cubelake.model.slices import cut
 from cubelake.protocol.answer import Cells, Messages, Values, frame_head
@@ -196,7 +198,10 @@ class SiteReads:
             for tile in reply.value.tiles:
                 place = (self._site_name, part.grid, tile.spans)
                 frame = Messages(*place, tile.lengths) if tile.lengths else Values(*place)
-                batch.frames += [frame_head(frame, tile.length), reply.body[at : at + tile.length]]
+                body: Buffer = reply.body[at : at + tile.length]
+                if read.call.want == "values":
+                    body = kernel.readable_tile(body, snapshot.call.newest_tiles)
+                batch.frames += [frame_head(frame, len(body)), body]
                 at += tile.length
 
     async def _digests(self, call: Digests, body: memoryview) -> list[bytes | None]:

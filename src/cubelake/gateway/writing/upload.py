@@ -59,13 +59,13 @@ class Received:
     address: Address | None  # None where the key was saved before
 
 
-def prepare_one(message: Buffer, header: FieldHeader) -> Prepared:
-    index, summary = table.index_field(message, header.packing)
+def prepare_one(message: Buffer, header: FieldHeader, site_format: int) -> Prepared:
+    index, summary = table.index_field(message, header.packing, site_format)
     return Prepared(header, summary, [message, index])
 
 
-def prepare(messages: list[Buffer], overrides: dict[str, str]) -> list[Prepared]:
-    return [prepare_one(message, grib.describe(message, overrides)) for message in messages]
+def prepare(messages: list[Buffer], overrides: dict[str, str], site_format: int) -> list[Prepared]:
+    return [prepare_one(one, grib.describe(one, overrides), site_format) for one in messages]
 
 
 def _time_limit(size: int) -> float:
@@ -201,7 +201,7 @@ class Upload:
             return False
         if header.grid.size + sum(one.header.grid.size for one in self._prepared) > QUICK_CELLS:
             return False
-        self._prepared.append(prepare_one(message, header))
+        self._prepared.append(prepare_one(message, header, self._catalog.view.format))
         return True
 
     async def _await_room(self) -> None:
@@ -218,7 +218,9 @@ class Upload:
         if messages := self._unprepared:
             self._unprepared = []
             self._preparing.append(
-                self._upload_threads.run(prepare, messages, self._terms.overrides)
+                self._upload_threads.run(
+                    prepare, messages, self._terms.overrides, self._catalog.view.format
+                )
             )
 
     def _start_batch(self, deposit: Deposited | None = None) -> None:

@@ -9,7 +9,8 @@ from cubelake.errors import BadGrib
 from cubelake.grib.messages.sections import GRIB1_NOT_SIMPLE, NO_BITMAP, Sections, signed, unsigned
 from cubelake.model.field import Packing
 
-_SIMPLE, _CCSDS = 0, 42
+_SIMPLE, _IEEE, _CCSDS = 0, 4, 42
+_FLOATS, _DOUBLES = b"\1", b"\2"  # precisions
 _WIDEST = 32  # bits a value that the kernel reads
 _PADDED = 11 + 128  # GRIB1's data section beyond its values: a header, and rounding to 120 bytes
 _COUNT_AND_TEMPLATE = Struct(">5xIH")
@@ -43,6 +44,8 @@ def _grib2(field: Sections, cells: int) -> Packing:
     if has_bitmap and field.bitmap[5]:
         raise BadGrib(f"the field uses its centre's bitmap {field.bitmap[5]} without holding it")
     present = _present(field.bitmap, cells) if has_bitmap else cells
+    if template == _IEEE and count == present:
+        return _unpacked(field, cells, count, has_bitmap)
     if template not in (_SIMPLE, _CCSDS):
         return Packing("other", cells)
     if len(section) < (25 if template == _CCSDS else 21):
@@ -68,6 +71,23 @@ def _grib2(field: Sections, cells: int) -> Packing:
         ccsds_flags=flags,
         ccsds_block_size=block,
         ccsds_rsi=rsi,
+    )
+
+
+def _unpacked(field: Sections, cells: int, count: int, has_bitmap: bool) -> Packing:
+    """IEEE floats. Whatever is unusual is left to ecCodes, as are doubles with a bitmap."""
+    precision = field.representation[11:12]
+    bits = 32 if precision == _FLOATS else 64 if precision == _DOUBLES and not has_bitmap else 0
+    if not 0 < count * bits == 8 * (len(field.data) - 5):
+        return Packing("other", cells)
+    return Packing(
+        kind="floats" if bits == 32 else "doubles",
+        cells=cells,
+        count=count,
+        bits=bits,
+        data_offset=field.data_offset + 5,
+        data_length=len(field.data) - 5,
+        bitmap_offset=_bitmap_offset(field) if has_bitmap else -1,
     )
 
 

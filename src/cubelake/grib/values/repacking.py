@@ -1,4 +1,4 @@
-"""Recovers the integers behind a compressed field, and codes them as CCSDS packing does."""
+"""Recovers the integers behind a compressed field, and packs them as the kernel reads them."""
 
 from functools import cache
 from typing import NamedTuple
@@ -22,7 +22,7 @@ class Repacked(NamedTuple):
     values: Floats  # as ecCodes decodes the original
 
 
-def repack(message: Buffer) -> Repacked | None:
+def repack(message: Buffer, packing_type: str = "grid_ccsds") -> Repacked | None:
     """None unless the packing is of scaled integers. The caller must compare the values."""
     field = only_field(message)
     if field.edition == 1 and field.data[3] & _GRIB1_SPECTRAL:
@@ -37,7 +37,7 @@ def repack(message: Buffer) -> Repacked | None:
         integers = _integers_of(known, scaling)
         if integers.min() < 0 or not 0 < integers.max() < 2**32:
             return None
-        coded, packing = _code(integers)
+        coded, packing = _code(integers, packing_type)
     bitmap = b"" if present.all() else np.packbits(present).tobytes()
     packing = replace(
         packing,
@@ -61,17 +61,17 @@ def _integers_of(values: Floats, scaling: tuple[float, int, int]) -> Ints:
 
 
 @cache
-def _blank() -> bytes:
-    """A row of cells in CCSDS packing. Making one takes as long as coding 50,000 values."""
+def _blank(packing_type: str) -> bytes:
+    """A row of cells in that packing. Making one takes as long as coding 50,000 values."""
     with new_message() as handle:
-        handle.set("packingType", "grid_ccsds")
+        handle.set("packingType", packing_type)
         handle.set("Nj", 1)
         return bytes(library().codes_get_message(handle.raw))
 
 
-def _code(integers: Ints) -> tuple[bytes, Packing]:
+def _code(integers: Ints, packing_type: str) -> tuple[bytes, Packing]:
     """By ecCodes. A zero at the end, which no reader gets to, keeps it from shifting them."""
-    with opened(_blank()) as handle:
+    with opened(_blank(packing_type)) as handle:
         handle.set("bitsPerValue", int(integers.max()).bit_length())
         handle.set("Ni", len(integers) + 1)
         library().codes_set_values(handle.raw, np.append(integers, 0.0))

@@ -19,6 +19,7 @@ from cubelake.grib.values.validation import start_decoder
 from cubelake.model.arrays import Buffer
 from cubelake.node import calls, table
 from cubelake.node.shards.gathering import Peers
+from cubelake.node.storage.disk import Disk
 from cubelake.protocol.deposits import Deposit
 from cubelake.runtime import runtime
 from cubelake.transport import Reply
@@ -40,8 +41,8 @@ class HeldDeposit:
 
 
 class Deposits:
-    def __init__(self, peers: Peers, threads: int) -> None:
-        self._peers = peers
+    def __init__(self, disk: Disk, peers: Peers, threads: int) -> None:
+        self._disk, self._peers = disk, peers
         self._threads = runtime().thread_pool(threads, "index")
         self._starter = runtime().thread_pool(1, "decoder")
         self._decoder: Future[None] | None = None  # its start
@@ -99,7 +100,9 @@ class Deposits:
         packing = await self._run(read_packing, only_field(message), call.cells)
         if call.may_decline and packing.kind == "other" and not self._has_decoder():
             return None
-        held.index, summary = await self._run(table.index_field, message, packing, call.is_decoded)
+        held.index, summary = await self._run(
+            table.index_field, message, packing, self._disk.format, call.is_decoded
+        )
         return summary
 
     def _has_decoder(self) -> bool:

@@ -8,6 +8,7 @@ import numpy as np
 
 from cubelake import kernel
 from cubelake.errors import BadGrib
+from cubelake.kernel import sheets
 from cubelake.model.arrays import Buffer, Flags, Ints
 from cubelake.model.ranges import as_ranges, cells_in
 from cubelake.model.slices import COUNT, VOLUME, FieldList, expand, gather, spans_of, table_of
@@ -119,7 +120,19 @@ class Reading:
             self._add(found.fields.row[done], [result.tile])
         if not done.all():
             self._damaged(found.where(result.status == kernel.DAMAGED))
-            self._decode_whole(found.where(result.status == kernel.OPAQUE), ranges)
+            self._unscaled(found.where(result.status == kernel.OPAQUE), ranges)
+
+    def _unscaled(self, found: FoundFields, ranges: Ints) -> None:
+        """Doubles are cut as their words. Only ecCodes decodes the others."""
+        are_doubles = sheets.read_headers(found.stored())[0]["kind"] == sheets.DOUBLES
+        if are_doubles.any():
+            doubles = found.where(are_doubles)
+            result = kernel.extract(*doubles.stored(), 2 * ranges, words=True)
+            self._answer.read_bytes += result.read_bytes
+            if (done := result.status == kernel.OK).any():
+                self._add(doubles.fields.row[done], [kernel.doubles_of(result.tile)])
+            self._damaged(doubles.where(~done))
+        self._decode_whole(found.where(~are_doubles), ranges)
 
     def _decode_whole(self, found: FoundFields, ranges: Ints) -> None:
         if not len(found.entries):

@@ -48,7 +48,7 @@ def packing_steps(disk: Disk, call: Read, slices: Ints) -> Steps[Floats]:
 def _steps_of(packings: sheets.Records) -> Floats:
     with np.errstate(all="ignore"):
         steps = 2.0 ** packings["binary_scale"] * 0.1 ** packings["decimal_scale"].astype(float)
-    steps = np.where(packings["bits"] > 0, steps, 0.0)
+    steps = np.where((packings["bits"] > 0) & (packings["kind"] < sheets.FLOATS), steps, 0.0)
     return np.where(packings["kind"] == sheets.OPAQUE, np.nan, steps)
 
 

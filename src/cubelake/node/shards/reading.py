@@ -14,7 +14,7 @@ from cubelake.kernel.sheets import Cutting
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.field import Packing
 from cubelake.model.ranges import as_ranges, cells_in
-from cubelake.model.slices import ROW, expand, picked, rows_of
+from cubelake.model.slices import ROW, expand, gather, picked, rows_of
 from cubelake.node import table
 from cubelake.node.calls import Read, ShardInfo
 from cubelake.node.shards.file import Shard
@@ -113,8 +113,8 @@ def _large_area(
         for part in layers.in_windows(ranges):
             cut = yield from fetching(sealed.values(forms, own, part, how), shards, not how.floats)
             served.read_bytes += cut.read_bytes
-            if len(cut.damaged):
-                served.lack(damaged=own)
+            if not cut.parts:  # They are damaged, or doubles that are left to another call.
+                served.lack(damaged=cut.damaged)
                 break
             ((spans, (tile,), _),) = cut.parts
             tiles.append(tile)
@@ -128,14 +128,19 @@ def _messages(
 ) -> Steps[sealed.Served]:
     forms, served = {stripe: shard.sealed for stripe, shard in shards.items()}, sealed.Served()
     for own, layer, steps in layers.portions(forms, slices):
-        plain = None
-        if layer:
+        if not layer:
+            served.add((yield from fetching(sealed.messages(forms, own), shards)))
+            continue
+        noted = yield from fetching(sealed.read_frames(forms, own, served), shards)
+        plain: Mapping[int, layers.PlainRow] = {}
+        if any(frame.has_gaps or frame.is_hollow for frame in noted.frames):
             plain, read_bytes = yield WantedLayer(shards[layer.volume], layer, steps, verify)
             served.read_bytes += read_bytes
-        if layer and not plain:
-            served.lack(damaged=own)
-        else:
-            served.add((yield from fetching(sealed.messages(forms, own, plain), shards)))
+            if not plain:
+                served.lack(damaged=gather(noted.fields))
+                continue
+        if noted.frames:
+            served.add(sealed.from_plain_rows(forms[layer.volume], noted, plain))
     return served
 
 
@@ -153,7 +158,7 @@ def wanting(task: sealed.Task[T], infos: Mapping[int, ShardInfo], shared: bool =
         return result
 
 
-def fetch_sealed(shard: Shard, slices: Ints) -> Steps[Reply[bytes]]:
+def fetch_sealed(shard: Shard, slices: Ints, site_format: int) -> Steps[Reply[bytes]]:
     """The first few sound fields, as a volume would give them: each with its byte index."""
     info, slices = shard.info, slices[slices[:, ROW].argsort()]
     fields = expand(slices)
@@ -167,7 +172,7 @@ def fetch_sealed(shard: Shard, slices: Ints) -> Steps[Reply[bytes]]:
         for part in served.parts:
             places = addresses[rows.searchsorted(rows_of(part.spans))].tolist()
             for place, message in zip(places, _messages_of(part), strict=True):
-                index = _index_of(message)
+                index = _index_of(message, site_format)
                 entries.append(table.summarize(message, index).entry(*place))
                 records += [message, index]
         if records:
@@ -193,10 +198,10 @@ def _values_of(part: sealed.Part, ranges: Ints) -> sealed.Part:
     return sealed.Part(part.spans, [kernel.float_tile(np.array(cut))])
 
 
-def _index_of(message: Buffer) -> bytes:
+def _index_of(message: Buffer, site_format: int) -> bytes:
     from cubelake.grib import describe  # ecCodes is slow to load, and most nodes never need it.
 
     try:
-        return kernel.build_index(message, describe(message, {}).packing)
+        return table.index_of(message, describe(message, {}).packing, site_format)
     except BadGrib:  # An older release took it in. It is still kept, byte for byte.
         return kernel.build_index(message, Packing("other", 0))

@@ -45,6 +45,7 @@ class Summer:
     def by_blocks(self, slices: Ints, split: Split) -> Steps[Summed]:
         rows, facts = packings_of(self._volumes, slices, SUMS)
         exact = blocks.are_exact(facts, facts["greatest"].astype(np.int64), facts["bits"] == 0)
+        exact &= facts["kind"] < sheets.FLOATS
         if not exact.any():
             return Summed(rows[:0], {})
         rows, facts = rows[exact], facts[exact]

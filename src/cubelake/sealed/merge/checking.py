@@ -34,8 +34,9 @@ def check_merged(merged: Merged) -> Task[None]:
         for plane in range(1 + sheet["planes"]):
             cells = int(arranged.sheets["cells"][number + plane])
             ranges = np.unique([0, cells * 5 // 13, cells - 1])[:, None] + [0, 1]
-            was = yield from values(olds, before, ranges, Cutting(plane))
-            now = yield from _from(merged, values(new, after, ranges, Cutting(plane)))
+            how = Cutting(plane, words=True)
+            was = yield from values(olds, before, ranges, how)
+            now = yield from _from(merged, values(new, after, ranges, how))
             if _values_in(now, after, len(ranges)) != _values_in(was, before, len(ranges)):
                 raise BadScratch
 

@@ -13,7 +13,8 @@ import numpy as np
 from cubelake.kernel import sheets
 from cubelake.kernel.layers import ENCODER_BYTES, LAYER_ROWS, TILE_CELLS
 from cubelake.kernel.sheets import DESTINATION, FATE, FIRST_FIELD, SLACK, WAITING
-from cubelake.model.arrays import Buffer, Ints, aranges, changes, ramps
+from cubelake.kernel.tiles import packed_tile, values_of
+from cubelake.model.arrays import Buffer, Floats, Ints, aranges, changes, ramps
 from cubelake.model.ranges import count_cells, ranges_between, sizes_of
 from cubelake.model.slices import COUNT, ROW, STRIDE, FieldList, expand, gather
 from cubelake.sealed.head import WHOLE_GRID
@@ -174,3 +175,11 @@ def recode(row: np.void, plain: PlainRow, outline: MessageOutline, message: memo
             bitmap[start // 8 : stop // 8] = np.packbits(present)
         if not sheets.recode_plain(row, data, count, to, last=number == len(plain)):
             return
+
+
+def values_in(row: np.void, plain: PlainRow) -> Floats:
+    """A field's values. Each window is as a tile would carry it, but for the row's header."""
+    fields = ("bits", "has_bitmap", "binary_scale", "decimal_scale", "reference")
+    packing = [row[name].item() for name in fields]
+    tiles = [packed_tile(stop - start, data[:-SLACK], *packing) for (start, stop), data in plain]
+    return np.concatenate([values_of(tile)[0] for tile in tiles])

@@ -27,7 +27,7 @@ from cubelake.model.slices import (
 )
 from cubelake.sealed.notes import DIGEST_BYTES, Frame, Note, decode_frames, notes_of, read_notes
 from cubelake.sealed.read.fetching import Part, Served, Task, until_served
-from cubelake.sealed.read.layers import PlainRow, recode
+from cubelake.sealed.read.layers import PlainRow, recode, values_in
 from cubelake.sealed.read.volume import Sealed
 
 NOTE_BYTES = 16 << 20  # read at a time
@@ -35,7 +35,6 @@ FILL_CELLS = 1 << 23  # decoded at a time
 ALL_CELLS = (0, 1 << 32)
 
 Volumes = Mapping[int, Sealed]
-PlainRows = Mapping[int, PlainRow]  # by each field's number in its volume's table
 
 
 class _Group(NamedTuple):
@@ -51,18 +50,36 @@ class _Group(NamedTuple):
         return list(digests[self.numbers - self.digest_note.first_field].tolist())
 
 
-class _Noted(NamedTuple):
+class Noted(NamedTuple):
     fields: FieldList
-    numbers: Ints
+    numbers: Ints  # in their volumes' tables
     digests: list[bytes]
     frames: list[Frame]
 
 
-def messages(volumes: Volumes, slices: Ints, plain: PlainRows | None = None) -> Task[Served]:
-    """With `plain`, the fields are of one volume, and their cubes have been decoded already."""
+def messages(volumes: Volumes, slices: Ints) -> Task[Served]:
     served, found = Served(), dict[int, Buffer]()
-    yield from each_message(volumes, slices, served, found.__setitem__, plain)
+    yield from each_message(volumes, slices, served, found.__setitem__)
     return _with(served, found)
+
+
+def read_frames(volumes: Volumes, slices: Ints, served: Served) -> Task[Noted]:
+    return (yield from _read_notes(volumes, _locate(volumes, slices, served), served))
+
+
+def from_plain_rows(volume: Sealed, noted: Noted, plain: Mapping[int, PlainRow]) -> Served:
+    """As `messages`, if the cubes have been decoded already. `plain` is by each field's number."""
+    served, made = Served(), _room_for(noted.frames)
+    for number, frame, message in zip(noted.numbers.tolist(), noted.frames, made, strict=True):
+        row = volume.head.rows[number]
+        if frame.has_gaps:
+            recode(row, plain[number], frame.outline, message)
+        frame.put_in(message)
+        if frame.is_hollow:
+            from cubelake.grib.values import hollowing
+
+            hollowing.fill(message, values_in(row, plain[number]))
+    return _with(served, dict(_sound(noted, made, served)))
 
 
 def digests(volumes: Volumes, slices: Ints) -> Task[Served]:
@@ -97,33 +114,31 @@ def headers(volumes: Volumes, slices: Ints) -> Task[Served]:
 
 
 def each_message(
-    volumes: Volumes,
-    slices: Ints,
-    served: Served,
-    take: Callable[[int, memoryview], None],
-    plain: PlainRows | None = None,
+    volumes: Volumes, slices: Ints, served: Served, take: Callable[[int, memoryview], None]
 ) -> Task[None]:
     """`take` gets the row and the message of each field that gives its digest."""
     for groups in _in_turn(_locate(volumes, slices, served)):
-        fields, numbers, digests, frames = yield from _read_notes(volumes, groups, served)
+        fields, _, _, frames = noted = yield from _read_notes(volumes, groups, served)
         if not frames:
             continue
         made = _room_for(frames)
-        if plain is None:
-            yield from _restore(volumes, fields, frames, made, served)
-        else:
-            rows = volumes[int(fields.volume[0])].head.rows
-            for number, frame, message in zip(numbers.tolist(), frames, made, strict=True):
-                recode(rows[number], plain[number], frame.outline, message)
+        yield from _restore(volumes, fields, frames, made, served)
         for frame, message in zip(frames, made, strict=True):
             frame.put_in(message)
-        if hollow := {at: message for at, message in enumerate(made) if message[:1] != b"G"}:
+        if hollow := {at: made[at] for at, frame in enumerate(frames) if frame.is_hollow}:
             yield from _fill(volumes, fields, hollow, served)
-        sound = list(map(eq, map(xxhash.xxh3_128_digest, made), digests))
-        for row, message in compress(zip(fields.row.tolist(), made, strict=True), sound):
+        for row, message in _sound(noted, made, served):
             take(row, message)
-        if not all(sound):
-            served.lack(damaged=gather(fields[np.logical_not(sound)]))
+
+
+def _sound(
+    noted: Noted, made: Sequence[memoryview], served: Served
+) -> Iterator[tuple[int, memoryview]]:
+    """The rows and the messages that give their digests. The others count as damaged."""
+    sound = list(map(eq, map(xxhash.xxh3_128_digest, made), noted.digests))
+    if not all(sound):
+        served.lack(damaged=gather(noted.fields[np.logical_not(sound)]))
+    return compress(zip(noted.fields.row.tolist(), made, strict=True), sound)
 
 
 def _room_for(frames: Sequence[Frame]) -> list[memoryview]:
@@ -213,7 +228,7 @@ def _in_turn(groups: Sequence[_Group]) -> Iterator[Sequence[_Group]]:
     yield groups[start:]
 
 
-def _read_notes(volumes: Volumes, groups: Sequence[_Group], served: Served) -> Task[_Noted]:
+def _read_notes(volumes: Volumes, groups: Sequence[_Group], served: Served) -> Task[Noted]:
     wanted = [*(group.frame_note for group in groups), *(group.digest_note for group in groups)]
     notes = yield from read_notes(volumes, wanted, served)
     columns, digests, frames = [np.zeros((5, 0), np.int64)], [], []
@@ -226,7 +241,7 @@ def _read_notes(volumes: Volumes, groups: Sequence[_Group], served: Served) -> T
         else:
             served.lack(damaged=gather(own))
     table = np.hstack(columns)
-    return _Noted(FieldList(*table[:4]), table[4], digests, frames)
+    return Noted(FieldList(*table[:4]), table[4], digests, frames)
 
 
 def _with(served: Served, found: Mapping[int, Buffer]) -> Served:

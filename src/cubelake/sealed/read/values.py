@@ -1,19 +1,21 @@
 """Cutting cells from sealed fields."""
 
 from collections.abc import Mapping
+from functools import partial
 
 import numpy as np
 
 from cubelake import kernel
 from cubelake.kernel import sheets
+from cubelake.kernel.sheets import FATE, FIRST_FIELD
 from cubelake.model.arrays import Ints
 from cubelake.model.ranges import cells_in
-from cubelake.model.slices import spans_of
+from cubelake.model.slices import VOLUME, spans_of
 from cubelake.sealed.read.fetching import Part, Served, Task, until_served
 from cubelake.sealed.read.messages import each_message
 from cubelake.sealed.read.volume import Sealed
 
-VALUES = sheets.Cutting()
+VALUES, WORDS = sheets.Cutting(), sheets.Cutting(floats=True, words=True)
 
 
 def values(
@@ -21,13 +23,26 @@ def values(
 ) -> Task[Served]:
     """Tiles of these ranges of cells. `volumes` must be a dict.
 
-    Fields that only ecCodes decodes count as lying in the last of all possible shards.
+    Doubles, and what only ecCodes decodes, count as lying in the last of all possible shards.
     """
     served = Served()
     only_whole = yield from until_served(
         lambda left, patches: sheets.cut_tile(volumes, left, patches, ranges, how), slices, served
     )
-    if len(only_whole) and not how.skipped_shards >> 63:
+    if not len(only_whole) or how.skipped_shards >> 63:
+        return served
+    parts = sheets.locate(volumes, only_whole)
+    kinds = [
+        volumes[number].head.rows["kind"][at] for number, at in parts[:, [VOLUME, FIRST_FIELD]]
+    ]
+    are_doubles = np.array(kinds) == sheets.DOUBLES
+    if are_doubles.any():
+        words, cut_words = Served(), partial(sheets.cut_tile, volumes, ranges=2 * ranges, how=WORDS)
+        if len((yield from until_served(cut_words, parts[are_doubles, :FATE], words))):
+            raise ValueError("a range lies outside a field's cells")
+        words.parts = [Part(spans, [kernel.doubles_of(tile)]) for spans, (tile,), _ in words.parts]
+        served.add(words)
+    if len(only_whole := parts[~are_doubles, :FATE]):
         from cubelake.grib import decode  # ecCodes is slow to load, and most nodes never need it.
 
         cells, cut = cells_in(ranges), {}

@@ -71,11 +71,11 @@ def build(
     if (status == kernel.DAMAGED).any():
         raise Unsealable(np.flatnonzero(status == kernel.DAMAGED))
     opaque = status == kernel.OPAQUE
-    restated = restate(Stored(fields, digests), addresses[:, 0], opaque, scratch)
+    restated = restate(Stored(fields, digests), addresses[:, 0], opaque, scratch, cubes=cubes)
     if opaque.any():
         headers = sheets.read_headers(restated[0].fields)[0]
     columns, end = addresses[:, 0], scratch.tell()
-    as_records = np.isin(columns, columns[opaque]) | (not cubes)
+    as_records = np.full(len(columns), not cubes)
     while True:
         cubing = Cubing(~as_records, lambda at: _tiles_of(fields, at, int(headers["cells"][at])))
         planned = plan(addresses, headers, cubing, piece_scale)

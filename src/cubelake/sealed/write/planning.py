@@ -17,6 +17,7 @@ from cubelake.kernel.layers import (
 )
 from cubelake.kernel.sheets import (
     CCSDS,
+    DOUBLES,
     FEWEST_PIECE_CELLS,
     MOST_PIECE_CELLS,
     MOST_ROWS,
@@ -72,12 +73,13 @@ def plan(addresses: Ints, headers: Records, cubing: Cubing, scale: int = 1) -> S
     """Sheets are cut as they would be if every field had `scale` times its cells."""
     cells = np.where(headers["kind"] == OPAQUE, 0, headers["cells"]).astype(np.int64)
     column, position = addresses.T
-    kinds = 2 * cells + (cubing.allowed & (cells > 0))  # Only fields of one kind share a sheet.
+    # Only fields of one kind share a sheet.
+    kinds = 4 * cells + 2 * (headers["kind"] == DOUBLES) + (cubing.allowed & (cells > 0))
     order = np.lexsort([position, column, kinds])
     kinds, headers, column, position = kinds[order], headers[order], column[order], position[order]
     shapes, tiles, tables = list[tuple[int, ...]](), dict[int, Tiles](), TileTables()
     for start, stop in pairwise([*_sheet_starts(kinds, column), len(order)]):
-        own_cells, may_be_cubes = divmod(int(kinds[start]), 2)
+        own_cells, may_be_cubes = int(kinds[start]) // 4, kinds[start] % 2
         if may_be_cubes and stop - start >= FEWEST_CUBE_ROWS:
             own = tiles[len(shapes)] = cubing.tiles_of(int(order[start]))
             size = int(headers["data_length"][start:stop].sum())

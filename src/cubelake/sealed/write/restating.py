@@ -1,7 +1,8 @@
 """Lets a sheet take the values of fields that only ecCodes decodes, such as JPEG 2000.
 
-Each is restated in CCSDS packing, and joins only if the kernel then gives ecCodes' values bit for
-bit. Its message is kept as well: without those values if it is in complex packing, or else whole.
+Each is restated in CCSDS packing, or in simple packing for cubes, which compress it themselves. It
+joins only if the kernel then gives ecCodes' values bit for bit. Its message is kept as well:
+without those values if it is in complex packing, or else whole.
 """
 
 from typing import NamedTuple
@@ -29,7 +30,7 @@ class Stored(NamedTuple):
 
 
 def restate(
-    originals: Stored, columns: Ints, opaque: Flags, scratch: Scratch
+    originals: Stored, columns: Ints, opaque: Flags, scratch: Scratch, *, cubes: bool
 ) -> tuple[Stored, Stored]:
     """What the kernel reads of each field, and what is kept of each message."""
     table = np.column_stack([*originals.fields, originals.digests])
@@ -41,7 +42,7 @@ def restate(
             scratch.go_on()
             message = read_ranges(int(table[at, FD]), table[at, OFFSET : LENGTH + 1])
             is_intact = xxhash.xxh3_128_digest(message) == originals.digests[at].tobytes()
-            if found := is_intact and _restate(message, scratch):
+            if found := is_intact and _restate(message, scratch, cubes):
                 coded[at], hollow = found
                 kept[at], joined = hollow or kept[at], True
             elif not joined and tried >= TRIES:
@@ -53,12 +54,16 @@ def _stored(table: Ints) -> Stored:
     return Stored(StoredFields.of(*table[:, :DIGEST].T), table[:, DIGEST:].copy())
 
 
-def _restate(message: memoryview, scratch: Scratch) -> tuple[list[int], list[int] | None] | None:
+def _restate(
+    message: memoryview, scratch: Scratch, cubes: bool
+) -> tuple[list[int], list[int] | None] | None:
     """The values, and the message if it can be kept without them."""
     from cubelake.grib.values import hollowing, repacking  # ecCodes is slow to load.
 
     try:
-        if (repacked := repacking.repack(message)) is None:
+        if (
+            repacked := repacking.repack(message, "grid_simple" if cubes else "grid_ccsds")
+        ) is None:
             return None
         coded = _save(scratch, repacked.data, kernel.build_index(repacked.data, repacked.packing))
     except BadGrib:

@@ -82,12 +82,13 @@ static PyObject *py_extract(PyObject *module, PyObject *args) {
     HeldBatch held;
     Py_buffer ranges;
     Py_ssize_t cells;
-    if (!PyArg_ParseTuple(args, BATCH_FORMAT "y*n", BATCH_BUFFERS(held), &ranges, &cells))
+    int words;
+    if (!PyArg_ParseTuple(args, BATCH_FORMAT "y*np", BATCH_BUFFERS(held), &ranges, &cells, &words))
         return NULL;
     Batch batch = batch_of(&held);
     batch.ranges = ranges.buf;
     batch.range_count = ranges.len / sizeof(Range);
-    batch.cells = cells;
+    batch.cells = cells, batch.words = words;
     PyObject *answer = run_batch(&batch);
     release_batch(&held);
     PyBuffer_Release(&ranges);

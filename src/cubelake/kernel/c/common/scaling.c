@@ -1,7 +1,5 @@
 #include "scaling.h"
 
-#include <math.h>
-
 /* Repeated division rounds differently from pow(), and ecCodes divides. */
 static double decimal_factor(int scale) {
     double factor = 1;
@@ -11,6 +9,7 @@ static double decimal_factor(int scale) {
 }
 
 Factors factors_of(const Scaling *scaling) {
+    if (scaling->floats) return (Factors){NAN, NAN, NAN};
     /* Adding -0.0 changes no number, not even the sign of a zero. */
     if (scaling->constant) return (Factors){-0.0, scaling->reference, 1};
     return (Factors){ldexp(1, scaling->binary_scale), scaling->reference,
@@ -22,6 +21,10 @@ VECTORISED void scale_values(const Scaling *scaling, uint32_t base, const uint32
     double reference = scaling->reference;
     if (scaling->constant) {
         for (size_t i = 0; i < count; i++) out[i] = reference;
+        return;
+    }
+    if (scaling->floats) {
+        for (size_t i = 0; i < count; i++) out[i] = float_in(integers[i] + base);
         return;
     }
     Factors factors = factors_of(scaling);

@@ -1,6 +1,8 @@
 /* From packed integers to the float64 values that ecCodes gives, bit for bit. */
 #pragma once
 
+#include <math.h>
+
 #include "machine.h"
 
 typedef struct {
@@ -8,6 +10,7 @@ typedef struct {
     int16_t binary_scale;
     int16_t decimal_scale;
     bool constant; /* a field of 0 bits: the reference itself, without the decimal scale */
+    bool floats;   /* Each integer is a float32's bits, and nothing is scaled. */
 } Scaling;
 
 /* A scaling, ready to apply. */
@@ -15,15 +18,22 @@ typedef struct {
     double binary, reference, decimal;
 } Factors;
 
-/* Those of a constant field give its reference for the integer 0. */
+/* Those of a constant field give its reference for the integer 0. Those of floats are NaN. */
 Factors factors_of(const Scaling *scaling);
+
+INLINE bool are_floats(const Factors *factors) { return isnan(factors->binary); }
+
+INLINE double float_in(uint32_t bits) {
+    float value;
+    return memcpy(&value, &bits, sizeof value), value;
+}
 
 /* Of one double, or of a vector of them. */
 #define SCALED(factors, integer) \
     (((integer) * (factors)->binary + (factors)->reference) * (factors)->decimal)
 
 INLINE double scale_value(const Factors *factors, uint32_t integer) {
-    return SCALED(factors, (double)integer);
+    return are_floats(factors) ? float_in(integer) : SCALED(factors, (double)integer);
 }
 
 void scale_values(const Scaling *scaling, uint32_t base, const uint32_t *integers, size_t count,

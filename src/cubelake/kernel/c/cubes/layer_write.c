@@ -21,7 +21,7 @@ VECTORISED static void add_row(void *context, size_t number, const Row *row) {
 }
 
 bool read_layer(Batch *batch, Layer *layer) {
-    batch->ranges = &layer->cells, batch->range_count = 1;
+    batch->ranges = &layer->cells, batch->range_count = 1, batch->words = true;
     batch->cells = layer->cells.stop - layer->cells.start;
     memset(layer->present, 0, batch->cells * sizeof *layer->present);
     memset(batch->statuses, STATUS_DAMAGED, batch->fields);

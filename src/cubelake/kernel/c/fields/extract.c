@@ -123,6 +123,8 @@ static ExtractResult cut_fields(Cut *cut, Batch *batch, RowSink sink, void *cont
         Status status = open_field(&cut->reader, batch, i);
         if (status == STATUS_OPAQUE)
             status = cut_message(cut, batch, &row);
+        else if (status == STATUS_OK && cut->reader.layout.header.kind == KIND_DOUBLES && !batch->words)
+            status = STATUS_OPAQUE;
         else if (status == STATUS_OK && last_stop > cut->reader.layout.header.cells)
             return RANGE_OUTSIDE_FIELD;
         else if (status == STATUS_OK && !cut_field(cut, batch, &row))

@@ -15,6 +15,7 @@ typedef struct {
     const Range *ranges; /* ascending, disjoint, none empty */
     size_t range_count;
     size_t cells; /* in all ranges */
+    bool words;   /* The ranges are of the words of doubles, which are otherwise OPAQUE. */
 
     uint8_t *statuses;
     uint8_t *tile; /* of tile_capacity() bytes */
@@ -32,5 +33,6 @@ ExtractResult cut_batch(Batch *batch, RowSink sink, void *context);
 Status open_field(Reader *reader, const Batch *batch, size_t field);
 
 INLINE Scaling scaling_of(const IndexHeader *header) {
-    return (Scaling){header->reference, header->binary_scale, header->decimal_scale, !header->bits};
+    return (Scaling){header->reference, header->binary_scale, header->decimal_scale, !header->bits,
+                     header->kind == KIND_FLOATS};
 }

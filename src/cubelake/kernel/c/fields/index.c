@@ -19,7 +19,7 @@ bool index_layout(Layout *layout) {
     layout->seal = index_seal(header);
     layout->bitmap = layout->data = (Table){0};
     layout->length = sizeof *header;
-    if (header->version != INDEX_VERSION || header->kind > KIND_CCSDS) return false;
+    if (header->version != INDEX_VERSION || header->kind > KIND_DOUBLES) return false;
     if (header->kind == KIND_OPAQUE) return true;
 
     if (header->bitmap_offset) {

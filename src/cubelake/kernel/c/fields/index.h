@@ -11,7 +11,9 @@
 #define RANK_BYTES 4
 #define CHECKSUM_BYTES 4
 
-typedef enum { KIND_OPAQUE, KIND_SIMPLE, KIND_CCSDS } Kind;
+/* The last two are stored as simple packing of 32 bits is. Each integer of KIND_FLOATS is a float32's
+ * bits. KIND_DOUBLES has two "cells" for each float64: its high word, and its low. */
+typedef enum { KIND_OPAQUE, KIND_SIMPLE, KIND_CCSDS, KIND_FLOATS, KIND_DOUBLES } Kind;
 
 typedef struct __attribute__((packed)) {
     uint8_t version;

@@ -77,7 +77,8 @@ INLINE uint32_t sealed_run_checksum(uint32_t seed, const Sheet *sheet, size_t pi
 }
 
 INLINE Scaling row_scaling(const SheetRow *row) {
-    return (Scaling){row->reference, row->binary_scale, row->decimal_scale, !row->coding.bits};
+    return (Scaling){row->reference, row->binary_scale, row->decimal_scale, !row->coding.bits,
+                     row->coding.kind == KIND_FLOATS};
 }
 
 /* Appends bits `start` to `stop` of `data`. */

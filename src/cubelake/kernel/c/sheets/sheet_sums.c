@@ -56,8 +56,13 @@ size_t plan_sums(Summing *summing) {
     const Reading *reading = &summing->tiling.reading;
     plan_tile(&summing->tiling);
     summing->capacity = LANES;
-    for (size_t i = 0; i < COUNT_OF(reading->jobs, Job); i++)
-        summing->capacity += ((Job *)reading->jobs.at)[i].row_count;
+    for (size_t i = 0; i < COUNT_OF(reading->jobs, Job); i++) {
+        Job *job = (Job *)reading->jobs.at + i;
+        summing->capacity += job->row_count;
+        if (job->held->rows[job->parts->first_field].coding.kind != KIND_FLOATS) continue;
+        job->waiting = true; /* Floats have no bound, so reading them here would be in vain. */
+        for (size_t n = 0; n < job->part_count; n++) job->parts[n].fate = ONLY_WHOLE;
+    }
     return SUM_TERMS * summing->regions * summing->capacity * sizeof(double);
 }
 

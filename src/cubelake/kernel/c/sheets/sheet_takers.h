@@ -10,6 +10,8 @@
 typedef struct {
     Reading reading;
     bool floats; /* A tile is of float64, however many its cells. */
+    bool words;  /* The cells are words of doubles, which are otherwise ONLY_WHOLE. */
+    bool has_floats; /* Some row has been of KIND_FLOATS. */
     Growing strips, lanes;
     size_t cells;
     uint8_t *tile, *at;

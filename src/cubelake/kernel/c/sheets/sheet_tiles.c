@@ -41,8 +41,10 @@ size_t plan_tile(Tiling *tiling) {
     size_t capacity = sizeof(TileHeader) + table + STRIPS_PADDING + SLACK;
     Job *jobs = tiling->reading.jobs.at;
     for (size_t i = 0; i < COUNT_OF(tiling->reading.jobs, Job); i++) {
+        const Kind kind = jobs[i].held->rows[jobs[i].parts->first_field].coding.kind;
         jobs[i].waiting =
-            strips && stop_of(strips_of(tiling) + strips - 1) > (size_t)jobs[i].sheet->cells;
+            (kind == KIND_DOUBLES && !tiling->words && !tiling->reading.plane) ||
+            (strips && stop_of(strips_of(tiling) + strips - 1) > (size_t)jobs[i].sheet->cells);
         for (size_t n = 0; jobs[i].waiting && n < jobs[i].part_count; n++)
             jobs[i].parts[n].fate = tiling->reading.plane ? ABSENT : ONLY_WHOLE;
         capacity += table + jobs[i].row_count * row;
@@ -88,10 +90,11 @@ void open_columns(Tiling *tiling, const Job *job) {
         Scaling scaling = row_scaling(&known);
         Factors factors = factors_of(&scaling);
         tiling->mixed |= coding_of(&known) != first, tiling->masked |= known.coding.has_bitmap;
+        tiling->has_floats |= scaling.floats;
         for (;;) {
             tiling->binary[i] = factors.binary, tiling->reference[i] = factors.reference;
             tiling->decimal[i] = factors.decimal;
-            if (++i == count || scaling.constant) break;
+            if (++i == count || scaling.constant || scaling.floats) break;
             /* The binary scale may change at every step, so its factor is made without a call. */
             const SheetRow *row = table + rows[i] * step;
             uint64_t biased = row->binary_scale + 1023, power = biased << 52;
@@ -167,7 +170,7 @@ static void open_job(Reading *reading, const Job *job) {
         const SheetRow *row = table + reading->rows[i] * step;
         Scaling scaling = row_scaling(row);
         at = add_scaling(at, &scaling), differences |= coding_of(row) ^ first;
-        tiling->masked |= row->coding.has_bitmap;
+        tiling->masked |= row->coding.has_bitmap, tiling->has_floats |= scaling.floats;
     }
     tiling->at = at, tiling->mixed = differences;
     open_cubes(tiling, job);
@@ -177,6 +180,18 @@ INLINE void write_transposed(const Lanes *square, uint8_t *to, size_t width) {
     for (size_t i = 0; i < LANES; i++)
         memcpy(to + i * width, &(Lanes){square[0][i], square[1][i], square[2][i], square[3][i]},
                sizeof(Lanes));
+}
+
+/* The rows that hold floats, over what scaling them has left. */
+static void add_unscaled(const Tiling *tiling, size_t rows, Columns columns) {
+    for (size_t row = 0; row < rows; row++) {
+        uint8_t *to = tiling->part + (row * tiling->cells + columns.start) * sizeof(double);
+        for (size_t n = 0; isnan(tiling->binary[row]) && n < columns.stop - columns.start; n++) {
+            const size_t at = n * columns.stride + row;
+            const bool is_missing = columns.missing && columns.missing[at];
+            to = append(to, &(double){is_missing ? NAN : float_in(columns.integers[at])}, 8);
+        }
+    }
 }
 
 VECTORISED static void add_floats(Tiling *tiling, size_t rows, Columns columns) {
@@ -212,6 +227,7 @@ VECTORISED static void add_floats(Tiling *tiling, size_t rows, Columns columns) 
             n++;
         }
     }
+    if (tiling->has_floats) add_unscaled(tiling, rows, columns);
 }
 
 /* The first strip grows in the tile, and each other in a lane of its own until it can follow. */
@@ -280,7 +296,8 @@ size_t make_tile(Tiling *tiling, uint8_t *tile) {
              &(Taker){next_wanted_piece, open_job, take_cubes, close_job});
     if (!as_floats(tiling))
         tiling->at = (uint8_t *)memset(tiling->at, 0, STRIPS_PADDING) + STRIPS_PADDING;
-    TileHeader header = {as_floats(tiling) ? TILE_FLOAT : TILE_STRIPS, tiling->rows, tiling->cells};
+    const uint8_t strips = TILE_STRIPS + tiling->has_floats * WITH_FLOATS;
+    TileHeader header = {as_floats(tiling) ? TILE_FLOAT : strips, tiling->rows, tiling->cells};
     append(tile, &header, sizeof header);
     return tiling->at - tile;
 }

@@ -6,6 +6,9 @@
 
 typedef enum { TILE_FLOAT = 1, TILE_PACKED = 2, TILE_STRIPS = 3, TILE_SERIES = 4 } Encoding;
 
+/* Added to the encoding of a tile that may have rows with ROW_FLOATS, which older clients lack. */
+#define WITH_FLOATS 8
+
 /* Zeros that end a tile of strips, so that its last records can be read by whole vectors. */
 #define STRIPS_PADDING SLACK
 
@@ -29,7 +32,8 @@ enum {
     ROW_MASK = 4,
     ROW_HOLES = 8,
     ROW_CONSTANT = 16,
-    ROW_ALL_FLAGS = 31,
+    ROW_FLOATS = 32,
+    ROW_ALL_FLAGS = 63,
 };
 
 /* The cells cut from one field. */
@@ -54,8 +58,8 @@ size_t tile_finish(TileWriter *tile);
 INLINE uint8_t *add_scaling(uint8_t *start, const Scaling *scaling) {
     float narrow = scaling->reference;
     bool is_wide = narrow != scaling->reference;
-    RowHeader header = {is_wide * ROW_WIDE_REFERENCE | scaling->constant * ROW_CONSTANT, 0,
-                        scaling->binary_scale, scaling->decimal_scale};
+    uint8_t form = scaling->constant * ROW_CONSTANT | scaling->floats * ROW_FLOATS;
+    RowHeader header = {is_wide * ROW_WIDE_REFERENCE | form, 0, scaling->binary_scale, scaling->decimal_scale};
     uint8_t *at = append(start, &header, sizeof header);
     return is_wide ? append(at, &scaling->reference, sizeof scaling->reference)
                    : append(at, &narrow, sizeof narrow);

@@ -23,7 +23,7 @@ INLINE bool take_scaling(Input *input, RowHeader *header, Scaling *scaling) {
     if (!take(input, header, sizeof *header) || header->flags > ROW_ALL_FLAGS || header->width > 32)
         return false;
     *scaling = (Scaling){0, header->binary_scale, header->decimal_scale,
-                         header->flags & ROW_CONSTANT};
+                         header->flags & ROW_CONSTANT, header->flags & ROW_FLOATS};
     if (header->flags & ROW_WIDE_REFERENCE) return take(input, &scaling->reference, sizeof(double));
     float narrow;
     if (!take(input, &narrow, sizeof narrow)) return false;

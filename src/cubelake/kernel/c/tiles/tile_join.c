@@ -89,8 +89,8 @@ size_t join_tiles(const PlacedTile *tiles, size_t count, Growing *spans, uint8_t
     Growing list = {0};
     bool valid = true;
     for (const PlacedTile *tile = tiles; valid && tile < tiles + count; tile++)
-        valid = tile->length >= head + STRIPS_PADDING && *tile->bytes == TILE_STRIPS &&
-                list_parts(tile, head, strips, &list);
+        valid = tile->length >= head + STRIPS_PADDING &&
+                (*tile->bytes & ~WITH_FLOATS) == TILE_STRIPS && list_parts(tile, head, strips, &list);
     TilePart *parts = list.at, *end = parts + COUNT_OF(list, TilePart);
     if (parts) qsort(parts, end - parts, sizeof *parts, compare_parts);
     uint8_t *to = valid ? append(joined, tiles->bytes, head) : NULL;
@@ -102,6 +102,7 @@ size_t join_tiles(const PlacedTile *tiles, size_t count, Growing *spans, uint8_t
     }
     free(list.at);
     if (!to) return 0;
+    for (size_t i = 0; i < count; i++) *joined |= *tiles[i].bytes;
     memcpy(joined + offsetof(TileHeader, rows), &rows, sizeof rows);
     return (uint8_t *)memset(to, 0, STRIPS_PADDING) + STRIPS_PADDING - joined;
 }

@@ -91,7 +91,9 @@ DecodeResult tile_decode(const uint8_t *tile, size_t length, const Matrix *out, 
     DecodeResult result;
     switch (header.encoding) {
     case TILE_FLOAT: result = decode_floats(&input, out, spans, span_count); break;
+    case TILE_PACKED + WITH_FLOATS:
     case TILE_PACKED: result = decode_packed(&input, out, spans, span_count); break;
+    case TILE_STRIPS + WITH_FLOATS:
     case TILE_STRIPS: result = decode_strips(&input, out, spans, header.rows); break;
     case TILE_SERIES: result = decode_series(&input, out, spans, header.rows); break;
     default: return UNKNOWN_ENCODING;

@@ -40,6 +40,17 @@ decode_sixteen(const Record *record, const Factors *factors, double *out) {
         _mm256_storeu_pd(out + 4, SCALED(factors, high + base));
     }
 }
+
+__attribute__((target("avx2"))) static inline void
+decode_sixteen_floats(const Record *record, const Factors *factors, double *out) {
+    for (unsigned half = 0; half < 2; half++, out += 8) {
+        __m256i offsets = unpack_eight(unpackers + record->width,
+                                       record->offsets + half * record->width);
+        __m256 floats = (__m256)_mm256_add_epi32(offsets, _mm256_set1_epi32(record->base));
+        _mm256_storeu_pd(out, _mm256_cvtps_pd(_mm256_castps256_ps128(floats)));
+        _mm256_storeu_pd(out + 4, _mm256_cvtps_pd(_mm256_extractf128_ps(floats, 1)));
+    }
+}
 #endif
 
 typedef void (*WideDecoder)(const Record *record, const Factors *factors, double *out);
@@ -69,6 +80,8 @@ INLINE bool decode_row_with(WideDecoder wide, Strips strips, Factors factors, do
 #ifdef X86_DISPATCH
 __attribute__((target("avx2"))) static bool decode_row_avx2(Strips strips, Factors factors,
                                                             double *out, const double *end) {
+    if (are_floats(&factors))
+        return decode_row_with(decode_sixteen_floats, strips, factors, out, end);
     return decode_row_with(decode_sixteen, strips, factors, out, end);
 }
 #endif

@@ -71,6 +71,8 @@ void tile_add(TileWriter *tile, const Row *row) {
     size_t cells = tile->header.cells;
     tile->at = tile->header.encoding == TILE_FLOAT ? add_floats(tile->at, row, cells)
                                                    : add_packed(tile->at, row, cells);
+    if (row->scaling.floats && tile->header.encoding == TILE_PACKED)
+        tile->header.encoding += WITH_FLOATS;
     tile->header.rows++;
 }
 
