@@ -2,6 +2,7 @@
 
 # mypy: disable-error-code="assignment, method-assign, attr-defined, misc"
 
+import dataclasses
 import math
 from collections.abc import Callable
 from typing import Any
@@ -19,7 +20,7 @@ from cubelake.config import SiteConfig
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray, growth
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.strays import Strays
-from cubelake.gateway.writing.committing.commit import Committer
+from cubelake.gateway.writing.ingest import Ingest
 from cubelake.membership import clocks
 from cubelake.membership.link import Link
 from cubelake.node.calls import ShardInfo
@@ -127,7 +128,10 @@ def reinstate_nothing() -> None:
 
 def mend_badly() -> None:
     """A dry run is carried out, `free` cannot be undone, and a mixed step stays."""
-    Committer.rehearse = Committer.commit
+    save = Ingest.save
+    Ingest.save = lambda ingest, chunks, terms, *rest: save(
+        ingest, chunks, dataclasses.replace(terms, dry_run=False), *rest
+    )
     Stream.restore_expiries = lambda stream, sequences: None
     View.mixed_steps = lambda view, step, part, job: []
 
