@@ -31,6 +31,7 @@ LIBRARIES = ("aiohttp.web", "eccodes", "numpy", "prometheus_client", "pyproj")  
 @click.option("--machines", help="Processes are `apart` or `shared`. By default the seed chooses.")
 @click.option("--timers", help="`short`, `unsealed`, `default-brakes` or `default`. Likewise.")
 @click.option("--bug", help="Take out a fix, by the name of a function in bugs.py.")
+@click.option("--waits", is_flag=True, help="Time points and steps beside silent machines instead.")
 @click.option("--keep", type=click.Path(path_type=Path), help="Copy disks, logs and records here.")
 def main(
     seed: int,
@@ -41,6 +42,7 @@ def main(
     machines: Any,
     timers: Any,
     bug: str | None,
+    waits: bool,
     keep: Path | None,
 ) -> None:
     """Run a federation under faults on virtual time, and judge it.
@@ -57,6 +59,7 @@ def main(
     from checks.promises.setups import MACHINES, TIMERS, Setup
     from checks.simulation import bugs, run, stand_ins
     from checks.simulation.faults import KINDS
+    from checks.simulation.waits import measure
 
     _require_known("fault", faults, KINDS)
     _require_known("bug", [bug], bugs.BUGS)
@@ -75,15 +78,15 @@ def main(
 
     for number in STOPS:
         signal.signal(number, _stop)
-    outcomes = []
+    work, outcomes = measure if waits else simulate, []
     with contextlib.suppress(KeyboardInterrupt):
-        for outcome in in_forks(simulate, range(seed, seed + seeds), jobs, keep):
+        for outcome in in_forks(work, range(seed, seed + seeds), jobs, keep):
             outcomes.append(outcome)
             if seeds > 1:
                 verdict = "; ".join(outcome.broken) or "kept"
                 setup = Setup.draw(outcome.seed, machines, timers)
                 click.echo(f"seed {outcome.seed}: {outcome.digest} {verdict} ({setup})")
-            if outcome.broken or seeds == 1:
+            if outcome.broken or seeds == 1 or waits:
                 click.echo(outcome.report)
     if outcomes:
         click.echo(_totals(outcomes) if seeds > 1 else f"{_speed(outcomes)}\n{outcomes[0].digest}")

@@ -59,7 +59,7 @@ def simulate(
     logging.basicConfig(level=logging.INFO, handlers=[logs], force=True)
     rig = SimulatedRig(folder / "lake", logs, shares_machines=setup.machines == "shared")
     disks.leave_room = rig.leave_room
-    _collect_garbage()
+    collect_garbage()
     watches: list[Watch] = []
     operator = Thread(
         Process("operator"), lambda: watches.append(_operate(rig, seed, seconds, kinds, setup))
@@ -110,10 +110,10 @@ def _operate(
     return watch
 
 
-def _collect_garbage(count: int = 0) -> None:
+def collect_garbage(count: int = 0) -> None:
     show_life()
     gc.collect(1 if count % FULL_EVERY else 2)
-    world.after(COLLECT_EVERY, _collect_garbage, count + 1)
+    world.after(COLLECT_EVERY, collect_garbage, count + 1)
 
 
 def _conclude(seed: int, verdict: Verdict, folder: Path, seconds: float) -> Outcome:
