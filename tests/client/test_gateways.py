@@ -24,6 +24,7 @@ class Scripted(BaseHTTPRequestHandler):
 
     def answer(self):
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.before(self.path)
         if self.path in ("/v1/sites", "/v1/health"):
             status, body = 200, json.dumps({"site": "orca", "sites": self.server.sites}).encode()
         else:
@@ -50,6 +51,7 @@ def servers():
     for server, url in zip(started, urls, strict=True):
         server.url, server.sites = url, {"orca": urls[:2], "lynx": urls[2:]}
         server.script, server.calls, server.usual = [], [], (200, WHOLE)
+        server.before = lambda path: None
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
     yield started
     for server in started:
@@ -77,6 +79,36 @@ def test_a_failed_or_cut_answer_is_asked_of_the_next_gateway(servers, lake, fail
     servers[2].usual = failure
     with pytest.raises(cubelake.Unavailable):
         lake.extract({})
+
+
+@pytest.fixture
+def patient(servers):
+    """It would wait for a silent gateway for longer than the test may run."""
+    timeouts = cubelake.Timeouts(connect=600, quiet=600, retry=0)
+    with cubelake.connect(servers[0].url, token=TOKEN, timeouts=timeouts) as lake:
+        yield lake
+
+
+def test_a_read_leaves_a_silent_gateway_for_one_that_answers(servers, patient):
+    resumed = threading.Event()
+    servers[0].before = lambda path: resumed.wait()
+    try:
+        assert [len(patient.extract({})) for _ in range(2)] == [1, 1]
+        assert [len(server.calls) for server in servers] == [0, 2, 0]
+    finally:
+        resumed.set()
+
+
+def test_a_read_stays_with_a_busy_gateway_that_passes_its_health_checks(servers, patient):
+    checks = threading.Semaphore(0)
+
+    def answer_after_two_checks(path):
+        checks.release() if path == "/v1/health" else [checks.acquire() for _ in range(2)]
+
+    servers[0].before = answer_after_two_checks
+    patient._gateways._turns = iter([0])
+    assert len(patient.extract({})) == 1
+    assert [len(server.calls) for server in servers] == [1, 0, 0]
 
 
 def test_a_call_is_tried_again_until_a_gateway_recovers(servers):

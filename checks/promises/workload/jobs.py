@@ -96,12 +96,12 @@ def _noting_sites(lake: Lake) -> tuple[Lake, list[str]]:
     twin, tried = copy.copy(lake), list[str]()
     gateways = twin._gateways = copy.copy(lake._gateways)
 
-    def open_noting(endpoint: Endpoint, method: str, *rest: Any) -> Exchange:
+    def open_noting(endpoint: Endpoint, method: str, *rest: Any, **options: Any) -> Exchange:
         if method == "POST":
             tried.extend(site for site, own in gateways.sites.items() if endpoint in own)
-        return lake._gateways.open(endpoint, method, *rest)
+        return lake._gateways.open(endpoint, method, *rest, **options)
 
-    gateways.open = open_noting  # type: ignore[method-assign, assignment]
+    gateways.open = open_noting  # type: ignore[method-assign]
     return twin, tried
 
 

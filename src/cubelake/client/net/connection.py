@@ -5,23 +5,28 @@ import contextlib
 import http.client
 import io
 import ipaddress
+import math
 import os
 import socket
 import ssl
+import threading
 import time
 import urllib.request
 from collections import deque
 from collections.abc import Callable
+from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import Any
 from urllib.parse import SplitResult, unquote_to_bytes, urlsplit
 
+from cubelake.client.net.lateness import Lateness, Pulse
 from cubelake.errors import BadRequest
 from cubelake.host.sockets import was_closed
 
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
 READ_BUFFER = 1 << 16
 PROBE_EVERY = 3  # seconds
+SHORTEST_WAIT = 0.001
 
 
 @dataclass(frozen=True)
@@ -37,20 +42,32 @@ class Timeouts:
 class _WatchedSocket:
     """What http.client needs of a socket. It waits on a quiet peer only while that peer lives."""
 
-    def __init__(self, sock: socket.socket, is_alive: Callable[[], bool], silence: float) -> None:
-        self._is_alive, self._silence = is_alive, silence
+    def __init__(self, sock: socket.socket, endpoint: "Endpoint") -> None:
         self.sock = sock
+        self.lateness: Lateness | None = None  # of the call that it carries
+        self.pulse = endpoint.pulse
+        self._is_alive, self._timeouts = endpoint.is_alive, endpoint.timeouts
 
     def while_alive(self, transfer: Callable[[Any], int], buffer: Any) -> int:
-        deadline = time.monotonic() + self._silence
+        began, timeouts = time.monotonic(), self._timeouts
+        check_at = began + timeouts.quiet
         while True:
+            if (now := time.monotonic()) >= check_at:
+                if now - began > timeouts.silence or not self._is_alive():
+                    raise TimeoutError("it stopped answering")
+                check_at = time.monotonic() + timeouts.quiet
+                continue
+            wait = self.lateness.look_again_in(began) if self.lateness else math.inf
+            self.sock.settimeout(max(min(wait, check_at - now), SHORTEST_WAIT))
             try:
-                return transfer(buffer)
+                count = transfer(buffer)
             except TimeoutError as error:
                 if error.errno:  # the kernel gave the connection up
                     raise
-                if time.monotonic() > deadline or not self._is_alive():
-                    raise TimeoutError("it stopped answering") from None
+            else:
+                if self.lateness:
+                    self.lateness.invest(time.monotonic() - began)
+                return count
 
     def sendall(self, data: Any) -> None:
         rest = memoryview(data)
@@ -72,7 +89,9 @@ class _Reader(io.RawIOBase):
         return True
 
     def readinto(self, buffer: Any) -> int:
-        return self._watched.while_alive(self._watched.sock.recv_into, buffer)
+        if count := self._watched.while_alive(self._watched.sock.recv_into, buffer):
+            self._watched.pulse.heard = time.monotonic()
+        return count
 
 
 class HttpConnection:
@@ -81,7 +100,7 @@ class HttpConnection:
     def __init__(self, opened: http.client.HTTPConnection, watched: _WatchedSocket) -> None:
         self.http = opened
         self.http.sock, self.http.auto_open = watched, 0
-        self._sock = watched.sock
+        self.watched, self._sock = watched, watched.sock
         self._pid = os.getpid()
 
     def is_reusable(self) -> bool:
@@ -100,25 +119,24 @@ class Endpoint:
 
     def __init__(self, url: str, tls: Callable[[], ssl.SSLContext], timeouts: Timeouts) -> None:
         self._address = parse_url(url)
-        self._tls, self._timeouts = tls, timeouts
+        self._tls, self.timeouts = tls, timeouts
         self._idle: deque[HttpConnection] = deque()
         self.url = url
+        self.pulse = Pulse(self._check_quickly)
         self.prefix = self._address.path.rstrip("/")
 
-    def take(self) -> HttpConnection:
+    def take(self, lateness: Lateness | None = None) -> HttpConnection:
         while True:
             try:
                 connection = self._idle.pop()
             except IndexError:
+                connection = self._connect_unless_late(lateness) if lateness else self._connect()
                 break
             if connection.is_reusable():
-                return connection
+                break
             connection.close()
-        opened = self._open()
-        opened.sock.settimeout(self._timeouts.quiet)
-        probe_when_idle(opened.sock)
-        watched = _WatchedSocket(opened.sock, self.is_alive, self._timeouts.silence)
-        return HttpConnection(opened, watched)
+        connection.watched.lateness = lateness
+        return connection
 
     def give_back(self, connection: HttpConnection) -> None:
         self._idle.append(connection)
@@ -140,11 +158,47 @@ class Endpoint:
             while True:
                 self._idle.pop().close()
 
+    def _check_quickly(self) -> int | None:
+        """As `health`, on a kept connection, which is then ready for a call."""
+        try:
+            connection = self.take()
+            connection.http.request("GET", self.prefix + "/v1/health")
+            (reply := connection.http.getresponse()).read()
+        except (*NETWORK_ERRORS, BadRequest):
+            return None
+        self.give_back(connection)
+        return reply.status
+
+    def _connect(self) -> HttpConnection:
+        began = time.monotonic()
+        opened = self._open()
+        took = time.monotonic() - began
+        self.pulse.handshake = min(self.pulse.handshake or took, took)
+        probe_when_idle(opened.sock)
+        return HttpConnection(opened, _WatchedSocket(opened.sock, self))
+
+    def _connect_unless_late(self, lateness: Lateness) -> HttpConnection:
+        """In a thread, since a handshake cannot be left and taken up again."""
+        began, outcome = time.monotonic(), Future[HttpConnection]()
+
+        def connect() -> None:
+            try:
+                outcome.set_result(self._connect())
+            except Exception as error:
+                outcome.set_exception(error)
+
+        threading.Thread(target=connect, daemon=True).start()
+        while not outcome.done():
+            wait = lateness.look_again_in(began)
+            with contextlib.suppress(TimeoutError):
+                outcome.exception(wait)
+        return outcome.result()
+
     def _open(self) -> http.client.HTTPConnection:
         host, port, timeout = (
             self._address.hostname or "",
             self._address.port,
-            self._timeouts.connect,
+            self.timeouts.connect,
         )
         opened: http.client.HTTPConnection
         if self._address.scheme == "http":  # never by proxy, which would see the token

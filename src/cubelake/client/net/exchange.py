@@ -8,6 +8,7 @@ from typing import TypeVar
 import msgspec
 
 from cubelake.client.net.connection import NETWORK_ERRORS, Endpoint
+from cubelake.client.net.lateness import Lateness, Overtaken
 from cubelake.errors import CubelakeError, Overloaded, Problem, Unauthorized, Unavailable
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.tiles import NEWEST_TILES, STRAYS_HEADER, TILES_HEADER
@@ -20,6 +21,10 @@ class GatewayLost(Unavailable):
     """It did not answer at all."""
 
 
+class GatewayLate(GatewayLost):
+    """It was left for another that answers."""
+
+
 class Exchange:
     """Without `body`, the body is streamed with `send_chunk` and ended with `end_chunks`."""
 
@@ -30,11 +35,12 @@ class Exchange:
         target: str,
         headers: Mapping[str, str],
         body: bytes | None,
+        lateness: Lateness | None = None,
     ) -> None:
         self._endpoint = endpoint
         self._read_to_end = False
         try:
-            self._connection = endpoint.take()
+            self._connection = endpoint.take(lateness)
         except ssl.SSLCertVerificationError as error:
             raise Unauthorized(
                 f"cannot trust {endpoint.url}: {error.verify_message}; give its authority as ca="
@@ -125,9 +131,8 @@ class Exchange:
             return self._lost(error)
 
     def _lost(self, error: Exception) -> Unavailable:
-        return GatewayLost(
-            f"lost the gateway {self._endpoint.url}: {error or type(error).__name__}"
-        )
+        kind = GatewayLate if isinstance(error, Overtaken) else GatewayLost
+        return kind(f"lost the gateway {self._endpoint.url}: {error or type(error).__name__}")
 
     def _problem(self, body: bytes) -> CubelakeError:
         status, wait = self._reply.status, self._reply.getheader("Retry-After", "")

@@ -18,8 +18,10 @@ from urllib.parse import urlencode
 import msgspec
 
 from cubelake.client.net.connection import Endpoint, Timeouts
-from cubelake.client.net.exchange import Exchange, GatewayLost
+from cubelake.client.net.exchange import Exchange, GatewayLate, GatewayLost
+from cubelake.client.net.lateness import Lateness
 from cubelake.errors import BadRequest, CubelakeError, Incomplete, Unavailable
+from cubelake.flow.hedging import HedgeBudget
 from cubelake.protocol.api import IDEMPOTENCY_KEY, JOB, Sites, with_address
 from cubelake.protocol.messages import BULK_PROTOCOL
 
@@ -58,12 +60,14 @@ class Suspects:
     def __init__(self, check_wait: float) -> None:
         self._check_wait = check_wait
         self._due: dict[Endpoint, float] = {}  # when each is next checked
+        self._rested: dict[Endpoint, float] = {}  # from when on any check that it passes counts
 
     def __contains__(self, endpoint: Endpoint) -> bool:
         return endpoint in self._due
 
     def add(self, endpoint: Endpoint) -> None:
-        self._due.setdefault(endpoint, time.monotonic() + RECHECK_EVERY)
+        self._rested[endpoint] = time.monotonic() + RECHECK_EVERY
+        self._due.setdefault(endpoint, self._rested[endpoint])
 
     def discard(self, endpoint: Endpoint) -> None:
         self._due.pop(endpoint, None)
@@ -72,7 +76,9 @@ class Suspects:
         """Checks run in the background, so that no call waits on a gateway that is still paused."""
         now = time.monotonic()
         for endpoint, due in self._due.copy().items():
-            if due <= now:
+            if endpoint.pulse.healthy > self._rested.get(endpoint, now):
+                self.discard(endpoint)
+            elif due <= now:
                 self._due[endpoint] = now + RECHECK_EVERY + self._check_wait
                 threading.Thread(target=self._recheck, args=[endpoint], daemon=True).start()
         return sorted(order, key=self.__contains__)
@@ -128,6 +134,7 @@ class Endpoints:
         self._failed_relays = Suspects(timeouts.connect)
         # Likewise, one that refuses a step may still serve reads.
         self._refusers = Suspects(timeouts.connect)
+        self._hedges = HedgeBudget()
         self._turns = itertools.count(random.SystemRandom().randrange(1 << 20))
         self.sites: dict[str, list[Endpoint]] = {}
         self.entry = ""
@@ -180,15 +187,26 @@ class Endpoints:
         path: str,
         body: bytes,
         kind: str = "application/json",
+        lateness: Lateness | None = None,
     ) -> Exchange:
         headers = self._authorization | {"Content-Type": kind}
-        return Exchange(endpoint, method, path, headers, body)
+        return Exchange(endpoint, method, path, headers, body, lateness)
 
-    def upload(self, endpoint: Endpoint, path: str, key: str) -> Exchange:
+    def watch(self, endpoint: Endpoint) -> Lateness | None:
+        """For one call that may be left for another gateway of the same site, if there is one."""
+        site = next((own for own in self.sites.values() if endpoint in own), [])
+        at = site.index(endpoint) if site else 0
+        others = sorted(site[at + 1 :] + site[:at], key=self._suspects.__contains__)
+        pulses = [one.pulse for one in others]
+        return Lateness(endpoint.pulse, pulses, self._hedges) if pulses else None
+
+    def upload(
+        self, endpoint: Endpoint, path: str, key: str, lateness: Lateness | None = None
+    ) -> Exchange:
         """Its body follows in chunks. Every try at one upload gives the same `key`."""
         headers = {"Content-Type": "application/octet-stream", IDEMPOTENCY_KEY: key}
         headers[JOB] = self._job
-        return Exchange(endpoint, "POST", path, self._authorization | headers, None)
+        return Exchange(endpoint, "POST", path, self._authorization | headers, None, lateness)
 
     def json(
         self, kind: type[T], method: str, path: str, body: Any = None, site: str | None = None
@@ -196,17 +214,23 @@ class Endpoints:
         with _refusing_non_characters():
             encoded = b"" if body is None else msgspec.json.encode(body)
 
+        relayed = path.startswith(RELAYED_ROUTES)
+        only_reads = not relayed and (method == "GET" or path == "/v1/cost")
+
         def attempt(endpoint: Endpoint) -> T:
-            with self.open(endpoint, method, path, encoded) as exchange:
+            lateness = self.watch(endpoint) if only_reads else None
+            with self.open(endpoint, method, path, encoded, lateness=lateness) as exchange:
                 return exchange.read_json(kind)
 
-        return self.call(attempt, site=site, relayed=path.startswith(RELAYED_ROUTES))
+        return self.call(attempt, site=site, relayed=relayed)
 
     def read_frames(self, path: str, query: bytes, read: Callable[[Exchange], T]) -> T:
         """Posts a query, and has `read` take the answer. It starts again if the gateway fails."""
 
         def attempt(endpoint: Endpoint) -> T:
-            with self.open(endpoint, "POST", path, query) as exchange:
+            with self.open(
+                endpoint, "POST", path, query, lateness=self.watch(endpoint)
+            ) as exchange:
                 exchange.await_reply()
                 answer = read(exchange)
                 exchange.read_rest()
@@ -255,6 +279,8 @@ class Endpoints:
                     return outcome
             if deadline is None:
                 raise Unavailable(f"the site {site or self.entry} has no gateway")
+            if isinstance(failure, GatewayLate):  # It has not failed, and another one answers.
+                continue
             if time.monotonic() + pause > deadline:
                 raise failure
             time.sleep(pause * random.uniform(0.5, 1))

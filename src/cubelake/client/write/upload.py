@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import time
 import uuid
 from collections.abc import Iterable
 from itertools import groupby
@@ -9,8 +10,9 @@ from itertools import groupby
 import msgspec
 
 from cubelake.client.net.connection import Endpoint, proxy_for
-from cubelake.client.net.exchange import Exchange
+from cubelake.client.net.exchange import Exchange, GatewayLate
 from cubelake.client.net.gateways import Endpoints
+from cubelake.client.net.lateness import Lateness
 from cubelake.client.write.spool import Kept, chunks, size_of, whole
 from cubelake.errors import BadGrib, CubelakeError
 from cubelake.model.arrays import Buffer
@@ -28,13 +30,15 @@ class OutgoingUpload:
         self._gateways, self._target, self._key = gateways, target, uuid.uuid4().hex
         self._rest = gateways.rests_from_nodes[site]
         self._deposited, self._may_deposit = False, True
+        self._lateness: Lateness | None = None  # of the current attempt
 
     def begin(self, endpoint: Endpoint) -> Exchange:
         """Once an attempt with deposits has failed, everything goes through the gateway."""
         if self._deposited:
             self._deposited = self._may_deposit = False
             self._rest.begin()
-        return self._gateways.upload(endpoint, self._target, self._key)
+        self._lateness = self._gateways.watch(endpoint)
+        return self._gateways.upload(endpoint, self._target, self._key, self._lateness)
 
     def send(self, endpoint: Endpoint, exchange: Exchange, parts: Iterable[Kept]) -> None:
         for is_direct, own in groupby(parts, self._goes_direct):
@@ -59,20 +63,25 @@ class OutgoingUpload:
 
         try:
             permit = self._ask_permit(endpoint, header_of(message), len(message))
+            began = time.monotonic()
             self._deposit(permit, message, endpoint.url.startswith("https"))
         except BadGrib:  # or several fields
             return message
+        except GatewayLate:
+            raise
         except (CubelakeError, OSError):
             self._rest.begin()
             return message
         self._deposited = True
+        if self._lateness:
+            self._lateness.invest(time.monotonic() - began)
         return permit.stand_in
 
     def _ask_permit(self, endpoint: Endpoint, header: bytes, size: int) -> deposits.Permit:
         path, _, query = self._target.partition("?")
         target = f"{path}/permits?{query}&bytes={size}"
         with self._gateways.open(
-            endpoint, "POST", target, header, "application/octet-stream"
+            endpoint, "POST", target, header, "application/octet-stream", self._lateness
         ) as exchange:
             return exchange.read_json(deposits.Permit)
 
