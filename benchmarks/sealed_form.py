@@ -1,6 +1,6 @@
 """The sealed form on one core: its size, what sealing costs, and what reads of it cost.
 
-python benchmarks/sealed_form.py size FILE...   # the CCSDS fields of any GRIB files
+python benchmarks/sealed_form.py size FILE[:PARAM[:EVERY]]...   # any GRIB fields, as CCSDS
 python benchmarks/sealed_form.py small          # nside 64, warm
 python benchmarks/sealed_form.py large          # 100 MB fields, cold
 """
@@ -16,11 +16,14 @@ import numpy as np
 import xxhash
 
 from cubelake import grib, kernel, sealed
+from cubelake.bench.workload.grids import TRUE_CELLS
 from cubelake.grib.synthetic import climate_field
 from cubelake.host import buffers
+from cubelake.node.shards.file import BLOCK, SUM_BYTES
 
 PARAMS = ("2t", "avg_tprate", "msl", "10u", "10v", "2d", "tcc", "skt")
-CODES = [sealed.Code(11, 3), sealed.Code(4, 2), sealed.Code(1, 2)]
+CODES = [sealed.Code(10, 3), sealed.Code(4, 2), sealed.Code(1, 2)]
+LAYER = 32
 
 
 class Fields:
@@ -44,11 +47,19 @@ class Fields:
         self.addresses.append(address)
         self.digests.append(xxhash.xxh3_128_digest(message))
 
+    def repeat(self, steps):
+        """No cube knows of another layer, so whole layers can stand in for later ones."""
+        count = len(self.places)
+        self.places, self.digests = (
+            [own[n % count] for n in range(steps)] for own in (self.places, self.digests)
+        )
+        self.addresses = [(0, step) for step in range(steps)]
+
     @property
     def bytes(self):
         return sum(place[2] for place in self.places)
 
-    def seal(self, code=CODES[0]):
+    def seal(self, code=CODES[0], cubes=True, scale=1):
         """Returns the head, a file of the whole body, and CPU seconds a GB, parity included."""
         body = self.new_file(self.folder)
         with self.new_file(self.folder) as scratch:
@@ -58,6 +69,8 @@ class Fields:
                 np.array(self.addresses),
                 np.frombuffer(b"".join(self.digests), np.int64).reshape(-1, 2),
                 scratch.fileno(),
+                cubes=cubes,
+                piece_scale=scale,
             )
             length = code.shard_length(built.length)
             for offset in range(0, length, 1 << 20):
@@ -74,19 +87,36 @@ def opened(head, body):
 
 
 def on_disk(head, length, code):
-    return (code.data + code.spare) * (code.shard_length(length) + len(head))
+    """Each shard has the head, and a checksum for each block."""
+    shard = code.shard_length(length)
+    return (code.data + code.spare) * (shard + len(head) + SUM_BYTES * -(-shard // BLOCK))
+
+
+def as_ccsds(handle):
+    """The same integers and scales."""
+    if eccodes.codes_get(handle, "packingType") != "grid_ccsds":
+        values, scales = eccodes.codes_get_values(handle), ("binary", "decimal")
+        binary, decimal = (eccodes.codes_get(handle, f"{own}ScaleFactor") for own in scales)
+        bits = round(np.ptp(values) * 10.0**decimal / 2.0**binary).bit_length()
+        keys = {"deleteLocalDefinition": 1, "edition": 2, "packingType": "grid_ccsds"}
+        for key, value in (keys | {"bitsPerValue": bits, "decimalScaleFactor": decimal}).items():
+            eccodes.codes_set(handle, key, value)
+        eccodes.codes_set_values(handle, values)
+    return eccodes.codes_get_message(handle)
 
 
 def varied(message, steps):
-    """The field moved further along at each step, and with another gain."""
+    """The field turned to a random longitude at each step, so that none predicts another."""
     handle, rng = eccodes.codes_new_from_message(message), np.random.default_rng(0)
     eccodes.codes_set(handle, "missingValue", 1e30)
-    values = eccodes.codes_get_values(handle)
-    present = values != 1e30
-    known, made = values[present], []
-    for step in range(steps):
-        values[present] = np.roll(known, 37 * step) * (1 + 0.01 * rng.random() * bool(step))
-        eccodes.codes_set_values(handle, values)
+    values, made = eccodes.codes_get_values(handle), []
+    is_reduced = eccodes.codes_is_defined(handle, "pl")
+    rows = eccodes.codes_get(handle, "Nj") if eccodes.codes_is_defined(handle, "Nj") else 1
+    edges = eccodes.codes_get_array(handle, "pl").cumsum()[:-1] if is_reduced else rows
+    for _ in range(steps):
+        east, lines = rng.random(), np.split(values, edges)
+        moved = np.concatenate([np.roll(line, round(east * len(line))) for line in lines])
+        eccodes.codes_set_values(handle, moved)
         made.append(eccodes.codes_get_message(handle))
     eccodes.codes_release(handle)
     return made
@@ -98,36 +128,46 @@ def synthetic(param, step, nside, bits=None):
 
 
 def columns_of(options):
-    for path in options.files:
+    """A file's own steps if it has a layer of them, or else its first field, varied."""
+    for named in options.files:
+        (path, param, every), messages = (named + "::").split(":")[:3], []
         with open(path, "rb") as file:
             while handle := eccodes.codes_grib_new_from_file(file):
-                if eccodes.codes_get(handle, "packingType") == options.packing:
-                    name = eccodes.codes_get(handle, "shortName")
-                    yield name, varied(eccodes.codes_get_message(handle), options.steps)
+                if param in ("", eccodes.codes_get(handle, "shortName")):
+                    messages.append(as_ccsds(handle))
                 eccodes.codes_release(handle)
+        messages = messages[:: int(every or 1)]
+        own = messages[: len(messages) // LAYER * LAYER]
+        yield os.path.basename(named), own or varied(messages[0], LAYER)
     for param in () if options.files else PARAMS:
         yield (
             param,
-            [synthetic(param, step, options.nside, options.bits) for step in range(options.steps)],
+            [synthetic(param, step, options.nside, options.bits) for step in range(LAYER)],
         )
 
 
 def size(options):
-    print("field          cells  bits  piece   form   11+3    4+2  3 copies  CPU s/GB")
-    totals = np.zeros(6)
+    print(f"{'field':40}     cells  bits  piece   form   10+3    4+2    1+2  CPU s/GB")
+    totals, each = np.zeros(6), []
     for name, messages in columns_of(options):
-        fields = Fields(options.folder)
+        fields, cells = Fields(options.folder), grib.describe(messages[0]).grid.size
         for step, message in enumerate(messages):
             fields.add((0, step), message)
-        head, body, cost = fields.seal()
-        cells, piece = opened(head, body).head.sheets[0].tolist()[:2]
+        fields.repeat(options.steps)
+        scale = round(TRUE_CELLS / cells) if options.true_size else 1
+        head, body, cost = fields.seal(cubes=not options.records, scale=scale)
+        piece = opened(head, body).head.sheets["piece_cells"][0]
         stored = [body.tell() + len(head), *(on_disk(head, body.tell(), code) for code in CODES)]
         totals += [fields.bytes, *stored, cost * fields.bytes]
-        bits = 8 * fields.bytes / len(messages) / max(cells, 1)
-        ratios = "".join(f"{own / fields.bytes:7.3f}" for own in stored)
-        print(f"{name:10}{cells:10}{bits:6.1f}{piece:7}{ratios}{cost:10.1f}")
-    ratios = "".join(f"{own:7.3f}" for own in totals[1:5] / totals[0])
-    print(f"{'together':33}{ratios}{totals[5] / totals[0]:10.1f}")
+        each.append(np.array(stored) / fields.bytes)
+        bits, ratios = 8 * fields.bytes / options.steps / cells, ratios_in(each[-1])
+        print(f"{name:40}{cells:10}{bits:6.1f}{piece:7}{ratios}{cost:10.1f}", flush=True)
+    print(f"{'together':63}{ratios_in(totals[1:5] / totals[0])}{totals[5] / totals[0]:10.1f}")
+    print(f"{'with as many bytes of each':63}{ratios_in(np.mean(each, axis=0))}")
+
+
+def ratios_in(ratios):
+    return "".join(f"{own:7.3f}" for own in ratios)
 
 
 def disc(rng, nside, cells):
@@ -233,11 +273,12 @@ def main():
     parser.add_argument("--steps", type=int)
     parser.add_argument("--nside", type=int)
     parser.add_argument("--bits", type=int, help="of the synthetic fields; 9 is like real ones")
-    parser.add_argument("--packing", default="grid_ccsds")
+    parser.add_argument("--records", action="store_true", help="for `size`, in place of cubes")
+    parser.add_argument("--true-size", action="store_true", help="for `size`: its pieces")
     parser.add_argument("--folder", help="on the disk to measure")
     options = parser.parse_intermixed_args()
     buffers.keep_freed_memory()  # as a node does
-    options.steps = options.steps or (340 if options.what == "small" else 64)
+    options.steps = options.steps or {"size": 1024, "small": 340, "large": 64}[options.what]
     options.nside = options.nside or (2048 if options.what == "large" else 64)
     {"size": size, "small": small, "large": large}[options.what](options)
 
