@@ -2,6 +2,7 @@
 
 import itertools
 import time
+from collections import Counter
 from collections.abc import Iterable
 
 import msgspec
@@ -28,6 +29,7 @@ class TimedRequest(msgspec.Struct):
     usage: Usage  # over all its runs
     causes: dict[str, int]
     disk: DiskCost | None  # the mean, if the cache was cold
+    reading_seconds: float  # of the nodes' CPU for one request, without calls, if they count it
 
 
 class Timings(msgspec.Struct):
@@ -51,6 +53,7 @@ class Prober:
         self._lakes = [target.connect(site) for site in target.sites()]
         for _ in self._lakes:  # opens the connections
             self.ask("point", self.new_place("point"))
+        self._calls = CallMeter(target)
 
     def new_place(self, kind: str) -> Spot:
         if kind == "point":
@@ -78,14 +81,15 @@ class Prober:
             usage += meter.usage(client_seconds)
             if cold:
                 costs.append(page_cache.read_since_eviction(cold))
-        causes = commonest_causes(records)
-        return TimedRequest(kind, cache, waits_of(records), usage, causes, _mean(costs))
+        causes, counted = commonest_causes(records), self._calls.totals()
+        disk, reading = _mean(costs, counted), counted["read_cpu_microseconds"] / 1e6 / runs
+        return TimedRequest(kind, cache, waits_of(records), usage, causes, disk, reading)
 
     def fan_outs(self, kinds: Iterable[str]) -> dict[str, FanOut]:
-        calls, found = CallMeter(self._target), {}
+        found = {}
         for kind in kinds:
             self.ask(kind, self.new_place(kind))
-            found[kind] = calls.lap()
+            found[kind] = self._calls.lap()
         return found
 
 
@@ -112,7 +116,10 @@ def time_single_requests(
     return Timings(oracle.fields, seed, layout, running, timings, fan_outs)
 
 
-def _mean(costs: list[DiskCost]) -> DiskCost | None:
+def _mean(costs: list[DiskCost], counted: Counter[str]) -> DiskCost | None:
+    """With the reads that left nothing in the page cache, which only the nodes can count."""
     if not costs:
         return None
-    return DiskCost(*np.mean([(cost.reads, cost.bytes) for cost in costs], axis=0).tolist())
+    reads = counted["direct_reads"] + sum(cost.reads for cost in costs)
+    size = counted["direct_bytes"] + sum(cost.bytes for cost in costs)
+    return DiskCost(reads / len(costs), size / len(costs))

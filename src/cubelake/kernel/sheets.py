@@ -239,3 +239,8 @@ def read_ranges(
     if not _native.read_ranges(table, out, ahead):
         raise OSError("the file is cut short or cannot be read")
     return out
+
+
+def direct_counts() -> dict[str, int]:
+    """This process's reads of chunks that went past the page cache, by a node's names for them."""
+    return dict(zip(("direct_reads", "direct_bytes"), _native.count_direct_reads(), strict=True))

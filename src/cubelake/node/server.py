@@ -6,6 +6,7 @@ import gc
 import logging
 from collections.abc import Callable
 from concurrent.futures import Executor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +16,7 @@ from cubelake.errors import StorageFull, Unavailable
 from cubelake.flow.disk_queue import UPKEEP, DiskQueue, DiskUser, disk_user
 from cubelake.host.file_systems import unfit_for_data
 from cubelake.host.process import Background, halt, log_as, until_stopped
+from cubelake.kernel.sheets import direct_counts
 from cubelake.model.arrays import Buffer
 from cubelake.model.slices import COUNT, VOLUME, table_of
 from cubelake.node import calls
@@ -22,6 +24,7 @@ from cubelake.node.copies.deposits import Deposits
 from cubelake.node.copies.repairing import CopyRepairer, restore, serve_fetch
 from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
 from cubelake.node.reads.at_once import AtOnce
+from cubelake.node.reads.counting import CpuCounter
 from cubelake.node.reads.reading import Reading
 from cubelake.node.reads.reducing import Reducing
 from cubelake.node.shards.building import Builder
@@ -100,7 +103,7 @@ class Node:
         self.other_work = watchdog.pool(None, "call", SYNC_SILENCES * silence)
         self.background = Background()
         self.addressee = calls.addressee(section.name, self.label.serial)
-        self._at_once = AtOnce(self.disk)
+        self._at_once, self._cpu = AtOnce(self.disk), CpuCounter(self.disk.counters)
         self.shards = ShardStore(self.disk)
         self._peers = Peers(self.credentials, self.addressee, self._read_shards)
         self._layers = LayerDecoder(self.disk, self._peers, self._reducers, threads)
@@ -193,7 +196,7 @@ class Node:
             used=self.disk.used,
             logged=logged,
             damaged=self.disk.damaged(),
-            counters=dict(self.disk.counters),
+            counters=dict(self.disk.counters) | (direct_counts() if runtime().shows_cache else {}),
             holdings=self.disk.holdings,
             reads_format=NEWEST_FORMAT,
             told=self._told,
@@ -233,13 +236,15 @@ class Node:
                 await asyncio.to_thread(self.label.write, call.lake)
 
     async def _read(self, call: calls.Read, body: memoryview) -> Reply[calls.Tiles]:
-        if reply := self._at_once.read(call):
+        if reply := self._cpu.count(self._at_once.read, call):
             return reply
         reading = (Reducing if call.reduce else Reading)(self.disk, call)
         pool = self._reducers if call.reduce else self._bulk_readers if call.bulk else self._readers
         gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)
         with contextlib.nullcontext() if call.bulk else self._peers.readers.taken():
-            reply = await drive(reading.steps(), pool, gatherer, self._layers.collect)
+            reply = await drive(
+                self._cpu.count_steps(reading.steps()), pool, gatherer, self._layers.collect
+            )
         reply.value.unsure = gatherer.unreached
         self.disk.counters["reads"] += 1
         if reply.value.lacking:
@@ -253,7 +258,8 @@ class Node:
             await readers.give_way(size, call.haste)
         pool = None if call.verify else self._bulk_readers if call.bulk else self._readers
         with readers.taken() if pool is self._readers else contextlib.nullcontext():
-            return await asyncio.get_running_loop().run_in_executor(pool, self.shards.serve, call)
+            serve = self.shards.serve if call.haste else partial(self._cpu.count, self.shards.serve)
+            return await asyncio.get_running_loop().run_in_executor(pool, serve, call)
 
     async def _fetch(self, call: calls.Fetch, body: memoryview) -> Reply[bytes]:
         slices = table_of(call.slices)

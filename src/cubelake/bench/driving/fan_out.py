@@ -29,16 +29,23 @@ class CallMeter:
 
     def lap(self) -> FanOut:
         """Since the last lap."""
-        before, self._before = self._before, self._read()
-        calls = [count for node, count in (self._before - before).items() if node in before]
+        calls = [own["reads"] for own in self._gains() if own["reads"]]
         return FanOut(sum(calls), len(calls), max(calls, default=0))
 
-    def _read(self) -> Counter[str]:
+    def totals(self) -> Counter[str]:
+        """Of all the nodes' counters, since the last lap. It starts a new one."""
+        return sum(self._gains(), Counter())
+
+    def _gains(self) -> list[Counter[str]]:
+        before, self._before = self._before, self._read()
+        return [own - before[node] for node, own in self._before.items() if node in before]
+
+    def _read(self) -> dict[str, Counter[str]]:
         time.sleep(HEARTBEATS)
-        reads: Counter[str] = Counter()
+        counters = {}
         with contextlib.suppress(CubelakeError), self._target.connect() as lake:
             for site in lake.sites:
                 with contextlib.suppress(CubelakeError):
                     for node in lake.status(site)["nodes"]:
-                        reads[node["name"]] = node["counters"].get("reads", 0)
-        return reads
+                        counters[node["name"]] = Counter(node["counters"])
+        return counters

@@ -26,7 +26,7 @@ def loaded(report: Loaded) -> Iterator[str]:
 def timings(report: Timings) -> Iterator[str]:
     yield f"Layout: {report.layout}. Running simulations: {report.running}. Seed {report.seed}"
     yield from _table(
-        f"class, cache, runs, median, least, most, {COSTS}, nodes' CPU, cluster CPU",
+        f"class, cache, runs, median, least, most, {COSTS}, nodes' CPU, without calls, cluster CPU",
         (
             [
                 each.kind,
@@ -35,6 +35,7 @@ def timings(report: Timings) -> Iterator[str]:
                 *map(_time, (each.waits.p50, each.waits.least, each.waits.most)),
                 *_costs(each.waits, each.disk),
                 _time(each.usage.cpu_seconds.get("node", 0) / each.waits.requests),
+                _time(each.reading_seconds) if each.reading_seconds else "",
                 _cluster_cpu(each.usage, each.waits.requests),
             ]
             for each in report.timings

@@ -1,18 +1,19 @@
 /* Lets the kernel's reads take their turns in Python's queue for the disk. */
 #include "binding.h"
+#include "common/direct.h"
 
-static PyObject *take_turn; /* of flow/disk_queue.py */
+static PyObject *turn_taker; /* of flow/disk_queue.py */
 
 /* After an error the read goes ahead with no turn. */
 static void *take(size_t *reads, uint64_t bytes) {
     PyGILState_STATE state = PyGILState_Ensure();
     PyObject *turn =
-        PyObject_CallFunction(take_turn, "nK", (Py_ssize_t)*reads, (unsigned long long)bytes);
+        PyObject_CallFunction(turn_taker, "nK", (Py_ssize_t)*reads, (unsigned long long)bytes);
     PyObject *allowed = turn ? PyObject_CallMethod(turn, "__enter__", NULL) : NULL;
     if (allowed)
         *reads = PyLong_AsSize_t(allowed);
     else
-        PyErr_WriteUnraisable(take_turn);
+        PyErr_WriteUnraisable(turn_taker);
     Py_XDECREF(allowed);
     PyGILState_Release(state);
     return turn;
@@ -31,12 +32,18 @@ static PyObject *py_read_in_turns(PyObject *module, PyObject *args) {
     PyObject *function;
     int shows_cache;
     if (!PyArg_ParseTuple(args, "Op", &function, &shows_cache)) return NULL;
-    Py_XSETREF(take_turn, Py_NewRef(function));
+    Py_XSETREF(turn_taker, Py_NewRef(function));
     disk_turns = (DiskTurns){take, end, !shows_cache};
     Py_RETURN_NONE;
 }
 
+static PyObject *py_count_direct_reads(PyObject *module, PyObject *args) {
+    return Py_BuildValue("KK", (unsigned long long)direct_counts.reads,
+                         (unsigned long long)direct_counts.bytes);
+}
+
 PyMethodDef disk_methods[] = {
+    {"count_direct_reads", py_count_direct_reads, METH_NOARGS, NULL},
     {"read_in_turns", py_read_in_turns, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},
 };

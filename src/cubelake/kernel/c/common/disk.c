@@ -22,14 +22,6 @@ DiskTurns disk_turns;
  */
 static pthread_mutex_t announcing_many = PTHREAD_MUTEX_INITIALIZER;
 
-static void *take_turn(size_t *reads, uint64_t bytes) {
-    return disk_turns.take ? disk_turns.take(reads, bytes) : NULL;
-}
-
-static void end_turn(void *turn) {
-    if (turn) disk_turns.end(turn);
-}
-
 bool is_in_memory(int fd) {
 #ifdef __linux__
     struct statfs system;

@@ -20,6 +20,14 @@ typedef struct {
 
 extern DiskTurns disk_turns;
 
+INLINE void *take_turn(size_t *reads, uint64_t bytes) {
+    return disk_turns.take ? disk_turns.take(reads, bytes) : NULL;
+}
+
+INLINE void end_turn(void *turn) {
+    if (turn) disk_turns.end(turn);
+}
+
 bool is_in_memory(int fd);
 
 /* False unless the page cache has all of it. */

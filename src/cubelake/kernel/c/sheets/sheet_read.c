@@ -4,6 +4,8 @@
 
 #define LONGEST_EXTENT (128 << 10) /* of several chunks; stays in the processor's cache */
 #define WORTH_A_TABLE (96 << 10)   /* bytes that looking up a few runs must save */
+#define SMALLEST_DIRECT (16 << 10) /* bytes of the average extent */
+#define LONGEST_BRIDGED (160 << 10)
 #define MANY_RANGES 1024
 #define RUNS_AT_ONCE 4
 
@@ -11,7 +13,8 @@
 typedef struct {
     int64_t start, length;
     size_t first_piece, pieces;
-    bool is_brought_in;
+    bool is_brought_in, joins_last;
+    const uint8_t *bytes; /* once it has been read past the cache */
 } Extent;
 
 static void add(Reading *reading, Growing *array, const void *item, size_t size) {
@@ -127,38 +130,125 @@ static FileRange range_of(const SealedVolume *held, Extent extent) {
     return (FileRange){held->fd, offset_of(held, extent), extent.length};
 }
 
-/* The next that this job and the later ones will read of their own files, as one turn allows. */
-static void bring_in_next(Reading *reading, const Job *own, size_t first) {
+INLINE Extent *extents_of(const Reading *reading) { return reading->extents.at; }
+
+static bool is_on_disk(const Reading *reading, const Job *job, Extent extent) {
+    return is_local(job->held, extent) && !find_patch(reading, job, extent);
+}
+
+/* The same for any steps of the same cells. */
+static uint32_t key_of(const Reading *reading, const Job *job) {
+    const Extent *first = extents_of(reading) + job->first_extent;
+    const Extent *last = extents_of(reading) + job->stop_extent - 1;
+    const uint64_t chunks[] = {job->sheet->first_chunk + first->first_piece,
+                               last->first_piece + last->pieces};
+    return crc32c(job->held->seed, chunks, sizeof chunks);
+}
+
+/* A hard disk reads a megabyte in the time of a seek. So the shortest gaps are read too, until they
+ * add about a tenth. */
+static void bridge_gaps(Extent *first, const Extent *stop, int64_t bytes) {
+    int64_t spare = bytes / 10 - CHUNK_GAP / 2;
+    for (int64_t longest = LONGEST_BRIDGED / 4; longest <= LONGEST_BRIDGED; longest *= 2)
+        for (Extent *one = first + 1; one < stop; one++) {
+            int64_t gap = one->start - one[-1].start - one[-1].length;
+            if (!one->joins_last && gap <= MAX(SMALL_GAP, MIN(longest, spare)))
+                one->joins_last = true, spare -= gap;
+        }
+}
+
+/* Whole chunks of cubes are kept in the page cache only once they have been asked for twice. Parts
+ * of chunks go through it, since the next steps are likely to be asked for next. */
+static Way way_of(Reading *reading, Job *job) {
+    if (job->way) return job->way;
+    Extent *first = extents_of(reading) + job->first_extent;
+    Extent *stop = extents_of(reading) + job->stop_extent;
+    int64_t bytes = 0;
+    for (const Extent *one = first; one < stop; one++) bytes += one->length;
+    job->way = THROUGH_CACHE;
+    if (!job->sheet->tile_order || job->by_table || job->held->in_memory || disk_turns.hides_cache ||
+        bytes <= SMALLEST_DIRECT * (stop - first) || (reading->is_warm && !reading->is_cold) ||
+        was_read_lately(key_of(reading, job)))
+        return job->way;
+    const Extent middle = first[(stop - first) / 2];
+    if (!is_local(job->held, middle)) return job->way;
+    if ((reading->is_warm = is_cached(job->held->fd, offset_of(job->held, middle) + middle.length / 2)))
+        return job->way;
+    bridge_gaps(first, stop, bytes);
+    return job->way = PAST_CACHE;
+}
+
+/* The next extents that this job, and the later ones of its way, will read of their own files. */
+static size_t list_next(Reading *reading, Job *own, size_t first, Extent **chosen,
+                        FileRange *ranges) {
     const Job *end = (Job *)reading->jobs.at + COUNT_OF(reading->jobs, Job);
-    Extent *extents = reading->extents.at, *chosen[MANY_RANGES];
-    FileRange ranges[MANY_RANGES];
     size_t count = 0;
-    for (const Job *job = own; job < end && count < MANY_RANGES; job++)
+    for (Job *job = own; job < end && count < MANY_RANGES; job++) {
+        if (job != own && (job->waiting || way_of(reading, job) != own->way)) continue;
         for (size_t i = job == own ? first : job->first_extent;
-             (job == own || !job->waiting) && i < job->stop_extent && count < MANY_RANGES; i++)
-            if (is_local(job->held, extents[i]) && !find_patch(reading, job, extents[i]))
-                chosen[count] = extents + i, ranges[count++] = range_of(job->held, extents[i]);
-    for (count = bring_in(ranges, count); count--;) chosen[count]->is_brought_in = true;
+             i < job->stop_extent && count < MANY_RANGES; i++) {
+            Extent *extent = chosen[count] = extents_of(reading) + i;
+            if (is_on_disk(reading, job, *extent)) ranges[count++] = range_of(job->held, *extent);
+        }
+    }
+    return count;
+}
+
+/* These two read as many of those as one turn allows. */
+static void bring_in_next(Reading *reading, Job *job, size_t first) {
+    Extent *chosen[MANY_RANGES];
+    FileRange ranges[MANY_RANGES];
+    size_t count = bring_in(ranges, list_next(reading, job, first, chosen, ranges));
+    while (count--) chosen[count]->is_brought_in = true;
+}
+
+static void read_next_past_cache(Reading *reading, Job *job, size_t first) {
+    Extent *chosen[MANY_RANGES];
+    FileRange ranges[MANY_RANGES], reads[MOST_DIRECT_READS];
+    size_t stops[MOST_DIRECT_READS], count = 0; /* of each read's ranges */
+    const uint8_t *found[MOST_DIRECT_READS];
+    for (size_t i = 0, listed = list_next(reading, job, first, chosen, ranges); i < listed; i++) {
+        const bool follows = i && chosen[i]->joins_last && chosen[i - 1] + 1 == chosen[i];
+        const int64_t joined = follows ? ranges[i].offset + ranges[i].length - reads[count - 1].offset : 0;
+        if (follows && joined <= DIRECT_BYTES - 2 * DIRECT_BLOCK)
+            reads[count - 1].length = joined;
+        else if (count < MOST_DIRECT_READS)
+            reads[count++] = ranges[i];
+        else
+            break;
+        stops[count - 1] = i + 1;
+    }
+    count = read_past_cache(&reading->room, reads, count, found);
+    for (size_t n = 0, i = 0; n < count; n++)
+        for (; i < stops[n]; i++) {
+            chosen[i]->is_brought_in = true;
+            if (found[n]) chosen[i]->bytes = found[n] + (ranges[i].offset - reads[n].offset);
+        }
 }
 
 /* Of one that was required. `number` is its place among the extents, or SIZE_MAX for a table.
- * It is wanted again if the disk fails. */
-static bool load(Reading *reading, Job *job, Extent extent, size_t number, void *to) {
-    if (reading->gave_up) return false;
+ * Returns where it lies, which is `to` unless the disk has put it elsewhere. It is wanted again if
+ * the disk fails. */
+static const uint8_t *load(Reading *reading, Job *job, Extent extent, size_t number, void *to) {
+    if (reading->gave_up) return NULL;
     const Fetched *patch = find_patch(reading, job, extent);
-    int64_t offset = offset_of(job->held, extent);
+    const int64_t offset = offset_of(job->held, extent);
     reading->read_bytes += extent.length;
     if (patch) return memcpy(to, (const void *)(intptr_t)patch->detail, extent.length);
+    const bool is_direct = number != SIZE_MAX && way_of(reading, job) == PAST_CACHE;
     if ((number != SIZE_MAX || reading->at_once) && !extent.is_brought_in &&
         !job->held->in_memory) {
         /* Even asking the cache starts a read, which has had no turn. So one miss is enough. */
-        if (!reading->is_cold && read_cached(job->held->fd, offset, extent.length, to)) return true;
-        if (reading->at_once) return !(job->waiting = reading->gave_up = true);
+        if (!reading->is_cold && !is_direct && read_cached(job->held->fd, offset, extent.length, to))
+            return to;
+        if (reading->at_once) return job->waiting = reading->gave_up = true, NULL;
         reading->is_cold = true;
-        bring_in_next(reading, job, number);
+        (is_direct ? read_next_past_cache : bring_in_next)(reading, job, number);
     }
-    if (read_now(job->held->fd, offset, extent.length, to)) return true;
-    return want(reading, job, extent, true), false;
+    if (is_direct) note_read(key_of(reading, job));
+    if (is_direct && extents_of(reading)[number].bytes) return extents_of(reading)[number].bytes;
+    if ((is_direct ? read_fully : read_now)(job->held->fd, offset, extent.length, to)) return to;
+    return want(reading, job, extent, true), NULL;
 }
 
 INLINE const SheetSections *sections_of(const Job *job) {
@@ -238,8 +328,8 @@ static void plan_runs(Reading *reading, Job *job, const size_t *pieces, size_t c
     for (size_t i = 0; i < count;) {
         Extent one = table_of(reading, job, pieces[i], job->first_run);
         Extent other = table_of(reading, job, pieces[i], job->stop_run);
-        bool sound = load(reading, job, one, SIZE_MAX, starts) &
-                     load(reading, job, other, SIZE_MAX, starts + band);
+        bool sound = !!load(reading, job, one, SIZE_MAX, starts) &
+                     !!load(reading, job, other, SIZE_MAX, starts + band);
         for (; i < count && pieces[i] < one.first_piece + one.pieces; i++) {
             if (!sound) continue;
             Extent extent = chunk_of(reading, job, pieces[i]);
@@ -423,8 +513,8 @@ static void execute(Reading *reading, Job *job, const Taker *taker) {
             reading->out_of_memory = job->waiting = true;
             break;
         }
-        if (!load(reading, job, extent, i, bytes)) continue;
-        Bytes chunk = {bytes, 0};
+        Bytes chunk = {load(reading, job, extent, i, bytes), 0};
+        if (!chunk.at) continue;
         for (size_t piece = extent.first_piece; piece < extent.first_piece + extent.pieces;
              piece++) {
             chunk.at += chunk.length;
@@ -467,4 +557,5 @@ void reading_free(Reading *reading) {
                          &reading->extents, &reading->pieces, &reading->bytes, &reading->lacking};
     for (size_t i = 0; i < sizeof arrays / sizeof *arrays; i++) free(arrays[i]->at);
     free(reading->decoder);
+    leave_room(&reading->room);
 }

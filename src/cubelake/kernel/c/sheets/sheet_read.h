@@ -2,7 +2,7 @@
 #pragma once
 
 #include "chunk_table.h"
-#include "common/disk.h"
+#include "common/direct.h"
 #include "sheet_record.h"
 
 /* Consecutive positions of a column, at consecutive rows of a sheet. */
@@ -41,6 +41,8 @@ typedef struct {
     int64_t detail; /* of a wanted one: whether it was found damaged. Of a patch: its address. */
 } Fetched;
 
+typedef enum { UNDECIDED, THROUGH_CACHE, PAST_CACHE } Way;
+
 /* What is wanted of one sheet. */
 typedef struct {
     Part *parts;
@@ -50,6 +52,7 @@ typedef struct {
     size_t first_run, stop_run;
     size_t first_extent, stop_extent;
     bool by_table, waiting;
+    Way way;
     bool is_put_off; /* until the disk has read its sections of the chunk table */
 } Job;
 
@@ -76,10 +79,11 @@ struct Reading {
 
     Growing parts, jobs, wanted, extents, pieces, bytes;
     uint64_t read_bytes;
-    bool is_cold, gave_up, out_of_memory;
+    bool is_warm, is_cold, gave_up, out_of_memory;
     bool by_caller; /* It wants all its bytes, so that its caller chooses how to read them. */
     uint16_t rows[MOST_ROWS]; /* of the sheet, for each of the job's fields */
     Decoder *decoder;
+    DirectRoom *room;
     Section section;    /* the last one that was used */
     Growing lacking;    /* where the files have the sections that jobs were put off for */
     bool is_patient;    /* It reads a section that is not held, and puts off no job. */

@@ -1,0 +1,137 @@
+#define _GNU_SOURCE
+#define _FILE_OFFSET_BITS 64
+#include "direct.h"
+
+#define NOTED_READS (1 << 16)
+
+DirectCounts direct_counts;
+static _Atomic uint32_t noted[NOTED_READS];
+
+bool was_read_lately(uint32_t key) { return noted[key % NOTED_READS] == key; }
+void note_read(uint32_t key) { noted[key % NOTED_READS] = key; }
+
+#ifdef __linux__
+#include <errno.h>
+#include <fcntl.h>
+#include <linux/aio_abi.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#define MOST_ROOMS 16
+#define HUGE_PAGE (2 << 20) /* The kernel pins one as quickly as a small page. */
+
+/* Rooms are kept for good, since the kernel takes long to make and to end a queue. */
+struct DirectRoom {
+    aio_context_t queue;
+    uint8_t *bytes;
+    DirectRoom *next;
+};
+
+static pthread_mutex_t rooms_lock = PTHREAD_MUTEX_INITIALIZER;
+static DirectRoom rooms[MOST_ROOMS], *free_rooms;
+static size_t rooms_made;
+
+static DirectRoom *make_room(void) {
+    DirectRoom *room = rooms + rooms_made;
+    if (syscall(SYS_io_setup, MOST_DIRECT_READS, &room->queue)) return NULL;
+    if (posix_memalign((void **)&room->bytes, HUGE_PAGE, DIRECT_BYTES + SLACK)) {
+        syscall(SYS_io_destroy, room->queue);
+        return room->queue = 0, NULL;
+    }
+    madvise(room->bytes, DIRECT_BYTES, MADV_HUGEPAGE);
+    return rooms_made++, room;
+}
+
+static DirectRoom *take_room(void) {
+    pthread_mutex_lock(&rooms_lock);
+    DirectRoom *room = free_rooms;
+    if (room)
+        free_rooms = room->next;
+    else if (rooms_made < MOST_ROOMS)
+        room = make_room();
+    pthread_mutex_unlock(&rooms_lock);
+    return room;
+}
+
+void leave_room(DirectRoom **room) {
+    if (!*room) return;
+    pthread_mutex_lock(&rooms_lock);
+    (*room)->next = free_rooms, free_rooms = *room, *room = NULL;
+    pthread_mutex_unlock(&rooms_lock);
+}
+
+bool is_cached(int fd, int64_t offset) {
+    const long size = sysconf(_SC_PAGESIZE);
+    void *page = mmap(NULL, size, PROT_READ, MAP_SHARED, fd, offset - offset % size);
+    unsigned char state = 1;
+    if (page != MAP_FAILED) mincore(page, size, &state), munmap(page, size);
+    return state & 1;
+}
+
+static int open_direct(int fd) {
+    char path[32];
+    snprintf(path, sizeof path, "/proc/self/fd/%d", fd);
+    return open(path, O_RDONLY | O_DIRECT | O_CLOEXEC);
+}
+
+INLINE FileRange in_blocks(FileRange range) {
+    int64_t skipped = range.offset % DIRECT_BLOCK;
+    return (FileRange){range.fd, range.offset - skipped,
+                       divide_up(skipped + range.length, DIRECT_BLOCK) * DIRECT_BLOCK};
+}
+
+static void read_into(DirectRoom *room, const FileRange *ranges, size_t count,
+                      const uint8_t **found) {
+    struct iocb orders[MOST_DIRECT_READS], *given[MOST_DIRECT_READS];
+    struct io_event events[MOST_DIRECT_READS];
+    uint8_t *to = room->bytes;
+    for (size_t i = 0; i < count; to += orders[i++].aio_nbytes) {
+        const FileRange blocks = in_blocks(ranges[i]);
+        bool is_open = i && ranges[i].fd == ranges[i - 1].fd;
+        *(given[i] = orders + i) = (struct iocb){
+            .aio_data = i, .aio_lio_opcode = IOCB_CMD_PREAD,
+            .aio_fildes = is_open ? (int)orders[i - 1].aio_fildes : open_direct(blocks.fd),
+            .aio_buf = (uintptr_t)to, .aio_nbytes = blocks.length, .aio_offset = blocks.offset};
+    }
+    const long started = syscall(SYS_io_submit, room->queue, count, given);
+    for (size_t i = 0; i < count; i++)
+        if (!i || ranges[i].fd != ranges[i - 1].fd) close(orders[i].aio_fildes);
+    /* One at a time would wake this thread for each. */
+    for (long ended = 0, now; ended < started; ended += MAX(now, 0)) {
+        now = syscall(SYS_io_getevents, room->queue, started - ended, started - ended, events, NULL);
+        if (now < 0 && errno != EINTR) abort(); /* The disk could yet write into a used room. */
+        for (const struct io_event *event = events; event < events + MAX(now, 0); event++) {
+            const size_t i = event->data, skipped = ranges[i].offset % DIRECT_BLOCK;
+            if (event->res >= (int64_t)skipped + ranges[i].length)
+                found[i] = (const uint8_t *)(uintptr_t)orders[i].aio_buf + skipped;
+            direct_counts.reads++;
+            direct_counts.bytes += MAX(event->res, 0);
+        }
+    }
+}
+
+size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count,
+                       const uint8_t **found) {
+    size_t fitting = 0, bytes = 0;
+    while (fitting < count && bytes + in_blocks(ranges[fitting]).length <= DIRECT_BYTES)
+        bytes += in_blocks(ranges[fitting++]).length;
+    memset(found, 0, count * sizeof *found);
+    if (!fitting) return 1;
+    leave_room(room); /* for whoever has a turn meanwhile */
+    void *turn = take_turn(&fitting, bytes);
+    if ((*room = take_room())) read_into(*room, ranges, fitting, found);
+    end_turn(turn);
+    return fitting;
+}
+#else
+bool is_cached(int fd, int64_t offset) { return true; }
+void leave_room(DirectRoom **room) {}
+
+size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count,
+                       const uint8_t **found) {
+    return memset(found, 0, count * sizeof *found), count;
+}
+#endif

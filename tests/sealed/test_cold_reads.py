@@ -1,0 +1,82 @@
+"""Cold chunks of cubes are read past the page cache, until they are asked for a second time."""
+
+import os
+
+import numpy as np
+import pytest
+
+from cubelake import sealed
+from cubelake.bench.driving import page_cache
+from cubelake.kernel import layers
+from cubelake.kernel.sheets import direct_counts
+from cubelake.sealed.write import planning
+from tests.sealed import test_cubes
+from tests.sealed.test_damage import Repairing
+from tests.sealed.volumes import NUMBER
+
+pytestmark = pytest.mark.parametrize("form", ["cubes"], indirect=True)
+SIDE = 256
+
+
+@pytest.fixture(scope="module")
+def fields():
+    with pytest.MonkeyPatch.context() as patch:
+        square = "GRIB2", {"Ni": SIDE, "Nj": SIDE}, layers.TILES_OF_ROWS
+        patch.setitem(test_cubes.GRIDS, "square", square)
+        patch.setattr(test_cubes, "patchwork", lambda rng, cells, _: rng.random(cells))
+        return test_cubes.series_on("square", 32, np.random.default_rng(0))[0]
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch, fields):
+    monkeypatch.setattr(planning, "CHUNK_BYTES", 32 << 10)
+    site = Repairing(tmp_path, fields, sealed.Code(1, 1))
+    empty_cache(site)
+    if cached_bytes(site):
+        pytest.skip("this file system keeps its files in memory")
+    return site
+
+
+def empty_cache(site):
+    os.fsync(site.file.fileno())
+    os.posix_fadvise(site.file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def cached_bytes(site):
+    return int(page_cache._cached_pages(site.file.fileno()).sum())
+
+
+def direct_reads(site, pieces):
+    """For a cell of each of these pieces, of which a belt of four rows has two."""
+    assert site.volumes[NUMBER].head.sheets["piece_cells"][0] == 2 * SIDE
+    cells = np.array([piece // 2 * 4 * SIDE + piece % 2 * SIDE // 2 for piece in pieces])
+    before = direct_counts()["direct_reads"]
+    site.check_values(list(site.fields), cells[:, None] + [0, 1])
+    return direct_counts()["direct_reads"] - before
+
+
+def test_only_a_second_read_of_the_same_cells_fills_the_page_cache(site):
+    assert direct_reads(site, [3, 4, 20]) == 2 and not cached_bytes(site)
+    assert direct_reads(site, [3, 4, 20]) == 0 and cached_bytes(site)
+
+
+def test_what_the_page_cache_has_is_taken_from_it(site):
+    os.pread(site.file.fileno(), 1 << 30, 0)
+    assert direct_reads(site, [5, 6, 21]) == 0
+
+
+def test_the_shortest_gaps_are_read_too_until_they_add_a_tenth(site):
+    assert direct_reads(site, [7, 9]) == 2
+    pieces = [*range(10, 20), *range(22, 32), *range(33, 43)]
+    assert direct_reads(site, pieces) == 2
+
+
+def test_a_read_of_more_than_fits_at_once_is_whole(site):
+    assert site.length > 4 << 20
+    assert direct_reads(site, range(SIDE // 2)) == 2
+
+
+def test_what_a_direct_read_cannot_give_comes_from_another_shard(site):
+    site.file.truncate(site.volumes[NUMBER].offset + site.length // 2)
+    empty_cache(site)
+    assert direct_reads(site, [11, 100]) and site.asked
