@@ -4,8 +4,8 @@
  * The records passed their checksums and were decoded when sealed, so only bounds are checked.
  *
  * This is compiled once for each size of vector. The file that includes it gives ROWS, TARGET,
- * Vector, V(instruction), IF_GREATER, SIGNS, CUT_BATCH, unpackers, list_ends(), join_parts() and
- * eights_of(). */
+ * Vector, V(instruction), IF_GREATER, SIGNS, IN_ORDER, CUT_BATCH, WRITE_NARROW, unpackers,
+ * list_ends(), join_parts() and eights_of(). */
 
 #define KEPT_VALUES (2 * USUAL_BLOCK) /* A strip's values lie in at most two blocks. */
 
@@ -267,6 +267,22 @@ write_records(const Words *values, CellSet present, unsigned cells, size_t count
         if (kept > 8) memcpy(to + own.second[row], offsets + sizeof packed[0], 16);
     }
     return to;
+}
+
+TARGET uint8_t *WRITE_NARROW(const uint32_t *const *columns, size_t first, CellSet present,
+                             unsigned cells, uint8_t *to) {
+    Words values[STRIP_CELLS];
+    Vector any = {0};
+#pragma GCC unroll 16
+    for (unsigned i = 0; i < STRIP_CELLS; i++) {
+        Vector halves[2];
+        memcpy(halves, columns[i] + first, sizeof *halves);
+        memcpy(halves + 1, columns[i] + first + ROWS / 2, sizeof *halves);
+        any |= halves[0] | halves[1];
+        values[i] = (Words)IN_ORDER(V(packus_epi32)(halves[0], halves[1])) ^ HALF;
+    }
+    if (SIGNS((Half)((Half)any > UINT16_MAX))) return NULL;
+    return write_records(values, present, cells, ROWS, to);
 }
 
 TARGET size_t CUT_BATCH(PieceCut *cut, size_t first, Opening opening) {

@@ -1,11 +1,14 @@
 /* Batches of 16 rows. */
 #include "common/ccsds_wide.h"
 #include "sheet_cut.h"
+#include "tiles/strip_write.h"
 
 #ifdef X86_DISPATCH
 #define ROWS 16
 #define TARGET AVX2
 #define CUT_BATCH cut_batch_avx2
+#define WRITE_NARROW write_narrow_avx2
+#define IN_ORDER(packed) V(permute4x64_epi64)(packed, 0xD8)
 #define V(instruction) _mm256_##instruction
 #define IF_GREATER(a, b, yes, no) \
     (Words) V(blendv_epi8)((Vector)(no), (Vector)(yes), V(cmpgt_epi16)((Vector)(a), (Vector)(b)))

@@ -1,11 +1,14 @@
 /* Batches of 32 rows. */
 #include "common/ccsds_wide.h"
 #include "sheet_cut.h"
+#include "tiles/strip_write.h"
 
 #ifdef X86_DISPATCH
 #define ROWS 32
 #define TARGET WIDE
 #define CUT_BATCH cut_batch_avx512
+#define WRITE_NARROW write_narrow_avx512
+#define IN_ORDER(packed) V(permutexvar_epi64)(_mm512_setr_epi64(0, 2, 4, 6, 1, 3, 5, 7), packed)
 #define V(instruction) _mm512_##instruction
 #define IF_GREATER(a, b, yes, no)                                                          \
     (Words) V(mask_mov_epi16)((Vector)(no), V(cmpgt_epi16_mask)((Vector)(a), (Vector)(b)), \

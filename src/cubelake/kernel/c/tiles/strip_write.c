@@ -1,5 +1,5 @@
 /* Eight rows' bases, widths and offsets are found at once, as lanes of the columns. The offsets are
- * then turned, so that each row's can be packed. */
+ * then turned, so that each row's can be packed. Integers of 16 bits have a quicker way still. */
 #include "strip_write.h"
 
 #include "common/transpose.h"
@@ -46,15 +46,25 @@ INLINE void choose_columns(Strip strip, CellSet present, Columns *columns) {
 }
 
 /* The cells that are present in these rows, or -1 if that changes among them. */
-INLINE int present_in(Strip strip, size_t first) {
+INLINE int present_in(Strip strip, size_t first, size_t rows) {
     unsigned present = 0, absent = 0;
     for (unsigned cell = 0; cell < strip.count; cell++) {
-        uint64_t flags;
-        memcpy(&flags, strip.missing + cell * strip.stride + first, sizeof flags);
-        present = present << 1 | !flags, absent += flags == ALL_TRUE;
+        uint64_t any = 0, all = ALL_TRUE, flags;
+        for (size_t row = first; row < first + rows; row += sizeof flags) {
+            memcpy(&flags, strip.missing + cell * strip.stride + row, sizeof flags);
+            any |= flags, all &= flags;
+        }
+        present = present << 1 | !any, absent += all == ALL_TRUE;
     }
     bool is_steady = __builtin_popcount(present) + absent == strip.count;
     return is_steady ? (int)(present << (STRIP_CELLS - strip.count)) : -1;
+}
+
+/* Returns false unless the same cells are present in all these rows. */
+INLINE bool find_columns(Strip strip, size_t first, size_t rows, Columns *columns) {
+    const int present = strip.missing ? present_in(strip, first, rows) : columns->present;
+    if (present >= 0 && present != columns->present) choose_columns(strip, present, columns);
+    return present >= 0;
 }
 
 #define OF_TWO(instruction, a, b) (Eight) _mm256_##instruction((__m256i)(a), (__m256i)(b))
@@ -128,26 +138,30 @@ AVX2 INLINE uint8_t *write_rows(Packer pack, const Columns *columns, unsigned ce
     return to;
 }
 
-AVX2 INLINE uint8_t *write_with(Packer pack, Strip strip, size_t rows, uint8_t *to) {
+AVX2 INLINE uint8_t *write_with(Packer pack, typeof(write_narrow_avx2) write_narrow,
+                                size_t narrow_rows, Strip strip, size_t rows, uint8_t *to) {
     Columns columns;
     choose_columns(strip, first_cells(strip.count), &columns);
-    for (size_t first = 0; first + ROWS <= rows; first += ROWS) {
-        const int present = strip.missing ? present_in(strip, first) : columns.present;
-        if (present > 0 && present != columns.present) choose_columns(strip, present, &columns);
-        uint8_t *end = present < 0 ? NULL
-                       : present   ? write_rows(pack, &columns, strip.count, first, to)
-                                   : (uint8_t *)memset(to, ALL_MISSING, ROWS) + ROWS;
+    bool are_narrow = true;
+    for (size_t first = 0, count; first + ROWS <= rows; first += count) {
+        uint8_t *end = NULL;
+        if (are_narrow && first + (count = narrow_rows) <= rows &&
+            find_columns(strip, first, count, &columns) && columns.count)
+            are_narrow = (end = write_narrow(columns.of, first, columns.present, strip.count, to));
+        if (!end && find_columns(strip, first, count = ROWS, &columns))
+            end = columns.count ? write_rows(pack, &columns, strip.count, first, to)
+                                : (uint8_t *)memset(to, ALL_MISSING, ROWS) + ROWS;
         to = end ? end : write_slowly(strip, first, first + ROWS, to);
     }
     return write_slowly(strip, rows - rows % ROWS, rows, to);
 }
 
 AVX2 static uint8_t *write_avx2(Strip strip, size_t rows, uint8_t *to) {
-    return write_with(pack_by_halves, strip, rows, to);
+    return write_with(pack_by_halves, write_narrow_avx2, 16, strip, rows, to);
 }
 
 WIDE static uint8_t *write_wide(Strip strip, size_t rows, uint8_t *to) {
-    return write_with(pack_at_once, strip, rows, to);
+    return write_with(pack_at_once, write_narrow_avx512, 32, strip, rows, to);
 }
 #endif
 

@@ -6,3 +6,12 @@
 /* Appends a record for each row, from `count` columns. `missing` may be NULL. */
 uint8_t *write_strip(const uint32_t *integers, const bool *missing, size_t stride, unsigned count,
                      size_t rows, uint8_t *to);
+
+#ifdef X86_DISPATCH
+/* These write 16 and 32 rows, or return NULL if any integer has over 16 bits. `columns` are those
+ * of the present cells, and then any of them again. They are in sheets/sheet_batch.h. */
+uint8_t *write_narrow_avx2(const uint32_t *const *columns, size_t first, CellSet present,
+                           unsigned cells, uint8_t *to);
+uint8_t *write_narrow_avx512(const uint32_t *const *columns, size_t first, CellSet present,
+                             unsigned cells, uint8_t *to);
+#endif
