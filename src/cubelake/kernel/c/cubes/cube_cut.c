@@ -147,6 +147,12 @@ INLINE void copy_steps(CubeCut *cut, const Cube *cube, StepRun run, const Wanted
     }
 }
 
+/* Memory brings the next chunk in while this one is decoded. */
+INLINE void prefetch_some(Bytes *ahead, size_t bytes) {
+    for (size_t at = 0; at < bytes; at += 64) __builtin_prefetch(ahead->at + at, 0, 2);
+    ahead->at += bytes, ahead->length -= bytes;
+}
+
 VECTORISED static bool cut_tile(CubeCut *cut, Reading *reading, const Tile *tile) {
     const Layers *layers = cut->layers;
     Wanted wanted[TILE_CELLS];
@@ -155,9 +161,11 @@ VECTORISED static bool cut_tile(CubeCut *cut, Reading *reading, const Tile *tile
     if (!make_room(cut, wanted[count - 1].column + 1)) return !(reading->out_of_memory = true);
     for (unsigned n = 0; n < count; n++) needed = MAX(needed, wanted[n].slot + 1);
     _Alignas(64) Cube cube;
+    const size_t share = MIN(reading->ahead.length / layers->count, sizeof cube);
     for (const StepRun *run = layers->runs; run < layers->runs + layers->count; run++) {
         bool is_decoded = run > layers->runs && run[-1].layer == run->layer;
         if (!is_decoded && !decode_cube(layers, run->layer, tile, needed, &cube)) return false;
+        prefetch_some(&reading->ahead, share);
         copy_steps(cut, &cube, *run, wanted, count);
     }
     return true;

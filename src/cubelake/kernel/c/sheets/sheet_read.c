@@ -500,6 +500,16 @@ static void list_rows(Reading *reading, const Job *job, bool *needed) {
     }
 }
 
+/* About the next chunk after this one of an extent, if the disk has put both into memory. */
+static Bytes bytes_after(const Reading *reading, const Job *job, size_t number, Bytes chunk) {
+    const Extent *extent = extents_of(reading) + number;
+    if (!extent->bytes) return (Bytes){NULL};
+    if (chunk.at + chunk.length < extent->bytes + extent->length)
+        return (Bytes){chunk.at + chunk.length, chunk.length};
+    if (number + 1 == job->stop_extent || !extent[1].bytes) return (Bytes){NULL};
+    return (Bytes){extent[1].bytes, extent[1].length / extent[1].pieces};
+}
+
 /* Goes on past damage, so that all of it is wanted at once. */
 static void execute(Reading *reading, Job *job, const Taker *taker) {
     bool needed[MOST_ROWS];
@@ -519,6 +529,7 @@ static void execute(Reading *reading, Job *job, const Taker *taker) {
              piece++) {
             chunk.at += chunk.length;
             chunk.length = extent.pieces == 1 ? extent.length : chunk_of(reading, job, piece).length;
+            reading->ahead = bytes_after(reading, job, i, chunk);
             start_piece(reading->decoder, job->sheet, piece);
             if (!open_chunk(job, piece, chunk, needed, records) ||
                 !(job->waiting || taker->take(reading, job, piece, records))) {

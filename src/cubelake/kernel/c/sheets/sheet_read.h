@@ -84,6 +84,7 @@ struct Reading {
     uint16_t rows[MOST_ROWS]; /* of the sheet, for each of the job's fields */
     Decoder *decoder;
     DirectRoom *room;
+    Bytes ahead; /* the next chunk, if it is in memory but not in the processor's cache */
     Section section;    /* the last one that was used */
     Growing lacking;    /* where the files have the sections that jobs were put off for */
     bool is_patient;    /* It reads a section that is not held, and puts off no job. */
