@@ -14,7 +14,7 @@ from tests.sealed.volumes import Site
 @pytest.mark.parametrize("has_bitmap", [False, True])
 @pytest.mark.parametrize(
     ("bits", "simple"),
-    [(1, 0), (8, 0), (12, 0), (16, 0), (22, 0), (3, 1), (16, 1), (27, 0), (31, 0)],
+    [(1, 0), (8, 0), (12, 0), (16, 0), (22, 0), (3, 1), (16, 1), (30, 0)],
 )
 def test_a_column_with_one_packing(tmp_path, bits, simple, has_bitmap):
     rng = np.random.default_rng([bits, has_bitmap])

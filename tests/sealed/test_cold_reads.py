@@ -1,4 +1,4 @@
-"""Cold chunks of cubes are read past the page cache, until they are asked for a second time."""
+"""An area's cold chunks are read past the page cache, until they are asked for a second time."""
 
 import os
 
@@ -58,6 +58,10 @@ def direct_reads(site, pieces):
 def test_only_a_second_read_of_the_same_cells_fills_the_page_cache(site):
     assert direct_reads(site, [3, 4, 20]) == 2 and not cached_bytes(site)
     assert direct_reads(site, [3, 4, 20]) == 0 and cached_bytes(site)
+
+
+def test_a_point_goes_through_the_page_cache(site):
+    assert direct_reads(site, [2]) == 0 and cached_bytes(site)
 
 
 def test_what_the_page_cache_has_is_taken_from_it(site):

@@ -156,15 +156,17 @@ def cut_tile(
     """`patches` are ascending rows of volume, start, length and the address of those bytes."""
     own = _packed(slices), patches, _packed(ranges)
     take = room_for_floats if how.floats else buffers.take
-    return _outcome(*_native.sealed_tile(volumes, *own, (*how, 0), take))
+    return _outcome(*_native.sealed_tile(volumes, *own, (*how, 0, False), take))
 
 
 def cut_at_once(
     volumes: Mapping[int, OpenBody], slices: bytes, ranges: bytes, skipped_shards: int, most: int
 ) -> tuple[Buffer | None, bytes, int]:
-    """The tile, its spans and the bytes read. No tile unless all rows need only so many bytes,
-    and the page cache has those."""
-    how = 0, False, skipped_shards, False, most
+    """The tile, its spans and the bytes read. No tile unless this shard has all that is needed.
+
+    Unless `most` is 0, that must also be only so many bytes, all in the page cache.
+    """
+    how = 0, False, skipped_shards, False, most, True
     tile, spans, others, _, size = _native.sealed_tile(
         volumes, slices, b"", ranges, how, buffers.take
     )

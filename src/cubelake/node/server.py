@@ -236,15 +236,17 @@ class Node:
                 await asyncio.to_thread(self.label.write, call.lake)
 
     async def _read(self, call: calls.Read, body: memoryview) -> Reply[calls.Tiles]:
-        if reply := self._cpu.count(self._at_once.read, call):
+        plain, count = self._at_once.prepare(call), self._cpu.count
+        if plain and (reply := count(self._at_once.from_cache, plain)):
             return reply
-        reading = (Reducing if call.reduce else Reading)(self.disk, call)
         pool = self._reducers if call.reduce else self._bulk_readers if call.bulk else self._readers
-        gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)
+        loop, from_disk = asyncio.get_running_loop(), self._at_once.from_disk
         with contextlib.nullcontext() if call.bulk else self._peers.readers.taken():
-            reply = await drive(
-                self._cpu.count_steps(reading.steps()), pool, gatherer, self._layers.collect
-            )
+            if plain and (reply := await loop.run_in_executor(pool, count, from_disk, plain)):
+                return reply
+            steps = (Reducing if call.reduce else Reading)(self.disk, call).steps()
+            gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)
+            reply = await drive(self._cpu.count_steps(steps), pool, gatherer, self._layers.collect)
         reply.value.unsure = gatherer.unreached
         self.disk.counters["reads"] += 1
         if reply.value.lacking:

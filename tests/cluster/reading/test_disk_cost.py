@@ -6,6 +6,8 @@ import numpy as np
 import pytest
 
 from cubelake.bench.driving import page_cache
+from cubelake.bench.driving.fan_out import CallMeter
+from cubelake.bench.driving.target import Target
 from cubelake.bench.layout import true_size_settings
 from cubelake.bench.load import numbered_archives
 from cubelake.bench.workload.oracle import Oracle
@@ -27,6 +29,7 @@ def test_cost_tells_what_is_read_from_the_disks(make_cluster):
         days = [archive.date(day) for day in range(512)]
         lake.ingest(b"".join(message for day in days for message in archive.step("icon", day)))
         lake.seal()
+        counters = CallMeter(Target(str(cluster.folder)))
         for cells in (1, 125, 1000):
             said, found = np.zeros(2), np.zeros(2)
             for _ in range(10):
@@ -39,6 +42,8 @@ def test_cost_tells_what_is_read_from_the_disks(make_cluster):
                 read = page_cache.read_since_eviction(folders)
                 said += cost.disk_reads, cost.disk_bytes
                 found += read.reads, read.bytes
+            counted = counters.totals()
+            found += counted["direct_reads"], counted["direct_bytes"]
             assert (abs(np.log2(said / found)) < 1).all()
             assert cost.disk_seconds > 0
 

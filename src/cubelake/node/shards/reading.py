@@ -13,7 +13,7 @@ from cubelake.errors import BadGrib
 from cubelake.kernel.sheets import Cutting
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.field import Packing
-from cubelake.model.ranges import as_ranges, cells_in
+from cubelake.model.ranges import as_ranges, cells_in, count_cells
 from cubelake.model.slices import ROW, expand, gather, picked, rows_of
 from cubelake.node import table
 from cubelake.node.calls import Read, ShardInfo
@@ -83,7 +83,7 @@ def read_sealed(shards: Mapping[int, Shard], slices: Ints, call: Read) -> Steps[
         ranges = as_ranges(call.ranges)
         try:
             how = Cutting(floats=bool(call.reduce), skipped_shards=call.skipped_shards())
-            if layers.is_large_area(ranges):
+            if layers.is_large_area(count_cells(ranges), len(ranges)):
                 return (yield from _large_area(shards, slices, ranges, how))
             return (yield from fetching(sealed.values(forms, slices, ranges, how), shards))
         except ValueError:  # Indexed by a release that took its grid for a smaller one.

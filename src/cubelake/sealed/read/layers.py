@@ -15,7 +15,7 @@ from cubelake.kernel.layers import ENCODER_BYTES, LAYER_ROWS, TILE_CELLS
 from cubelake.kernel.sheets import DESTINATION, FATE, FIRST_FIELD, SLACK, WAITING
 from cubelake.kernel.tiles import packed_tile, values_of
 from cubelake.model.arrays import Buffer, Floats, Ints, aranges, changes, ramps
-from cubelake.model.ranges import count_cells, ranges_between, sizes_of
+from cubelake.model.ranges import ranges_between, sizes_of
 from cubelake.model.slices import COUNT, ROW, STRIDE, FieldList, expand, gather
 from cubelake.sealed.head import WHOLE_GRID
 from cubelake.sealed.notes import MessageOutline
@@ -98,9 +98,9 @@ def windows_of(volume: Sealed, layer: Layer, cuts: Sequence[int]) -> list[list[W
     ]
 
 
-def is_large_area(ranges: Ints) -> bool:
+def is_large_area(cells: int, ranges: int) -> bool:
     """Whether one step of these cells needs so many cubes that it is cut in windows."""
-    return count_cells(ranges) + TILE_CELLS * len(ranges) > LARGE_AREA_TILES * TILE_CELLS
+    return cells + TILE_CELLS * ranges > LARGE_AREA_TILES * TILE_CELLS
 
 
 def in_windows(ranges: Ints) -> list[Ints]:

@@ -270,13 +270,15 @@ static PyObject *py_sealed_tile(PyObject *module, PyObject *args) {
     PyObject *volumes, *take;
     Py_buffer pieces, patches, ranges;
     unsigned plane;
-    int floats, words;
+    int floats, words, all_or_none;
     unsigned long long skipped, at_once;
-    if (!PyArg_ParseTuple(args, "O!y*y*y*(IpKpK)O", &PyDict_Type, &volumes, &pieces, &patches,
-                          &ranges, &plane, &floats, &skipped, &words, &at_once, &take))
+    if (!PyArg_ParseTuple(args, "O!y*y*y*(IpKpKp)O", &PyDict_Type, &volumes, &pieces, &patches,
+                          &ranges, &plane, &floats, &skipped, &words, &at_once, &all_or_none,
+                          &take))
         return NULL;
-    Tiling tiling = {{patches.buf, patches.len / sizeof(Fetched), plane, skipped, at_once}, floats,
-                     words};
+    Tiling tiling = {
+        {patches.buf, patches.len / sizeof(Fetched), plane, skipped, at_once, all_or_none},
+        floats, words};
     PyObject *kept = find_parts(&tiling.reading, volumes, &pieces);
     PyObject *outcome = kept ? cut_tile(&tiling, &ranges, take) : NULL;
     Py_XDECREF(kept);

@@ -101,7 +101,8 @@ static void read_into(DirectRoom *room, const FileRange *ranges, size_t count,
         if (!i || ranges[i].fd != ranges[i - 1].fd) close(orders[i].aio_fildes);
     /* One at a time would wake this thread for each. */
     for (long ended = 0, now; ended < started; ended += MAX(now, 0)) {
-        now = syscall(SYS_io_getevents, room->queue, started - ended, started - ended, events, NULL);
+        const long left = started - ended;
+        now = syscall(SYS_io_getevents, room->queue, left, left, events, NULL);
         if (now < 0 && errno != EINTR) abort(); /* The disk could yet write into a used room. */
         for (const struct io_event *event = events; event < events + MAX(now, 0); event++) {
             const size_t i = event->data, skipped = ranges[i].offset % DIRECT_BLOCK;

@@ -4,7 +4,7 @@
 
 #define LONGEST_EXTENT (128 << 10) /* of several chunks; stays in the processor's cache */
 #define WORTH_A_TABLE (96 << 10)   /* bytes that looking up a few runs must save */
-#define SMALLEST_DIRECT (16 << 10) /* bytes of the average extent */
+#define SMALLEST_DIRECT (16 << 10) /* bytes of a job's average extent */
 #define LONGEST_BRIDGED (160 << 10)
 #define MANY_RANGES 1024
 #define RUNS_AT_ONCE 4
@@ -157,23 +157,25 @@ static void bridge_gaps(Extent *first, const Extent *stop, int64_t bytes) {
         }
 }
 
-/* Whole chunks of cubes are kept in the page cache only once they have been asked for twice. Parts
- * of chunks go through it, since the next steps are likely to be asked for next. */
+/* An area's chunks of cubes are kept in the page cache only once they have been asked for twice.
+ * A single chunk costs no more through it, and so does any read of a few steps, whose neighbours
+ * are likely to be asked for next. */
 static Way way_of(Reading *reading, Job *job) {
     if (job->way) return job->way;
     Extent *first = extents_of(reading) + job->first_extent;
     Extent *stop = extents_of(reading) + job->stop_extent;
-    int64_t bytes = 0;
-    for (const Extent *one = first; one < stop; one++) bytes += one->length;
+    int64_t bytes = 0, pieces = 0;
+    for (const Extent *one = first; one < stop; one++) bytes += one->length, pieces += one->pieces;
     job->way = THROUGH_CACHE;
-    if (!job->sheet->tile_order || job->by_table || job->held->in_memory || disk_turns.hides_cache ||
-        bytes <= SMALLEST_DIRECT * (stop - first) || (reading->is_warm && !reading->is_cold) ||
+    const bool suits = job->sheet->tile_order && !job->by_table && pieces > 1 &&
+                       bytes > SMALLEST_DIRECT * (stop - first);
+    if (!suits || job->held->in_memory || disk_turns.hides_cache) return job->way;
+    const Extent middle = first[(stop - first) / 2];
+    if ((reading->is_warm && !reading->is_cold) || !is_local(job->held, middle) ||
         was_read_lately(key_of(reading, job)))
         return job->way;
-    const Extent middle = first[(stop - first) / 2];
-    if (!is_local(job->held, middle)) return job->way;
-    if ((reading->is_warm = is_cached(job->held->fd, offset_of(job->held, middle) + middle.length / 2)))
-        return job->way;
+    reading->is_warm = is_cached(job->held->fd, offset_of(job->held, middle) + middle.length / 2);
+    if (reading->is_warm) return job->way;
     bridge_gaps(first, stop, bytes);
     return job->way = PAST_CACHE;
 }
@@ -209,9 +211,9 @@ static void read_next_past_cache(Reading *reading, Job *job, size_t first) {
     const uint8_t *found[MOST_DIRECT_READS];
     for (size_t i = 0, listed = list_next(reading, job, first, chosen, ranges); i < listed; i++) {
         const bool follows = i && chosen[i]->joins_last && chosen[i - 1] + 1 == chosen[i];
-        const int64_t joined = follows ? ranges[i].offset + ranges[i].length - reads[count - 1].offset : 0;
-        if (follows && joined <= DIRECT_BYTES - 2 * DIRECT_BLOCK)
-            reads[count - 1].length = joined;
+        const int64_t end = ranges[i].offset + ranges[i].length;
+        if (follows && end - reads[count - 1].offset <= DIRECT_BYTES - 2 * DIRECT_BLOCK)
+            reads[count - 1].length = end - reads[count - 1].offset;
         else if (count < MOST_DIRECT_READS)
             reads[count++] = ranges[i];
         else
@@ -239,7 +241,8 @@ static const uint8_t *load(Reading *reading, Job *job, Extent extent, size_t num
     if ((number != SIZE_MAX || reading->at_once) && !extent.is_brought_in &&
         !job->held->in_memory) {
         /* Even asking the cache starts a read, which has had no turn. So one miss is enough. */
-        if (!reading->is_cold && !is_direct && read_cached(job->held->fd, offset, extent.length, to))
+        if (!reading->is_cold && !is_direct &&
+            read_cached(job->held->fd, offset, extent.length, to))
             return to;
         if (reading->at_once) return job->waiting = reading->gave_up = true, NULL;
         reading->is_cold = true;
@@ -268,11 +271,10 @@ static void open_section(Reading *reading, const Job *job, size_t first_piece) {
     if (own->first_held <= number && number < own->stop_held) {
         packed.at = held->chunks.held + own->held_at + offsets[number] - offsets[own->first_held];
     } else {
-        const FileRange range = {held->fd, held->chunks.file_offset + offsets[number], packed.length};
-        bool is_read = reading->is_patient || held->in_memory
-                           ? read_fully(range.fd, range.offset, range.length, fetched)
-                           : reading->at_once && read_cached(range.fd, range.offset, range.length, fetched);
-        if (!is_read || !is_section(job->sheet, first_piece, held->seed, packed)) {
+        const int64_t offset = held->chunks.file_offset + offsets[number];
+        if (!reading->is_patient || !read_fully(held->fd, offset, packed.length, fetched) ||
+            !is_section(job->sheet, first_piece, held->seed, packed)) {
+            const FileRange range = {held->fd, offset, packed.length};
             add(reading, &reading->lacking, &range, sizeof range);
             memset(section->starts, 0, sizeof section->starts);
             memset(section->lengths, 0, sizeof section->lengths);
@@ -431,7 +433,6 @@ static void try_to_plan(Reading *reading, Job *job, const Taker *taker) {
         job->first_extent = job->stop_extent = job->waiting = 0;
         job->is_put_off ? forget_section(reading) : abandon(reading, job);
     }
-    reading->gave_up |= reading->at_once && job->is_put_off;
 }
 
 typedef struct {
@@ -528,7 +529,8 @@ static void execute(Reading *reading, Job *job, const Taker *taker) {
         for (size_t piece = extent.first_piece; piece < extent.first_piece + extent.pieces;
              piece++) {
             chunk.at += chunk.length;
-            chunk.length = extent.pieces == 1 ? extent.length : chunk_of(reading, job, piece).length;
+            chunk.length =
+                extent.pieces == 1 ? extent.length : chunk_of(reading, job, piece).length;
             reading->ahead = bytes_after(reading, job, i, chunk);
             start_piece(reading->decoder, job->sheet, piece);
             if (!open_chunk(job, piece, chunk, needed, records) ||
@@ -548,12 +550,14 @@ void run_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes) 
     Job *jobs = reading->jobs.at;
     size_t count = COUNT_OF(reading->jobs, Job);
     reading->out_of_memory |= !(reading->decoder = malloc(sizeof(Decoder)));
+    for (size_t i = 0; reading->all_or_none && i < COUNT_OF(reading->parts, Part); i++)
+        reading->gave_up |= ((Part *)reading->parts.at)[i].fate != WAITING;
     for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++) {
         if (!jobs[i].waiting)
             try_to_plan(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);
-        reading->gave_up |= reading->at_once && jobs[i].waiting;
+        reading->gave_up |= reading->all_or_none && (jobs[i].waiting || jobs[i].is_put_off);
     }
-    if ((reading->is_patient = !reading->at_once))
+    if ((reading->is_patient = !reading->all_or_none))
         bring_all_in(reading->lacking.at, COUNT_OF(reading->lacking, FileRange));
     for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++)
         if (jobs[i].is_put_off)

@@ -42,7 +42,8 @@ INLINE void choose_columns(Strip strip, CellSet present, Columns *columns) {
     for (unsigned cell = 0; cell < strip.count; cell++)
         if (has_cell(present, cell))
             columns->of[columns->count++] = strip.integers + cell * strip.stride;
-    for (unsigned i = columns->count; i && i < STRIP_CELLS; i++) columns->of[i] = columns->of[i - 1];
+    for (unsigned i = columns->count; i && i < STRIP_CELLS; i++)
+        columns->of[i] = columns->of[i - 1];
 }
 
 /* The cells that are present in these rows, or -1 if that changes among them. */
@@ -87,7 +88,8 @@ AVX2 INLINE void pack_by_halves(Eight first, Eight second, unsigned width, unsig
                                             0x0001020304050607, 0x08090A0B0C0D0E0F);
     for (unsigned half = 0; half < 1 + (count > 8); half++, to += width) {
         __m256i eight = (__m256i)(half ? second : first);
-        __m256i pairs = _mm256_sllv_epi64(eight & UINT32_MAX, widths) | _mm256_srli_epi64(eight, 32);
+        __m256i pairs =
+            _mm256_sllv_epi64(eight & UINT32_MAX, widths) | _mm256_srli_epi64(eight, 32);
         __m256i words = _mm256_sllv_epi64(pairs, left - widths - widths) |
                         _mm256_sllv_epi64(_mm256_permute4x64_epi64(pairs, 0x90), left);
         words = _mm256_shuffle_epi8(words, swap);
