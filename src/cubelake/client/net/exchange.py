@@ -131,6 +131,7 @@ class Exchange:
             return self._lost(error)
 
     def _lost(self, error: Exception) -> Unavailable:
+        self._endpoint.close()  # If it has lost power, its idle connections are dead too.
         kind = GatewayLate if isinstance(error, Overtaken) else GatewayLost
         return kind(f"lost the gateway {self._endpoint.url}: {error or type(error).__name__}")
 

@@ -14,7 +14,7 @@ from cubelake.flow.hedging import HedgeBudget
 
 LATE = 0.1  # seconds of quiet before a health check, and again before other gateways get one
 LOOK_EVERY = 0.01  # for their answers
-MOST_ASKED = 2
+MOST_ASKED, ASK_AGAIN = 2, 0.5  # other gateways, and the seconds between their checks
 
 
 class Overtaken(TimeoutError):
@@ -70,7 +70,7 @@ class Lateness:
         if now < overdue:
             return overdue - now
         for other in self._others:
-            other.ask(since=max(overdue, now - 1))
+            other.ask(since=max(overdue, now - ASK_AGAIN))
         if any(other.healthy >= overdue for other in self._others):
             if self._budget.spend():
                 raise Overtaken("another answered first")
