@@ -156,7 +156,8 @@ async def simulate(
             size = shapes.FIELD_BYTES
             volume = await gateway.ingest.volumes.volume_for((name, None), identity, size)
             volume.uploads += 1
-            address = volume.allot(identity, size)
+            await volume.until_open()
+            address = volume.number, *volume.allot(identity, size)
             placed.append(
                 (
                     volume,

@@ -10,11 +10,17 @@ K = TypeVar("K")
 T = TypeVar("T")
 
 
+def note_seen(done: asyncio.Future[Any]) -> None:
+    """Keeps its error, if it has one, out of the log."""
+    if not done.cancelled():
+        done.exception()
+
+
 def abandon(tasks: Iterable[asyncio.Future[Any]]) -> None:
     """Cancel them, and mark any errors as seen."""
     for task in tasks:
         task.cancel()
-        task.add_done_callback(lambda done: done.cancelled() or done.exception())
+        task.add_done_callback(note_seen)
 
 
 async def all_of(work: list[Coroutine[Any, Any, T]]) -> list[T]:

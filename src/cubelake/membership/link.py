@@ -2,11 +2,15 @@
 
 import asyncio
 from collections.abc import Iterable
+from typing import Any
 
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
 from cubelake.runtime import runtime
 from cubelake.transport import Peer
+
+LATE_AFTER = 0.25  # seconds beyond two round trips, for a heartbeat
+LOOK_EVERY = 0.05
 
 
 class Link:
@@ -24,6 +28,8 @@ class Link:
         self.tried = asyncio.Event()
         self.heard = runtime().monotonic()
         self.round_trip = 0.0
+        self._usual_trip = 0.0  # which one slow heartbeat hardly moves
+        self._asked: float | None = None  # when the heartbeat that is awaited went out
         self._others = others
         self._pulse = pulse or control
         self._settings = settings
@@ -37,6 +43,7 @@ class Link:
         midway = asyncio.get_running_loop().call_later(
             self._settings.silence / 2, lambda: woke.append(runtime().monotonic())
         )
+        self._asked = began
         try:
             await self.beat(self._settings.silence)
         except Unavailable as error:
@@ -46,10 +53,12 @@ class Link:
         else:
             self.up, self.heard, self.trouble = True, runtime().monotonic(), None
             self.round_trip = self.heard - began
+            self._usual_trip = min(self.round_trip, 2 * self._usual_trip or self.round_trip)
             for peer in self._others:
                 peer.warm()
         finally:
             midway.cancel()
+            self._asked = None
         self.tried.set()
 
     def _was_stalled(self, began: float, woke: float) -> bool:
@@ -69,6 +78,21 @@ class Link:
     def refused(self) -> bool:
         """Its machine is up, and nothing listened there at the last heartbeat."""
         return self._pulse.refused
+
+    def is_late(self, patience: float = 0.0) -> bool:
+        """Whether a heartbeat is overdue by that much, though it has not failed yet."""
+        limit = LATE_AFTER + 2 * self._usual_trip + patience
+        return self._asked is not None and runtime().monotonic() - self._asked > limit
+
+    async def outlasts(self, call: asyncio.Future[Any], patience: float) -> bool:
+        """Waits until the call has ended (True), or this peer is late.
+
+        It must be late twice running, since it may be this process that did not run.
+        """
+        late = 0
+        while late < 2 and not (await asyncio.wait([call], timeout=LOOK_EVERY))[0]:
+            late = late + 1 if self.is_late(patience) else 0
+        return late < 2
 
     def silent_for(self) -> float:
         return 0.0 if self.up else runtime().monotonic() - self.heard

@@ -1,9 +1,10 @@
 """One storage node as a gateway sees it: its connections, its disk, and how well it does."""
 
+import asyncio
 import logging
 import math
 from collections.abc import Awaitable, Callable, Container
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from cubelake.config import NodeConfig, Settings
 from cubelake.errors import Unavailable
@@ -57,6 +58,7 @@ class NodeLink(Link):
         self.clock_lead = -math.inf  # of its time of day over this process's monotonic clock
         self._beat = beat
         self._shunned_until = self._lagging_until = self._lag = 0.0
+        self._overdue: set[asyncio.Future[Any]] = set()  # writes that lag, and have not ended
         self._log_slowness = Decaying(FORGIVE_IN)
 
     async def beat(self, timeout: float) -> None:
@@ -125,6 +127,8 @@ class NodeLink(Link):
     @property
     def lag(self) -> float:
         """The seconds that its slowest recent write took, if that lagged. Otherwise 0."""
+        if self._overdue:  # It may take any time.
+            return AVOID_FOR
         return self._lag if runtime().monotonic() < self._lagging_until else 0.0
 
     def damaged_among(self, placed: Container[int]) -> list[int]:
@@ -146,9 +150,14 @@ class NodeLink(Link):
                 self._note_lag(runtime().monotonic() - began)
         return result
 
+    def note_overdue(self, write: asyncio.Future[Any]) -> None:
+        """The write lags. `race` would note that only once it has ended."""
+        self._overdue.add(write)
+        write.add_done_callback(self._overdue.discard)
+
     def _note_lag(self, seconds: float) -> None:
         """A short lag does not prolong the mark of a long one."""
-        if seconds >= self.lag:
+        if seconds >= self._lag or runtime().monotonic() >= self._lagging_until:
             self._lag, self._lagging_until = seconds, runtime().monotonic() + AVOID_FOR
 
     def slowness(self) -> float:

@@ -200,6 +200,7 @@ class AppendDeposit(Call[None]):
     ticket: bytes
     volume: int
     entries: bytes  # one row
+    keep: bool = False  # until DropDeposit, since another volume may need it. From format 3 on.
 
 
 class DropDeposit(Call[None]):

@@ -305,7 +305,7 @@ class Node:
         self.disk.append(call.volume, table_of(call.entries, ENTRY_WIDTH), body, index)
 
     async def _append_deposit(self, call: calls.AppendDeposit, body: memoryview) -> None:
-        with self.deposits.last_use(call.ticket) as field:
+        with self.deposits.using(call.ticket, keep=call.keep) as field:
             await asyncio.wrap_future(self._writers.submit(self._append, call, *field))
         self.disk.counters["deposited_fields"] += 1
 

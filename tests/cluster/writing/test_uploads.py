@@ -1,6 +1,7 @@
 """Large fields on their way to nodes, and what an acknowledgement waits for."""
 
 import asyncio
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -10,6 +11,7 @@ from cubelake.gateway.writing import upload
 from cubelake.gateway.writing.fields import Terms
 from cubelake.grib import describe
 from cubelake.node.copies.uncached import LARGE_BYTES
+from cubelake.protocol import deposits
 from tests.cluster.failures.test_unlucky_timing import ONE, THREE, TWO, body, gateway_here, until
 from tests.lake import COPIES, Simulation, eventually, stored_bytes
 
@@ -48,6 +50,41 @@ def test_a_slow_node_of_three_holds_up_the_acknowledgement_and_no_read(make_clus
     run.check_readable(lake, range(9))
 
 
+@pytest.mark.parametrize("smallest_deposit", [1, deposits.SMALLEST])
+def test_a_step_goes_round_a_silent_node_of_four_and_keeps_three_copies(
+    make_cluster, monkeypatch, smallest_deposit
+):
+    """No heartbeat fails within the test, and the client may not send the step again."""
+    monkeypatch.setattr(deposits, "SMALLEST", smallest_deposit)
+    cluster, run = make_cluster(nodes=4, settings=COPIES | {"silence": 600}), Simulation()
+    lake, nodes = cluster.connect(timeouts=cubelake.Timeouts(retry=0)), cluster.names(role="node")
+    lake.ingest(run.steps([0], ["2t"]))
+    silent = max(nodes, key=lambda name: stored_bytes(cluster, name))
+    others = [name for name in nodes if name != silent]
+    cluster.pause(silent)
+    lake.ingest(run.steps([1], ["2t"]))
+    cluster.kill(silent)
+    for alone in others:
+        cluster.kill(*(name for name in others if name != alone))
+        run.check_readable(lake, [1], ["2t"])
+        cluster.start(*(name for name in others if name != alone))
+
+
+def test_the_volumes_of_a_first_step_open_together_on_all_nodes(make_cluster):
+    cluster = make_cluster(nodes=6, settings=COPIES | {"lane_step_bytes": 1})
+    params = ["2t", "10u", "10v", "msl"]
+
+    async def main():
+        async with gateway_here(cluster) as gateway:
+            await gateway.ingest.save(body(Simulation().steps([0], params)), Terms())
+            return list(gateway.catalog.view.volumes.values())
+
+    volumes = asyncio.run(main())
+    assert len(volumes) == len(params)
+    assert len({volume.placed for volume in volumes}) == 1
+    assert set(Counter(disk for volume in volumes for disk in volume.disks).values()) == {2}
+
+
 def test_past_the_gateways_limit_each_upload_reads_one_batch_at_a_time(make_cluster, monkeypatch):
     monkeypatch.setattr(upload, "BATCH_BYTES", 1)
     monkeypatch.setattr(upload, "BYTES_IN_FLIGHT", 1)
@@ -67,7 +104,7 @@ def test_past_the_gateways_limit_each_upload_reads_one_batch_at_a_time(make_clus
             async def held_up(*arguments):
                 entered.append(True)
                 await gate.wait()
-                await append(*arguments)
+                return await append(*arguments)
 
             monkeypatch.setattr(upload.Upload, "_append_copies", held_up)
             saving = asyncio.gather(*[gateway.ingest.save(fields(run), Terms()) for run in runs])

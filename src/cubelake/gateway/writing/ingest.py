@@ -130,7 +130,8 @@ class Ingest:
         named = await self._upload_threads.run(grib.describe, header, terms.overrides)
         source = (terms.stream or named.stream, terms.part)
         nodes = self.volumes.likely_nodes(source, named.variable.identity, size)
-        return await deposits.permit(runtime().random.choice(nodes), size)
+        runtime().random.shuffle(nodes)
+        return await deposits.permit(nodes, size, self._nodes.hedges)
 
     async def _counted(self, chunks: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
         async for chunk in chunks:

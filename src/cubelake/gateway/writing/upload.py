@@ -4,6 +4,7 @@ import asyncio
 from collections import defaultdict, deque
 from collections.abc import AsyncIterator, Collection
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
@@ -15,6 +16,7 @@ from cubelake.errors import StorageFull, TooLarge, Unavailable
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.flow.threads import Threads
 from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.writing.copying import Copying, MayLeave
 from cubelake.gateway.writing.deposits import Deposited, is_stand_in
 from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.gateway.writing.placing.volumes import OpenVolume, Volumes
@@ -23,7 +25,7 @@ from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Buffer
 from cubelake.model.field import UNDATED_KEY, FieldHeader, Identity
-from cubelake.model.slices import COLUMN, POSITION, Address, slices_at, table_of
+from cubelake.model.slices import Address, slices_at, table_of
 from cubelake.node import table
 from cubelake.node.calls import AppendDeposit, AppendFields, Release
 from cubelake.runtime import runtime
@@ -36,6 +38,7 @@ MANY_PARTS = 128  # One copy of so many small buffers is cheaper than sending ea
 BYTES_IN_FLIGHT = 512 << 20  # of all uploads; beyond it, each has one batch at a time
 MOST_FIELDS = 200_000
 APPEND_WAIT = 20.0  # plus a second for each 5 MB
+RESEND_RATE = 200e6  # bytes a second, through a gateway
 TAKE_BACK_WAIT = 2.0  # for a failed upload's last writes, and again for their release
 
 
@@ -47,6 +50,7 @@ class Prepared:
 
 
 Append = AppendFields | AppendDeposit
+Appends = dict[asyncio.Task[None], tuple[NodeLink, Append]]
 Preparing = asyncio.Future[list[Prepared]]
 
 
@@ -56,7 +60,16 @@ class Received:
     variable: Identity
     size: int
     digest: bytes
-    address: Address | None  # None where the key was saved before
+    address: Address | None = None  # None where the key was saved before
+
+
+class Slot(NamedTuple):
+    """A field's place in a volume."""
+
+    prepared: Prepared
+    received: Received
+    column: int
+    position: int
 
 
 def prepare_one(message: Buffer, header: FieldHeader, site_format: int) -> Prepared:
@@ -103,10 +116,12 @@ class Upload:
         self._unprepared: list[Buffer] = []
         self._preparing: list[Preparing] = []
         self._deposits: list[Deposited] = []
+        self._size = 0  # of the fields that have been placed
         self._batch_bytes = 0
         self._batches: deque[tuple[asyncio.Task[None], int]] = deque()
         self._last_placed: asyncio.Event | None = None
-        self._appends: dict[asyncio.Task[None], tuple[NodeLink, Append]] = {}
+        self._appends: Appends = {}
+        self._left_behind: Appends = {}  # those of them whose fields went to another volume
         self._may_be_named = False  # its fields, by a commit
 
     async def receive(self, chunks: AsyncIterator[bytes]) -> list[UploadedField]:
@@ -129,26 +144,26 @@ class Upload:
             deposit.release()
         for volume in self._used:
             volume.retired |= not committed
-        if self._may_be_named or not self._appends:
-            self._leave_volumes()
+        if unnamed := self._left_behind if self._may_be_named else self._appends:
+            self._background.spawn(self._take_back(unnamed))
         else:
-            self._background.spawn(self._take_back())
+            self._leave_volumes()
 
     def _leave_volumes(self) -> None:
         for volume in self._used:
             volume.uploads -= 1
             volume.used = runtime().monotonic()
 
-    async def _take_back(self) -> None:
+    async def _take_back(self, appends: Appends) -> None:
         """Frees what it wrote, which no commit has seen.
 
         Kept aside, each try that a nearly full site refuses would take room from it for days.
         """
         try:
-            _, late = await asyncio.wait(self._appends, timeout=TAKE_BACK_WAIT)
+            _, late = await asyncio.wait(appends, timeout=TAKE_BACK_WAIT)
             abandon(late)
             written: defaultdict[tuple[NodeLink, int], list[Address]] = defaultdict(list)
-            for task, (node, call) in self._appends.items():
+            for task, (node, call) in appends.items():
                 if task.done() and not (task.cancelled() or task.exception()):
                     written[node, call.volume] += _addresses(call)
             releases = [
@@ -162,12 +177,14 @@ class Upload:
     def bytes_in_flight(self) -> int:
         return sum(size for task, size in self._batches if not task.done())
 
+    def _seconds_to_resend(self) -> float:
+        return self._size / RESEND_RATE
+
     async def _take(self, messages: list[Buffer]) -> None:
         for message in messages:
             if is_stand_in(message):
-                await self._take_deposit(
-                    Deposited(self._nodes, self._upload_threads, self._background, message)
-                )
+                parts = self._nodes, self._upload_threads, self._background
+                await self._take_deposit(Deposited(*parts, message, self._seconds_to_resend()))
                 continue
             self._batch_bytes += len(message)
             if not self._prepare_at_once(message):
@@ -245,32 +262,57 @@ class Upload:
         if turn:  # Positions follow the order of arrival, which keeps the catalog's extents long.
             await turn.wait()
         await self._volumes.review()
-        entries: defaultdict[OpenVolume, list[tuple[int, ...]]] = defaultdict(list)
-        bodies: defaultdict[OpenVolume, list[Buffer]] = defaultdict(list)
+        new = []
         for one, is_saved in zip(prepared, saved, strict=True):
-            header, size, address = one.header, one.summary.size, None
-            variable = header.variable.identity
-            if not is_saved:
-                source = (self._terms.stream or header.stream, self._terms.part)
-                volume = await self._volumes.volume_for(source, variable, size)
-                volume.uploads += volume not in self._used
-                self._used.add(volume)
-                address = volume.allot(variable, size)
-                entries[volume].append(one.summary.entry(address[COLUMN], address[POSITION]))
-                bodies[volume] += one.record
-            self._received.append(Received(header, variable, size, one.summary.digest, address))
+            header, summary = one.header, one.summary
+            received = Received(header, header.variable.identity, summary.size, summary.digest)
+            self._received.append(received)
+            self._size += received.size
+            new += [] if is_saved else [(one, received)]
         if len(self._received) > MOST_FIELDS:
             raise TooLarge(
                 f"one upload may hold {MOST_FIELDS:,} fields: send fewer steps at a time"
             )
+        places = await self._place(new)
         placed.set()
-        rows = {volume: np.array(own, "<i8").tobytes() for volume, own in entries.items()}
+        await all_of([self._write(volume, own, deposit) for volume, own in places.items()])
         if deposit:
-            for volume, row in rows.items():
-                await self._append_deposit(volume, row, deposit, prepared[0].summary.size)
             deposit.release()
-        else:
-            await all_of([self._append_fields(v, rows[v], bodies[v]) for v in rows])
+
+    async def _place(self, fields: list[tuple[Prepared, Received]]) -> dict[OpenVolume, list[Slot]]:
+        places: defaultdict[OpenVolume, list[Slot]] = defaultdict(list)
+        for one, received in fields:
+            source = (self._terms.stream or one.header.stream, self._terms.part)
+            volume = await self._volumes.volume_for(source, received.variable, received.size)
+            volume.uploads += volume not in self._used
+            self._used.add(volume)
+            column, position = volume.allot(received.variable, received.size)
+            places[volume].append(Slot(one, received, column, position))
+        return places
+
+    async def _write(
+        self,
+        volume: OpenVolume,
+        slots: list[Slot],
+        deposit: Deposited | None,
+        *,
+        again: bool = False,
+    ) -> None:
+        """If a copy lags, and the site has other nodes, the fields go into a new volume, once."""
+        await volume.until_open()
+        size = sum(slot.received.size for slot in slots)
+
+        def may_leave(late: Collection[NodeLink]) -> bool:
+            return not again and self._volumes.can_do_without(late, size)
+
+        if await self._append_slots(volume, slots, deposit, may_leave):
+            for slot in slots:
+                slot.received.address = volume.number, slot.column, slot.position
+            return
+        volume.retired = True
+        await self._volumes.review()
+        places = await self._place([(slot.prepared, slot.received) for slot in slots])
+        await all_of([self._write(new, own, deposit, again=True) for new, own in places.items()])
 
     async def _are_saved(self, prepared: list[Prepared]) -> list[bool]:
         """A key counts only if a node has just read a sound copy. A restart needs every field."""
@@ -285,33 +327,36 @@ class Upload:
             saved[at] = digest is not None
         return saved
 
-    async def _append_fields(self, volume: OpenVolume, rows: bytes, body: list[Buffer]) -> None:
-        body = [b"".join(body)] if len(body) > MANY_PARTS else body
-        call = AppendFields(volume.number, rows)
-        await self._append_copies(volume, call, body, sum(map(len, body)))
-
-    async def _append_deposit(
-        self, volume: OpenVolume, row: bytes, deposit: Deposited, size: int
-    ) -> None:
-        await deposit.copy_to(volume.nodes, _time_limit(size))
-        await self._append_copies(
-            volume, AppendDeposit(deposit.ticket, volume.number, row), [], size
-        )
+    async def _append_slots(
+        self, volume: OpenVolume, slots: list[Slot], deposit: Deposited | None, may_leave: MayLeave
+    ) -> bool:
+        """Returns whether every node of the volume has synced them."""
+        entries = [slot.prepared.summary.entry(slot.column, slot.position) for slot in slots]
+        rows = np.array(entries, "<i8").tobytes()
+        if not deposit:
+            body = [part for slot in slots for part in slot.prepared.record]
+            body = [b"".join(body)] if len(body) > MANY_PARTS else body
+            fields = AppendFields(volume.number, rows)
+            return await self._append_copies(volume, fields, body, sum(map(len, body)), may_leave)
+        size, keep = slots[0].received.size, self._catalog.format >= 3
+        call = AppendDeposit(deposit.ticket, volume.number, rows, keep)
+        if not await deposit.copy_to(volume.nodes, _time_limit(size), may_leave):
+            return False
+        if keep:
+            return await self._append_copies(volume, call, [], size, may_leave)
+        await self._append_copies(volume, call, [], size, lambda late: False)
         deposit.holders = [node for node in deposit.holders if node not in volume.nodes]
+        return True
 
     async def _append_copies(
-        self, volume: OpenVolume, call: Append, body: list[Buffer], size: int
-    ) -> None:
-        finishes: list[float] = []
-        appends = {
-            asyncio.create_task(n.race(self._append(n, call, body, size), finishes)): (n, call)
-            for n in volume.nodes
-        }
+        self, volume: OpenVolume, call: Append, body: list[Buffer], size: int, may_leave: MayLeave
+    ) -> bool:
+        copying = Copying(volume.nodes, lambda node: self._append(node, call, body, size))
+        appends = {task: (node, call) for task, node in copying.tasks.items()}
         self._appends |= appends
-        # A failure cancels none of them, since only a finished write can be taken back.
-        done, _ = await asyncio.wait(appends, return_when=asyncio.FIRST_EXCEPTION)
-        for append in done:
-            append.result()
+        if not (is_whole := await copying.is_whole(may_leave)):
+            self._left_behind |= appends
+        return is_whole
 
     async def _append(self, node: NodeLink, call: Append, body: list[Buffer], size: int) -> None:
         try:

@@ -68,13 +68,14 @@ class Deposits:
         return Grant(taking, held.size + GREETING_BYTES, self._prolong(ticket, held))
 
     @contextlib.contextmanager
-    def last_use(self, ticket: bytes) -> Iterator[tuple[memoryview, Buffer]]:
-        """The message and its index."""
+    def using(self, ticket: bytes, *, keep: bool) -> Iterator[tuple[memoryview, Buffer]]:
+        """The message and its index, for the last time unless it is to `keep` them."""
         held, message = self._use(ticket)
         try:
             yield message, held.index
         finally:
-            self._drop(ticket)
+            if not keep:
+                self._drop(ticket)
 
     async def _expect(self, call: calls.ExpectDeposit, _: memoryview) -> bytes:
         async with self._queue:

@@ -18,11 +18,16 @@ def choose_nodes(
     size: int,
     after: Predecessor | None = None,
     closing: Collection[int] = (),
+    opening: Collection[str] = (),
 ) -> dict[str, NodeLink]:
-    """By disk. Volumes that are `closing` are still open, but take no more writes."""
+    """By disk. Volumes that are `closing` are still open, but take no more writes.
+
+    `opening` has the disks of those that the catalog does not have yet.
+    """
     volumes = view.volumes
     policy = Policy(nodes.site, nodes.copies, nodes.least_copies, settings.volume_bytes)
     written = view.open_volumes - set(closing)
     writing = Counter(name for number in written for name in volumes[number].disks)
+    writing.update(opening)
     chosen = choose_disks(policy, nodes.health(), writing, size, after, runtime().random.random)
     return {name: nodes.by_disk[name] for name in chosen}

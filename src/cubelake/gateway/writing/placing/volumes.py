@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Close, Open
 from cubelake.config import Settings
+from cubelake.errors import StorageFull, Unavailable
+from cubelake.flow.tasks import note_seen
 from cubelake.gateway.writing.placing.lanes import Lane, Lanes, past_of
 from cubelake.gateway.writing.placing.placement import choose_nodes
 from cubelake.layout.depth import is_whole_layers, room_for_a_layer, shared_lane_bytes
@@ -18,7 +20,6 @@ from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.field import Identity
-from cubelake.model.slices import Address
 from cubelake.runtime import runtime
 
 VOLUME_STEPS = 4096
@@ -51,8 +52,10 @@ class Column:
 
 @dataclass(eq=False)
 class OpenVolume:
-    number: int
     disks: dict[str, NodeLink]
+    after: Predecessor | None
+    number: int = 0  # until the catalog has opened it
+    opening: asyncio.Task[None] = field(init=False)
     columns: dict[Identity, Column] = field(default_factory=dict)
     bytes: int = 0
     depth: int = 0  # of its longest column
@@ -72,13 +75,19 @@ class OpenVolume:
         """Such a node may have lost uncommitted fields. Closing lets repair see that."""
         return any(n.vitals and n.vitals.incarnation != at for n, at in self.incarnations.items())
 
-    def allot(self, variable: Identity, size: int) -> Address:
+    async def until_open(self) -> None:
+        """Raises if the catalog did not take it."""
+        if not self.number:
+            await asyncio.shield(self.opening)
+
+    def allot(self, variable: Identity, size: int) -> tuple[int, int]:
+        """Returns the field's column and position."""
         if not (column := self.columns.get(variable)):
             column = self.columns[variable] = Column(len(self.columns))
         column.fields += 1
         self.depth = max(self.depth, column.fields)
         self.bytes += size
-        return self.number, column.number, column.fields - 1
+        return column.number, column.fields - 1
 
     def has_room(self, variable: Identity, volume_bytes: int, *, cubes: bool = False) -> bool:
         steps = column.fields if (column := self.columns.get(variable)) else 0
@@ -95,7 +104,6 @@ class Writing:
 
     lanes: Lanes
     volumes: dict[Lane, OpenVolume] = field(default_factory=dict)
-    opening: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
 class Standard:
@@ -115,7 +123,7 @@ class Standard:
             self._allowed = kept
 
     def judge(self, volume: OpenVolume) -> None:
-        if volume.judged_by is not self:
+        if volume.number and volume.judged_by is not self:
             volume.judged_by = self
             volume.retired |= (
                 volume.number not in self._catalog.view.open_volumes
@@ -144,10 +152,12 @@ class Volumes:
         self._settings = settings
         self._sources: dict[Source, Writing] = {}
         self._open: set[OpenVolume] = set()
+        self._opening: set[OpenVolume] = set()
         self._standard = Standard(catalog, nodes, settings)
         self._paces: dict[Source, WriterPace] = {}
 
     async def volume_for(self, source: Source, variable: Identity, size: int) -> OpenVolume:
+        """It may still be opening, so that all the volumes of a step open together."""
         if source not in self._sources:
             code = site_code(self._nodes.health(), self._nodes.copies)
             shared = shared_lane_bytes(self._standard.volume_bytes, code.data)
@@ -158,19 +168,21 @@ class Volumes:
         if variable not in writing.lanes.of:
             writing.lanes.add(variable, size, past_of(self._catalog.view, source[0], variable))
         lane = writing.lanes.of[variable]
-        async with writing.opening:
-            if volume := writing.volumes.get(lane):
-                self._standard.judge(volume)
-            sizes = self._standard.volume_bytes, self._settings.volume_bytes
-            most_bytes = room_for_a_layer(lane.step_bytes, *sizes)
-            cubes = self._settings.seals_cubes(self._catalog.format)
-            if volume is None or not volume.has_room(variable, most_bytes, cubes=cubes):
-                if volume:
-                    volume.retired = True
-                columns = volume.columns if volume else {}  # kept, whatever order fields come in
-                volume = await self._open_volume(size, self._predecessor(lane, volume))
-                volume.columns = {name: Column(column.number) for name, column in columns.items()}
-                writing.volumes[lane], volume.pace = volume, pace
+        sizes = self._standard.volume_bytes, self._settings.volume_bytes
+        most_bytes = room_for_a_layer(lane.step_bytes, *sizes)
+        cubes = self._settings.seals_cubes(self._catalog.format)
+        if last := writing.volumes.get(lane):
+            self._standard.judge(last)
+            if last.has_room(variable, most_bytes, cubes=cubes):
+                return last
+            last.retired = True
+            if last in self._opening:  # Its successor's nodes depend on its number.
+                await last.until_open()
+                return await self.volume_for(source, variable, size)
+        volume = writing.volumes[lane] = self._begin_volume(size, self._predecessor(lane, last))
+        columns = last.columns if last else {}  # kept, whatever order fields come in
+        volume.columns = {name: Column(column.number) for name, column in columns.items()}
+        volume.pace = pace
         return volume
 
     def likely_nodes(self, source: Source, variable: Identity, size: int) -> list[NodeLink]:
@@ -179,12 +191,23 @@ class Volumes:
         lane = writing and writing.lanes.of.get(variable)
         volume = writing.volumes.get(lane) if writing and lane else None
         nodes = [node for node in (volume.nodes if volume else []) if node.writable]
+        nodes = [node for node in nodes if not node.lag] or nodes
         return nodes or list(self.choose_nodes(size).values())
 
     def choose_nodes(
         self, size: int, after: Predecessor | None = None, closing: Collection[int] = ()
     ) -> dict[str, NodeLink]:
-        return choose_nodes(self._catalog.view, self._nodes, self._settings, size, after, closing)
+        view, nodes = self._catalog.view, self._nodes
+        opening = [disk for volume in self._opening for disk in volume.disks]
+        return choose_nodes(view, nodes, self._settings, size, after, closing, opening)
+
+    def can_do_without(self, late: Collection[NodeLink], size: int) -> bool:
+        """Whether a new volume would have all its copies on other nodes."""
+        try:
+            chosen = set(self.choose_nodes(size).values())
+        except (Unavailable, StorageFull):
+            return False
+        return len(chosen) >= self._nodes.copies and chosen.isdisjoint(late)
 
     async def review(self) -> None:
         """From now on, retire volumes whose nodes are not ones that a new volume would get."""
@@ -210,8 +233,9 @@ class Volumes:
         if numbers := [*(volume.number for volume in done), *self._unheard()]:
             await self._catalog.propose(Close(numbers))
             self._open -= done
+            in_use = self._open | self._opening
             for source, writing in list(self._sources.items()):
-                if not writing.opening.locked() and self._open.isdisjoint(writing.volumes.values()):
+                if in_use.isdisjoint(writing.volumes.values()):
                     del self._sources[source]
 
     def _is_due_for_sealing(self, volume: OpenVolume) -> bool:
@@ -235,7 +259,7 @@ class Volumes:
 
     def _unheard(self) -> set[int]:
         """Volumes whose Open took effect after its proposer had given up."""
-        if any(writing.opening.locked() for writing in self._sources.values()):
+        if self._opening:
             return set()
         own = self._catalog.view.opened_by.get(
             (self._gateways.name, self._gateways.incarnation), set()
@@ -244,18 +268,29 @@ class Volumes:
 
     def _predecessor(self, lane: Lane, last: OpenVolume | None) -> Predecessor | None:
         if last:
-            return Predecessor(last.number, list(last.disks), last.bytes)
+            disks = list(last.disks)
+            return Predecessor(last.number, disks, last.bytes) if last.number else last.after
         saved = self._catalog.view.volumes.get(lane.continues)
         has_copies = saved and saved.disks
         return (
             Predecessor(lane.continues, saved.disks, saved.bytes) if saved and has_copies else None
         )
 
-    async def _open_volume(self, size: int, after: Predecessor | None) -> OpenVolume:
+    def _begin_volume(self, size: int, after: Predecessor | None) -> OpenVolume:
         disks = self.choose_nodes(size, after, [v.number for v in self._open if v.retired])
-        record = Open(list(disks), self._gateways.name, self._gateways.incarnation)
         incarnations = {node: node.vitals.incarnation for node in disks.values() if node.vitals}
-        volume = OpenVolume(await self._catalog.propose(record), disks, incarnations=incarnations)
-        volume.judged_by = self._standard  # Its nodes were chosen on later news than that.
-        self._open.add(volume)
+        volume = OpenVolume(disks, after, incarnations=incarnations)
+        volume.opening = asyncio.create_task(self._record(volume))
+        volume.opening.add_done_callback(note_seen)  # Its upload may have ended.
+        self._opening.add(volume)
         return volume
+
+    async def _record(self, volume: OpenVolume) -> None:
+        record = Open(list(volume.disks), self._gateways.name, self._gateways.incarnation)
+        try:
+            volume.number = await self._catalog.propose(record)
+            volume.judged_by = self._standard  # Its nodes were chosen on later news than that.
+            self._open.add(volume)
+        finally:
+            volume.retired |= not volume.number
+            self._opening.remove(volume)
