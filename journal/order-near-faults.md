@@ -52,3 +52,10 @@ One rule was wrong. It let a lower attempt be read only if the higher one's uplo
 the other had. The rule now asks that of whichever upload came later.
 
 The workload was wrong in seed 845107. It reinstated a day without naming variables, and so also brought back one that an earlier version of the step had been given, as the manual says. It now names them for such a day.
+
+## After the fixes
+
+On a205b99, 32 new seeds of 200 s kept every promise, with every option left to the seed. So did 80 of 82 seeds of 80 s shortly before it, with all these fixes, under cuts, pauses, dead sites, packet loss and rollbacks.
+The other two served too few of one to three revocations. That is weak evidence, since several of the faults above showed in only one seed of about a hundred.
+
+The subscriptions' code did not shrink: `gateway/following` went from 1,212 lines to 1,246.
