@@ -95,3 +95,21 @@ volume stays open until they are released. What a failed commit or a killed gate
 | 841363 | With shared machines, the runs that are to expire did not fit into the 6 MiB that `fill-site` leaves. Most had expired before the site was full | It leaves 10 MiB, so all of them expire on a full site |
 
 A second profile of a seed found [no hot spot](simulator.md#speed) either: the collector and ecCodes take 5% each. Nothing was changed for speed.
+
+### Runs after the fixes
+
+Seeds that were still running when a batch was stopped are not counted. Those are more often the long ones.
+
+| Commit | Seeds | Broken |
+| --- | --- | --- |
+| 6a8a49a | 30 of 200 s, from 845000 and 845100 | 2: 845103 above, and a mistake of the workload in reinstating |
+| e9133b1 | 58 of 200 s, from 848000, 848100 and 848200 | None. That allows a true rate of up to 5% |
+| be93d3a | 8 of 100 s with only `cut-link` and `cut-link-one-way` | 3 |
+
+## Open
+
+- **Faults of sites hide what faults of links show.** In a usual seed nearly every call has some fault near it, which excuses a refusal.
+  With links alone, seeds 849003 and 849012 call a site unreachable with no fault near it, and 849010 breaks a rule about steps of two jobs. None is diagnosed.
+- In one run a good token was refused as expired under clock faults. A starting gateway could indeed take the later of two readings, which is fixed, but that run was not repeated.
+- `cubelake health` asks the node alone, so it still counts a damaged stray while a clean-up is stopped.
+- A surplus copy that goes aside keeps its fields for `keep_aside`, even if they expire meanwhile. `fill-site` would flag that, and has not met it yet.
