@@ -13,7 +13,7 @@ SERIES, STRIPES = 4, 7  # a site's third of a request
 CLASSES = {"point": (90, 1, 1), "small": (9, 4, 8), "full": (1, 12, 40)}  # share, reads, chunks
 
 
-def trial(nodes, spindles, turned):
+def trial(nodes, spindles, every):
     dice, process = random.Random(1), Process("site")
     disks, waits = [Spindles(spindles) for _ in range(nodes)], {kind: [] for kind in CLASSES}
 
@@ -21,7 +21,7 @@ def trial(nodes, spindles, turned):
         (_, reads, chunks), began, shard, calls = CLASSES[kind], world.now, dice.randrange(10), {}
         for home in (dice.sample(disks, 13) for _ in range(SERIES)):
             for stripe in range(STRIPES):
-                disk = home[(shard + stripe * turned) % 13]
+                disk = home[(shard + stripe // every) % 13]
                 calls[disk] = calls.get(disk, 0) + reads
         how = 65536 * chunks // reads, kind == "point"
         for thread in [
@@ -48,9 +48,9 @@ def trial(nodes, spindles, turned):
     Spindles().run(main)
     calls = sum(count for _, count in waits["point"]) / len(waits["point"])
     p99 = [f"{sorted(own)[len(own) * 99 // 100][0]:.2f}" for own in waits.values()]
-    print(nodes, spindles, "turned" if turned else "not turned", f"{calls:.1f} calls", *p99)
+    print(nodes, spindles, f"turned every {every}:", f"{calls:.1f} calls", *p99)
 
 
 for nodes, spindles in ((14, 1), (100, 1), (100, 12)):
-    for turned in (False, True):
-        trial(nodes, spindles, turned)
+    for every in (64, 4, 2, 1):
+        trial(nodes, spindles, every)

@@ -4,6 +4,7 @@ import pytest
 
 from checks.simulation.machine.scheduler import Process, Thread, current, world
 from cubelake.flow.disk_queue import LAPSE, UPKEEP, UPKEEP_SHARE, DiskUser, disk_user, take_turn
+from cubelake.flow.hedging import hedge_delay
 from tests.flow.spindles import Spindles
 
 
@@ -76,3 +77,16 @@ def test_a_read_that_hangs_holds_up_others_only_briefly():
 
     began = world.now
     assert disk.run(main) < 2 * LAPSE > world.now - began
+
+
+@pytest.mark.parametrize(("count", "seek"), [(1, 1 / 150), (32, 1e-4)])
+def test_a_healthy_disks_usual_waits_start_no_hedge(count, seek):
+    disk = Spindles(count, seek)
+
+    def main():
+        disk.keep_reading("greedy", size=4 << 20)
+        disk.shares(0.1)
+        return disk.points(100, reads=8)
+
+    waits = disk.run(main)
+    assert waits[-1] < hedge_delay(0, disk.queue.longest_wait) < 0.05 + 2 * waits[-1]

@@ -105,3 +105,9 @@ def test_one_analyst_cannot_take_every_thread():
         go_on.set()
     wait(greedy)
     assert ran == ["greedy"] * 5
+
+
+def test_a_transfer_takes_no_turn_of_its_own_for_its_last_page(queue, cold):
+    fd, content = cold
+    assert read_range(fd, 100, 4 << 20, direct=True) == content[100 : 100 + (4 << 20)]
+    assert len(queue.turns) == 1

@@ -24,6 +24,7 @@ QUICK_TURN = 16  # A small answer's reads are not cut up, unless they are more t
 HEAD_START = 32  # that small answers have on all other work
 FORGET_IN = 2.0  # the half-life of what a user has had
 UPKEEP_SHARE = 1 / 8  # at least, however many others are waiting
+SLOW_READ = 2e-3  # seconds. Such a disk is quicker to read through a gap than to skip it.
 LAPSE = 1.0  # A turn that has lasted so long holds up no others.
 UPKEEP, INGEST = " upkeep", " ingest"  # No analyst has these names.
 
@@ -40,12 +41,16 @@ disk_user = ContextVar[DiskUser | None]("disk_user", default=None)
 class DiskTurn:
     """`with` gives how many of the reads may be made now, and they must be over when it ends."""
 
-    __slots__ = ("began", "called", "reads", "user", "work")
+    __slots__ = ("asked", "began", "called", "reads", "user", "work")
 
     def __init__(self, user: DiskUser | None, reads: int, work: float) -> None:
         self.user, self.reads, self.work = user, reads, work
-        self.began = math.inf
+        self.asked = self.began = math.inf
         self.called: Callable[[], object] | None = None
+
+    @property
+    def disk_is_slow(self) -> bool:
+        return self.user is not None and self.user.queue.seconds_a_read > SLOW_READ
 
     def __enter__(self) -> int:
         return self.reads
@@ -74,8 +79,9 @@ def write_in_turns(fd: int, view: memoryview, offset: int) -> int:
 def _in_turns(move: Callable[[memoryview, int], int], view: memoryview, offset: int) -> int:
     done = 0
     while left := len(view) - done:
-        with take_turn(-(-left // TRANSFER_BYTES), left) as count:
-            part = view[done : done + count * TRANSFER_BYTES]
+        parts = max(1, round(left / TRANSFER_BYTES))  # so that a few more bytes take no seek
+        with take_turn(parts, left) as count:
+            part = view[done:] if count == parts else view[done : done + count * TRANSFER_BYTES]
             moved = move(part, offset + done)
         done += moved
         if moved < len(part):
@@ -89,10 +95,10 @@ def analyst() -> str:
     return user.name if user and user.name not in (UPKEEP, INGEST) else ""
 
 
-def seconds_a_read() -> float:
+def longest_wait() -> float:
     """Of the present user's disk."""
     user = disk_user.get()
-    return user.queue.seconds_a_read if user else 0.0
+    return user.queue.longest_wait if user else 0.0
 
 
 class DiskQueue:
@@ -105,7 +111,8 @@ class DiskQueue:
         self._served: dict[tuple[str, bool], Decaying] = {}
         self._passed_upkeep = 0.0  # the work that has gone ahead of it
         # Of late, by a guess at first: the seconds for which the disk was busy, and its work.
-        self._seconds, self._work = 0.04, 16.0
+        self._seconds, self._work = 0.016, 16.0
+        self.longest_wait = 0.0  # seconds, about the most that small answers' turns took lately
         self._counted_until = self._pruned = 0.0
 
     @property
@@ -124,6 +131,7 @@ class DiskQueue:
             most = max(self.depth / 2, QUICK_TURN * user.quick)
             reads = max(1, min(reads, int(most / each)))
             self._waiting.append(turn := DiskTurn(user, reads, reads * each))
+            turn.asked = self._now()
             self._advance()
             if turn.began < math.inf:
                 return turn
@@ -135,12 +143,18 @@ class DiskQueue:
 
     def leave(self, turn: DiskTurn) -> None:
         with self._lock:
-            self._count_busy_time(self._now())
+            self._count_busy_time(now := self._now())
             self._running.remove(turn)
+            if turn.user and turn.user.quick:
+                self._note_wait(min(now - turn.asked, LAPSE))
             kept = math.exp(-turn.work / MEASURED_WORK)
             self._seconds, self._work = self._seconds * kept, (self._work + turn.work) * kept
             if self._waiting:
                 self._advance()
+
+    def _note_wait(self, seconds: float) -> None:
+        longest = self.longest_wait
+        self.longest_wait = (longest + seconds) / 2 if seconds > longest else longest * 0.998
 
     def _count_busy_time(self, now: float) -> None:
         if self._running:

@@ -63,9 +63,9 @@ class Pace:
         self.ratio = min(max(self.ratio * (1.2 if late else 0.98), 0.02), 20.0)
 
 
-def hedge_delay(expected: float) -> float:
-    """For a read whose p90 is that."""
-    return 0.04 + 3 * expected
+def hedge_delay(expected: float, disk_wait: float) -> float:
+    """For a read whose p90 is that. A healthy disk may now and then keep it for `disk_wait`."""
+    return 0.04 + 3 * expected + disk_wait
 
 
 def first_of(

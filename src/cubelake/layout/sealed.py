@@ -58,15 +58,17 @@ def site_code(health: SiteHealth, copies: int, size: int = 0) -> StripeCode:
         code = code_for(len(usable), copies)
 
 
-def next_turn(earlier: Sequence[tuple[tuple[str, ...], int]]) -> tuple[str, ...]:
+def next_home(earlier: Sequence[tuple[tuple[str, ...], int]], *, turned: bool) -> tuple[str, ...]:
     """Where a family's next stripe should lie, from the disks and bytes of its earlier ones.
 
-    It keeps their disks, so that a series calls few nodes, but starts at the one that has the least
-    of the first shards. So no disk reads all of a place's series, one stripe after another.
+    It keeps their disks in their order, so that one call reads a place's series. A hard disk would
+    take too long over that. So if `turned`, it starts at the disk with the least of first shards.
     """
     home = earlier[-1][0] if earlier else ()
     if sum(set(disks) == set(home) for disks, _ in earlier) >= STRIPES_A_HOME:
         return ()
+    if not turned:
+        return home
     firsts = Counter[str]()
     for disks, size in earlier:
         firsts[disks[0]] += size

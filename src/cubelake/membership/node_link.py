@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 from collections.abc import Awaitable, Callable, Container
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from cubelake.config import NodeConfig, Settings
 from cubelake.errors import Unavailable
@@ -22,6 +22,18 @@ FORGIVE_IN = 10.0  # the half-life of a slow read's mark against a node
 CALL_COST = 0.005
 LAG_SECONDS, LAG_RATIO, AVOID_FOR = 0.25, 10, 60.0  # of a write, against its fastest copy
 T = TypeVar("T")
+
+
+class UsualDisk(NamedTuple):
+    """Of a site. Its nodes report these two, which flow/disk_queue.py describes."""
+
+    seconds_a_read: float = 0.0
+    longest_wait: float = 0.0
+
+    @property
+    def longest_write(self) -> float:
+        """The seconds for which such a disk may keep a write, when it is healthy but busy."""
+        return max(300 * self.seconds_a_read, 20 * self.longest_wait)
 
 
 def lag_limit(fastest: float) -> float:
@@ -54,6 +66,7 @@ class NodeLink(Link):
         self.vitals: Vitals | None = None  # of the last disk that was accepted
         self.refusal: str | None = None  # why the disk that it has now is not
         self.wishes: tuple[str, ...] = ()  # names for its disk, while that is not enrolled
+        self.usual_disk = UsualDisk()
         self.reading = 0.0  # the cost of reads in flight
         self.clock_lead = -math.inf  # of its time of day over this process's monotonic clock
         self._beat = beat
@@ -146,9 +159,14 @@ class NodeLink(Link):
                 self._note_lag(runtime().monotonic() - began)
             raise
         finally:  # also if another node has taken its place
-            if finishes and runtime().monotonic() - began >= lag_limit(finishes[0]):
-                self._note_lag(runtime().monotonic() - began)
+            took = runtime().monotonic() - began
+            if finishes and took >= self.write_limit(finishes[0]):
+                self._note_lag(took)
         return result
+
+    def write_limit(self, fastest: float) -> float:
+        """As `lag_limit`, but a site's disks may all be slow when they are busy."""
+        return max(lag_limit(fastest), self.usual_disk.longest_write)
 
     def note_overdue(self, write: asyncio.Future[Any]) -> None:
         """The write lags. `race` would note that only once it has ended."""

@@ -18,7 +18,7 @@ from cubelake.layout import DiskHealth, SiteHealth
 from cubelake.layout.health import WAITED_FOR
 from cubelake.membership.clocks import SiteClock
 from cubelake.membership.link import look_for_restarts
-from cubelake.membership.node_link import NodeLink
+from cubelake.membership.node_link import NodeLink, UsualDisk
 from cubelake.membership.recognition import POLL, Recogniser
 from cubelake.membership.register import Claim, Enrolled, Register, assign_disks, new_disk_name
 from cubelake.node.calls import Vitals
@@ -45,6 +45,7 @@ class Nodes:
         self.site = site
         self.hedges, self.rebuilds = HedgeBudget(), HedgeBudget(REBUILD_COST)
         self.stragglers = Stragglers[NodeLink]()
+        self._usual_disk, self._judged_disks = UsualDisk(), -math.inf
         # By kind of read. Sealing and the page cache move it a hundredfold.
         self.read_paces: defaultdict[tuple[str, bool], Pace] = defaultdict(Pace)
         self.all: dict[str, NodeLink] = {}
@@ -91,10 +92,17 @@ class Nodes:
     def up(self) -> list[NodeLink]:
         return [node for node in self.all.values() if node.up]
 
-    def seconds_a_read(self) -> float:
-        """Of the site's usual disk."""
-        speeds = [node.vitals.seconds_a_read for node in self.all.values() if node.vitals]
-        return statistics.median(speeds or [0.0])
+    @property
+    def usual_disk(self) -> UsualDisk:
+        """By the median, which a few ill disks do not move."""
+        if (now := runtime().monotonic()) > self._judged_disks + self._settings.heartbeat:
+            if told := [node.vitals for node in self.all.values() if node.vitals]:
+                self._usual_disk = UsualDisk(
+                    statistics.median_low(one.seconds_a_read for one in told),
+                    statistics.median_low(one.longest_wait for one in told),
+                )
+            self._judged_disks = now
+        return self._usual_disk
 
     def straggler(self) -> NodeLink | None:
         """The node whose shards it is quicker to rebuild than to read."""
@@ -237,6 +245,7 @@ class Nodes:
             await self._link_anew(node).check()
             raise Unavailable(f"{node.name} has another disk now")
         node.accept(vitals)
+        node.usual_disk = self.usual_disk
         if is_new:
             if vitals.is_blank:
                 self.name_disk(node, node.name)

@@ -54,7 +54,8 @@ class Vitals(msgspec.Struct):
     for_sealing: int = 0
     stripe_bytes: int = 0  # the size of the stripes for which it keeps that room
     unfit: str | None = None  # why its file system cannot be trusted to keep data
-    seconds_a_read: float = 0.0  # of its disk, as its DiskQueue has measured
+    seconds_a_read: float = 0.0  # These two are as its DiskQueue has measured them.
+    longest_wait: float = 0.0
 
     @property
     def is_blank(self) -> bool:

@@ -213,6 +213,7 @@ class Node:
             stripe_bytes=room.stripe_bytes,
             unfit=self._unfit,
             seconds_a_read=self._disk_queue.seconds_a_read,
+            longest_wait=self._disk_queue.longest_wait,
         )
 
     def _room(self) -> Room:

@@ -17,7 +17,7 @@ from cubelake.layout.sealed import (
     Takers,
     choose_shard_disks,
     code_for,
-    next_turn,
+    next_home,
     site_code,
     underfilled,
 )
@@ -175,8 +175,10 @@ def test_a_series_keeps_its_disks_but_each_deep_stripe_starts_at_another():
     for number in range(13):
         earlier = list(deep)
         for size in [1] * 32 + [32]:  # Shallow ones, and the one that they merge into.
-            earlier.append((choose_shard_disks(health, code, 1, next_turn(earlier), number), size))
+            home = next_home(earlier, turned=True)
+            earlier.append((choose_shard_disks(health, code, 1, home, number), size))
         deep.append(earlier[-1])
     homes = [disks for disks, _ in deep]
     assert len({frozenset(disks) for disks in homes}) == 1
     assert all(len(set(holders)) == 13 for holders in zip(*homes, strict=True))
+    assert next_home(deep, turned=False) == homes[-1]

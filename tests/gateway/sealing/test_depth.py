@@ -113,3 +113,18 @@ def test_a_deep_stripe_loses_what_has_expired_and_only_a_cut_layer_is_sealed_aga
     check_all(lake, RUN, kept)
     cluster.start(node(1))
     eventually(lambda: is_mended(lake))
+
+
+def test_layers_that_are_sealed_side_by_side_still_merge_in_their_order(make_cluster):
+    shape = {"nside": 8, "packing": "noisy-16", "models": ("icon",), "params": ("2t",)}
+    (archive,) = numbered_archives(1, **shape)
+    cluster = make_cluster(nodes=6, settings=true_size_settings(archive.cells) | {"sealing": True})
+    with cluster.connect() as lake:
+        steps = [archive.step("icon", archive.date(day)) for day in range(3 * 1024)]
+        lake.ingest(b"".join(message for step in steps for message in step))
+        lake.seal()
+    paths = {int(path.stem): path for path in cluster.folder.glob("data/*/v1/volumes/*.shard")}
+    stripes = sorted(Shard(path, number).info.volumes for number, path in paths.items())
+    volumes = [number for stripe in stripes for number in stripe]
+    assert len(stripes) == 3
+    assert volumes == sorted(volumes)

@@ -9,7 +9,7 @@ import numpy as np
 
 from cubelake.catalog.state.tables import Volume
 from cubelake.catalog.view import View
-from cubelake.flow.disk_queue import BYTES_A_READ, TRANSFER_BYTES
+from cubelake.flow.disk_queue import BYTES_A_READ, SLOW_READ, TRANSFER_BYTES
 from cubelake.gateway.locator import into_stripes
 from cubelake.kernel.layers import LAYER_ROWS
 from cubelake.kernel.sheets import MOST_ROWS
@@ -18,7 +18,6 @@ from cubelake.model.slices import COLUMN, COUNT, STRIDE, VOLUME
 from cubelake.protocol.api import SiteCost
 from cubelake.sealed import piece_cells
 
-SLOW_READ = 2e-3  # seconds. Such a disk reads through what a faster one would skip.
 CPU_A_READ, CPU_A_DECODED_VALUE = 1e-4, 1e-9  # seconds
 PAGE, INDEXED_FROM = 4096, 1 << 18  # bytes. A larger field's index is read in parts.
 

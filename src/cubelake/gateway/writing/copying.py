@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Collection
 from typing import Any
 
-from cubelake.membership.node_link import NodeLink, lag_limit
+from cubelake.membership.node_link import NodeLink
 from cubelake.runtime import runtime
 
 MayLeave = Callable[[Collection[NodeLink]], bool]
@@ -29,7 +29,8 @@ class Copying:
         while waiting:
             limit = None
             if self._finishes and not is_judged:
-                limit = self._began + lag_limit(self._finishes[0]) - runtime().monotonic()
+                most = max(node.write_limit(self._finishes[0]) for node in self.tasks.values())
+                limit = self._began + most - runtime().monotonic()
             done, waiting = await asyncio.wait(
                 waiting, timeout=limit, return_when=asyncio.FIRST_COMPLETED
             )

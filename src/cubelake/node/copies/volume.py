@@ -9,12 +9,11 @@ from pathlib import Path
 import numpy as np
 
 from cubelake.errors import Unavailable
-from cubelake.host import buffers
 from cubelake.host.buffers import PAGE
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.node import table
 from cubelake.node.copies.uncached import DirectWriter, are_large, read_range, whole_pages
-from cubelake.node.storage.files import punch_hole, read_into, sync_folder, write_at
+from cubelake.node.storage.files import punch_hole, sync_folder, write_at
 from cubelake.node.table import (
     AT_COLUMN,
     AT_POSITION,
@@ -58,6 +57,7 @@ class VolumeCopy:
         entries, self.table_is_whole = table.decode_rows(stored, number)
         self._table = FieldTable()
         self._table.put(entries)
+        self._note_sizes(entries)
         self._rows_end = len(stored) - len(stored) % ROW_BYTES
         # If the data file was cut, rows point past it. That space is never used again.
         claimed = int((entries[:, OFFSET] + table.sizes(entries)).max(initial=0))
@@ -85,7 +85,7 @@ class VolumeCopy:
             record, cut = records[start : start + size], entry[LENGTH]
             if not table.matches(entry, record[:cut], index or record[cut:]):
                 raise Unavailable("a field was damaged on its way to the node")
-        large = are_large(entries[:, LENGTH])
+        large = self._note_sizes(entries)
         rounded = whole_pages if large else int  # A direct write shares no page with another.
         with self._lock:
             offset = rounded(self._data_end)
@@ -113,11 +113,9 @@ class VolumeCopy:
 
     def read_record(self, entry: Ints) -> memoryview | None:
         """The message and its index, or None if they are damaged."""
-        record = buffers.take(int(table.sizes(entry[None])[0]))
-        intact = read_into(self.fd, record, int(entry[OFFSET])) and table.is_intact(entry, record)
-        if are_large(entry[LENGTH, None]):
-            os.posix_fadvise(self.fd, int(entry[OFFSET]), len(record), os.POSIX_FADV_DONTNEED)
-        return record if intact else None
+        size, large = int(table.sizes(entry[None])[0]), are_large(entry[LENGTH, None])
+        record = read_range(self.fd, int(entry[OFFSET]), size, direct=large)
+        return record if record is not None and table.is_intact(entry, record) else None
 
     def reread(self, entries: Ints) -> list[memoryview | None]:
         """Each entry's record as the disk itself has it, or None if it is damaged there."""
@@ -186,6 +184,12 @@ class VolumeCopy:
         stops = np.sort(np.append(kept[:, OFFSET], [*self._being_written, self._data_end]))
         runs = np.column_stack([-(-starts // PAGE) * PAGE, stops // PAGE * PAGE])
         return [(start, stop) for start, stop in runs[runs[:, 0] < runs[:, 1]].tolist()]
+
+    def _note_sizes(self, entries: Ints) -> bool:
+        """Whether they are large. What the kernel would read ahead in those would have no turn."""
+        if large := are_large(entries[:, LENGTH]):
+            os.posix_fadvise(self.fd, 0, 0, os.POSIX_FADV_RANDOM)
+        return large
 
     def _save_rows(self, entries: Ints) -> None:
         if len(entries):

@@ -26,6 +26,7 @@ BATCH_BLOCKS = 64
 SUM_BYTES = 8
 FIRST_READ = 64 << 10  # holds most heads
 UNCACHED_FROM = 256 << 20  # A sweep through a larger shard would push out what reads need.
+DIRECT_DRAFT_FROM = 16 << 20  # The cache would hand the disk a larger one all at once.
 
 
 class DamagedShard(Exception):
@@ -71,7 +72,7 @@ def write_blocks(
     draft: bool = False,
 ) -> None:
     """Only a draft goes past the cache, which a reader might fill meanwhile with the old bytes."""
-    write = write_range if draft and info.length >= UNCACHED_FROM else write_at
+    write = write_range if draft and info.length >= DIRECT_DRAFT_FROM else write_at
     write(fd, data, body_at + first * BLOCK)
     write_at(fd, sums, body_at + info.length + first * SUM_BYTES)
 

@@ -14,7 +14,7 @@ import xxhash
 
 from cubelake import sealed
 from cubelake.errors import Unavailable
-from cubelake.flow.disk_queue import analyst
+from cubelake.flow.disk_queue import analyst, longest_wait
 from cubelake.flow.fair_queue import FairQueue, Turn
 from cubelake.flow.hedging import REBUILD_COST, HedgeBudget, Hedging, Pace, first_of, hedge_delay
 from cubelake.flow.right_of_way import RightOfWay
@@ -102,7 +102,7 @@ class Peers:
             peer.close()  # Its machine may have gone without a word.
             raise
         finally:
-            now, limit = runtime().monotonic(), hedge_delay(expected)
+            now, limit = runtime().monotonic(), hedge_delay(expected, longest_wait())
             if not call.haste:
                 self.stragglers.note(source.name, began, now, limit, finished=bool(reply))
                 if reply:
@@ -222,7 +222,9 @@ class StripeGroup:
         return answers
 
     def _delay(self, ranges: Ints) -> float:
-        return PATIENT_DELAY if self._haste else hedge_delay(self._peers.expect(ranges))
+        if self._haste:
+            return PATIENT_DELAY
+        return hedge_delay(self._peers.expect(ranges), longest_wait())
 
     def _slow(self) -> list[int]:
         """Shards, as the gateway sees it or else as this node does."""

@@ -81,7 +81,7 @@ class ShardSender:
         )
 
     def _puts(self, infos: list[ShardInfo], body_at: int, offset: int, data: list[Buffer]) -> Puts:
-        padding = bytes(body_at % PAGE if infos[0].length >= file.UNCACHED_FROM else 0)
+        padding = bytes(body_at % PAGE if infos[0].length >= file.DIRECT_DRAFT_FROM else 0)
         first = offset // file.BLOCK
         return [
             (

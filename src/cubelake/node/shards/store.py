@@ -11,6 +11,7 @@ import numpy as np
 
 from cubelake import sealed
 from cubelake.errors import Conflict, StorageFull, Unavailable
+from cubelake.flow.disk_queue import take_turn
 from cubelake.model.arrays import Buffer, Flags, Ints, changes
 from cubelake.node.calls import OFFSET, STRIPE, ReadShards, ShardInfo, ShardReport
 from cubelake.node.shards import file
@@ -23,6 +24,7 @@ from cubelake.transport import Reply
 
 log = logging.getLogger(__name__)
 SYNC_BYTES = 32 << 20  # of a draft, so that no one sync takes long
+SYNC_COST = 8 << 20  # bytes that a hard disk moves in the time of one
 
 
 class ShardStore:
@@ -107,7 +109,8 @@ class ShardStore:
         with self._draft(info) as fd:
             file.write_blocks(fd, body_at, info, first, data, sums, draft=True)
             if (first * BLOCK + len(data)) % SYNC_BYTES < len(data) < info.length:
-                runtime().fdatasync(fd)
+                with take_turn(1, SYNC_COST):
+                    runtime().fdatasync(fd)
 
     def sync_draft(self, info: ShardInfo, head: Buffer) -> Shard:
         with self._draft(info) as fd:

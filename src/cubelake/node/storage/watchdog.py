@@ -7,8 +7,9 @@ on a hung disk uses none at all.
 
 import asyncio
 import errno
+import io
 import logging
-import tempfile
+import os
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor, Future
 from dataclasses import dataclass
@@ -82,9 +83,12 @@ class Watchdog:
         return guarded
 
     def probe(self, folder: Path) -> None:
-        """Writes, syncs and reads a file that has no name. Run it in one of the pools."""
+        """Writes, syncs and reads a file. Run it in one of the pools.
+
+        It is written in place, which takes the disk two operations. A new file takes eight.
+        """
         try:
-            with tempfile.TemporaryFile(dir=folder, buffering=0) as file:
+            with io.FileIO(os.open(folder / "probe", os.O_RDWR | os.O_CREAT, 0o600), "r+") as file:
                 file.write(b"probe")
                 runtime().fdatasync(file.fileno())
                 runtime().pread(file.fileno(), 1, 0)

@@ -27,7 +27,7 @@ from cubelake.sealed.write.scratch import Scattered, Scratch
 from cubelake.sealed.write.sheets import SheetWriter, Written, write_sheet
 from cubelake.sealed.write.tiles import Tiles, in_line, tiles_of
 
-UNCACHED_FROM = 1 << 30  # bytes of fields, whose scratch file would flush the page cache
+UNCACHED_FROM = 1 << 27  # bytes of fields, whose scratch file the cache would write all at once
 
 
 @dataclass(frozen=True)

@@ -171,7 +171,7 @@ class Fanout:
             return fetched.insist()
 
         ask = functools.partial(self._ask, node, slices, asked, cost)
-        delay = hedge_delay(pace * (cost + node.reading))
+        delay = hedge_delay(pace * (cost + node.reading), node.usual_disk.longest_wait)
         if volume and stripe and (self._call.want == "messages" or is_map or self._call.reduce):
             delay = max(delay, self._spanned(volume.bytes, stripe.data_shards) / HARD_DISK_RATE)
         hedging, budget = Hedging(delay), self._nodes.hedges
@@ -216,6 +216,7 @@ class Fanout:
     def _observe(self, node: NodeLink, began: float, expected: float, *, finished: bool) -> None:
         now = runtime().monotonic()
         node.observe(now - began, expected, finished=finished)
-        self._nodes.stragglers.note(node, began, now, hedge_delay(expected), finished=finished)
+        limit = hedge_delay(expected, node.usual_disk.longest_wait)
+        self._nodes.stragglers.note(node, began, now, limit, finished=finished)
         if finished:
             self._pace.observe(late=now - began > expected)

@@ -23,7 +23,7 @@ class FieldReader:
         self._metrics = metrics
 
     def seconds_a_read(self) -> float:
-        return self._nodes.seconds_a_read()
+        return self._nodes.usual_disk.seconds_a_read
 
     def fanout(self, call: Read, cost: float, bulk: bool = False) -> Fanout:
         return Fanout(self._catalog, self._nodes, self._locator, self._metrics, call, cost, bulk)

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from cubelake.catalog.log.replica import Replica
 from cubelake.config import Settings
 from cubelake.errors import Conflict, CubelakeError, PeerBug, StorageFull
+from cubelake.flow.disk_queue import SLOW_READ
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing import job as jobs
@@ -20,7 +21,7 @@ from cubelake.gateway.upkeep.strays import Strays
 from cubelake.host.process import Background
 from cubelake.layout import SealedLayout, SiteHealth
 from cubelake.layout.health import WAITED_FOR
-from cubelake.layout.sealed import StripeCode, choose_shard_disks, next_turn, site_code
+from cubelake.layout.sealed import StripeCode, choose_shard_disks, next_home, site_code
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
@@ -314,6 +315,11 @@ class Sealer:
         if chosen := plan.to_merge(small, most_bytes, plan.IN_A_HURRY if hurried else plan.USUALLY):
             return self._start(family, chosen, health, is_small=True)
         shallow = [unit for unit in free if plan.can_copy(unit, most_bytes) and self._may_deepen]
+        # Layers that are merged out of order would have a series' reads go back and forth.
+        sealing = (j.volumes[0] for j in self._jobs if j.family == family and not j.by_copying)
+        waits = (n for n, own in self._families.items() if own == family and not self._failures(n))
+        first_unsealed = min([*sealing, *waits], default=math.inf)
+        shallow = [unit for unit in shallow if min(unit.volumes) < first_unsealed]
         quiet_for = now - self._last_sealed.setdefault(family, now)
         is_quiet = len(free) == len(waiting) and not any(j.family == family for j in self._jobs)
         has_ended = is_quiet and (hurried or quiet_for > self._settings.abandon_after)
@@ -389,7 +395,7 @@ class Sealer:
         stripes = sorted(view.stripes_of.get(family, ()))
         earlier = [(view.volumes[number].disks, view.volumes[number].bytes) for number in stripes]
         earlier += [(job.layout.disks, job.bytes) for job in self._jobs if job.family == family]
-        after = next_turn(earlier)
+        after = next_home(earlier, turned=self._nodes.usual_disk.seconds_a_read > SLOW_READ)
         return choose_shard_disks(health, code, size, after, (family, stripes[-1:]))
 
     def _note_obstacle(self, health: SiteHealth, code: StripeCode, size: int) -> None:

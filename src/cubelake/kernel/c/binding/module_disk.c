@@ -15,6 +15,9 @@ static void *take(size_t *reads, uint64_t bytes) {
     else
         PyErr_WriteUnraisable(turn_taker);
     Py_XDECREF(allowed);
+    PyObject *slow = turn ? PyObject_GetAttrString(turn, "disk_is_slow") : NULL;
+    disk_turns.is_slow = slow == Py_True;
+    Py_XDECREF(slow);
     PyGILState_Release(state);
     return turn;
 }

@@ -13,6 +13,7 @@
 #endif
 
 #define MOST_READS 256 /* of a turn */
+#define SLOW_DISK_GAP (256 << 10) /* A hard disk reads it in a fifth of a seek. */
 #define LONGEST_JOINED (1 << 20)
 #define TRANSFER_BYTES (4 << 20) /* as in flow/disk_queue.py */
 
@@ -31,9 +32,20 @@ bool is_in_memory(int fd) {
 #endif
 }
 
+/* Linux 6.5 and later can tell this without starting a read. False if it cannot. */
+static bool lacks_first_page(int fd, uint64_t offset) {
+#if defined(__linux__) && (defined(__x86_64__) || defined(__aarch64__))
+    const long cachestat = 451;
+    uint64_t range[] = {offset, 1}, counts[5];
+    return !syscall(cachestat, fd, range, counts, 0) && !counts[0];
+#else
+    return false;
+#endif
+}
+
 /* The bytes that the page cache had. If -1, errno is EOPNOTSUPP where the system cannot tell. */
 static ssize_t read_without_waiting(int fd, uint64_t offset, size_t length, void *to) {
-    if (disk_turns.hides_cache) return 0;
+    if (disk_turns.hides_cache || (disk_turns.is_slow && lacks_first_page(fd, offset))) return 0;
 #ifdef RWF_NOWAIT
     return preadv2(fd, &(struct iovec){to, length}, 1, offset, RWF_NOWAIT);
 #else
@@ -92,13 +104,14 @@ typedef struct {
     size_t stop_range;
 } Joined;
 
-static size_t join(const FileRange *ranges, size_t count, int64_t block, Joined *reads) {
+static size_t join(const FileRange *ranges, size_t count, int64_t block, int64_t least_gap,
+                   Joined *reads) {
     size_t joined = 0;
     for (size_t i = 0; i < count; i++) {
         const FileRange *one = ranges + i;
         int64_t start = one->offset / block * block;
         int64_t stop = divide_up(one->offset + one->length, block) * block;
-        int64_t gap = one->length > SMALL_GAP ? CHUNK_GAP : SMALL_GAP;
+        int64_t gap = MAX(least_gap, one->length > SMALL_GAP ? CHUNK_GAP : SMALL_GAP);
         Joined *last = joined ? reads + joined - 1 : NULL;
         if (last && one->fd == last->fd && start >= last->start && start <= last->stop + gap &&
             stop <= last->start + LONGEST_JOINED)
@@ -128,7 +141,7 @@ static void *announce(const Joined *reads, size_t *count) {
 
 size_t bring_in(const FileRange *ranges, size_t count) {
     Joined reads[MOST_READS];
-    size_t allowed = join(ranges, count, 1, reads);
+    size_t allowed = join(ranges, count, 1, disk_turns.is_slow * SLOW_DISK_GAP, reads);
     if (!allowed) return 0;
     void *turn = announce(reads, &allowed);
     uint8_t last; /* A failure shows when the range itself is read. */
@@ -156,7 +169,7 @@ bool read_ranges(const FileRange *range, size_t count, uint8_t *out, int64_t ahe
             continue;
         }
         Joined reads[MOST_READS];
-        size_t allowed = join(range, end - range, MAX(ahead, 1), reads);
+        size_t allowed = join(range, end - range, MAX(ahead, 1), 0, reads);
         void *turn = announce(reads, &allowed);
         for (const FileRange *stop = range + reads[allowed - 1].stop_range; sound && range < stop;
              out += range++->length)

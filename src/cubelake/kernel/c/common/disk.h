@@ -16,6 +16,7 @@ typedef struct {
     void *(*take)(size_t *reads, uint64_t bytes); /* It may lower `reads`. NULL without a turn. */
     void (*end)(void *turn);
     bool hides_cache; /* Every read takes a turn, so that a simulation repeats. */
+    bool is_slow;     /* as of the last turn */
 } DiskTurns;
 
 extern DiskTurns disk_turns;
