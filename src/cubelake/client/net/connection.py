@@ -158,8 +158,10 @@ class Endpoint:
             while True:
                 self._idle.pop().close()
 
-    def _check_quickly(self) -> int | None:
+    def _check_quickly(self, anew: bool) -> int | None:
         """As `health`, on a kept connection, which is then ready for a call."""
+        if anew:
+            self.close()
         try:
             connection = self.take()
             connection.http.request("GET", self.prefix + "/v1/health")

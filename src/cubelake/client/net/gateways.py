@@ -127,6 +127,7 @@ class Endpoints:
         self._tls = functools.cache(lambda: _trusting(ca))
         self.node_tls = functools.cache(lambda: _offering_bulk(_trusting(ca)))
         self.rests_from_nodes = defaultdict[str, Rest](Rest)  # by site
+        self.deposit_paces: dict[str, float] = {}  # by site: the last one's seconds a byte
         self._timeouts = timeouts
         self._endpoints: dict[str, Endpoint] = {}
         self._suspects = Suspects(timeouts.connect)

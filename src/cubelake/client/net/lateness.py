@@ -24,22 +24,25 @@ class Overtaken(TimeoutError):
 class Pulse:
     """The signs of life of one gateway, which all calls to it share."""
 
-    def __init__(self, check: Callable[[], int | None]) -> None:
-        """`check` returns the status of a health check, or None without an answer."""
+    def __init__(self, check: Callable[[bool], int | None]) -> None:
+        """`check` returns the status of a health check, or None without an answer.
+
+        Its argument says whether to drop the idle connections first.
+        """
         self.heard = -math.inf  # any bytes
         self.healthy = -math.inf  # the last check that it passed
         self.handshake = 0.0  # the seconds that its quickest connection took to open
         self._check, self._asked = check, -math.inf
 
-    def ask(self, since: float) -> float:
+    def ask(self, since: float, *, anew: bool = False) -> float:
         """Starts a health check unless one has begun since then. Returns when that one began."""
         if self._asked < since:
             self._asked = time.monotonic()
-            threading.Thread(target=self._listen, daemon=True).start()
+            threading.Thread(target=self._listen, args=[anew], daemon=True).start()
         return self._asked
 
-    def _listen(self) -> None:
-        if status := self._check():
+    def _listen(self, anew: bool) -> None:
+        if status := self._check(anew):
             self.heard = time.monotonic()
             if status == 200:
                 self.healthy = self.heard
@@ -70,7 +73,8 @@ class Lateness:
         if now < overdue:
             return overdue - now
         for other in self._others:
-            other.ask(since=max(overdue, now - ASK_AGAIN))
+            # One that has not been heard lately may have restarted, and lost its connections.
+            other.ask(since=max(overdue, now - ASK_AGAIN), anew=other.heard < now - ASK_AGAIN)
         if any(other.healthy >= overdue for other in self._others):
             if self._budget.spend():
                 raise Overtaken("another answered first")

@@ -1,6 +1,7 @@
 """One upload through all its attempts. Large fields go straight to nodes that can be reached."""
 
 import contextlib
+import math
 import socket
 import time
 import uuid
@@ -22,13 +23,14 @@ from cubelake.protocol.messages import MessageKind
 
 CONNECT_WAIT = 1.0  # A firewall may drop the attempt without a word.
 SLICE_BYTES, SLICE_WAIT = 4 << 20, 5.0
+LEAST_WAIT, USUAL_TIMES = 0.3, 3  # A node is left once one slice takes so many whole deposits.
 REPLY_BYTES = 1 << 16
 
 
 class OutgoingUpload:
     def __init__(self, gateways: Endpoints, site: str, target: str) -> None:
         self._gateways, self._target, self._key = gateways, target, uuid.uuid4().hex
-        self._rest = gateways.rests_from_nodes[site]
+        self._site, self._rest = site, gateways.rests_from_nodes[site]
         self._deposited, self._may_deposit = False, True
         self._lateness: Lateness | None = None  # of the current attempt
 
@@ -71,10 +73,12 @@ class OutgoingUpload:
             raise
         except (CubelakeError, OSError):
             self._rest.begin()
+            self._gateways.deposit_paces.pop(self._site, None)  # The link may have become slower.
             return message
-        self._deposited = True
+        self._deposited, took = True, time.monotonic() - began
+        self._gateways.deposit_paces[self._site] = took / len(message)
         if self._lateness:
-            self._lateness.invest(time.monotonic() - began)
+            self._lateness.invest(took)
         return permit.stand_in
 
     def _ask_permit(self, endpoint: Endpoint, header: bytes, size: int) -> deposits.Permit:
@@ -88,10 +92,12 @@ class OutgoingUpload:
     def _deposit(self, permit: deposits.Permit, message: Buffer, secure: bool) -> None:
         if secure and proxy_for(permit.host):
             raise ConnectionRefusedError("a proxy stands before the node")
+        usual = self._gateways.deposit_paces.get(self._site, math.inf) * len(message)
+        wait = min(LEAST_WAIT + USUAL_TIMES * usual, SLICE_WAIT)
         with contextlib.ExitStack() as stack:
-            sock = socket.create_connection((permit.host, permit.port), CONNECT_WAIT)
+            sock = socket.create_connection((permit.host, permit.port), min(wait, CONNECT_WAIT))
             stack.callback(sock.close)
-            sock.settimeout(SLICE_WAIT)
+            sock.settimeout(wait)
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if secure:
                 sock = self._gateways.node_tls().wrap_socket(sock, server_hostname=permit.host)

@@ -14,7 +14,7 @@ from cubelake.flow.threads import Threads
 from cubelake.gateway.writing.copying import Copying, MayLeave
 from cubelake.grib.messages.sections import END, join_grib2
 from cubelake.host.process import Background
-from cubelake.membership.node_link import LAG_SECONDS, NodeLink
+from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Buffer
 from cubelake.model.field import FieldHeader
@@ -23,6 +23,7 @@ from cubelake.protocol.deposits import Permit
 
 T = TypeVar("T")
 ROOM_WAIT = 10.0
+NEXT_NODE_AFTER = Hedging(0.1)  # for a permit, which a node with room gives at once
 INDEX_WAIT = 330.0  # ecCodes may have to decode it.
 TICKET_BYTES = 16
 
@@ -41,7 +42,7 @@ _DATA_AT = 16 + len(_SECTIONS) + 5
 async def permit(nodes: list[NodeLink], size: int, budget: HedgeBudget) -> Permit:
     """For the first of the nodes, unless that one is late."""
     attempts = [partial(_permit_at, node, size) for node in nodes]
-    return await first_of(attempts, Hedging(LAG_SECONDS), budget)
+    return await first_of(attempts, NEXT_NODE_AFTER, budget)
 
 
 async def _permit_at(node: NodeLink, size: int) -> Permit:
