@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import math
 from collections.abc import Callable
 
 import msgspec
@@ -79,6 +80,7 @@ class GatewayLink(Link):
         self.presence: Presence | None = None
         self.horizon = 0  # none of its requests reads a catalog state older than this
         self.requests = 0
+        self.overtaken_at = -math.inf  # when another last answered a call in its place
         self._greeting = greeting
 
     async def beat(self, timeout: float) -> None:
@@ -87,6 +89,10 @@ class GatewayLink(Link):
         self.presence = await self.control.ask(greeting, timeout)
         pin = self.presence.oldest_pin
         self.horizon = greeting.index if pin is None else min(greeting.index, pin)
+
+    def is_doubted(self) -> bool:
+        """Whether it has been late with a call since its last heartbeat, or is with the next."""
+        return self.overtaken_at > self.heard or self.is_late()
 
     def agrees_on(self, config: int) -> bool:
         """False only if it is known to run on a config with another fingerprint."""
@@ -149,9 +155,9 @@ class Gateways:
             link.close()
 
     def partners(self, site: str) -> list[GatewayLink]:
-        """The least busy first."""
+        """The least busy first, and one that may have fallen silent last."""
         serving = [link for link in self.by_site[site] if link.serving][:PARTNERS]
-        return sorted(serving, key=lambda link: link.requests)
+        return sorted(serving, key=lambda link: (link.is_doubted(), link.requests))
 
     async def look_for_starts(self, site: str) -> None:
         """Asks again the gateways that were not listening, or not ready, at the last heartbeat."""

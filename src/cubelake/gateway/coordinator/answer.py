@@ -210,7 +210,7 @@ class Answer:
     async def _draw_stream(self, name: str, outlet: Outlet, *, again: bool) -> bool:
         """False if it broke off. With `again`, the site is then asked anew."""
         try:
-            await self._streams[name].relay(outlet)
+            await self._streams[name].relay(outlet, may_restart=again)
         except PeerBug:
             raise
         except Unavailable as error:

@@ -1,6 +1,7 @@
 """One site's part of an answer, as the entry gateway draws it in."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -81,6 +82,7 @@ class SiteStream:
         self._order = order
         self._read_ahead = read_ahead  # for every batch in flight but the first
         self._window = window
+        self._began = runtime().monotonic()
         self._short = False
         self._ticket = runtime().random_name(8)
         self._announced = False
@@ -158,8 +160,11 @@ class SiteStream:
         """The SiteResult unless it was announced, and any frames that came with it."""
         return self._counted(self.opened.read_bytes, [*self._result_once(), *self._opened.buffers])
 
-    async def relay(self, outlet: Outlet) -> None:
-        """Sends the SiteResult and all its frames. Reads ahead only while the client keeps up."""
+    async def relay(self, outlet: Outlet, *, may_restart: bool = False) -> None:
+        """Sends the SiteResult and all its frames. Reads ahead only while the client keeps up.
+
+        With `may_restart` it gives up a silent gateway, the later the more it would have to redo.
+        """
         outlet.write(self.first_frames())
         window = WIDEST_WINDOW
         while self._sent < self._count:
@@ -176,7 +181,8 @@ class SiteStream:
             width = FIRST_WINDOW if self._short else self._window.width()
             self._ask_ahead(min(window, width, self._count - self._sent))
             if not self._batches[0].done():
-                await asyncio.wait([self._batches[0]])
+                age = runtime().monotonic() - self._began
+                await self._route.wait_for(self._batches[0], age if may_restart else math.inf)
                 window = min(window + 1, WIDEST_WINDOW)
                 continue
             batch = self._take_first().result()

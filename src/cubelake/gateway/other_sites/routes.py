@@ -1,13 +1,15 @@
 """Calling a site, this one or another, through whichever of its gateways answers."""
 
+import asyncio
 import functools
 from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.flow.hedging import Hedging, first_of
 from cubelake.membership.gateways import GatewayLink, Gateways
+from cubelake.runtime import runtime
 from cubelake.transport import Call, Reply
 from cubelake.transport.server import Handlers
 
@@ -29,6 +31,16 @@ class Route:
             return await (self.link.bulk if bulk else self.link.small).call(call)
         finally:
             self.link.requests -= 1
+
+    async def wait_for(self, call: asyncio.Future[Any], patience: float) -> None:
+        """Until it has ended. Raises Unavailable if its gateway is silent, and another is not."""
+        while self.link:
+            received = self.link.bulk.received
+            if await self.link.outlasts(call, patience):
+                return
+            if received == self.link.bulk.received and self.routes.has_stand_in(self.link):
+                raise Unavailable(f"{self.link.name} has fallen silent")
+        await asyncio.wait([call])
 
 
 class Routes:
@@ -56,6 +68,12 @@ class Routes:
         links = self._gateways.partners(site) if site != self.here else []
         return bool(links) and all(link.reads_format < format for link in links)
 
+    def has_stand_in(self, link: GatewayLink) -> bool:
+        """Whether another gateway of its site has answered a heartbeat since it last did."""
+        sites = [site for site, links in self._gateways.by_site.items() if link in links]
+        others = [one for site in sites for one in self._gateways.partners(site)]
+        return any(one.heard > link.heard and not one.is_doubted() for one in others)
+
     async def through_any(
         self, name: str, attempt: Callable[[Route], Awaitable[R]], expected: float = 0.0
     ) -> R:
@@ -72,7 +90,14 @@ class Routes:
             raise Unavailable(f"the site {name} cannot be reached")
         round_trip = min((link.round_trip for link in links), default=0)
         hedging = Hedging(LEAST_HEDGE_DELAY + expected + 2 * round_trip)
-        attempts = [functools.partial(attempt, route) for route in routes]
+
+        async def noting(route: Route) -> R:
+            result = await attempt(route)
+            if (first := routes[0].link) and route is not routes[0]:
+                first.overtaken_at = runtime().monotonic()
+            return result
+
+        attempts = [functools.partial(noting, route) for route in routes]
         return await first_of(attempts, hedging, self._gateways.hedges)
 
     async def ask(self, name: str, call: Call[R], expected: float = 0.0) -> R:
