@@ -29,8 +29,8 @@ LOOPBACK = "127.0.0.1"
 TRIAL_WAIT = 20.0
 TUNING = {
     "pre-vote": "true",
-    "heartbeat-interval": 250,  # An idle member's processor time is nearly all these ticks.
-    "election-timeout": 1250,
+    "heartbeat-interval": 125,  # An idle member's processor time is nearly all these ticks.
+    "election-timeout": 625,  # and up to twice that, for which writes wait when the leader is lost
     # The check makes every replacement wait 5 s, and a supervisor has just proved a quorum.
     "strict-reconfig-check": "false",
     "max-request-bytes": 5 << 20,  # the largest entry, with its keys

@@ -22,7 +22,7 @@ R = TypeVar("R", bound=EtcdReply)
 
 USER = "root"
 HEDGE_AFTER = 0.2  # seconds without an answer before the next member is asked too
-HEDGE_GROWTH = 1.2  # so that an overloaded cluster is not buried in copies
+HEDGE_GROWTH = 1.1  # so that an overloaded cluster is not buried in copies
 RETRY_PAUSE = 0.03
 # gRPC's invalid argument (which covers a token of an earlier cluster) and unauthenticated.
 TOKEN_TROUBLE = (3, 16)
