@@ -8,6 +8,7 @@ Each trial prints p50/p99 in seconds for points (p), small (s) and full (f) basi
 milliseconds that a request cost on gateways, nodes, the catalog and clients.
 """
 
+import asyncio
 import contextlib
 import math
 import os
@@ -27,6 +28,8 @@ from cubelake.bench.figures.records import Recording, merge_runs
 from cubelake.bench.figures.summary import Figures, summarise
 from cubelake.bench.load import await_sealing
 from cubelake.bench.workload.classes import CLASSES, MISSION_RATE
+from cubelake.catalog.stores.etcd.client import EtcdClient
+from cubelake.catalog.stores.etcd.wire import EtcdReply
 from cubelake.local import LocalCluster
 
 LINKS = {"delay": 0.06, "loss": 0.001, "rate": 10e9}
@@ -45,9 +48,14 @@ GROUPS = {
     ],
 }
 TRIALS = [*GROUPS["calm"], *GROUPS["faults"], "overload", "rates", "basins"]
-TRIALS += ["idle", "cost", "crowd"]
+TRIALS += ["idle", "cost", "crowd", "silence"]
 START_SECONDS = 15  # that `bench mix` takes before its first request, or thereabouts
+SITE, SILENT_FOR, READY_WITHIN = "orca", 8.0, 45.0  # seconds, for `silence`
 Disturbance = Callable[[threading.Event], object]
+
+
+class Standing(EtcdReply):
+    leader: int = 0
 
 
 class Trials:
@@ -84,6 +92,58 @@ class Trials:
         with meanwhile(self._kill_midway):
             self._mix(PEAK)
         self._cluster.start(NODE)
+
+    def silence(self) -> None:
+        """One machine of each role in turn is paused, and then loses power and starts again.
+
+        Each fault has `--seconds` to itself. The janitor is the site's first gateway.
+        """
+        roles, faults = ["gateway", "janitor", "node", "etcd's leader"], ["paused", "powered off"]
+        turns = [("no", "fault"), *((role, fault) for fault in faults for role in roles)]
+        start = time.time() + READY_WITHIN
+
+        def disturb(stop: threading.Event) -> None:
+            for at, (role, fault) in list(enumerate(turns))[1:]:
+                if stop.wait(start + at * self._seconds + 1 - time.time()):
+                    return
+                self._cluster.pause(name := self._machine(role))
+                time.sleep(SILENT_FOR)
+                if fault == "paused":
+                    self._cluster.resume(name)
+                else:  # To its peers, that is silence and then a reset.
+                    self._cluster.kill(name)
+                    self._cluster.start(name, wait=False)
+
+        whole = "--seconds", len(turns) * self._seconds, "--start-at", start
+        with meanwhile(disturb):
+            run = self._mix(self._rates[0] if self._rates else PEAK, *whole)
+        for at, turn in enumerate(turns):
+            own = [r for r in run.records if (r.due - start) // self._seconds == at]
+            points, steps = (
+                [r.wait if r.outcome == "ok" else math.inf for r in own if r.kind in kinds]
+                for kinds in (["point"], ["ingest", "running"])
+            )
+            p99 = np.quantile(points, 0.99, method="higher")
+            print(
+                f"  {' '.join(turn):26} points: p99 {p99:.2f},"
+                f" longest {max(points):.2f}; the longest step: {max(steps, default=0):.2f}"
+            )
+
+    def _machine(self, role: str) -> str:
+        janitor, *_, gateway = self._cluster.names(SITE, "gateway")
+        named = {"gateway": gateway, "janitor": janitor, "node": NODE}
+        return named.get(role) or asyncio.run(self._leader(janitor))
+
+    async def _leader(self, caller: str) -> str:
+        client = EtcdClient.for_site(self._cluster.config, SITE, caller)
+        try:
+            for name, url in zip(self._cluster.names(SITE, "catalog"), client.urls, strict=True):
+                status = await client.call_member(url, "maintenance/status", {}, Standing)
+                if status.header.member_id == status.leader:
+                    return name
+        finally:
+            await client.close()
+        raise click.ClickException("etcd has no leader")
 
     def slow_node(self) -> None:
         with meanwhile(self._run_a_hundredth):
@@ -195,7 +255,10 @@ def meanwhile(disturb: Disturbance) -> Iterator[None]:
 @click.argument("names", nargs=-1, type=click.Choice([*GROUPS, *TRIALS]))
 @click.option("--seconds", default=60.0, show_default=True, help="Of each trial.")
 @click.option("--gateways", default=2, show_default=True, help="At each site.")
-@click.option("--rate", "rates", type=float, multiple=True, help="To try in `rates` or `basins`.")
+@click.option("--nodes", default=3, show_default=True, help="At each site.")
+@click.option(
+    "--rate", "rates", type=float, multiple=True, help="For `rates`, `basins`, `silence`."
+)
 @click.option("--catalog", type=click.Choice(["etcd", "embedded"]), default="etcd")
 @click.option("--tls", is_flag=True)
 @click.option("--links/--no-links", default=True, help="Whether the sites are far apart.")
@@ -208,6 +271,7 @@ def main(
     names: list[str],
     seconds: float,
     gateways: int,
+    nodes: int,
     rates: list[float],
     catalog: str,
     tls: bool,
@@ -220,7 +284,8 @@ def main(
     with LocalCluster(folder) as cluster:
         everywhere = sorted(os.sched_getaffinity(0))
         os.sched_setaffinity(0, everywhere[:cores])
-        cluster.up(catalog=catalog, tls=tls, gateways=gateways, links=LINKS if links else {})
+        shape = {"catalog": catalog, "tls": tls, "gateways": gateways, "nodes": nodes}
+        cluster.up(**shape, links=LINKS if links else {})
         os.sched_setaffinity(0, everywhere[cores:])
         trials = Trials(cluster, seconds, rates, ingest)
         if not (folder / "bench").exists():
