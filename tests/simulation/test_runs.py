@@ -28,3 +28,9 @@ def test_a_seed_keeps_the_promises_and_repeats_in_another_process():
     digest = alone.splitlines()[-1]
     assert f"seed 2: {digest} kept" in together
     assert together.count(digest) == 1
+
+
+def test_no_point_or_step_waits_for_a_heartbeat_to_fail():
+    status, said = simulate("--waits", "--seed", 3)
+    assert status == 0, said
+    assert said.count("a point") == 13

@@ -53,6 +53,7 @@ class ListGateways(Record):
     """The gateways that a read asks for the latest entries. See log/siblings.py."""
 
     identities: list[str]
+    known: int = 0  # Every reader has by now heard of those that this entry added.
 
 
 class Retire(Record):

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from pathlib import Path
 
-from cubelake.catalog.log.siblings import Siblings
+from cubelake.catalog.log.siblings import STORE_READ_EVERY, Siblings
 from cubelake.config import load_config
 from cubelake.errors import BadRequest
 from cubelake.flow.threads import Threads
@@ -45,6 +45,7 @@ from cubelake.gateway.writing.ingest import Ingest
 from cubelake.gateway.writing.placing.volumes import Volumes
 from cubelake.host.process import Background, until_tick
 from cubelake.membership.gateways import Gateways, Greet, Presence, Recollect
+from cubelake.membership.isolation import Isolation
 from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.protocol.status import SealProgress, SiteStatus
 from cubelake.runtime import runtime
@@ -71,6 +72,7 @@ class Gateway:
         catalog, nodes = open_storage(config, name, credentials, background)
         self.catalog, self.nodes, section = catalog, nodes, config.sites[site]
         self.gateways = gateways = Gateways(config, name, credentials, background, self._greeting)
+        self.isolation = Isolation(nodes, gateways, settings)
         self._siblings = siblings = Siblings(catalog, gateways)
         if catalog.store.is_remote:
             catalog.shortcut = siblings
@@ -134,7 +136,8 @@ class Gateway:
         repeat, beat = self.background.repeat, settings.heartbeat
         self.reload()
         catalog.start(self.background)
-        repeat(catalog.sync, settings.site_deadline / 2)
+        repeat(catalog.sync, STORE_READ_EVERY if catalog.shortcut else settings.site_deadline / 2)
+        repeat(self.isolation.look, beat)
         if catalog.shortcut:
             repeat(self._siblings.keep_listed, beat)
         repeat(self._logs.follow_catalog, 0)

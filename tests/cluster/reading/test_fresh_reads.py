@@ -7,9 +7,12 @@ import msgspec
 import pytest
 
 import cubelake
+from cubelake.catalog.log.siblings import Siblings
 from cubelake.catalog.stores.etcd.client import EtcdClient
 from cubelake.config import save_config
+from cubelake.gateway.assembly import Gateway
 from tests.catalog.stores.etcd_site import closing
+from tests.cluster.failures.test_unlucky_timing import until
 from tests.lake import BOX, Simulation, eventually
 from tests.skipping import BRIEF, SkippingCluster
 
@@ -96,3 +99,24 @@ def test_steps_are_seen_from_a_gateway_added_without_a_reload_and_cut_off(make_c
         for day in range(10):
             writer.ingest(run.steps([day]))
             run.check(reader.extract(everything), range(day + 1))
+
+
+def test_an_added_gateway_holds_back_acknowledgements_only_until_readers_know_it(make_cluster):
+    cluster = make_cluster(catalog="etcd")
+    through(cluster, 0).ingest(Simulation("f006").steps([0]))
+    added = cluster.configure(gateways=2).names(role="gateway")[1]
+    cluster.reload()
+
+    async def main():
+        gateway = Gateway(cluster.config_path, added)
+        gateway.start()
+        try:
+            catalog, identity = gateway.catalog, gateway.gateways.identity
+            await until(lambda: catalog.state.tables.gateways.get(identity))
+            assert catalog.shortcut.hold_for() > 0
+            await until(lambda: catalog.state.tables.gateways[identity] == 0)
+            assert Siblings(catalog, gateway.gateways).hold_for() == 0  # as after a restart
+        finally:
+            await gateway.stop()
+
+    asyncio.run(main())

@@ -3,7 +3,8 @@
 A change is acknowledged only by a gateway that has applied it. The catalog lists the site's
 gateways, so whoever has all that those have applied has every change that they acknowledged.
 A reader relies on the list only for STORE_READ_WITHIN after it last read the store. So a gateway
-that is not listed, or only just, delays its acknowledgements for longer than that.
+that is not listed, or only just, delays its acknowledgements for longer than that. It then notes
+in the list that the time has passed, so that it need not wait again after a restart.
 """
 
 import asyncio
@@ -22,6 +23,7 @@ from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
 STORE_READ_WITHIN = 3.0  # seconds, or the list is not relied on
+STORE_READ_EVERY = 1.0  # The rest of that time is enough for etcd to elect a leader.
 HELD_BACK = 4.0  # longer, for clocks that run at different rates
 STORE_AFTER = Hedging(0.02)  # a sibling that is paused or busy costs a read this much
 RECENT_ENTRIES, RECENT_ENTRY_BYTES = 128, 64 << 10  # kept to answer AskNews
@@ -59,6 +61,10 @@ class Siblings:
         if wanted != listed:
             await catalog.propose(ListGateways(sorted(wanted)))
         self._listed_config = config
+        if self.hold_for() <= 0 and catalog.format >= 3:
+            listed_now = catalog.state.tables.gateways
+            if added := listed_now.get(gateways.identity):
+                await catalog.propose(ListGateways(sorted(listed_now), known=added))
 
     def note_applied(self, generation: int, index: int, entry: bytes) -> None:
         if len(entry) <= RECENT_ENTRY_BYTES:

@@ -104,7 +104,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
                 tables.revoked[name] = max(tables.revoked.get(name, 0.0), when)
         case r.ListGateways():
             added = state.index if tables.gateways else 0
-            tables.gateways = {one: tables.gateways.get(one, added) for one in record.identities}
+            since = {one: tables.gateways.get(one, added) for one in record.identities}
+            tables.gateways = {one: 0 if at == record.known else at for one, at in since.items()}
         case r.Retire():
             tables.retired = frozenset(record.nodes)
         case r.NoteClock():

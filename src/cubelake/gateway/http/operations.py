@@ -56,6 +56,7 @@ async def health(request: web.Request) -> web.Response:
     tried = all(node.tried.is_set() for node in gateway.nodes.all.values())
     if not (gateway.catalog.ready and tried) or gateway.nodes.unnamed():
         raise Unavailable("starting")
+    gateway.isolation.require_over()
     return reply({"status": "ok"})
 
 

@@ -79,6 +79,7 @@ def body_turn(request: web.Request, analyst: str) -> contextlib.AbstractAsyncCon
 async def _open_answer(request: web.Request, want: Want) -> Answer:
     """A request waits unread, so that a crowd of them costs little."""
     reader, gateway = authorize(request, "read"), request.app[GATEWAY]
+    gateway.isolation.require_over()
     async with gateway.admission.opening(reader.subject):
         order = await _read_order(request, reader, want)
         kind = ReducedAnswer if order.request.reduce and want != "keys" else Answer

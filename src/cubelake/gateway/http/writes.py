@@ -78,6 +78,7 @@ async def ingest(request: web.Request) -> web.Response:
     writer = authorize(request, "write")
     gateway, query = request.app[GATEWAY], read_query(request, IngestQuery)
     terms = _terms(request, query, writer)
+    gateway.isolation.require_over()
     chunks = _chunks(request, gateway.settings.abandon_after)
     return reply(await gateway.ingest.save(chunks, terms, query.schedule))
 
