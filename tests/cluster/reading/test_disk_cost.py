@@ -1,9 +1,11 @@
 """What a cold request takes of the disks, and that `cost` says so beforehand."""
 
 import asyncio
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from cubelake.bench.driving import page_cache
 from cubelake.bench.driving.fan_out import CallMeter
@@ -13,8 +15,10 @@ from cubelake.bench.load import numbered_archives
 from cubelake.bench.workload.oracle import Oracle
 from cubelake.config import Settings, SiteConfig
 from cubelake.gateway.reading.batches import BATCH_BYTES, Batch, Batches, GridRead, _fill_batches
+from cubelake.gateway.reading.by_stripe import ByStripe
 from cubelake.gateway.reading.calls import OpenResult, ReadBatch
 from cubelake.gateway.reading.site_reads import BATCH_TURNS, SiteReads, Snapshot
+from cubelake.model.slices import expand, slices_at
 from cubelake.node.calls import Read
 from cubelake.protocol.api import SiteCost
 
@@ -48,15 +52,29 @@ def test_cost_tells_what_is_read_from_the_disks(make_cluster):
             assert cost.disk_seconds > 0
 
 
-@pytest.mark.parametrize("first", [1, 200, 700, 1024])
+@pytest.mark.parametrize("shuffled", [False, True])
+@pytest.mark.parametrize("skipped", [0, 200, 700, 1023])
 @pytest.mark.parametrize("cells", [125, 1000])
-def test_no_stripe_is_shared_by_two_batches_that_one_could_hold(first, cells):
-    edges = list(range(first, 30_000, 1024))
-    read = GridRead(Read("values", b""), 0, 2 * cells + 16, cells, edges=edges)
-    parts = [part for batch in _fill_batches([("grid", edges[-1], read)]) for part in batch]
-    assert [part.start for part in parts[1:]] == [part.stop for part in parts[:-1]]
-    assert {part.stop for part in parts} <= set(edges)
-    assert max(part.stop - part.start for part in parts) * read.sent_bytes <= 1.25 * BATCH_BYTES
+def test_no_stripe_is_shared_by_two_batches_that_one_could_hold(skipped, cells, shuffled):
+    """Its volumes are shuffled if months were written side by side."""
+    numbers = np.arange(1, 32 * 30 + 1)
+    volumes = {
+        number: SimpleNamespace(sealed_in=1000 + at // 32, slot=at % 32, disks=())
+        for at, number in enumerate(numbers.tolist())
+    }
+    if shuffled:
+        np.random.default_rng(0).shuffle(numbers)
+    fields = np.array([(n, 0, at) for n in numbers for at in range(32)][skipped:])
+    slices = slices_at(fields)
+    read = GridRead(Read("values", b""), 0, 2 * cells + 16, cells)
+    read = replace(read, by_stripe=ByStripe(volumes, slices))
+    parts = [part for batch in _fill_batches([("grid", len(fields), read)]) for part in batch]
+    taken = [expand(read.by_stripe.slices(part.start, part.stop)) for part in parts]
+    assert sorted(row for own in taken for row in own.row) == list(range(len(fields)))
+    assert all(np.array_equal(own.addresses(), fields[own.row]) for own in taken)
+    stripes = [stripe for own in taken for stripe in {volumes[n].sealed_in for n in own.volume}]
+    assert len(stripes) == len(set(stripes))
+    assert max(map(len, taken)) * read.sent_bytes <= 1.25 * BATCH_BYTES
 
 
 def test_batches_that_wait_for_disks_hold_up_no_others_and_say_how_long_they_waited():

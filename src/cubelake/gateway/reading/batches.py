@@ -1,6 +1,5 @@
 """Decides how each grid of a plan is read, what that costs, and which rows travel together."""
 
-import bisect
 import logging
 from collections.abc import Iterable
 
@@ -14,7 +13,7 @@ from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import NodesSilent, TooLarge, Unavailable
 from cubelake.flow.threads import Threads
-from cubelake.gateway.locator import into_stripes
+from cubelake.gateway.reading.by_stripe import ByStripe
 from cubelake.gateway.reading.calls import STRAYS, OpenResult, ShortBatch
 from cubelake.gateway.reading.costs import Area, add_cold_cost
 from cubelake.gateway.reading.fetching.fanout import Fetched
@@ -41,7 +40,6 @@ from cubelake.transport import Reply
 
 log = logging.getLogger(__name__)
 BATCH_BYTES = 2 << 20
-MOST_EXCESS = 1 / 4  # of a batch, to take in the rest of a stripe
 # Sealed messages are gathered from every piece of their grid, at one price for many neighbours.
 SEALED_BATCH_BYTES = 8 << 20
 # About the seconds that a node takes, through its byte index.
@@ -63,7 +61,7 @@ class GridRead(msgspec.Struct, frozen=True):
     regions: Regions | None = None  # of a reduction over an area
     by_blocks: "GridRead | None" = None  # what is left to read where there are block sums
     batch_bytes: int = 0  # if more than usual
-    edges: list[int] = []  # rows at which a batch had best end
+    by_stripe: ByStripe | None = None  # the order in which its rows are sent, if not the plan's
 
     @property
     def expected(self) -> "GridRead":
@@ -76,7 +74,7 @@ class GridRead(msgspec.Struct, frozen=True):
 
 
 class RowRange(msgspec.Struct, frozen=True):
-    """Rows [start, stop) of one grid's matrix."""
+    """Rows [start, stop) of one grid's matrix, in the order in which they are sent."""
 
     grid: str
     start: int
@@ -195,7 +193,8 @@ class Batcher:
             read = _reduced(read, reduction, 0, sealed)
             site_result.reach[grid.name] = Reach(read.values, read.seconds)
         elif site_result.rows[grid.name] * read.sent_bytes > BATCH_BYTES:
-            read = replace(read, edges=_stripe_edges(self._catalog.view, plan.slices[grid.name]))
+            volumes = self._catalog.view.volumes
+            read = replace(read, by_stripe=ByStripe(volumes, plan.slices[grid.name]))
         return read
 
     async def _select(
@@ -302,24 +301,8 @@ def _fill_batches(grids: Iterable[tuple[str, int, GridRead]]) -> list[list[RowRa
                 room = max(BATCH_BYTES, read.batch_bytes, row_bytes)
             stop = min(rows, start + room // row_bytes)
             room -= (stop - start) * row_bytes
-            if stop < rows:
-                stop = _near_edge(read.edges, start, stop)
+            if stop < rows and read.by_stripe:
+                stop = read.by_stripe.near_edge(start, stop)
             batches[-1].append(RowRange(name, start, stop))
             start = stop
     return batches
-
-
-def _near_edge(edges: list[int], start: int, stop: int) -> int:
-    """Where to end a batch. Two that share a stripe would each have a disk seek to its chunks."""
-    at = bisect.bisect_left(edges, stop)
-    if at < len(edges) and edges[at] <= stop + (stop - start) * MOST_EXCESS:
-        return edges[at]
-    return edges[at - 1] if at and edges[at - 1] > start else stop
-
-
-def _stripe_edges(view: View, slices: Ints) -> list[int]:
-    """The rows at which the slices enter or leave a stripe."""
-    stripes = into_stripes(view.volumes, slices)[:, VOLUME]
-    stripes[stripes == slices[:, VOLUME]] = 0
-    edges: list[int] = slices[np.flatnonzero(np.diff(stripes)) + 1, ROW].tolist()
-    return [*edges, int(slices[-1, ROW] + slices[-1, COUNT])] if stripes[-1] else edges

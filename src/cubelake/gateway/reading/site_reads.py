@@ -185,10 +185,11 @@ class SiteReads:
         return batch
 
     async def _read_rows(self, snapshot: Snapshot, part: RowRange, batch: Batch) -> None:
-        read = snapshot.batches.reads[part.grid]
+        read, slices = snapshot.batches.reads[part.grid], snapshot.plan.slices[part.grid]
+        take = read.by_stripe.slices if read.by_stripe else partial(cut, slices)
         fetched = await self._reader.read(
             msgspec.structs.replace(read.call, newest_tiles=snapshot.call.newest_tiles),
-            cut(snapshot.plan.slices[part.grid], part.start, part.stop),
+            take(part.start, part.stop),
             read.seconds,
             bulk=len(snapshot.batches.row_ranges) > 1,
         )

@@ -13,7 +13,6 @@
 #endif
 
 #define MOST_READS 256 /* of a turn */
-#define SLOW_DISK_GAP (256 << 10) /* A hard disk reads it in a fifth of a seek. */
 #define LONGEST_JOINED (1 << 20)
 #define TRANSFER_BYTES (4 << 20) /* as in flow/disk_queue.py */
 

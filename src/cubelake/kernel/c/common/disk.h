@@ -6,6 +6,7 @@
 /* What a cold disk reads faster than it skips: between whole chunks, and between smaller ranges. */
 #define CHUNK_GAP (48 << 10)
 #define SMALL_GAP (8 << 10)
+#define SLOW_DISK_GAP (256 << 10) /* A hard disk reads it in a fifth of a seek. */
 
 typedef struct {
     int64_t fd, offset, length;

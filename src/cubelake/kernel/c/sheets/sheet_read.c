@@ -145,14 +145,14 @@ static uint32_t key_of(const Reading *reading, const Job *job) {
     return crc32c(job->held->seed, chunks, sizeof chunks);
 }
 
-/* A hard disk reads a megabyte in the time of a seek. So the shortest gaps are read too, until they
- * add about a tenth. */
+/* The shortest gaps are read too, until they add about a tenth. A hard disk is spared more seeks. */
 static void bridge_gaps(Extent *first, const Extent *stop, int64_t bytes) {
+    const int64_t always = disk_turns.is_slow ? SLOW_DISK_GAP : SMALL_GAP;
     int64_t spare = bytes / 10 - CHUNK_GAP / 2;
     for (int64_t longest = LONGEST_BRIDGED / 4; longest <= LONGEST_BRIDGED; longest *= 2)
         for (Extent *one = first + 1; one < stop; one++) {
             int64_t gap = one->start - one[-1].start - one[-1].length;
-            if (!one->joins_last && gap <= MAX(SMALL_GAP, MIN(longest, spare)))
+            if (!one->joins_last && gap <= MAX(always, MIN(longest, spare)))
                 one->joins_last = true, spare -= gap;
         }
 }
