@@ -1,10 +1,9 @@
 """One storage node as a gateway sees it: its connections, its disk, and how well it does."""
 
-import asyncio
 import logging
 import math
 from collections.abc import Awaitable, Callable, Container
-from typing import Any, NamedTuple, TypeVar
+from typing import NamedTuple, TypeVar
 
 from cubelake.config import NodeConfig, Settings
 from cubelake.errors import Unavailable
@@ -71,7 +70,7 @@ class NodeLink(Link):
         self.clock_lead = -math.inf  # of its time of day over this process's monotonic clock
         self._beat = beat
         self._shunned_until = self._lagging_until = self._lag = 0.0
-        self._overdue: set[asyncio.Future[Any]] = set()  # writes that lag, and have not ended
+        self._overdue_at = -math.inf
         self._log_slowness = Decaying(FORGIVE_IN)
 
     async def beat(self, timeout: float) -> None:
@@ -140,9 +139,9 @@ class NodeLink(Link):
     @property
     def lag(self) -> float:
         """The seconds that its slowest recent write took, if that lagged. Otherwise 0."""
-        if self._overdue:  # It may take any time.
-            return AVOID_FOR
-        return self._lag if runtime().monotonic() < self._lagging_until else 0.0
+        if runtime().monotonic() >= self._lagging_until:
+            return 0.0
+        return max(self._lag, AVOID_FOR) if self.is_overdue else self._lag  # It may take any time.
 
     def damaged_among(self, placed: Container[int]) -> list[int]:
         """Damage to a stray needs no repair, and stays for as long as a clean-up is stopped."""
@@ -154,6 +153,7 @@ class NodeLink(Link):
         try:
             result = await write
             finishes.append(runtime().monotonic() - began)
+            self._overdue_at = -math.inf
         except Unavailable:
             if self.up and runtime().monotonic() - began > self._settings.silence:  # It timed out.
                 self._note_lag(runtime().monotonic() - began)
@@ -168,10 +168,16 @@ class NodeLink(Link):
         """As `lag_limit`, but a site's disks may all be slow when they are busy."""
         return max(lag_limit(fastest), self.usual_disk.longest_write)
 
-    def note_overdue(self, write: asyncio.Future[Any]) -> None:
-        """The write lags. `race` would note that only once it has ended."""
-        self._overdue.add(write)
-        write.add_done_callback(self._overdue.discard)
+    def note_overdue(self, lag: float = 0.0) -> None:
+        """A write is late, and has no answer yet. With `lag`, the node is marked for it."""
+        self._overdue_at = runtime().monotonic()
+        if lag:
+            self._note_lag(lag)
+
+    @property
+    def is_overdue(self) -> bool:
+        """Whether it has answered no write or heartbeat since a write was late."""
+        return self.up and self._overdue_at > self.heard
 
     def _note_lag(self, seconds: float) -> None:
         """A short lag does not prolong the mark of a long one."""

@@ -128,6 +128,13 @@ def test_of_two_marked_nodes_of_four_the_slower_is_avoided():
     assert quickest(set(site.nodes.up()), 2) == set(site.nodes.up()) - {slow, hiccuping}
 
 
+def test_a_node_that_has_not_answered_since_it_lagged_is_avoided_before_a_slower_one():
+    site = PaperSite(4)
+    site.nodes.all["n0"]._note_lag(8.0)
+    site.nodes.all["n1"].note_overdue(0.3)
+    assert sorted(next_after(site, ["n1", "n2", "n3"])) == ["n0", "n2", "n3"]
+
+
 def test_repair_spreads_over_the_site_but_keeps_neighbours_together():
     site = PaperSite(40)
     number, volumes = site.open(["n0", "n1", "n2"]), site.state.tables.volumes

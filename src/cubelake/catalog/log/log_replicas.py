@@ -255,6 +255,8 @@ class LogReplicas:
                     if isinstance(error, Conflict):
                         raise error
                     saved += [] if error else [node]
+                for node in () if done else prompt:
+                    node.note_overdue()
                 prompt = [node for node in prompt if done and node in running.values()]
         finally:
             abandon(running)
@@ -279,7 +281,12 @@ class LogReplicas:
         draining = self._view().draining  # about to leave, with whatever only they have logged
         return sorted(
             (node for node in candidates if node.up),
-            key=lambda node: (node.name in draining, node.domain in slow, node.lag),
+            key=lambda node: (
+                node.name in draining,
+                node.is_overdue,
+                node.domain in slow,
+                node.lag,
+            ),
         )
 
 

@@ -4,7 +4,8 @@ import asyncio
 from collections.abc import Awaitable, Callable, Collection
 from typing import Any
 
-from cubelake.membership.node_link import NodeLink
+from cubelake.membership.link import LOOK_EVERY
+from cubelake.membership.node_link import NodeLink, lag_limit
 from cubelake.runtime import runtime
 
 MayLeave = Callable[[Collection[NodeLink]], bool]
@@ -27,19 +28,23 @@ class Copying:
         """False as soon as some copies lag, if their nodes may be left. Raises a copy's error."""
         waiting, is_judged = set(self.tasks), False
         while waiting:
-            limit = None
-            if self._finishes and not is_judged:
-                most = max(node.write_limit(self._finishes[0]) for node in self.tasks.values())
-                limit = self._began + most - runtime().monotonic()
+            look = LOOK_EVERY if self._finishes and not is_judged else None
             done, waiting = await asyncio.wait(
-                waiting, timeout=limit, return_when=asyncio.FIRST_COMPLETED
+                waiting, timeout=look, return_when=asyncio.FIRST_COMPLETED
             )
             for task in filter(done.__contains__, self.tasks):
                 task.result()
-            if not done:
-                for task in waiting:
-                    self.tasks[task].note_overdue(task)
-                if may_leave([self.tasks[task] for task in waiting]):
+            took = runtime().monotonic() - self._began
+            late = [node for task, node in self.tasks.items() if task in waiting]
+            if not done and all(self._lags(node, took) for node in late):
+                for node in late:
+                    node.note_overdue(took)
+                if may_leave(late):
                     return False
                 is_judged = True
         return True
+
+    def _lags(self, node: NodeLink, took: float) -> bool:
+        """A busy hard disk may take long, but then its node still answers heartbeats."""
+        fastest = self._finishes[0]
+        return took >= (lag_limit(fastest) if node.is_late() else node.write_limit(fastest))
