@@ -114,6 +114,10 @@ class Settings(Section):
     most_fields: int = 10_000_000  # that one request may ask of a site
     most_values: int = 10_000_000_000
     threads: int = 4  # of each process, for work that releases the GIL
+    # The operations a second to which something holds each disk, as a cloud does its volumes. Such
+    # a disk stops dead once they are used up, so nodes pace themselves. That halves points' waits.
+    # It is off since it would only slow any other disk. See journal/sharing-disks.md.
+    disk_operations: Annotated[float, msgspec.Meta(gt=0)] | None = None
     volume_bytes: Annotated[int, msgspec.Meta(gt=0)] = 32 << 30  # at which a volume closes
     lane_step_bytes: Annotated[int, msgspec.Meta(gt=0)] = 64 << 20  # of a step, in one volume
     # Cuts each field as if it had this many times its cells, so that a benchmark on small grids

@@ -40,7 +40,7 @@ class Spindles:
     def run(self, main):
         def with_runtime():
             _current.set(ModelRuntime())
-            self.queue = DiskQueue()
+            self.queue = self.make_queue()
             outcome.append(main())
 
         outcome = []
@@ -84,7 +84,29 @@ class Spindles:
         current().sleep(seconds)
         return {name: reads / seconds for name, reads in self.done.items()}
 
+    def make_queue(self):
+        return DiskQueue()
+
     def _give(self, size):
         at = self._dice.randrange(len(self._free_at))
         self._free_at[at] = max(self._free_at[at], world.now) + self._seek + size / self._rate
         return self._free_at[at]
+
+
+class HeldDisk(Spindles):
+    """Flash that is held to 150 operations a second. Once 15 are used up, it stops for 0.1 s."""
+
+    def __init__(self, operations):
+        super().__init__()
+        self._operations, self._left, self._at = operations, 15, 0.0
+
+    def make_queue(self):
+        return DiskQueue(self._operations)
+
+    def _give(self, size):
+        now = max(world.now, self._at) + 1e-4
+        self._left, self._at = min(15, self._left + 150 * (now - self._at)), now
+        if self._left < 1:
+            self._left, self._at = 15, now + 0.1
+        self._left -= 1
+        return self._at

@@ -5,7 +5,7 @@ import pytest
 from checks.simulation.machine.scheduler import Process, Thread, current, world
 from cubelake.flow.disk_queue import LAPSE, UPKEEP, UPKEEP_SHARE, DiskUser, disk_user, take_turn
 from cubelake.flow.hedging import hedge_delay
-from tests.flow.spindles import Spindles
+from tests.flow.spindles import HeldDisk, Spindles
 
 
 @pytest.mark.parametrize("count", [1, 12])
@@ -90,3 +90,15 @@ def test_a_healthy_disks_usual_waits_start_no_hedge(count, seek):
 
     waits = disk.run(main)
     assert waits[-1] < hedge_delay(0, disk.queue.longest_wait) < 0.05 + 2 * waits[-1]
+
+
+def test_a_disk_that_is_held_to_a_known_rate_is_kept_from_stopping():
+    disk = HeldDisk(operations=150)
+
+    def main():
+        disk.keep_reading("greedy")
+        return disk.shares(5)["greedy"], disk.points(200)
+
+    reads, waits = disk.run(main)
+    assert reads > 120
+    assert waits[190] < 0.01

@@ -26,6 +26,9 @@ FORGET_IN = 2.0  # the half-life of what a user has had
 UPKEEP_SHARE = 1 / 8  # at least, however many others are waiting
 SLOW_READ = 2e-3  # seconds. Such a disk is quicker to read through a gap than to skip it.
 LAPSE = 1.0  # A turn that has lasted so long holds up no others.
+# Of a disk that is held to a rate: the share that turns may use, since syncs take none, and the
+# seconds of it that may be saved up, and that small answers may borrow.
+PACED_SHARE, MOST_SAVED, MOST_BORROWED = 0.9, 0.03, 0.15
 UPKEEP, INGEST = " upkeep", " ingest"  # No analyst has these names.
 
 
@@ -104,7 +107,10 @@ def longest_wait() -> float:
 class DiskQueue:
     """Thread-safe."""
 
-    def __init__(self) -> None:
+    def __init__(self, operations: float | None = None) -> None:
+        """`operations` is the setting `disk_operations`."""
+        self._pace = 1 / (PACED_SHARE * operations) if operations else 0.0  # seconds a read
+        self._paced_until = -math.inf
         self._lock, self._now = runtime().lock(), runtime().monotonic
         self._waiting: list[DiskTurn] = []
         self._running: list[DiskTurn] = []
@@ -118,7 +124,7 @@ class DiskQueue:
     @property
     def seconds_a_read(self) -> float:
         """While the disk is busy. One that works on many reads at once takes less for each."""
-        return self._seconds / self._work
+        return max(self._seconds / self._work, self._pace)
 
     @property
     def depth(self) -> float:
@@ -136,7 +142,7 @@ class DiskQueue:
             if turn.began < math.inf:
                 return turn
             turn.called = (called := runtime().event()).set
-        while not called.wait(LAPSE / 4):  # Waking also shows the watchdog that it has not hung.
+        while not called.wait(self._pause()):
             with self._lock:
                 self._advance()
         return turn
@@ -152,6 +158,10 @@ class DiskQueue:
             if self._waiting:
                 self._advance()
 
+    def _pause(self) -> float:
+        """Until a waiting thread looks again. That also tells the watchdog that it lives."""
+        return min(max(self._paced_until - self._now(), self._pace or math.inf), LAPSE / 4)
+
     def _note_wait(self, seconds: float) -> None:
         longest = self.longest_wait
         self.longest_wait = (longest + seconds) / 2 if seconds > longest else longest * 0.998
@@ -166,28 +176,29 @@ class DiskQueue:
         self._count_busy_time(now)
         in_flight = sum(turn.work for turn in self._running if now < turn.began + LAPSE)
         while self._waiting:
-            turn = self._choose(now)
+            turn = min(self._waiting, key=lambda turn: self._rank(turn, now))
             assert turn.user
+            if now < self._paced_until - MOST_BORROWED * (self._rank(turn, now) < 0):
+                return
             # The second half of the depth is kept for small answers.
             if in_flight and in_flight + turn.work > self.depth * (1 + turn.user.quick):
                 return
             self._waiting.remove(turn)
             self._running.append(turn)
             self._charge(turn.user, turn.work, now)
+            self._paced_until = max(self._paced_until, now - MOST_SAVED) + self._pace * turn.work
             in_flight, turn.began = in_flight + turn.work, now
             if turn.called:
                 turn.called()
 
-    def _choose(self, now: float) -> DiskTurn:
-        def rank(turn: DiskTurn) -> float:
-            assert turn.user
-            is_owed = turn.work <= UPKEEP_SHARE * (self._passed_upkeep + turn.work)
-            if is_owed and turn.user.name == UPKEEP:
-                return -math.inf
-            served = self._served.get(turn.user[1:])
-            return turn.work + (served.at(now) if served else 0) - HEAD_START * turn.user.quick
-
-        return min(self._waiting, key=rank) if len(self._waiting) > 1 else self._waiting[0]
+    def _rank(self, turn: DiskTurn, now: float) -> float:
+        """The lowest goes next."""
+        assert turn.user
+        is_owed = turn.work <= UPKEEP_SHARE * (self._passed_upkeep + turn.work)
+        if is_owed and turn.user.name == UPKEEP:
+            return -math.inf
+        served = self._served.get(turn.user[1:])
+        return turn.work + (served.at(now) if served else 0) - HEAD_START * turn.user.quick
 
     def _charge(self, user: DiskUser, work: float, now: float) -> None:
         served = self._served.setdefault(user[1:], Decaying(FORGET_IN))

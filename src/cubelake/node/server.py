@@ -96,7 +96,7 @@ class Node:
             for deadline in [READ_SILENCES * silence] * 2
         )
         self._reducers = watchdog.pool(threads, "read", SYNC_SILENCES * silence)
-        self._disk_queue = DiskQueue()
+        self._disk_queue = DiskQueue(config.settings.disk_operations)
         kernel.read_in_turns()
         self._writers = watchdog.pool(threads, "write", SYNC_SILENCES * silence)
         self._log_writer = watchdog.pool(1, "write", SYNC_SILENCES * silence)

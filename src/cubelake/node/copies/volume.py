@@ -57,7 +57,6 @@ class VolumeCopy:
         entries, self.table_is_whole = table.decode_rows(stored, number)
         self._table = FieldTable()
         self._table.put(entries)
-        self._note_sizes(entries)
         self._rows_end = len(stored) - len(stored) % ROW_BYTES
         # If the data file was cut, rows point past it. That space is never used again.
         claimed = int((entries[:, OFFSET] + table.sizes(entries)).max(initial=0))
@@ -85,7 +84,7 @@ class VolumeCopy:
             record, cut = records[start : start + size], entry[LENGTH]
             if not table.matches(entry, record[:cut], index or record[cut:]):
                 raise Unavailable("a field was damaged on its way to the node")
-        large = self._note_sizes(entries)
+        large = are_large(entries[:, LENGTH])
         rounded = whole_pages if large else int  # A direct write shares no page with another.
         with self._lock:
             offset = rounded(self._data_end)
@@ -184,12 +183,6 @@ class VolumeCopy:
         stops = np.sort(np.append(kept[:, OFFSET], [*self._being_written, self._data_end]))
         runs = np.column_stack([-(-starts // PAGE) * PAGE, stops // PAGE * PAGE])
         return [(start, stop) for start, stop in runs[runs[:, 0] < runs[:, 1]].tolist()]
-
-    def _note_sizes(self, entries: Ints) -> bool:
-        """Whether they are large. What the kernel would read ahead in those would have no turn."""
-        if large := are_large(entries[:, LENGTH]):
-            os.posix_fadvise(self.fd, 0, 0, os.POSIX_FADV_RANDOM)
-        return large
 
     def _save_rows(self, entries: Ints) -> None:
         if len(entries):

@@ -19,7 +19,6 @@ from cubelake.model.slices import SLOT_POSITIONS, FieldList, expand, table_of
 from cubelake.node import table
 from cubelake.node.calls import BuildStripe, Holders, ShardInfo, StripeMember
 from cubelake.node.copies.repairing import batches, fetch_fields, read_verified
-from cubelake.node.copies.uncached import LARGE_BYTES
 from cubelake.node.copies.volume import VolumeCopy, address_keys
 from cubelake.node.shards import file
 from cubelake.node.shards.gathering import Got, Peers, StripeGroup
@@ -195,12 +194,7 @@ class _Job(Executor):
         order = address_keys(entries).argsort()
         entries, fds = entries[order], fds[order]
         stored = kernel.StoredFields.of(fds, *entries.T[[OFFSET, LENGTH, INDEX_LENGTH, SEAL]])
-        scratch, large = self._body_file.fileno(), entries[:, LENGTH] >= LARGE_BYTES
-        indexes = np.column_stack(
-            [entries[:, OFFSET] + entries[:, LENGTH], entries[:, INDEX_LENGTH]]
-        )
-        with contextlib.suppress(OSError):  # Into the cache, or each slab would seek to each.
-            sealed.read_ranges(fds[large], indexes[large])
+        scratch = self._body_file.fileno()
         try:
             with writing():
                 return sealed.build(

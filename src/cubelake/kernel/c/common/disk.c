@@ -149,6 +149,21 @@ size_t bring_in(const FileRange *ranges, size_t count) {
     return reads[allowed - 1].stop_range;
 }
 
+void read_ahead(int fd, uint64_t offset, size_t length, uint64_t end) {
+    uint8_t last;
+    if (!disk_turns.is_slow || disk_turns.hides_cache || !length || offset >= end) return;
+    if (read_cached(fd, offset + length - 1, 1, &last)) return;
+    end = MIN(end, offset + MAX(length, TRANSFER_BYTES));
+    size_t one = 1;
+    void *turn = take_turn(&one, end - offset);
+#ifdef POSIX_FADV_WILLNEED
+    for (; offset < end; offset += LONGEST_JOINED)
+        posix_fadvise(fd, offset, MIN(LONGEST_JOINED, end - offset), POSIX_FADV_WILLNEED);
+#endif
+    read_now(fd, end - 1, 1, &last);
+    end_turn(turn);
+}
+
 void bring_all_in(const FileRange *range, size_t count) {
     const FileRange *end = range + count;
     uint8_t first;

@@ -47,6 +47,10 @@ int64_t read_direct(int fd, uint64_t offset, size_t length, void *to);
 /* Has the disk read the first of these into the page cache, in one turn. Returns how many. */
 size_t bring_in(const FileRange *ranges, size_t count);
 
+/* For one who reads on through a file, up to `end`. A slow disk that lacks the range is given a
+ * long transfer in one turn. Otherwise the kernel reads ahead, if at all, with no turn. */
+void read_ahead(int fd, uint64_t offset, size_t length, uint64_t end);
+
 /* All of them, unless the page cache has them already. */
 void bring_all_in(const FileRange *ranges, size_t count);
 

@@ -24,6 +24,7 @@ bool read_layer(Batch *batch, Layer *layer) {
     batch->ranges = &layer->cells, batch->range_count = 1, batch->words = true;
     batch->cells = layer->cells.stop - layer->cells.start;
     memset(layer->present, 0, batch->cells * sizeof *layer->present);
+    batch->reads_on = true;
     memset(batch->statuses, STATUS_DAMAGED, batch->fields);
     return cut_batch(batch, add_row, layer) != EXTRACT_NO_MEMORY;
 }

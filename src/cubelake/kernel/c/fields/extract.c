@@ -138,6 +138,7 @@ static ExtractResult cut_fields(Cut *cut, Batch *batch, RowSink sink, void *cont
 ExtractResult cut_batch(Batch *batch, RowSink sink, void *context) {
     Cut *cut = calloc(1, sizeof *cut);
     if (!cut) return EXTRACT_NO_MEMORY;
+    cut->reader.reads_on = batch->reads_on;
     cut->mask = malloc(batch->cells / 8 + 1);
     cut->integers = malloc(batch->cells * sizeof(uint32_t) + SLACK);
     /* A range of cells is one range of values, whatever pieces it crosses. Room for one a piece

@@ -21,6 +21,7 @@ typedef struct {
     uint8_t *tile; /* of tile_capacity() bytes */
     size_t tile_length;
     uint64_t read_bytes;
+    bool reads_on; /* as in Reader */
 } Batch;
 
 /* Fills the batch's statuses and tile. */

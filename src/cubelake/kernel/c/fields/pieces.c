@@ -7,7 +7,11 @@
 
 static bool read_exactly(Reader *reader, uint64_t offset, size_t length, uint8_t *to) {
     reader->read_bytes += length;
-    return read_fully(reader->field.fd, reader->field.offset + offset, length, to);
+    const StoredField *field = &reader->field;
+    if (reader->reads_on)
+        read_ahead(field->fd, field->offset + offset, length,
+                   field->offset + field->message_length + field->index_length);
+    return read_fully(field->fd, field->offset + offset, length, to);
 }
 
 static const uint8_t *read_into(Reader *reader, Scratch *scratch, uint64_t offset, size_t length) {

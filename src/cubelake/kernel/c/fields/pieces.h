@@ -29,6 +29,7 @@ typedef struct {
     Scratch entries, pieces;
     uint64_t read_bytes;
     bool out_of_memory;
+    bool reads_on; /* The next cells of each field will be wanted next. */
 } Reader;
 
 typedef struct {
