@@ -20,7 +20,7 @@ CELLS = 12 * 2048**2
 
 def true_size_head(field_bytes, rows=1024):
     """Of a grid in rings. Neighbouring chunks differ by about a twentieth, as on real fields."""
-    own = tiles.of_rows(tiles._ring_lengths(CELLS), 4)
+    own = tiles.of_rows(tiles._ring_lengths(CELLS))
     shapes = planning.cube_shapes(CELLS, own, 0, range(rows), rows * field_bytes, 1)
     shapes = np.array(list(shapes), sheets.SHEET)
     pieces = pieces_in(shapes)

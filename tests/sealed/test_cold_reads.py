@@ -47,9 +47,9 @@ def cached_bytes(site):
 
 
 def direct_reads(site, pieces):
-    """For a cell of each of these pieces, of which a belt of four rows has two."""
+    """For a cell of each of these pieces, of which a belt of eight rows has four."""
     assert site.volumes[NUMBER].head.sheets["piece_cells"][0] == 2 * SIDE
-    cells = np.array([piece // 2 * 4 * SIDE + piece % 2 * SIDE // 2 for piece in pieces])
+    cells = np.array([piece // 4 * 8 * SIDE + piece % 4 * SIDE // 4 for piece in pieces])
     before = direct_counts()["direct_reads"]
     site.check_values(list(site.fields), cells[:, None] + [0, 1])
     return direct_counts()["direct_reads"] - before

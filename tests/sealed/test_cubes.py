@@ -77,6 +77,11 @@ def test_shards_that_cut_their_own_strips_give_the_whole_between_them(tmp_path, 
     assert site.wrong_values(list(fields), ranges, dict(zip(rows_of(spans), found))) == []  # noqa: B905
 
 
+def test_a_belt_of_a_grid_in_rows_has_eight_of_them():
+    cells, _ = tiles.of_rows(np.full(20, 100)).belts(2000)
+    assert cells.tolist() == [0, 800, 1600, 2000]
+
+
 def test_a_square_of_a_grid_in_rows_lies_in_a_few_tiles(tmp_path, monkeypatch):
     monkeypatch.setattr(planning, "CHUNK_BYTES", 1)
     fields, cells = series_on("regular", 64, np.random.default_rng(2))

@@ -18,6 +18,9 @@ UNKNOWN = 0xFFFF_FFFF
 COLUMNS_FIRST = 0x20
 # GRIB2's templates for grids in rows, and where each has its scanning mode.
 SCANNING_AT = {0: 71, 1: 71, 10: 59, 20: 64, 30: 64, 31: 64, 40: 71, 41: 71, 140: 63}
+# Of a grid in rows. A basin takes a disk read for each belt, so tiles are tall. Those of 8 by 4
+# cells take 2.5% less disk, and 1.8 times the reads: see journal/read-cpu.md.
+TILE_WIDTH = 4
 NO_TABLE: Words = np.zeros(0, np.uint32)
 
 
@@ -65,8 +68,8 @@ def in_line(cells: int, order: int = TILES_IN_LINE) -> Tiles:
     return Tiles(order, -(-cells // TILE_CELLS))
 
 
-def of_rows(lengths: Ints, width: int) -> Tiles:
-    lengths, height = lengths[lengths > 0], TILE_CELLS // width
+def of_rows(lengths: Ints) -> Tiles:
+    lengths, width, height = lengths[lengths > 0], TILE_WIDTH, TILE_CELLS // TILE_WIDTH
     longest = np.maximum.reduceat(lengths, np.arange(0, len(lengths), height))
     tiles = (-(-longest // width)).cumsum()
     table = np.concatenate([[width, len(lengths), 0], lengths.cumsum(), [0], tiles])
@@ -76,17 +79,15 @@ def of_rows(lengths: Ints, width: int) -> Tiles:
 @lru_cache(maxsize=64)
 def tiles_of(edition: int, grid: bytes, cells: int) -> Tiles:
     """`grid` is a message's grid section."""
-    width = 8
     if edition == 2 and _number(grid, 12, 2) == HEALPIX:
         if _number(grid, 40, 1):
             return in_line(cells, TILES_NESTED)
-        # Rings lie twice as close together as the cells of one ring do.
-        lengths, width = _ring_lengths(cells), 4
+        lengths = _ring_lengths(cells)
     else:
         lengths = _grib2_rows(grid, cells) if edition == 2 else _grib1_rows(grid, cells)
     if lengths.sum() != cells or len(lengths) < 2:
         return in_line(cells)
-    tiles = of_rows(lengths, width)
+    tiles = of_rows(lengths)
     is_wasteful = tiles.total * TILE_CELLS > 2 * cells + 4 * TILE_CELLS
     return in_line(cells) if is_wasteful else tiles
 
