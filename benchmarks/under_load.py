@@ -50,7 +50,7 @@ GROUPS = {
 TRIALS = [*GROUPS["calm"], *GROUPS["faults"], "overload", "rates", "basins"]
 TRIALS += ["idle", "cost", "crowd", "silence"]
 START_SECONDS = 15  # that `bench mix` takes before its first request, or thereabouts
-SITE, SILENT_FOR, READY_WITHIN = "orca", 8.0, 45.0  # seconds, for `silence`
+SITE, SILENT_FOR, READY_WITHIN = "orca", 8.0, 30.0  # seconds, for `silence`
 Disturbance = Callable[[threading.Event], object]
 
 
@@ -97,6 +97,7 @@ class Trials:
         """One machine of each role in turn is paused, and then loses power and starts again.
 
         Each fault has `--seconds` to itself. The janitor is the site's first gateway.
+        Only points are asked for, so that a small machine holds a rate that catches every wait.
         """
         roles, faults = ["gateway", "janitor", "node", "etcd's leader"], ["paused", "powered off"]
         turns = [("no", "fault"), *((role, fault) for fault in faults for role in roles)]
@@ -114,7 +115,7 @@ class Trials:
                     self._cluster.kill(name)
                     self._cluster.start(name, wait=False)
 
-        whole = "--seconds", len(turns) * self._seconds, "--start-at", start
+        whole = "--seconds", len(turns) * self._seconds, "--start-at", start, "--share", "point=1"
         with meanwhile(disturb):
             run = self._mix(self._rates[0] if self._rates else PEAK, *whole)
         for at, turn in enumerate(turns):
