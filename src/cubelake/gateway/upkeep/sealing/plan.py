@@ -62,9 +62,10 @@ def to_merge(small: Sequence[Unit], most_bytes: int, rule: Merging) -> list[Unit
     return chosen if len(chosen) >= rule.least else []
 
 
-def can_copy(unit: Unit, volume_bytes: int) -> bool:
-    """Small stripes are sealed again instead, since their layers may be mostly empty."""
-    return bool(unit.depth) and not is_small(unit, volume_bytes, cubes=True)
+def can_copy(units: Sequence[Unit], volume_bytes: int) -> bool:
+    """If all are small, they are sealed again instead, since their layers may be mostly empty."""
+    are_small = all(is_small(unit, volume_bytes, cubes=True) for unit in units)
+    return all(unit.depth for unit in units) and not are_small
 
 
 def to_deepen(

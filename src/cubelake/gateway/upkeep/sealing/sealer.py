@@ -250,7 +250,7 @@ class Sealer:
 
     def _rewrite_as_cubes(self, health: SiteHealth) -> None:
         """Stripes of records, as the release before wrote them, follow a few at a time."""
-        if not self._may_deepen or self._unstarted:
+        if not self._cubes or self._is_full or self._unstarted:
             return
         for number in _in_turn(self._to_rewrite, STRIPES_A_LOOK):
             unit, volume = self._stripe_unit(number), self._catalog.view.volumes.get(number)
@@ -314,12 +314,12 @@ class Sealer:
         hurried = now < self._hurried_until
         if chosen := plan.to_merge(small, most_bytes, plan.IN_A_HURRY if hurried else plan.USUALLY):
             return self._start(family, chosen, health, is_small=True)
-        shallow = [unit for unit in free if plan.can_copy(unit, most_bytes) and self._may_deepen]
         # Layers that are merged out of order would have a series' reads go back and forth.
         sealing = (j.volumes[0] for j in self._jobs if j.family == family and not j.by_copying)
         waits = (n for n, own in self._families.items() if own == family and not self._failures(n))
         first_unsealed = min([*sealing, *waits], default=math.inf)
-        shallow = [unit for unit in shallow if min(unit.volumes) < first_unsealed]
+        shallow = [unit for unit in free if unit.depth and min(unit.volumes) < first_unsealed]
+        shallow = shallow if self._copies(shallow) else []
         quiet_for = now - self._last_sealed.setdefault(family, now)
         is_quiet = len(free) == len(waiting) and not any(j.family == family for j in self._jobs)
         has_ended = is_quiet and (hurried or quiet_for > self._settings.abandon_after)
@@ -338,12 +338,7 @@ class Sealer:
         return bool(code == self._code and builders and disks)
 
     def _copies(self, units: list[Unit]) -> bool:
-        return self._cubes and all(plan.can_copy(unit, self._most_bytes) for unit in units)
-
-    @property
-    def _may_deepen(self) -> bool:
-        """A full site keeps its room for freeing what has expired."""
-        return self._cubes and not self._is_full
+        return self._cubes and plan.can_copy(units, self._most_bytes)
 
     def _start(self, family: int, units: list[Unit], health: SiteHealth, *, is_small: bool) -> None:
         volumes = sorted(number for unit in units for number in unit.volumes)
