@@ -49,4 +49,24 @@ Two views of one simulation at different snapshots had the same Dask names, sinc
 arguments. `lake.open_dataset` therefore takes its snapshot first. That left `engine="cubelake"`, where the difference of
 two such views was zero, so each variable now adds a digest of its view to the name.
 
+## Stations, and means over time
+
+Two common uses were far slower than the request that does the same. The figures are seconds for 30 years of one variable on 12,288 cells, on a busy machine:
+three runs before and five after. Fresh memory made any 440 MB answer take 0.5 to 2.4 s there, so the best runs say most.
+
+| | `extract` or `reduce` | View, before | After | With chunks, before | After |
+| --- | --- | --- | --- | --- | --- |
+| 5,000 stations, regular grid | 0.6 to 2.0 | 23 to 31 | 0.8 to 2.1 | 15 to 18 | 0.8 to 2.7 |
+| 5,000 stations, HEALPix | 0.5 to 2.0 | 0.7 to 1.5 | 0.6 to 2.4 | 2.5 to 3.3 | 0.6 to 1.7 |
+| A mean map | 0.4 to 0.7 | 4.9, one run | 0.4 to 1.2, four single runs | 4.9 to 7.2 | 0.4 to 0.6 |
+
+I expected the stations to be slow because xarray asks for every row by every column. It does, but 36 of 44 s went before that: a lazy pointwise selection
+spells out an index for each of the 55 million values, and then sorts them. Declaring support for such indexes would not have helped. So the Variable
+recognises a list of places, and returns the same fields with one new horizontal axis.
+
+A mean cannot be made quick by reading faster, since it is 135 million values. `mean`, `min` and `max` over time now go to the lake. The danger is that the lake's
+statistics are not xarray's: it weighs uneven steps, subtracts running totals, averages directions round the circle, and gives NaN where xarray skips. So only evenly
+spaced instants, or values with periods of their own, are sent. An answer is used only if it counted just the selected steps, and cells that come back NaN are read after all.
+A sea-only field therefore still reads its land.
+
 xclim walks `Dataset.indexes`, which fails for an index that has no pandas form, so the index of cells offers a range.

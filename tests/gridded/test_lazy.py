@@ -2,6 +2,7 @@
 
 import pickle
 
+import eccodes
 import numpy as np
 import pytest
 import xarray as xr
@@ -245,3 +246,60 @@ def test_a_site_that_is_gone_is_an_error_and_never_nan(cluster, lake):
         assert view.sel(time="1990").notnull().all()
     finally:
         cluster.start("orca-gateway-1")
+
+
+@pytest.mark.parametrize("chunks", [None, {"time": 1}])
+def test_stations_on_a_regular_grid_are_asked_for_as_they_are_listed(lake, answers, chunks):
+    view = lake.open_dataset(request("regular"), chunks=chunks)["2t"]
+    whole = view.copy().compute()
+    rows, columns = (xr.DataArray(own, dims="station") for own in ([5, -1, 2, 5], [7, 0, 3, 7]))
+    for earlier in ({}, {"longitude": slice(20, 2, -2), "latitude": [9, 1, 4, 3, 3, 8]}):
+        answers.clear()
+        got = view.isel(earlier).isel(latitude=rows, longitude=columns, time=slice(1, None))
+        assert answers == []
+        same = whole.isel(earlier).isel(latitude=rows, longitude=columns, time=slice(1, None))
+        xr.testing.assert_identical(got.compute(), same)
+        assert answers == [4]
+        assert np.array_equal(got.isel(station=[3, 1], time=0), same.isel(station=[3, 1], time=0))
+
+
+@pytest.mark.parametrize("chunks", [None, {"time": 100}])
+@pytest.mark.parametrize("statistic", ["mean", "min", "max"])
+def test_a_statistic_over_time_is_taken_by_the_lake(lake, answers, chunks, statistic):
+    view = lake.open_dataset(ICON, chunks=chunks)
+    whole = view.copy(deep=True).compute()
+    for taken, size in [({}, 768), ({"time": slice(30, 700, 3), "cell": [9, 700, 4]}, 3)]:
+        answers.clear()
+        got, same = (getattr(own.isel(taken), statistic)("time") for own in (view, whole))
+        xr.testing.assert_allclose(got.compute(), same, rtol=1e-14)
+        assert got["2t"].attrs == same["2t"].attrs
+        assert answers == [size, size]
+    uneven = {"time": [0, 1, 2, 300, 729]}
+    got, same = (getattr(own["2t"].isel(uneven), statistic)("time") for own in (view, whole))
+    xr.testing.assert_allclose(got.compute(), same, rtol=1e-14)
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        {"shortName": "2t", "bitmapPresent": 1},
+        {"shortName": "mwd"},  # The lake's mean of directions goes round the circle.
+        {"shortName": "tp", "stepType": "accum"},  # The lake subtracts running totals.
+    ],
+    ids=lambda keys: keys["shortName"],
+)
+def test_a_views_mean_is_always_the_one_that_xarray_takes(lake, keys):
+    rng, run = np.random.default_rng(0), {"date": 20400101, "param": keys["shortName"]}
+    for step in (6, 12, 18):
+        handle = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib2")
+        period = {"stepRange": f"0-{step}"} if "stepType" in keys else {"step": step}
+        for name, value in (keys | {"dataDate": run["date"]} | period).items():
+            eccodes.codes_set(handle, name, value)
+        values = rng.uniform(0, 100, eccodes.codes_get_size(handle, "values")) + 12 * step
+        values[rng.random(len(values)) < 0.4 * keys.get("bitmapPresent", 0)] = 9999
+        eccodes.codes_set_values(handle, values)
+        lake.ingest(eccodes.codes_get_message(handle), stream=keys["shortName"])
+        eccodes.codes_release(handle)
+    (view,) = lake.open_dataset(run).data_vars.values()
+    whole = view.copy(deep=True).compute()
+    xr.testing.assert_allclose(view.mean(view.dims[0]), whole.mean(view.dims[0]), rtol=1e-14)

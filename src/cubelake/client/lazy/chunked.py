@@ -13,6 +13,9 @@ import xarray as xr
 from numpy.typing import NDArray
 from xarray.core.indexing import ExplicitlyIndexed
 
+from cubelake.client.lazy import shortcuts
+from cubelake.client.lazy.fields import MOST_VALUES
+
 ONE_REQUEST = 1 << 22  # values. A selection of no more is read at once, whatever its chunks
 
 
@@ -39,23 +42,48 @@ class Selectable(xr.Variable):
     def __getitem__(self, key: Any) -> Self:
         if (lazy := self._origin()) is None:
             return self._unchunked(key)
-        selected: Any = xr.Variable(self.dims, lazy)[key]
+        selected: Any = shortcuts.stations(self.dims, lazy, key)
+        selected = xr.Variable(self.dims, lazy)[key] if selected is None else selected
         if not selected.ndim:  # as xarray opens a scalar: lazy, without chunks
             return type(self)((), selected._data, self.attrs, self.encoding)
         by_dask: Any = super().__getitem__(key)
         if by_dask.data.name == self.data.name or not selected.size:
             return by_dask._made_of(selected._data)
-        name = f"cubelake-{by_dask.data.name}"
-        if selected.size > ONE_REQUEST:
-            by_dask.data = selected.chunk(by_dask.chunks, name=name).data
-        else:
-            by_dask.data = _read_once(selected, by_dask.chunks, name)
+        by_dask.data = _in_chunks(selected, by_dask)
         return by_dask._made_of(selected._data)
+
+    def to_base_variable(self) -> xr.Variable:
+        """xarray calls this after selecting stations, and they should stay quick to read."""
+        return super().to_base_variable() if self._origin() is None else self.copy(deep=False)
+
+    def reduce(  # type: ignore[override]
+        self,
+        func: Any,
+        dim: Any = None,
+        axis: Any = None,
+        keep_attrs: bool | None = None,
+        keepdims: bool = False,
+        **options: Any,
+    ) -> xr.Variable:
+        """A mean, minimum or maximum over time is taken where the data lies."""
+        by_xarray = partial(super().reduce, func, dim, axis, keep_attrs, keepdims, **options)
+        lazy = self._origin() if self.chunks else self._data
+        first = self.dims[:1] if self.ndim > 1 and axis is None and not keepdims else ()
+        is_first = bool(first) and dim in (first, first[0], list(first))
+        is_usual = options.keys() <= {"skipna"} and options.get("skipna") is not False
+        if not (is_first and is_usual) or (made := shortcuts.over_time(lazy, func)) is None:
+            return by_xarray()
+        statistic = xr.Variable(self.dims[1:], made)
+        if self.chunks:
+            by_dask = by_xarray()
+            return by_dask.copy(deep=False, data=_in_chunks(statistic, by_dask))
+        labels = xr.Variable(first, [0.0], self.attrs).reduce(func, dim, None, keep_attrs).attrs
+        return xr.Variable(statistic.dims, statistic.values, labels)
 
     @property
     def values(self) -> NDArray:
-        """A small selection is read sooner than Dask can hand round its chunks."""
-        if self.size <= ONE_REQUEST and (lazy := self._origin()) is not None:
+        """One request brings the values sooner than Dask can hand round their chunks."""
+        if self.size <= MOST_VALUES and (lazy := self._origin()) is not None:
             return xr.Variable(self.dims, lazy).values
         return super().values
 
@@ -65,6 +93,9 @@ class Selectable(xr.Variable):
 
     def _unchunked(self, key: Any) -> Self:
         """xarray fails to take one value out of a lazy array that was transposed."""
+        picked: Any = shortcuts.stations(self.dims, self._data, key)
+        if picked is not None:
+            return type(self)(picked.dims, picked._data, self.attrs, self.encoding)
         try:
             return super().__getitem__(key)
         except IndexError:
@@ -80,6 +111,14 @@ class Selectable(xr.Variable):
         if lazy is not None and hasattr(self._data, "dask"):
             self.data.cubelake_origin = _Origin(self.data.name, lazy)
         return self
+
+
+def _in_chunks(selected: xr.Variable, like: Any) -> Any:
+    """A Dask array of these unread values, with the chunks of the one that Dask would make."""
+    name = f"cubelake-{like.data.name}"
+    if selected.size > ONE_REQUEST:
+        return selected.chunk(dict(zip(selected.dims, like.chunks, strict=True)), name=name).data
+    return _read_once(selected, like.chunks, name)
 
 
 def _read_once(selected: xr.Variable, chunks: Any, name: str) -> Any:

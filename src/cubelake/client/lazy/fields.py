@@ -1,7 +1,8 @@
 """One variable of a view: an array whose every read is a request for just those values."""
 
+import copy
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple, Protocol
 
@@ -13,9 +14,10 @@ from cubelake.client.lazy.ground import HorizontalAxes, Way
 from cubelake.client.read.listing import Keys
 from cubelake.client.result import Result
 from cubelake.client.results.memory import Budget
-from cubelake.errors import Incomplete, TooLarge
+from cubelake.errors import BadRequest, Incomplete, TooLarge
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.field import Variable, key_text
+from cubelake.model.meaning import meaning_of
 from cubelake.model.moments import DAY, Moments, time_key
 from cubelake.protocol.api import Query
 from cubelake.protocol.simulations import Simulations
@@ -79,21 +81,82 @@ class Fields(LazyArray):
         self._source, self._ground, self._tracks = source, ground, tracks
         self._keys, self._times = len(keys), times
         self.shape, self.dtype = (*times, *keys, *ground.shape), np.dtype(np.float64)
+        self._places: Ints | None = None  # of the ground, if it has one axis of just these
+
+    @property
+    def place_shape(self) -> tuple[int, ...]:
+        return self.shape[len(self._times) + self._keys :]
+
+    @property
+    def has_one_time_axis(self) -> bool:
+        return len(self._times) == 1
+
+    def at(self, places: Ints) -> "Fields":
+        """The same fields with one horizontal axis, of these places in this order."""
+        picked = copy.copy(self)
+        picked._places = places if self._places is None else self._places[places]
+        picked.shape = (*self.shape[: -len(self.place_shape)], len(places))
+        return picked
 
     def read(self, taken: list[Ints]) -> NDArray:
         if (count := math.prod(map(len, taken))) > MOST_VALUES:
             raise TooLarge(f"this would read {count:,} values at once: select less, or use chunks")
         times, rest = flattened(taken[: len(self._times)], self._times), taken[len(self._times) :]
-        keys, places = rest[: self._keys], flattened(rest[self._keys :], self._ground.shape)
-        out = Budget(None).matrix(len(times) * math.prod(map(len, keys)), len(places))
-        out.fill(np.nan)
-        planes = np.moveaxis(out.reshape(len(times), *map(len, keys), len(places)), 0, -2)
+        return self.values_at(times, *self.keys_and_places(rest)).reshape(list(map(len, taken)))
+
+    def keys_and_places(self, taken: list[Ints]) -> tuple[list[Ints], Ints]:
+        """Divides what is taken along the axes after time."""
+        places = flattened(taken[self._keys :], self.place_shape)
+        return taken[: self._keys], places if self._places is None else self._places[places]
+
+    def values_at(self, times: Ints, keys: list[Ints], places: Ints) -> Floats:
+        """[time, *keys, place]"""
+        out = _nans(len(times), keys, places)
+        for group in self._groups(keys, times, np.moveaxis(out, 0, -2)):
+            self._fill(group, places)
+        return out
+
+    def weighs_equally(self, times: Ints) -> bool:
+        """Whether the lake's statistics over these times are the plain ones that xarray takes."""
+        for variable, _, timeline in self._tracks:
+            meaning, moments = (
+                meaning_of(variable),
+                timeline.moments[np.isin(timeline.positions, times)],
+            )
+            has_own_period = meaning.dating.length and not meaning.dating.from_start
+            is_plain = meaning.statistic == "instant" or (
+                has_own_period and len(set(moments.lead)) < 2
+            )
+            gaps = np.diff(moments.base + moments.lead)
+            if not (meaning.quantity == "number" and is_plain and (gaps == gaps[:1]).all()):
+                return False
+        return True
+
+    def statistic_at(self, statistic: str, times: Ints, keys: list[Ints], places: Ints) -> Floats:
+        """[*keys, place]. It is NaN wherever the lake does not give it over just these times."""
+        out = _nans(1, keys, places)
+        how = {"reduce": {"time": statistic, "period": "all"}}
+        for group in self._groups(keys, times, np.moveaxis(out, 0, -2)):
+            way = next(self._ground.ways(places))
+            try:
+                result = self._source.extract(_request_for(group) | how, way.keys)
+            except (BadRequest, Incomplete):
+                continue
+            got = {frozenset(series.key.items()): series for series in result.series()}
+            for own in group:
+                series = got.get(frozenset(own.variable.key.items()))
+                if series is None or series.steps is None or series.steps.sum() != len(own.moments):
+                    continue
+                if (values := way.pick(series)) is not None:
+                    own.plane[:] = values
+        return out[0]
+
+    def _groups(self, keys: list[Ints], times: Ints, planes: Floats) -> Iterable[list[_Wanted]]:
+        """The series that one request can name together."""
         alike: dict[tuple, list[_Wanted]] = {}
         for own in self._wanted(keys, times, planes):
             alike.setdefault((*sorted(own.variable.key), own.variable.axes), []).append(own)
-        for group in alike.values():
-            self._fill(group, places)
-        return out.reshape([len(own) for own in taken])
+        return alike.values()
 
     def _wanted(self, keys: list[Ints], times: Ints, planes: Floats) -> Iterator[_Wanted]:
         row_of = np.full(math.prod(self._times), -1)
@@ -120,6 +183,12 @@ class Fields(LazyArray):
             f"fields of this view can no longer be read, of {key_text(lacking.key)}{reasons}",
             missing=result.missing,
         )
+
+
+def _nans(times: int, keys: list[Ints], places: Ints) -> Floats:
+    out = Budget(None).matrix(times * math.prod(map(len, keys)), len(places))
+    out.fill(np.nan)
+    return out.reshape(times, *map(len, keys), len(places))
 
 
 def _cut(timeline: Timeline, row_of: Ints, count: int) -> tuple[Moments, Ints | slice, bool] | None:
