@@ -13,7 +13,7 @@ from cubelake.catalog.state.stream import EXPIRED
 from cubelake.catalog.state.tables import Span, Staged, Volume, Writer
 from cubelake.membership.clocks import ClockNote
 from cubelake.membership.register import Enrolled
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Flags, Ints
 from cubelake.node.calls import Vitals
 
 SAMPLED_VOLUMES = 1000  # Of more, a sample tells what share has expired.
@@ -184,9 +184,14 @@ class StorageView:
 
     def estimate_bytes(self, volumes: Ints, counts: Ints) -> int:
         """The GRIB in so many fields of each volume, taking each at its volume's mean size."""
-        numbers, which = np.unique(volumes, return_inverse=True)
-        records = [self._tables.volumes[number] for number in numbers.tolist()]
-        return round(np.array([one.bytes / one.fields for one in records])[which] @ counts)
+        return round((self._state.whereabouts.of(volumes)["field_bytes"] * counts).sum())
+
+    def into_stripes(self, slices: Ints, *, despite_copies: bool = False) -> Ints:
+        """The same fields, at their addresses in stripes."""
+        return self._state.whereabouts.into_stripes(slices, despite_copies=despite_copies)
+
+    def are_sealed(self, volumes: Ints) -> Flags:
+        return self._state.whereabouts.of(volumes)["stripe"] != 0
 
     def volumes_with_expired_steps(self) -> Iterator[list[int]]:
         """Yields one stream's volumes at a time, so that the caller can pause."""

@@ -1,73 +1,42 @@
 """Where a volume is now: the catalog's disks, joined with the nodes that have them."""
 
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Sequence
 
 import msgspec
 import numpy as np
-from cachetools import LRUCache
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.state.tables import Volume
+from cubelake.catalog.storage_view import StorageView
 from cubelake.layout import Layout, ReplicatedLayout, SealedLayout
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
-from cubelake.model.arrays import Ints
-from cubelake.model.slices import COUNT, POSITION, SLOT_POSITIONS, VOLUME
+from cubelake.model.arrays import Ints, distinct
+from cubelake.model.slices import COUNT, SLOT_POSITIONS, VOLUME
 from cubelake.node.calls import Holders, Origin
 from cubelake.runtime import runtime
 
 ORIGINS = 2  # of a stripe's nodes, any of which can give all of it
-KEPT_BYTES = 16 << 20
-
-
-def into_stripes(
-    volumes: Mapping[int, Volume], slices: Ints, *, despite_copies: bool = False
-) -> Ints:
-    """The same fields, at their addresses in stripes."""
-    numbers, which = np.unique(slices[:, VOLUME], return_inverse=True)
-    moves = list[int]()
-    for number in numbers.tolist():
-        volume = volumes.get(number)
-        if volume and volume.sealed_in and (despite_copies or not volume.disks):
-            moves += volume.sealed_in, volume.slot * SLOT_POSITIONS
-        else:
-            moves += number, 0
-    moved, (stripes, shifts) = slices.copy(), np.array(moves, np.int64).reshape(-1, 2)[which].T
-    moved[:, VOLUME] = stripes
-    moved[:, POSITION] += shifts
-    return moved
 
 
 class Located:
     """Slices at their present addresses, and the volumes or stripes that those are in."""
 
-    def __init__(self, volumes: Mapping[int, Volume], slices: Ints) -> None:
-        self.slices = into_stripes(volumes, slices)
-        numbers, self.which = np.unique(self.slices[:, VOLUME], return_inverse=True)
+    def __init__(self, view: StorageView, slices: Ints) -> None:
+        self.slices = view.into_stripes(slices)
+        numbers = distinct(self.slices[:, VOLUME])
+        self.which = numbers.searchsorted(self.slices[:, VOLUME])
         self.numbers: list[int] = numbers.tolist()
         self.fields: list[float] = np.bincount(self.which, slices[:, COUNT]).tolist()
-        self._consulted = [*self.numbers, *set(slices[:, VOLUME].tolist())]
-        self.volumes = list(map(volumes.get, self._consulted))
-
-    def is_current(self, volumes: Mapping[int, Volume]) -> bool:
-        return self.volumes == list(map(volumes.get, self._consulted))
+        self.volumes = list(map(view.volumes.get, self.numbers))
 
 
 class Locator:
     def __init__(self, catalog: Replica, nodes: Nodes, gateways: Gateways) -> None:
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
-        self._kept = LRUCache[bytes, Located](KEPT_BYTES, lambda one: 3 * one.slices.nbytes + 1024)
 
     def locate(self, slices: Ints) -> Located:
-        """Kept, since one place after another is read from the same slices."""
-        volumes = self._catalog.view.volumes
-        if slices.nbytes > KEPT_BYTES // 16:
-            return Located(volumes, slices)
-        located = self._kept.get(packed := slices.tobytes())
-        if not (located and located.is_current(volumes)):
-            located = self._kept[packed] = Located(volumes, slices)
-        return located
+        return Located(self._catalog.view, slices)
 
     def layout_of(self, number: int) -> ReplicatedLayout | SealedLayout | None:
         """None for a volume that the catalog has dropped."""

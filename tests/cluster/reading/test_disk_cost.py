@@ -67,7 +67,8 @@ def test_no_stripe_is_shared_by_two_batches_that_one_could_hold(skipped, cells, 
     fields = np.array([(n, 0, at) for n in numbers for at in range(32)][skipped:])
     slices = slices_at(fields)
     read = GridRead(Read("values", b""), 0, 2 * cells + 16, cells)
-    read = replace(read, by_stripe=ByStripe(volumes, slices))
+    in_stripes = Whereabouts(volumes).into_stripes(slices, despite_copies=False)
+    read = replace(read, by_stripe=ByStripe(slices, in_stripes))
     parts = [part for batch in _fill_batches([("grid", len(fields), read)]) for part in batch]
     taken = [expand(read.by_stripe.slices(part.start, part.stop)) for part in parts]
     assert sorted(row for own in taken for row in own.row) == list(range(len(fields)))

@@ -69,5 +69,5 @@ class PaperSite(Register):
     def route(self, numbers, cost=A_POINT, tried=frozenset(), cells=b""):
         """Of all the steps in these volumes."""
         rows = [(n, 0, 0, VOLUME_STEPS, 1, at * VOLUME_STEPS) for at, n in enumerate(numbers)]
-        located = Located(self.view.volumes, np.array(rows))
+        located = Located(self.view, np.array(rows))
         return route(self.nodes, located, Read("values", b"", cells), cost, tried)

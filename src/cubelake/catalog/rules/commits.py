@@ -225,6 +225,7 @@ def _fill_volumes(state: State, record: r.Commit) -> None:
                 fields=volume.fields + count,
                 bytes=volume.bytes + size,
             )
+            state.whereabouts.note(number)
             stream.live_fields += count
             stream.live_bytes += size
         state.note_change(stream)

@@ -24,6 +24,7 @@ from cubelake.catalog.state.tables import (
     Writer,
 )
 from cubelake.catalog.state.veils import drawn
+from cubelake.catalog.state.whereabouts import Whereabouts
 from cubelake.model.arrays import Ints, aranges
 from cubelake.model.field import Identity, Variable
 from cubelake.model.moments import Moment
@@ -97,6 +98,7 @@ class State:
         self.shard_count = 0
         self._holdings: dict[str, int] = {}
         self._index_volumes(tables.volumes)
+        self.whereabouts = Whereabouts(tables.volumes)
 
     def pack(self) -> bytes:
         return checkpoints.pack(self.snapshot())
@@ -244,6 +246,7 @@ class State:
         else:
             del self.tables.volumes[number]
             self.shrunk.pop(number, None)
+        self.whereabouts.note(number)
 
     def holdings(self, disk: str) -> int:
         """The digest of a disk's volumes. Once asked for, it is kept up to date."""

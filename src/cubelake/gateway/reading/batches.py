@@ -193,8 +193,10 @@ class Batcher:
             read = _reduced(read, reduction, 0, sealed)
             site_result.reach[grid.name] = Reach(read.values, read.seconds)
         elif site_result.rows[grid.name] * read.sent_bytes > BATCH_BYTES:
-            volumes = self._catalog.view.volumes
-            read = replace(read, by_stripe=ByStripe(volumes, plan.slices[grid.name]))
+            slices = plan.slices[grid.name]
+            read = replace(
+                read, by_stripe=ByStripe(slices, self._catalog.view.into_stripes(slices))
+            )
         return read
 
     async def _select(
@@ -244,10 +246,7 @@ def _values(ranges: Ints, request_id: str) -> GridRead:
 
 
 def _sealed_share(view: View, slices: Ints) -> float:
-    numbers, which = np.unique(slices[:, VOLUME], return_inverse=True)
-    volumes = map(view.volumes.get, numbers.tolist())
-    are_sealed = np.array([bool(volume and volume.sealed_in) for volume in volumes])
-    return float(np.average(are_sealed[which], weights=slices[:, COUNT]))
+    return float(np.average(view.are_sealed(slices[:, VOLUME]), weights=slices[:, COUNT]))
 
 
 def _reduced(read: GridRead, reduction: Reduction, regions: int, sealed: float) -> GridRead:

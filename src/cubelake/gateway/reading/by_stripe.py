@@ -5,12 +5,9 @@ to and fro between stripes, which are made of volumes in the order in which thos
 """
 
 import bisect
-from collections.abc import Mapping
 
 import numpy as np
 
-from cubelake.catalog.state.tables import Volume
-from cubelake.gateway.locator import into_stripes
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import COLUMN, COUNT, ROW, VOLUME, cut
 
@@ -20,8 +17,8 @@ MOST_EXCESS = 1 / 4  # of a batch, to take in the rest of a stripe
 class ByStripe:
     """A row's turn is its place in the new order."""
 
-    def __init__(self, volumes: Mapping[int, Volume], slices: Ints) -> None:
-        stripes = into_stripes(volumes, slices)[:, VOLUME]
+    def __init__(self, slices: Ints, in_stripes: Ints) -> None:
+        stripes = in_stripes[:, VOLUME]
         groups = np.where(stripes == slices[:, VOLUME], 0, stripes << 20 ^ slices[:, COLUMN])
         _, firsts, which = np.unique(groups, return_index=True, return_inverse=True)
         order = firsts[which].argsort(kind="stable")

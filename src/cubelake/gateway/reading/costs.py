@@ -10,7 +10,6 @@ import numpy as np
 from cubelake.catalog.state.tables import Volume
 from cubelake.catalog.view import View
 from cubelake.flow.disk_queue import BYTES_A_READ, SLOW_READ, TRANSFER_BYTES
-from cubelake.gateway.locator import into_stripes
 from cubelake.kernel.layers import LAYER_ROWS
 from cubelake.kernel.sheets import MOST_ROWS
 from cubelake.model.arrays import Ints
@@ -43,7 +42,7 @@ def add_cold_cost(
     cost: SiteCost, view: View, slices: Ints, area: Area, scale: int, seconds_a_read: float
 ) -> None:
     """`scale` is the setting `piece_scale`."""
-    slices = into_stripes(view.volumes, slices)
+    slices = view.into_stripes(slices)
     slices = slices[slices[:, VOLUME].argsort(kind="stable")]
     reads = size = 0.0
     for own in np.split(slices, np.flatnonzero(np.diff(slices[:, VOLUME])) + 1):

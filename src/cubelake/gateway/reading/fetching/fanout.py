@@ -12,7 +12,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.errors import PeerBug, Unavailable
 from cubelake.flow.hedging import Hedging, first_of, hedge_delay
 from cubelake.flow.tasks import all_of
-from cubelake.gateway.locator import Locator, into_stripes
+from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.metrics import Metrics
 from cubelake.gateway.reading.fetching.routing import route
 from cubelake.membership.node_link import NodeLink
@@ -85,9 +85,7 @@ class Fanout:
         except Unavailable:
             await self._nodes.look_for_restarts()
             await self._nodes.await_names()
-            slices, gaps = self._set_gaps_aside(
-                into_stripes(self._catalog.view.volumes, slices), asked
-            )
+            slices, gaps = self._set_gaps_aside(self._catalog.view.into_stripes(slices), asked)
             for reason, own in gaps:
                 fetched += await self._from_stripes(reason, own)
             groups = self._assign(slices, asked) if len(slices) else {}
@@ -103,7 +101,7 @@ class Fanout:
 
     async def _from_stripes(self, reason: str, slices: Ints) -> Fetched:
         """What no copy gives. A sealed volume has copies again once a lost field is restored."""
-        moved = into_stripes(self._catalog.view.volumes, slices, despite_copies=True)
+        moved = self._catalog.view.into_stripes(slices, despite_copies=True)
         is_sealed = moved[:, VOLUME] != slices[:, VOLUME]
         fetched = await self.read(moved[is_sealed]) if is_sealed.any() else Fetched()
         fetched.gaps = [(reason if why == LOST else why, own) for why, own in fetched.gaps]

@@ -32,7 +32,7 @@ async def read_across(
     if sum(edges[1::2]) - sum(edges[::2]) < FEWEST_CELLS:
         return await fanout_of(call).read(slices)
     located = locator.locate(slices)
-    spread = [_shards(volume, edges, call) for volume in located.volumes[: len(located.numbers)]]
+    spread = [_shards(volume, edges, call) for volume in located.volumes]
     shards = sorted(set[int]().union(*spread))
     if len(shards) < 2:
         return await fanout_of(call).read(slices)

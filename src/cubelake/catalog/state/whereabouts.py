@@ -1,0 +1,58 @@
+"""What a read needs to know of each volume, as arrays. A long series lies in thousands of them."""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from cubelake.catalog.state.tables import Volume
+from cubelake.model.arrays import Ints
+from cubelake.model.slices import POSITION, SLOT_POSITIONS, VOLUME
+
+FACTS = np.dtype(
+    [("stripe", "<i8"), ("field_bytes", "<f8"), ("slot", "<i4"), ("has_copies", "?")], align=True
+)
+UNKNOWN = 0, 0.0, 0, False
+UNUSED = np.iinfo(np.int64).max  # the number in each spare row, of which there is always one
+
+
+def _facts(volume: Volume) -> tuple[int, float, int, bool]:
+    return volume.sealed_in, volume.bytes / (volume.fields or 1), volume.slot, bool(volume.disks)
+
+
+class Whereabouts:
+    """An index over the table of volumes, which must tell it of each change."""
+
+    def __init__(self, volumes: Mapping[int, Volume]) -> None:
+        self._volumes = volumes
+        numbers = sorted(volumes)
+        facts = np.fromiter((_facts(volumes[number]) for number in numbers), FACTS, len(numbers))
+        self._fill(np.array(numbers, np.int64), facts)
+
+    def note(self, number: int) -> None:
+        """After a volume was added, changed or dropped. Dropped ones go when the rows run out."""
+        volume, at = self._volumes.get(number), self._numbers.searchsorted(number)
+        if self._numbers[at] not in (number, UNUSED):
+            self._numbers = np.insert(self._numbers, at, number)
+            self._facts = np.insert(self._facts, at, UNKNOWN)
+        self._numbers[at], self._facts[at] = number, _facts(volume) if volume else UNKNOWN
+        if at == len(self._numbers) - 1:
+            kept = self._facts != np.array(UNKNOWN, FACTS)
+            self._fill(self._numbers[kept], self._facts[kept])
+
+    def of(self, numbers: Ints) -> np.ndarray:
+        """FACTS for each. A volume that has been dropped is UNKNOWN."""
+        at = self._numbers.searchsorted(numbers)
+        at[self._numbers[at] != numbers] = -1
+        return self._facts.take(at)
+
+    def into_stripes(self, slices: Ints, *, despite_copies: bool) -> Ints:
+        moved, facts = slices.copy(), self.of(slices[:, VOLUME])
+        moves = (facts["stripe"] != 0) & (despite_copies | ~facts["has_copies"])
+        np.copyto(moved[:, VOLUME], facts["stripe"], where=moves)
+        moved[:, POSITION] += moves * facts["slot"].astype(np.int64) * SLOT_POSITIONS
+        return moved
+
+    def _fill(self, numbers: Ints, facts: np.ndarray) -> None:
+        spare = len(numbers) // 4 + 16
+        self._numbers = np.concatenate([numbers, np.full(spare, UNUSED)])
+        self._facts = np.concatenate([facts, np.zeros(spare, FACTS)])
