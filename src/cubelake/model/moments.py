@@ -9,6 +9,7 @@ import struct
 from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import datetime, timedelta
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -68,6 +69,40 @@ class Moments:
         _, base, base_stride, lead, lead_stride = rows.T.repeat(counts, axis=1)
         ramp = ramps(counts)
         return cls(base + ramp * base_stride, lead + ramp * lead_stride)
+
+
+class Beat(NamedTuple):
+    """Evenly spaced bases, which have one lead."""
+
+    first: int
+    last: int
+    stride: int
+    lead: int
+
+    def pack(self) -> bytes:
+        count = (self.last - self.first) // self.stride + 1
+        return ROW.pack(count, self.first, self.stride if count > 1 else 0, self.lead, 0)
+
+
+def one_beat(timelines: Iterable[bytes]) -> Beat | None:
+    """The beat that packed timelines make end to end, if each is one row of it."""
+    lines = set(timelines) - {b""}
+    if not lines or any(len(line) != ROW.size for line in lines):
+        return None
+    rows = sorted(map(ROW.unpack, lines), key=lambda row: row[1])
+    due, stride, only_lead = rows[0][1], max(row[2] for row in rows), rows[0][3]
+    for count, base, gap, lead, lead_gap in rows:
+        if (base, lead) != (due, only_lead) or (count > 1 and (gap, lead_gap) != (stride, 0)):
+            return None
+        due += count * stride
+    return Beat(rows[0][1], due - stride, stride, only_lead) if stride > 0 else None
+
+
+def ends_of(packed: bytes) -> tuple[Moment, Moment]:
+    """The first and last moment of a packed timeline that has any."""
+    _, first, _, first_lead, _ = ROW.unpack_from(packed)
+    count, base, gap, lead, lead_gap = ROW.unpack_from(packed, len(packed) - ROW.size)
+    return (first, first_lead), (base + (count - 1) * gap, lead + (count - 1) * lead_gap)
 
 
 def _ramp(count: int, start: int, stride: int) -> Ints:

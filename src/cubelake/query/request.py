@@ -9,7 +9,7 @@ from cubelake.geometry.targets import Interpolation
 from cubelake.model.arrays import Flags
 from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import Variable
-from cubelake.model.moments import Moments
+from cubelake.model.moments import Beat, Moments
 from cubelake.model.reduction import Reduction
 from cubelake.query.parse.spelling import DAY, FIRST_DAY, LAST_DAY
 from cubelake.query.selection import Axis, KeyValues, column, day_column, days_of_years
@@ -93,6 +93,20 @@ class Request(msgspec.Struct, omit_defaults=True):
                 inside = axis.contains(column(name, moments))
             mask = inside if mask is None else mask & inside
         return None if mask is None or mask.all() else mask
+
+    def takes_all(self, timing: Timing, beat: Beat) -> bool:
+        """True only if `mask` would take every moment of the beat, which its ends often show."""
+        first, last = beat.first + beat.lead, beat.last + beat.lead
+        if self.valid:
+            is_plain = timing.dating and timing.dating.is_plain
+            if not (is_plain and any(a <= first and last <= b for a, b in self.valid.spans)):
+                return False
+        reached = {"date": (beat.first // DAY, beat.last // DAY), "step": (beat.lead, beat.lead)}
+        reached["time"] = (0, DAY - 1) if beat.stride % DAY else (beat.first % DAY,) * 2
+        return all(
+            axis.every or (name in reached and axis.holds_all(*reached[name]))
+            for name, axis in self.axes.items()
+        )
 
     def base_bounds(self) -> tuple[int, int]:
         """No moment whose base is outside these, both included, is asked for."""

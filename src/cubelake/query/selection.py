@@ -2,6 +2,7 @@
 
 from collections.abc import Container
 from functools import cached_property
+from itertools import chain
 
 import msgspec
 import numpy as np
@@ -94,6 +95,11 @@ class Axis(msgspec.Struct, frozen=True, array_like=True, dict=True):
             edges = (np.array(self.spans) + np.array([0, 1])).ravel()
             found |= np.searchsorted(edges, values, "right") % 2 == 1
         return found
+
+    def holds_all(self, first: int, last: int) -> bool:
+        """Whether one of its ranges has every value from `first` to `last`."""
+        dense = ((low, high) for low, high, by in self.progressions if by == 1 or low == high)
+        return any(low <= first and last <= high for low, high in chain(self.spans, dense))
 
     def text(self, name: str) -> str:
         pieces = [

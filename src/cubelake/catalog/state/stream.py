@@ -28,7 +28,7 @@ from cubelake.catalog.state.extents import (
 from cubelake.catalog.state.roster import NO_TRACK, TRACK, Roster
 from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding, Veils
 from cubelake.model.arrays import Ints
-from cubelake.model.moments import Moment, Moments
+from cubelake.model.moments import Beat, Moment, Moments
 from cubelake.model.slices import Address, table_of
 
 # A stretch of evenly spaced steps, from the sequence `first` on: as an array, and one at a time.
@@ -173,10 +173,24 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         return list(groups.values())
 
     def moment(self, sequence: int) -> Moment:
-        firsts = memoryview(self.stretches).cast("q")[:: STRETCH.size // 8]
-        at = (bisect.bisect_right(firsts, sequence) - 1) * STRETCH.size
-        first, base, lead, base_stride, lead_stride = STRETCH.unpack_from(self.stretches, at)
+        first, base, lead, base_stride, lead_stride = self._stretch(sequence)
         return base + (sequence - first) * base_stride, lead + (sequence - first) * lead_stride
+
+    def live_beat(self, first: int, last: int) -> Beat | None:
+        """The beat of these steps, if they make one and none has expired."""
+        start, base, lead, stride, lead_stride = self._stretch(last)
+        if first < max(start, self.first_kept) or lead_stride or not stride:
+            return None
+        if not self.expiry_array()[first - self.first_kept : last + 1 - self.first_kept].all():
+            return None
+        return Beat(base + (first - start) * stride, base + (last - start) * stride, stride, lead)
+
+    def _stretch(self, sequence: int) -> tuple[int, ...]:
+        if len(self.stretches) == STRETCH.size:
+            return STRETCH.unpack(self.stretches)
+        firsts = memoryview(self.stretches).cast("q")[:: STRETCH.size // 8]
+        at = bisect.bisect_right(firsts, sequence) - 1
+        return STRETCH.unpack_from(self.stretches, at * STRETCH.size)
 
     def moments(self, sequences: Ints) -> Moments:
         own = np.frombuffer(self.stretches, STRETCH_ROW)

@@ -7,7 +7,7 @@ import numpy as np
 
 from cubelake.model.arrays import Flags, Ints, distinct, without
 from cubelake.model.dating import Dating
-from cubelake.model.moments import DAY, Moment, Moments
+from cubelake.model.moments import DAY, Moment, Moments, ends_of
 from cubelake.query.completeness.runs import LiveSpan, digest
 from cubelake.query.match.table import Stock
 from cubelake.query.match.timelines import Timelines, among, united
@@ -35,10 +35,16 @@ class Timetable:
         run: Sequence[LiveSpan] = (),
     ) -> None:
         self.axes, self.dating, self._run = axes, dating, run
-        self._stocks, self._family, self._timelines = stocks, family, timelines
-        self.delivered = timelines.union(tuple(stock.timeline for stock in stocks))
-        self.expired = timelines.union(tuple(stock.expired for stock in stocks))
+        self.stocks, self._family, self._timelines = stocks, family, timelines
         self.schedule: Schedule = timelines.schedule(tuple(s.cadence for s in (*stocks, *family)))
+
+    @cached_property
+    def delivered(self) -> Moments:
+        return self._timelines.union(tuple(stock.timeline for stock in self.stocks))
+
+    @cached_property
+    def expired(self) -> Moments:
+        return self._timelines.union(tuple(stock.expired for stock in self.stocks))
 
     @property
     def interval(self) -> int:
@@ -48,7 +54,7 @@ class Timetable:
     @cached_property
     def own_ends(self) -> tuple[Moment, Moment] | None:
         """Its first and last live step."""
-        own = self._live_ends(self._stocks)
+        own = self._live_ends(self.stocks)
         return (min(own), max(own)) if own else None
 
     @cached_property
@@ -176,8 +182,7 @@ class Timetable:
     def _live_ends(self, stocks: Sequence[Stock]) -> list[Moment]:
         """A site of format 2 sends no ends, so what it delivers stands in for them."""
         lines = {line for stock in stocks for line in (stock.ends, stock.timeline) if line}
-        held = map(self._timelines.moments, lines)
-        return [end for moments in held for end in moments[np.array([0, -1])].pairs()]
+        return [end for line in lines for end in ends_of(line)]
 
 
 def _are_from(moments: Moments, first: Moment) -> Flags:

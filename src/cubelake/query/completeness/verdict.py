@@ -26,6 +26,7 @@ from cubelake.query.completeness.coverage import Coverage, cover
 from cubelake.query.completeness.members import Families, holes
 from cubelake.query.completeness.runs import LiveSpan, live_spans
 from cubelake.query.completeness.timetable import Timetable
+from cubelake.query.completeness.unbroken import is_unbroken
 from cubelake.query.joins import as_joined, unjoined
 from cubelake.query.match.candidates import Candidate, RowCodes, Terms, VariableStock
 from cubelake.query.match.choice import (
@@ -208,7 +209,8 @@ class _PartJudge:
             series = Timetable(variable.axes, dating, stocks, self.timelines, *others)
             asked = replace(self.request, axes=self.axes)
             covered = partial(cover, asked, timing, only_holes=only_holes)
-            coverage, declaration = covered(series), None
+            is_whole = not self.silent and is_unbroken(asked, series)
+            coverage, declaration = Coverage(delivers=True) if is_whole else covered(series), None
             has_room = len({text for _, text in self.declarations}) < MOST_COMMANDS
             if len(coverage.holes) and coverage.lacking and has_room and not self.silent:
                 declaration = declaration_for(series, variable, coverage.holes, covered)

@@ -5,7 +5,7 @@ from itertools import pairwise
 import numpy as np
 
 from cubelake.model.arrays import Flags, Ints, ramps
-from cubelake.model.moments import Moments
+from cubelake.model.moments import Moments, ends_of
 from cubelake.query.schedules.schedule import Schedule
 
 # For timelines a < b: the rows of b that a was first to hold, and where a holds them.
@@ -43,11 +43,10 @@ class Timelines:
         return self._overlaps[packed]
 
     def _find_overlaps(self, packed: tuple[bytes, ...]) -> list[Overlap]:
-        if len(packed) < 2:
+        ends = sorted(map(ends_of, filter(None, packed)))
+        if all(earlier[1] < later[0] for earlier, later in pairwise(ends)):
             return []
         parts = [self.moments(p) for p in packed]
-        if _follow_each_other(sorted(filter(len, parts), key=_start)):
-            return []
         order, fresh = _sort(_concatenate(parts))
         counts = [len(part) for part in parts]
         owner = np.repeat(np.arange(len(parts)), counts)

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from cubelake.model.arrays import Ints, distinct
 from cubelake.model.dating import STEP_YEAR, Dating
-from cubelake.model.moments import DAY, Moments
+from cubelake.model.moments import DAY, Beat, Moments
 from cubelake.query.parse.spelling import FIRST_DAY, LAST_DAY
 from cubelake.query.schedules.declared import Declarations
 from cubelake.query.schedules.rules import Rule
@@ -109,6 +109,14 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
         steps = inferred_steps(self.packed_leads, False).progressions
         spacings = [(first, stride) for first, _, stride in steps]
         return self.stride, self.day_stride, self._is_monthly, spacings, len(self.earlier)
+
+    def is_only(self, beat: Beat) -> bool:
+        """Whether it has always been that beat and no other, which is the same on every day."""
+        if self.declared or self.earlier or self.day_stride != 1 or self._is_monthly:
+            return False
+        is_in_step = self.stride == beat.stride and (beat.first - self.first) % beat.stride == 0
+        leads = inferred_steps(self.packed_leads, True).bounds
+        return is_in_step and DAY % beat.stride == 0 and leads == (beat.lead, beat.lead)
 
     def continues(self, before: "Schedule") -> bool:
         """Whether it only went on from that state, and so makes the same due up to its end."""

@@ -128,6 +128,10 @@ class Cutter:
         return Cut(slices.tobytes(), len(taken), *timelines)
 
     def _choose(self, stream: Stream, clipped: Clipped, timing: Timing) -> Choice:
+        start, count, gap, *others = memoryview(clipped.steps).cast("q")[:4]
+        beat = None if others or gap != 1 else stream.live_beat(start, start + count - 1)
+        if beat and self._request.takes_all(timing, beat):  # the usual case
+            return Choice(None, self.place_of(beat.pack()), 0)
         first, counts, spacing = table_of(clipped.steps, 3).T
         sequences = first.repeat(counts) + ramps(counts) * spacing.repeat(counts)
         moments = stream.moments(sequences)
