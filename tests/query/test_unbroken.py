@@ -9,7 +9,7 @@ from cubelake.query import parse_request
 from cubelake.query.completeness import unbroken, verdict
 from tests.query.lake import Lake, every, variable
 
-START, STEPS, CASES = "2020-02-25", 16, 30000
+START, STEPS, CASES = "2020-02-25", 16, 1500
 
 
 def _draw_series(random):

@@ -105,6 +105,14 @@ class View(StorageView):
         found = [Match(n, knowns[n], streams[n]) for n in self._state.searchable.match(request)]
         return found if self.as_of is None and not self.closed else self._narrow(found)
 
+    def match_streams(self, request: Request) -> tuple[list[int], set[Streams]]:
+        """The numbers that `match` would give, and their streams. For thousands it is quicker."""
+        if self.as_of is not None or self.closed:
+            matches = self.match(request)
+            return [one.number for one in matches], {one.streams for one in matches}
+        numbers = self._state.searchable.match(request)
+        return numbers, set(map(self._state.streams_of.__getitem__, numbers))
+
     def values_of(self, key: str) -> tuple[str, ...]:
         """The stored values of a key, including those that the reader may not see."""
         return self._state.searchable.values_of(key)

@@ -72,7 +72,10 @@ class VariableIndex:
         clauses.sort(key=lambda clause: sum(map(len, clause)))
         found: set[int] = set().union(*clauses[0])
         for clause in clauses[1:]:
-            found = set().union(*(found & ids for ids in clause))
+            if len(clause) != 1:
+                found = set().union(*(found & ids for ids in clause))
+            elif not found <= clause[0]:  # A test is quicker than a new set.
+                found &= clause[0]
         if GRID_FILE_KEY not in request.keys:
             found.difference_update(*self._postings.get(GRID_FILE_KEY, {}).values())
         for name, stored in self._postings.items() if request.exact else ():

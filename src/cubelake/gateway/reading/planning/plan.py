@@ -71,8 +71,8 @@ class Planner:
         wider = None if request.streams else with_siblings(request)
         siblings = view.match(wider) if wider else []  # They include the matches.
         whole_runs = runs.whole_runs(request, listing=listing)
-        peers = view.match(whole_runs) if whole_runs else []
-        self.variables = sorted({match.number for match in (*matches, *siblings, *peers)})
+        in_runs, groups = view.match_streams(whole_runs) if whole_runs else ([], set())
+        self.variables = [match.number for match in siblings or matches] + in_runs
         self._bounds = _base_bounds(request, (match.known for match in matches))
         self._cutter = Cutter(request, self._bounds, most_fields)
         self._candidates: dict[int, Narrowed] = {}
@@ -84,9 +84,10 @@ class Planner:
         self._site_result.alternatives = view.alternatives(request)
         self._matches = [(n, known, self._narrow(streams)) for n, known, streams in matches]
         self._ends = _live_ends(request, matches)
-        if peers and _span_their_runs(matches, self._ends, peers):
-            peers = matches  # as nearly always, which saves a look at each of thousands
-        ends = _live_ends(request, peers) if len(peers) > len(matches) else self._ends
+        peers, ends = matches if whole_runs else [], self._ends
+        if whole_runs and not _span_their_runs(matches, ends, groups):
+            peers = view.match(whole_runs)  # seldom, which saves a look at each of thousands
+            ends = _live_ends(request, peers) if len(peers) > len(matches) else ends
         live = ((known.variable, *ends[number]) for number, known, _ in peers if number in ends)
         self._site_result.contexts = runs.told(request, live)
         self._site_result.holes = _holes(request, matches, siblings) if siblings else []
@@ -187,10 +188,9 @@ def _live_ends(request: Request, matches: list[Match]) -> dict[int, tuple[Moment
 
 
 def _span_their_runs(
-    matches: list[Match], ends: dict[int, tuple[Moment, Moment]], peers: list[Match]
+    matches: list[Match], ends: dict[int, tuple[Moment, Moment]], groups: set[Streams]
 ) -> bool:
-    """Whether the matches are live from the first to the last step of all the peers' streams."""
-    groups = set(map(attrgetter("streams"), peers))
+    """Whether the matches are live from the first to the last step of all these streams."""
     spans = {(match.streams, ends.get(match.number)) for match in matches}
     is_spanned = all(span and not reach_beyond(streams, *span) for streams, span in spans)
     return is_spanned and groups == {streams for streams, _ in spans}
