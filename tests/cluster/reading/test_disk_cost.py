@@ -1,7 +1,6 @@
 """What a cold request takes of the disks, and that `cost` says so beforehand."""
 
 import asyncio
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -13,6 +12,8 @@ from cubelake.bench.driving.target import Target
 from cubelake.bench.layout import true_size_settings
 from cubelake.bench.load import numbered_archives
 from cubelake.bench.workload.oracle import Oracle
+from cubelake.catalog.state.tables import Volume
+from cubelake.catalog.state.whereabouts import Whereabouts
 from cubelake.config import Settings, SiteConfig
 from cubelake.gateway.reading.batches import BATCH_BYTES, Batch, Batches, GridRead, _fill_batches
 from cubelake.gateway.reading.by_stripe import ByStripe
@@ -59,7 +60,7 @@ def test_no_stripe_is_shared_by_two_batches_that_one_could_hold(skipped, cells, 
     """Its volumes are shuffled if months were written side by side."""
     numbers = np.arange(1, 32 * 30 + 1)
     volumes = {
-        number: SimpleNamespace(sealed_in=1000 + at // 32, slot=at % 32, disks=())
+        number: Volume((), 0, None, sealed_in=1000 + at // 32, slot=at % 32)
         for at, number in enumerate(numbers.tolist())
     }
     if shuffled:
