@@ -22,6 +22,9 @@ def _facts(volume: Volume) -> tuple[int, float, int, bool]:
 class Whereabouts:
     """An index over the table of volumes, which must tell it of each change."""
 
+    _numbers: Ints  # ascending
+    _facts: np.ndarray  # of each
+
     def __init__(self, volumes: Mapping[int, Volume]) -> None:
         self._volumes = volumes
         numbers = sorted(volumes)
