@@ -124,7 +124,6 @@ class Settings(Section):
     # reads what it would at true size. That slows real work, so only `cubelake bench` raises it.
     # See journal/true-size-benchmark.md.
     piece_scale: Annotated[int, msgspec.Meta(gt=0)] = 1
-    sealed_form: Literal["records", "cubes"] = "cubes"
     sealing: bool = True  # closed volumes are rewritten in time order, with parity for copies
     seal_after: Annotated[float, msgspec.Meta(gt=0)] = 5.0  # a writer's pause that closes a volume
     series_copy: bool = True  # These two are the first release's. They load, and do nothing.
@@ -134,7 +133,7 @@ class Settings(Section):
     result_lifetime: float = 3600.0  # a Polytope result can be fetched for this long
 
     def seals_cubes(self, site_format: int) -> bool:
-        return self.sealing and self.sealed_form == "cubes" and site_format >= 3
+        return self.sealing and site_format >= 3
 
 
 class ProcessEntry(NamedTuple):

@@ -40,7 +40,7 @@ def test_a_deep_stripe_is_not_merged_again():
 def test_months_in_any_order_with_many_variables_end_in_one_sheet_a_variable(make_cluster):
     shape = {"nside": 8, "packing": "noisy-16", "models": ("icon",), "params": ("2t",)}
     (archive,) = numbered_archives(1, variables=40, **shape)
-    settings = true_size_settings(archive.cells) | {"sealed_form": "cubes", "sealing": True}
+    settings = true_size_settings(archive.cells) | {"sealing": True}
     cluster, days = make_cluster(nodes=4, settings=settings), np.arange(120)
     with cluster.connect() as lake:
         for month in (2, 0, 3, 1):

@@ -19,7 +19,7 @@ RUN = Large(nside=128)
 
 @pytest.fixture(scope="module")
 def site(make_module_cluster):
-    settings = ON_DEMAND | {"sealed_form": "cubes", "repair_after": 3600, "scrub_rate": 1}
+    settings = ON_DEMAND | {"repair_after": 3600, "scrub_rate": 1}
     cluster = make_module_cluster(nodes=6, settings=settings)
     with cluster.connect() as lake:
         lake.ingest(RUN.steps(range(4 * LAYER), PARAM))
