@@ -106,7 +106,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [What a number allows](what-a-number-allows.md) | One rule for which statistics suit a number, and for their units |
 | [Whose grid file places a project's fields](whose-grid-file.md) | Which projects a grid file may place |
 | [Attempts](attempts.md) | Each attempt claims its steps in a record that sites merge. It replaces the restarts of [Simulations](simulations.md) |
-| [Cubes](cubes.md) | Tiles of 32 cells by 32 steps beside records, a lane for each variable, and why cubes are not yet the default |
+| [Cubes](cubes.md) | Tiles of 32 cells by 32 steps beside records, a lane for each variable, and why cubes won |
 | [A cold read's cost](read-cpu.md) | Where a node's CPU went, reading past the page cache, and why tiles of grids in rows are tall |
 | [Tables in memory](chunk-table.md) | How a node came to hold only its own shard's chunk table, at a byte a chunk |
 | [Merging by copying](merging-by-copying.md) | A deep stripe is made a window at a time from shallow ones, and four variables share a lane to keep the catalog small |

@@ -16,7 +16,7 @@ package with its own reader, and gave that up on reading how little the reader k
   restoring stream, and the gateway's routing by a cell's number still holds. A Z order over the whole grid would save a few reads and lose both.
 - A piece is as many tiles as make a chunk of 32 to 64 kB, so tables do not grow 32-fold in a shallow stripe.
 - Sealing encodes every message again with our own CCSDS encoder, and compares its digest. A column that fails stays as records.
-- Each layer's cube lengths are kept in a note, so that a merge can lay out its result before reading a cube. That merge is not written yet.
+- Each layer's cube lengths are kept in a note, so that [a merge](merging-by-copying.md) can lay out its result before reading a cube.
 
 ## Each change by itself
 
@@ -34,8 +34,7 @@ is one run, and rows come from different VMs, so trust reads and bytes more than
 | Cubes, both simulations running | 487; 10.6; 103 | 838; 65; 283 | 1,562; 278; 1,320 |
 | Target, with CPU that leaves out calls | 100; 7; 10 | 400; 55; 35 | 1,000; 280; 150 |
 
-The small pieces are today's records with `MOST_PIECES = 1 << 20` and `SUMMED_RECORD_SHARE = 0.09` in `sealed/write/planning.py`, and for
-depth a `volume_bytes` three times as large. At true size their tables would take eight times the memory.
+The small pieces are today's records with [this patch](cubes/small-pieces.patch), and for depth a `volume_bytes` three times as large. At true size their tables would take eight times the memory.
 
 | Scaled to 87,656 fields: reads; MB | Point | 125 cells | 1,000 cells |
 | --- | --- | --- | --- |
@@ -54,20 +53,21 @@ twice as long (63 against 32 s), because each byte is sealed twice.
 The CPU is far above the prototype's, which counted decoding alone. The coder needs 65 to 80 ms for a full basin, and the request made 334
 calls. I have not profiled the rest.
 
-## Why records are still the default
+## Why cubes won
 
-Cubes read the fewest bytes, and are the only design that helps grids in rows. But three things that true size needs are missing:
+Cubes read the fewest bytes, and are the only design that helps grids in rows and running simulations. At first they were behind a setting, because three things that true size needs were missing:
 
-| Missing | What it would cost at true size, by arithmetic |
-| --- | --- |
-| Whole fields decoded where the shards lie | One node gathers a layer of 32 fields, 3.2 GB, to give one field |
-| Merging by copying | A merge restores every message and seals again, with twice the stripe's size on one node |
-| Small tables | Each node holds every chunk's length, 630 MB a TB. Volumes of 32 steps also make the catalog ten times as large |
+| Was missing | What it would have cost at true size | Cure |
+| --- | --- | --- |
+| Whole fields decoded where the shards lie | One node gathered a layer of 32 fields, 3.2 GB, to give one field | Each shard's node decodes its own part |
+| Merging by copying | A merge sealed again, with twice the stripe's size on one node | [Windows made on demand](merging-by-copying.md) |
+| Small tables | Each node held every chunk's length, 630 MB a TB | Only a shard's own, at a byte a chunk |
 
-IEEE fields and those that only ecCodes decodes are not cubes yet.
+With those cured the setting went. Records stay for what cannot be cubes: columns of under eight steps, messages from another encoder, and the stripes of version 0.2 until they are rewritten.
+The price is a whole field, which takes a sweep through a stripe three times as deep.
 
 ## Lanes
 
 The limit of 32 lanes is now 1,024, for both forms. With records that alone takes a point among 256 variables from 5,695 reads to 431. The
 price is that such a run keeps up to 347 steps unsealed, and not 44, as a run of few variables always did. Its newest steps then cost
-eight times the reads, and eight times as much of it lies in three copies. Its first step also opens 256 volumes, one record each.
+eight times the reads, and eight times as much of it lies in three copies. Its first step also opened 256 volumes. Later, [four variables came to share a lane](merging-by-copying.md#the-catalog-paid-for-shallow-volumes).

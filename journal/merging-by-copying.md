@@ -38,6 +38,20 @@ Writing this showed an older fault: a volume whose merge had failed once, for a 
 A deep stripe of a rolling window expires over 1.8 hours at the mission's rate. With the old grace of one hour, every one would have been copied once more just
 before its end. The grace now grows with the stripe's size.
 
+## What it gains, and the real trial
+
+Alone, on one machine with 64 steps of 110 MB, sealing a layer takes 3.6 CPU seconds a GB in the builder, and merging two layers took 16 to 19 s for 7.1 GB where sealing one took 35 s for half that.
+
+The [trial with 1,024 real steps](../docs/capacity.md#one-variable-at-its-real-size) ran twice. The first run showed the short layers below, and was stopped at 750 steps. In the second, with 34 layers,
+the merge did not start. Disks of 24 GB kept half for sealing, so a half-empty site counted as nearly full, and I had forbidden deepening there. The rule was needless, since a deep shard
+fits into that reserve, and it is gone. The gateway was restarted with that one change.
+
+The merge ran at 23 MB/s a shard, and cost its node 4.7 CPU seconds a GB with TLS. Those VMs pay for their network in the guest's cores. Of the 47 CPU seconds a GB over the whole trial, I did not
+separate what is TLS, the tunnels and 29 minutes of heartbeats. Balancing moved 124 GB of shallow shards that were about to be merged anyway, because 34 stripes lie unevenly on 24 small disks. On
+large disks a stripe is too small to matter, so I left it. With three data shards lost, their repair had made 58 to 78% after 211 s, beside the reads, when the trial was ended.
+
+On one machine, half the CPU of saving, sealing and merging is the kernel's, and a fifth is copying from the page cache. Reading a volume's copies past the cache is the next thing to try.
+
 ## Short layers
 
 I counted a stripe's depth in layers at first: 32 of them made it full. In the first trial with real 100 MB fields, 16 writers saturated the three nodes of a volume, nodes were
