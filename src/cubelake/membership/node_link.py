@@ -70,7 +70,7 @@ class NodeLink(Link):
         self.clock_lead = -math.inf  # of its time of day over this process's monotonic clock
         self._beat = beat
         self._shunned_until = self._lagging_until = self._lag = 0.0
-        self._overdue_at = -math.inf
+        self.wrote_at = self._overdue_at = -math.inf  # when a write last ended well, or was late
         self._log_slowness = Decaying(FORGIVE_IN)
 
     async def beat(self, timeout: float) -> None:
@@ -153,7 +153,7 @@ class NodeLink(Link):
         try:
             result = await write
             finishes.append(runtime().monotonic() - began)
-            self._overdue_at = -math.inf
+            self.wrote_at = runtime().monotonic()
         except Unavailable:
             if self.up and runtime().monotonic() - began > self._settings.silence:  # It timed out.
                 self._note_lag(runtime().monotonic() - began)
@@ -177,7 +177,7 @@ class NodeLink(Link):
     @property
     def is_overdue(self) -> bool:
         """Whether it has answered no write or heartbeat since a write was late."""
-        return self.up and self._overdue_at > self.heard
+        return self.up and self._overdue_at > max(self.heard, self.wrote_at)
 
     def _note_lag(self, seconds: float) -> None:
         """A short lag does not prolong the mark of a long one."""

@@ -45,6 +45,10 @@ class Copying:
         return True
 
     def _lags(self, node: NodeLink, took: float) -> bool:
-        """A busy hard disk may take long, but then its node still answers heartbeats."""
-        fastest = self._finishes[0]
-        return took >= (lag_limit(fastest) if node.is_late() else node.write_limit(fastest))
+        """A node that is finishing other writes is only busy, and writing twice would not help.
+
+        A busy hard disk may finish none for long, but then its node still answers heartbeats.
+        """
+        fastest, idle = self._finishes[0], runtime().monotonic() - node.wrote_at
+        limit = lag_limit(fastest) if node.is_late() else node.write_limit(fastest)
+        return min(took, idle) >= limit

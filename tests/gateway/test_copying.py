@@ -1,0 +1,29 @@
+"""When a write leaves one of its nodes."""
+
+import asyncio
+
+import pytest
+
+from cubelake.gateway.writing.copying import Copying
+from cubelake.membership.node_link import LAG_SECONDS
+from tests.gateway.placement.paper_site import PaperSite
+
+
+@pytest.mark.parametrize(
+    ("is_busy", "has_spare", "is_whole"),
+    [(False, True, False), (False, False, True), (True, True, True)],
+)
+def test_a_late_node_is_left_only_if_it_finishes_nothing_and_can_be_spared(
+    is_busy, has_spare, is_whole
+):
+    nodes = list(PaperSite(3).nodes.all.values())
+
+    async def write(node):
+        for _ in range(30 * (node is nodes[0])):
+            other_write = asyncio.sleep(LAG_SECONDS / 10)
+            await (node.race(other_write, []) if is_busy else other_write)
+
+    async def main():
+        return await Copying(nodes, write).is_whole(lambda late: has_spare and late == nodes[:1])
+
+    assert asyncio.run(main()) == is_whole
