@@ -2,8 +2,9 @@
 # trial.sh DIR RATE:SECONDS[:FAULT]...   for example: trial.sh lake 50000:120 500000:60:dead
 # A FAULT is dead (a node, killed midway), slow (a node that runs a hundredth of the time) or greedy
 # (an analyst with 8 full basins in flight). In place of a trial, `alone` times single requests.
-# Times the mix over join.sh's links. Each site has TLS, two gateways, three nodes, three etcd
+# Times the mix over join.sh's links. Each site has TLS, two gateways, four nodes, three etcd
 # members and a generator of its own, and ingests 40 fields a second.
+# A trial that is named more than once is also reported pooled.
 # The archive is loaded in the true-size layout unless DIR has it. NSIDE is its grid, and LOAD
 # holds further options for that, such as "--packing noisy-16". Reads are cold.
 # Needs what join.sh needs, and cubelake and etcd on PATH. Exits with 1 after any miss.
@@ -39,7 +40,7 @@ describe_hosts() {
     echo "  site$n:"
     echo "    gateways: [$host, $host]"
     echo "    catalog: [$host, $host, $host]"
-    echo "    nodes: [$host, $host, $host]"
+    echo "    nodes: [$host, $host, $host, $host]"
   done
 }
 
@@ -64,7 +65,7 @@ generate() {
   local greedy=0
   [[ $fault = greedy && $1 = 1 ]] && greedy=8
   at "$1" cubelake bench mix "$lake" --site "site$1" --oracle "$folder/oracle" --ingest "${INGEST:-40}" \
-    --generators 3 --generator $(($1 - 1)) --records "$folder/records/$1.json" --greedy $greedy \
+    --generators 3 --generator $(($1 - 1)) --records "$records-$seed-$1.json" --greedy $greedy \
     "${@:2}" > /dev/null
 }
 
@@ -94,6 +95,7 @@ trap stop EXIT
 
 describe_hosts > "$folder/hosts.yaml"
 cubelake federation init "$folder/hosts.yaml" "$lake" > /dev/null
+rm -rf "$folder/records"
 mkdir -p "$folder"/{logs,records}
 for n in 1 2 3; do
   for name in $(processes $n); do serve $n "$name"; done
@@ -113,16 +115,20 @@ for trial in "$@"; do
     for n in 1 4; do at $n python "${ALONE:-$(dirname "$0")/alone.py}" "$lake" "$folder/oracle" site$n; done
     continue
   fi
-  rm -f "$folder"/records/*
+  records=$folder/records/$trial seed=$RANDOM
   disturb &
   disturbing=$!
   everywhere generate --rate "$rate" --seconds "$seconds" \
-    --seed $RANDOM --start-at $(($(date +%s) + lead)) || status=1
+    --seed $seed --start-at $(($(date +%s) + lead)) || status=1
   wait $disturbing
-  cubelake bench report "$folder"/records/{1,2,3}.json || status=1
+  cubelake bench report "$records-$seed"-{1,2,3}.json || status=1
   if [ "$fault" = dead ]; then
     serve 2 $victim
     await_health 2
   fi
+done
+for trial in $(printf '%s\n' "$@" | grep -vx alone | sort | uniq -d); do
+  echo "== $trial, pooled"
+  cubelake bench report "$folder/records/$trial"-*.json || status=1
 done
 exit $status
