@@ -46,8 +46,8 @@ The [trial with 1,024 real steps](../docs/capacity.md#one-variable-at-its-real-s
 the merge did not start. Disks of 24 GB kept half for sealing, so a half-empty site counted as nearly full, and I had forbidden deepening there. The rule was needless, since a deep shard
 fits into that reserve, and it is gone. The gateway was restarted with that one change.
 
-The merge ran at 23 MB/s a shard, and cost its node 4.7 CPU seconds a GB with TLS. Those VMs pay for their network in the guest's cores. Of the 47 CPU seconds a GB over the whole trial, I did not
-separate what is TLS, the tunnels and 29 minutes of heartbeats. Balancing moved 124 GB of shallow shards that were about to be merged anyway, because 34 stripes lie unevenly on 24 small disks. On
+The merge ran at 23 MB/s a shard, and cost its node 4.7 CPU seconds a GB with TLS. Those VMs pay for their network in the guest's cores. Of the 50 CPU seconds a GB over the whole trial, I did not
+separate what is TLS, the tunnels and 33 minutes of heartbeats. Balancing moved 124 GB of shallow shards that were about to be merged anyway, because 34 stripes lie unevenly on 24 small disks. On
 large disks a stripe is too small to matter, so I left it. With three data shards lost, their repair had made 58 to 78% after 211 s, beside the reads, when the trial was ended.
 
 On one machine, half the CPU of saving, sealing and merging is the kernel's, and a fifth is copying from the page cache. Reading a volume's copies past the cache is the next thing to try.
