@@ -123,6 +123,34 @@ def test_a_preloaded_catalog_is_not_ready_until_it_has_caught_up(tmp_path):
     asyncio.run(main())
 
 
+def test_a_gateway_still_remembers_the_catalog_for_a_rescue_once_its_store_has_restarted(tmp_path):
+    class Restarted:
+        def is_confirmed(self):
+            return False
+
+        def may_have_restarted(self, since):
+            return True
+
+    async def remembers(replica):
+        return (await replica.recollect(None, b"")).value.ready
+
+    async def main():
+        path, log_replicas = tmp_path / "catalog", LogReplicas()
+        async with gateway(path, log_replicas) as replica:
+            await replica.propose(Drain("a", True))
+            await replica.checkpoint()
+            replica._read_wait = 0.3
+            replica.witness, log_replicas.doubt = Restarted(), lambda *_: "a node is silent"
+            with pytest.raises(Unavailable):
+                await replica.sync()
+            assert not replica.ready and await remembers(replica)
+        async with gateway(path, log_replicas) as later:
+            await later.preload()
+            assert not await remembers(later)
+
+    asyncio.run(main())
+
+
 def test_a_lagging_gateway_leaves_nothing_out_of_its_checkpoint(tmp_path):
     async def main():
         path, log_replicas = tmp_path / "catalog", LogReplicas()

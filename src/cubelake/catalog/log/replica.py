@@ -83,6 +83,7 @@ class Replica:
         self.explain_silence: Callable[[], Awaitable[str | None]] | None = None  # of the store
         self._read_wait = read_wait
         self._trusted = False  # until the store has been compared with the nodes
+        self._believed: State | None = None  # Its past stays sound when the store restarts.
         self._compared_at = -math.inf  # when the comparison that made it trusted began
         self._nodes_are_stale = False  # what they last said may be from before the store restarted
         self._owes_era = True  # since it last came to be trusted
@@ -233,7 +234,9 @@ class Replica:
         """Gives a rescue this gateway's state, which outlives a store that is lost."""
         if not self.state.generation:
             raise Unavailable("this gateway has not read the catalog")
-        ready, checkpoint = self.ready, await snapshot(self.state)
+        state = self.state
+        ready = state is self._believed and state.tables.anchored == state.generation
+        checkpoint = await snapshot(state)
         return Reply(Memory(checkpoint.generation, checkpoint.index, ready), [checkpoint.state])
 
     async def _serve_readers(self) -> None:
@@ -390,6 +393,7 @@ class Replica:
             return False
         self._require_no_doubt(state, standings)  # That entry may have taken a retired node back.
         self._trusted = self._owes_era = True
+        self._believed = state
         return True
 
     def _require_no_doubt(self, state: State, standings: Sequence[ReplicaStanding]) -> None:
@@ -408,7 +412,7 @@ class Replica:
 
     def _refute(self, generation: int, reason: str) -> NoReturn:
         """Stops trusting the store, so that the next read rebuilds it from the nodes."""
-        self._refuted, self._trusted = generation, False
+        self._refuted, self._trusted, self._believed = generation, False, None
         raise Unavailable(f"the store is damaged or has lost entries: {reason}")
 
     @contextlib.contextmanager
@@ -449,6 +453,7 @@ class Replica:
             if self.state is outdated:
                 self.state = await asyncio.to_thread(replay, await self.store.load_checkpoint())
                 self.view = View(self.state)
+                self._believed = self.state if self._trusted else None
 
     async def _anchor(self, state: State, page: Page) -> None:
         """Copies a new generation's checkpoint to the nodes. It is not used before that."""
