@@ -1,5 +1,6 @@
 """Attempts, corrections and their undoing, through real sites."""
 
+import contextlib
 import json
 import time
 
@@ -79,6 +80,27 @@ def test_a_step_of_two_jobs_that_name_no_attempt_goes_once_that_shows(
     old.check_readable(lake, [0])
     assert lake.reinstate({"expver": expver}).steps == 0
     ((reason, note),) = refusal(lake, new.request([1]))
+    assert reason == "superseded" and "two jobs" in note
+
+
+@pytest.mark.parametrize("supersede", [False, True])
+def test_a_step_of_two_jobs_goes_though_its_project_was_in_doubt(make_cluster, supersede):
+    cluster, (old, new) = make_cluster(sites=["orca", "lynx"]), versions("0001")
+    admin = cluster.connect("orca")
+    token = admin.issue_token("ana", "write", "orca", projects=["p"])["token"]
+    dead, restart = admin.with_token(token), admin.with_token(token)
+    outsider = admin.with_token(admin.issue_token("bo", "read")["token"])
+
+    def part(job, run, number):
+        return send(job, run, 0, [PARAMS[number]], part=number, of=2, supersede=supersede)
+
+    cluster.links.cut("orca", "lynx")
+    assert [part(dead, old, 0), part(restart, new, 1)] == ["pending", "saved"]
+    cluster.links.heal("orca", "lynx")
+    eventually(lambda: list(outsider.keys(new.request([0]), partial=True)))
+    with contextlib.suppress(cubelake.Conflict):
+        part(restart, new, 0)
+    ((reason, note),) = refusal(admin, new.request([0]))
     assert reason == "superseded" and "two jobs" in note
 
 

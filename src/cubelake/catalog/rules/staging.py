@@ -59,6 +59,8 @@ def note_makers(state: State, step: str) -> None:
     """Remembers who made a step that is now whole, if its parts named no attempt."""
     tables, parts = state.tables, state.tables.staged[step].parts
     tables.mixable.pop(step, None)
+    step = _once_saved(tables, step)
+    tables.mixable.pop(step, None)
     tables.makers.pop(step, None)
     if any(part.named for part in parts.values()):
         return
@@ -81,13 +83,19 @@ def mixed_steps(tables: Tables, step: str, part: int, sender: int) -> list[str]:
     alone is true of any writers that take turns, so it also needs one of two signs: the other
     writer has now sent this part too, or the first writer used to work without it.
     """
-    makers = tables.makers.get(step, {})
+    saved = _once_saved(tables, step)
+    makers = tables.makers.get(saved, {})
     if first := tables.jobs.get(makers.get(part, 0)):
         for job in set(makers.values()) & tables.jobs.keys():
             began = tables.jobs[job].first
             if first.last < began and (job == sender or first.first_step < began):
                 return [own for own, others in tables.makers.items() if others == makers]
-    return [step] if step in tables.mixable else []
+    return [saved] if saved in tables.mixable or step in tables.mixable else []
+
+
+def _once_saved(tables: Tables, step: str) -> str:
+    """Drops the project from a staged step's name, since a project that was in doubt changes."""
+    return step.partition("\n")[0] if tables.format >= 3 else step
 
 
 def _remember(table: dict[K, V], key: K, value: V) -> None:
