@@ -7,6 +7,7 @@ from cubelake.catalog.view import View
 from cubelake.gateway.simulations import selecting
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.simulations.comparing import Elsewhere
+from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.committing.replacing import Replacer
 from cubelake.gateway.writing.committing.steps import appends_for, number_steps
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, by_run
@@ -41,7 +42,7 @@ class Site:
         self.state.index += 1
         return apply(self.state, record)
 
-    def save(self, day, now, *, restart=False, behind=False, members=(0, 1), **terms):
+    def save(self, day, now, *, restart=False, behind=False, members=(0, 1), owner="", **terms):
         """As a writer would that learns nothing from other sites. Returns its attempt."""
         silent = [] if terms.pop("sees_others", False) else ["elsewhere"]
         now, terms, view = now + self.skew, Terms(supersede=restart, **terms), self.view
@@ -54,12 +55,13 @@ class Site:
             others.latest = {
                 (run, n): (day * DAY, 0) for run in by_run(view, fields) for n in members
             }
-        found = Replacer(view, terms, sorting, others, {}, self.name, now).decide(
-            by_run(view, fields)
-        )
+        owners = Owners({NAME: records.Owner(owner)}, {NAME: owner}) if owner else Owners()
+        runs = owners.by_run(view, fields)
+        found = Replacer(view, terms, sorting, others, {}, self.name, now).decide(runs)
         appends = appends_for(number_steps(view, fields, terms, found.keys), 1e9)
         commit = records.Commit(appends, [], {volume: len(fields)}, at=now, behind=behind)
         commit.facts, commit.records_seen = found.facts, [(RUN, view.record_changed(RUN))]
+        commit.ownership = owners.for_commit({(one.stream, 0): fields for one in appends}, {})
         assert self.apply(commit)
         self.apply(records.Close([volume]))
         return found.attempt

@@ -89,3 +89,14 @@ def test_a_step_does_not_begin_under_one_name_while_it_waits_under_another():
 
     assert stage("run 0 0\n?p", 0, "run 0 0") and not stage("run 0 0", 1, "run 0 0\n?p")
     assert stage("run 0 0\n?p", 1, "run 0 0")
+
+
+@pytest.mark.parametrize(("projects", "owner"), [(("p",), ""), (("p", "q"), "?p"), ((), "?p")])
+def test_a_doubt_ends_on_news_that_the_same_writer_has_saved_the_run_openly(projects, owner):
+    """Had that news come before the upload, there would have been no doubt."""
+    orca, lynx = Site("orca"), Site("lynx")
+    lynx.save(0, 1, projects=projects)
+    orca.save(1, 2, projects=("p",), owner="?p")
+    assert orca.view.project_by_keys("0001") == "?p"
+    orca.hear(lynx)
+    assert orca.view.project_by_keys("0001") == owner

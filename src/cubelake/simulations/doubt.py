@@ -37,15 +37,15 @@ def may_become(project: str, owner: str) -> bool:
     return is_stand_in(project) and not is_stand_in(owner) and (not owner or may_be(project, owner))
 
 
-def settled(project: str, owners: Iterable[str], *, all_answered: bool) -> str | None:
+def settled(project: str, owners: Iterable[str], *, is_open: bool) -> str | None:
     """Returns what a stand-in turns out to be, given the owners of its keys at other sites.
 
     Anyone may have used the same keys behind a cut, so no other owner shows that it is open. It is
-    open only if every site has answered, and none has the keys for a project that it stands for.
+    open only if the caller knows so, and no site has the keys for a project that it stands for.
     Returns None if it is no stand-in, or is still in doubt.
     """
     fitting = (owner for owner in owners if owner and may_become(project, owner))
-    return min(fitting, default="" if all_answered and is_stand_in(project) else None)
+    return min(fitting, default="" if is_open and is_stand_in(project) else None)
 
 
 def _candidates(stand_in: str) -> list[str]:

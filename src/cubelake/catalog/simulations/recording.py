@@ -105,9 +105,11 @@ def _settle_doubts(state: State, name: str) -> None:
     if streams and len(records := tables.runs[name]) > 1:
         here = tables.simulations[streams[0].source].project
         owners = (one.run.project for one in records.values() if one.sites)
-        # A site adds itself to the open record once it has asked all the others.
-        asked = tables.site in record_of(tables, RunName(name)).sites
-        project = doubt.settled(here, owners, all_answered=asked)
+        # A site adds itself to the open record once it has asked all the others. A writer that is
+        # in that record would have saved openly here too, had the record come before its upload.
+        openly = record_of(tables, RunName(name))
+        is_open = tables.site in openly.sites or here in openly.writers
+        project = doubt.settled(here, owners, is_open=is_open)
         if project is not None:
             _join(state, *(record_of(tables, RunName(name, one)) for one in (here, project)))
 

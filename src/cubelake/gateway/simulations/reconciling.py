@@ -48,7 +48,7 @@ class Reconciler:
         holders = await self._comparer.owners_elsewhere([run.name for run in in_doubt])
         for run in in_doubt:
             owners = [one.project for one in holders.found.get(run.name, ())]
-            project = doubt.settled(run.project, owners, all_answered=not holders.silent)
+            project = doubt.settled(run.project, owners, is_open=not holders.silent)
             if project is not None:
                 await self._comparer.settle(run.name, project)
 
