@@ -20,7 +20,7 @@ from cubelake.simulations import attempts, doubt
 from cubelake.simulations.record import RunName
 
 _MAY_BE_MIXED = "it may have restarted this run: if not, name the other sites in `site`"
-_MAY_BE_HIGHER = "it may hold a higher attempt's steps, and they cannot be compared yet"
+_MAY_BE_HIGHER = "it may hold other versions of these steps, and they cannot be compared yet"
 
 
 class Lag(NamedTuple):
@@ -67,7 +67,8 @@ def _lacks(own: dict[RunName, RunHistory], news: RunHistory, site: str, opened: 
 
 def uncompared(site: str, opened: Opened) -> list[Missing]:
     """Returns what keeps an answer from being whole once that site's result is left out."""
-    names = [one.run.name for one in opened.history.runs if one.heeded]
+    runs = opened.history.runs
+    names = [one.run.name for one in runs if one.heeded or doubt.is_stand_in(one.run.project)]
     return [
         Missing({"source": name}, "unreachable", None, site, _MAY_BE_HIGHER)
         for name in names
