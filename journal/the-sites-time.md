@@ -43,8 +43,9 @@ so what they put aside got a stale stamp, and was freed as soon as the doubt end
   for `keep_aside` or until `cubelake accept-clocks`. It took no steps while it was off, so this needs no extra space.
 - Jumps of less than an hour in all are believed at once for stamps. At first they were for expiry too, and deleted steps up to an hour early. Now a running gateway lets the time for expiry gain
   only 1% on its monotonic clock, so a real correction of an hour delays expiry for four days, by less and less.
-- A gateway that starts still believes such a jump, since it looks like the age of the last note plus an outage. Doubting that too would delay expiry by ten minutes after every restart.
-  So most of a site's clocks, wrong by under an hour while a gateway starts, can still expire a step that much early.
+- To a gateway that starts, such a jump looks like the age of the last note plus an outage. Doubting that too would delay expiry by ten minutes after every restart.
+  So heartbeats carry the time for expiry, each node counts it on, and a gateway that starts takes it over if the vote is over a minute away.
+  Most of a site's clocks, wrong by under an hour while the gateway and the nodes all restart, can still expire a step that much early.
 - The log gets one entry every ten minutes.
 - Until a site has format 3, the note is only in each gateway's memory. A jump of most machines across a restart is then believed.
 

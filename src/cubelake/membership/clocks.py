@@ -5,12 +5,13 @@ A majority can still be wrong together, and a small site may have no majority to
 catalog notes the time every few minutes, and gateways count on from that note by their monotonic
 clocks. This count is the *steady time*. A vote that is far from it is a *jump*, and nothing
 expires because of a jump until it has lasted for `keep_aside`, or an operator accepts it.
-A smaller step forwards, under a running gateway, reaches expiry only little by little.
+A smaller step forwards reaches expiry only little by little. Nodes count the time for expiry on
+for a gateway that starts, so that holds unless they have all restarted too.
 """
 
 import math
 import statistics
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 
 import msgspec
 
@@ -19,6 +20,7 @@ from cubelake.runtime import runtime
 JUMP = 3600.0  # A smaller difference is believed at once, so that a short outage delays nothing.
 NOTE_EVERY = 600.0
 FORGIVEN = 0.1  # Small jumps add up, and each second takes this much off their sum.
+SLIGHT = 60.0  # A gateway that starts believes this much, so that no lag builds up over restarts.
 CATCH_UP = 0.01  # What the time for expiry may gain each second. A step of JUMP takes four days.
 
 
@@ -51,12 +53,15 @@ class SiteClock:
         readings: Callable[[], Collection[list[float]]],
         recorded: Callable[[], ClockNote | None],
         wait: float,
+        counted: Callable[[], Iterable[float]] = tuple,
     ) -> None:
         """`readings` gives a list for each machine of the site, which is empty if it is silent.
 
         `recorded` gives the catalog's note, and `wait` is how long a jump is doubted.
+        `counted` gives the times for expiry that nodes have counted on from earlier heartbeats.
         """
         self._readings, self._recorded, self._wait = readings, recorded, wait
+        self._counted = counted
         self._last: ClockNote | None = None
         self._last_seen_at = 0.0  # by the monotonic clock
         self._expiry_limit: float | None = None
@@ -93,6 +98,12 @@ class SiteClock:
             return None
         return min(note.time + min(note.jump, 0.0), self._expiry_limit or math.inf)
 
+    def expiry_limit(self) -> float | None:
+        """The latest time by which fields may expire now, for nodes to count on from."""
+        if self._expiry_limit is None:
+            return None
+        return self._expiry_limit + runtime().monotonic() - self._limited_at
+
     def note_due(self) -> ClockNote | None:
         """Returns a note if the last one is old, or if a jump has begun, changed or ended."""
         note, last = self.judged(), self._last
@@ -107,12 +118,14 @@ class SiteClock:
 
     def _move_expiry_limit(self, note: ClockNote) -> None:
         """It follows the monotonic clock. Only a gateway's start, or a jump that was doubted and
-        has been accepted, sets it anew. At a start, a small jump looks just like an outage.
+        has been accepted, sets it anew. At a start, only nodes tell a small jump from an outage.
         """
         now = runtime().monotonic()
         elapsed, self._limited_at = now - self._limited_at, now
         if self._expiry_limit is None:
-            self._expiry_limit = None if note.jump else note.time
+            theirs = max(self._counted(), default=note.time)
+            has_jumped = SLIGHT < abs(note.time - theirs) <= JUMP
+            self._expiry_limit = None if note.jump else theirs if has_jumped else note.time
             return
         counted = self._expiry_limit + elapsed
         if abs(note.time - note.believed - counted) > JUMP:

@@ -58,7 +58,9 @@ class Nodes:
         self._background = background
         self._register = register or Register()
         self._recogniser = Recogniser(self.all, self._register)
-        self.clock = SiteClock(self._readings, self._register.clock, settings.keep_aside)
+        self.clock = SiteClock(
+            self._readings, self._register.clock, settings.keep_aside, self._expiry_limits
+        )
         self._gateway = gateway
         self._machines: dict[str, str] = {}  # by the name of a process
         self._heartbeats: dict[str, asyncio.Task[None]] = {}
@@ -217,6 +219,9 @@ class Nodes:
                 own.append(now + node.clock_lead)
         return readings.values()
 
+    def _expiry_limits(self) -> list[float]:
+        return [own for node in self.up() if (own := node.vitals and node.vitals.expiry_limit)]
+
     async def _check(self, name: str) -> None:
         if runtime().monotonic() >= self._round_due:
             self._begin_round()
@@ -280,6 +285,7 @@ class Nodes:
         accepted = "" if node.refusal else node.serial
         pulse = self._register.pulse()
         call = replace(pulse, accepted=accepted, lake=lake, now=self._time_for_nodes)
+        call.expiry_limit = self.clock.expiry_limit()
         try:
             node.reported = await node.pulse.ask(call, timeout)
         except Unavailable:

@@ -56,6 +56,7 @@ class Vitals(msgspec.Struct):
     unfit: str | None = None  # why its file system cannot be trusted to keep data
     seconds_a_read: float = 0.0  # These two are as its DiskQueue has measured them.
     longest_wait: float = 0.0
+    expiry_limit: float | None = None  # the last heartbeat's, counted on by the monotonic clock
 
     @property
     def is_blank(self) -> bool:
@@ -72,6 +73,7 @@ class Pulse(Call[Vitals]):
     accepted: str | None = None  # None from a release that accepts any
     lake: str = ""  # A disk with another label tells only that. One with none takes this.
     now: float | None = None  # a time that most of the site's clocks have passed
+    expiry_limit: float | None = None  # The node keeps it for a gateway that starts.
 
     def needs_format(self) -> int:
         return self.format

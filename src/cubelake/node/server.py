@@ -88,6 +88,7 @@ class Node:
         self.copy_repairer = CopyRepairer(self.disk, self.credentials, config.settings)
         self._incarnation = runtime().random.getrandbits(48)
         self._told = self._restorations = 0
+        self._expiry_lead: float | None = None  # of the time for expiry, on the monotonic clock
         # Apart, so that neither reads nor commits wait behind the other's disk work.
         self.watchdog = watchdog = Watchdog()
         threads, silence = config.settings.threads, config.settings.silence
@@ -188,7 +189,7 @@ class Node:
             await self._heed(call)
         # In this order, since the journal's thread notes a new era before the entry.
         logged, (era_seen, era) = self.journal.highest, self.journal.era
-        room = self._room()
+        room, lead = self._room(), self._expiry_lead
         return calls.Vitals(
             incarnation=self._incarnation + self.journal.resets + self._restorations,
             clock=runtime().wall_time(),
@@ -214,6 +215,7 @@ class Node:
             unfit=self._unfit,
             seconds_a_read=self._disk_queue.seconds_a_read,
             longest_wait=self._disk_queue.longest_wait,
+            expiry_limit=None if lead is None else lead + runtime().monotonic(),
         )
 
     def _room(self) -> Room:
@@ -230,6 +232,8 @@ class Node:
         self._told = max(self._told, call.index)
         if call.now is not None:
             self.remover.note_time(call.now)
+        if call.expiry_limit is not None:
+            self._expiry_lead = call.expiry_limit - runtime().monotonic()
         if call.format > self.disk.format:
             await asyncio.to_thread(self.disk.upgrade, call.format)
         if call.lake and not self.label.lake:

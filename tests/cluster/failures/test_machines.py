@@ -85,6 +85,23 @@ def test_nothing_expires_by_a_jump_of_every_clock_until_it_is_accepted(site_on, 
     assert lake.status()["clock_jump"] == 0
 
 
+def test_a_gateway_that_starts_just_after_a_small_jump_expires_nothing_early(
+    make_cluster, tmp_path
+):
+    cluster, clocks = make_cluster(nodes=3, start=False), Clocks(tmp_path / "clocks")
+    clocks.shift("all", 0)
+    cluster.start(*cluster.names(), env=clocks.environment("all"))
+    lake = cluster.connect()
+    lake.ingest(RUN.steps(range(2)), expires="20m")
+    await_upkeep(lake, 0)
+    lake.ingest(Simulation("0002").steps([1]), expires="5s")
+    cluster.kill(*(gateways := cluster.names(role="gateway")))
+    clocks.shift("all", 50 * 60)
+    cluster.start(*gateways, env=clocks.environment("all"))
+    eventually(lambda: lake.status()["catalog"]["live_steps"] < 3)
+    RUN.check_readable(lake, range(2))
+
+
 def test_the_catalog_is_rebuilt_after_one_machine_of_three_loses_all_its_disks(site_on):
     cluster, boot = site_on(1, 1, 2, 3)
     lake = cluster.connect()
