@@ -13,6 +13,7 @@ from cubelake.gateway.writing.fields import UploadedField
 from cubelake.model.field import Variable
 from cubelake.protocol.api import StreamListing
 from cubelake.query import parse_request
+from tests.simulations.test_long_histories import lines_run
 
 
 def variable(name):
@@ -83,3 +84,18 @@ def test_a_snapshot_knows_what_it_had_of_the_streams_that_were_forgotten():
         assert lapsed(before, **keys) == lapsed(state.index, **keys) == []
     for keys in {"expver": "other"}, {"date": "19700105"}, {"source": "other"}, {"model": "icon"}:
         assert lapsed(then, **keys) == []
+
+
+def test_a_snapshot_passes_over_the_streams_that_it_never_had():
+    state, request, lines = State(), parse_request({"expver": "all"}), []
+    apply(state, records.Upgrade(3))
+    for names in range(2), range(2, 200):
+        for name in map(str, names):
+            volume, then = write(state, name, 3, 1.0), state.index - 1
+            for record in records.Expire(2.0), records.Close([volume]), records.Drop(volume):
+                assert apply(state, record)
+            apply(state, records.Forget([name]))
+        view = View(state).narrowed(as_of=then)
+        assert [key["expver"] for key in view.forgotten_since(request)] == [name]
+        lines.append(lines_run(lambda view=view: list(view.forgotten_since(request))))
+    assert lines[0] == lines[1]

@@ -168,7 +168,7 @@ class View(StorageView):
     def forgotten_since(self, request: Request) -> Iterator[dict[str, str]]:
         """The keys of what the request may have had as of this view, and the site has forgotten."""
         may_see = functools.partial(is_member, self._projects)
-        return forgetting.lapsed_since(self._tables, self.as_of or 0, request, may_see)
+        return forgetting.lapsed_since(self._state, self.as_of or 0, request, may_see)
 
     # Simulations
 

@@ -15,6 +15,7 @@ from cubelake.catalog.state.extents import IN_VOLUME
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known, Lapsed, Tables
+from cubelake.model.arrays import Ints
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.slices import table_of
 from cubelake.query import Request, VariableIndex
@@ -75,6 +76,7 @@ def forget(state: State, names: list[str]) -> None:
             used[simulation.name] = simulation.last
         traces += [(name_hash(name), last) for name, last in used.items()]
         tables.unread.pop(stream.name, None)
+    state.lapsed_spans = None
     tables.forgotten += np.array(traces, TRACE).tobytes()
     unheld = set(state.remove_streams(gone)).difference(state.staged_fields()["variable"].tolist())
     _forget_records(state, {name for stream in gone for name in stream.default_names})
@@ -111,19 +113,29 @@ def _note_lapsed(tables: Tables, stream: Stream, project: str) -> None:
 
 
 def lapsed_since(
-    tables: Tables, entry: int, request: Request, may_see: Callable[[str], bool]
+    state: State, entry: int, request: Request, may_see: Callable[[str], bool]
 ) -> Iterator[dict[str, str]]:
     """Yields the keys of forgotten simulations that the request may have had, as of that entry."""
-    low, high = request.base_bounds()
-    if request.streams and forgotten_names(tables.forgotten).isdisjoint(
-        map(name_hash, request.streams)
-    ):
+    tables, (low, high) = state.tables, request.base_bounds()
+    names = np.frombuffer(tables.forgotten, TRACE)["name"]
+    if request.streams and not any((names == name_hash(one)).any() for one in request.streams):
         return
-    for run, one in tables.lapsed.items():
-        was_there = one.entries[0] <= entry < one.entries[1] and may_see(run.project)
-        if was_there and one.bases[0] <= high and low <= one.bases[1]:
+    runs, (born, expired, first, last) = _lapsed_spans(state)
+    were_there = (born <= entry) & (entry < expired) & (first <= high) & (low <= last)
+    for run in (runs[at] for at in np.flatnonzero(were_there)):
+        if may_see(run.project):
+            one = tables.lapsed[run]
             unknown = set(map(canonical_key, one.other_keys)) | {"param"}
             keys = {name: asked for name, asked in request.keys.items() if name not in unknown}
             (index := VariableIndex()).add(0, Variable(one.key, one.axes))
             if index.match(replace(request, keys=keys, exact=False)):
                 yield {name: value for name, value in one.key.items() if name not in SOFT_KEYS}
+
+
+def _lapsed_spans(state: State) -> tuple[list[RunName], Ints]:
+    """Returns the forgotten simulations, and a row for each end of their entries and times."""
+    if state.lapsed_spans is None:
+        lapsed = state.tables.lapsed
+        spans = np.array([(*one.entries, *one.bases) for one in lapsed.values()], np.int64)
+        state.lapsed_spans = list(lapsed), spans.reshape(-1, 4).T
+    return state.lapsed_spans

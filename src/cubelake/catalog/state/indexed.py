@@ -83,6 +83,7 @@ class State:
         self.by_project: dict[str, set[str]] = {}
         self.unpublished: dict[str, set[str]] = {}  # by project
         self.projects_changed = 0
+        self.lapsed_spans: tuple[list[RunName], Ints] | None = None  # see forgetting.py
         self.scoped: dict[frozenset[str], frozenset[int]] = {}  # see projects.variables_behind
         for simulation in tables.simulations.values():
             if simulation.project:
