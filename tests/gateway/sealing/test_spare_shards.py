@@ -34,7 +34,9 @@ class Site(PaperSite):
         parts = self, self.nodes, Locator(self, self.nodes, None), AsyncMock(), Mock()
         self.strays = Strays(*parts, Mock())
         self.strays.worklist = Mock()
-        self.reclaimer = Reclaimer(*parts, self.strays, Mock(is_using=lambda _: False))
+        self.building = set()
+        sealer = Mock(is_using=self.building.__contains__, is_building=self.building.__contains__)
+        self.reclaimer = Reclaimer(*parts, self.strays, sealer)
 
     async def sync(self):
         return self.view
@@ -141,3 +143,10 @@ def test_a_holder_that_vouches_for_a_shard_is_told_to_ignore_older_deletions():
     site.apply(records.Place(stripe, site.view.volumes[stripe].placed, ["n3", "n1", "n2"]))
     assert site.tidy(stripe) == ["n1", "n2", "n3"]
     assert ("n3", InspectShard(stripe, True, site.view.index)) in site.calls
+
+
+def test_a_stripe_that_is_being_built_leaves_no_job_unfinished():
+    site = Site()
+    site.building.add(stripe := site.build(seal=False))
+    assert asyncio.run(site.reclaimer._reclaim(stripe))
+    assert stripe in site.view.volumes and not site.calls

@@ -95,6 +95,8 @@ class Reclaimer:
         if any(volume.stripe.volumes):
             self._sealer.review(number)
             return True
+        if self._sealer.is_building(number):
+            return True
         await self._requests.outlast(index)
         disks = [*volume.disks, *self._strays.disks_with(number)]
         if self._sealer.is_using(number) or not await self._strays.can_do_without(number, disks):

@@ -111,6 +111,10 @@ class Sealer:
             return any(job.stripe in (0, number) for job in self._jobs)
         return number in self._busy
 
+    def is_building(self, stripe: int) -> bool:
+        """It is handed to the reclaimer once that job ends, however it does."""
+        return any(job.stripe == stripe for job in self._jobs)
+
     def note_live(self, number: int, fields: int) -> None:
         """Of a volume in which some fields have expired."""
         self._live[number] = fields
@@ -430,7 +434,7 @@ class Sealer:
             self._jobs.remove(job)
             self._loads -= Counter([job.builder])
             self._busy.difference_update(job.volumes)
-        self._reclaim(job.stripe)
+            self._reclaim(job.stripe)
         if job.stripe and runtime().monotonic() > self._looked + LOOK_GAP:
             self.look()
 
