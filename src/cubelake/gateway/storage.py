@@ -59,3 +59,9 @@ class _Register(Register):
 
     def placed_on(self) -> Iterable[str]:
         return self._catalog().view.volumes_on
+
+    def damaged_strays(self, vitals: Vitals) -> list[int] | None:
+        view = self._catalog().view
+        if not (self._catalog().ready and (disk := view.disks.get(vitals.serial))):
+            return None
+        return [n for n in vitals.damaged if n not in view.volumes_on.get(disk.name, ())]

@@ -285,6 +285,7 @@ class Nodes:
         accepted = "" if node.refusal else node.serial
         pulse = self._register.pulse()
         call = replace(pulse, accepted=accepted, lake=lake, now=self._time_for_nodes)
+        call.damaged_strays = self._register.damaged_strays(node.vitals) if node.vitals else None
         call.expiry_limit = self.clock.expiry_limit()
         try:
             node.reported = await node.pulse.ask(call, timeout)

@@ -48,6 +48,10 @@ class Register:
         """The names of disks that have volumes, or had."""
         return ()
 
+    def damaged_strays(self, vitals: Vitals) -> list[int] | None:
+        """The damaged volumes that the disk need not hold, once the catalog is trusted."""
+        return None
+
 
 NO_DISKS: Mapping[str, Enrolled] = {}
 

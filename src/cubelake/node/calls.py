@@ -57,6 +57,7 @@ class Vitals(msgspec.Struct):
     seconds_a_read: float = 0.0  # These two are as its DiskQueue has measured them.
     longest_wait: float = 0.0
     expiry_limit: float | None = None  # the last heartbeat's, counted on by the monotonic clock
+    damaged_strays: list[int] = []  # as the last heartbeat said
 
     @property
     def is_blank(self) -> bool:
@@ -74,6 +75,7 @@ class Pulse(Call[Vitals]):
     lake: str = ""  # A disk with another label tells only that. One with none takes this.
     now: float | None = None  # a time that most of the site's clocks have passed
     expiry_limit: float | None = None  # The node keeps it for a gateway that starts.
+    damaged_strays: list[int] | None = None  # They need no repair, which only the catalog can tell.
 
     def needs_format(self) -> int:
         return self.format

@@ -88,6 +88,7 @@ class Node:
         self.copy_repairer = CopyRepairer(self.disk, self.credentials, config.settings)
         self._incarnation = runtime().random.getrandbits(48)
         self._told = self._restorations = 0
+        self._damaged_strays: list[int] = []
         self._expiry_lead: float | None = None  # of the time for expiry, on the monotonic clock
         # Apart, so that neither reads nor commits wait behind the other's disk work.
         self.watchdog = watchdog = Watchdog()
@@ -216,6 +217,7 @@ class Node:
             seconds_a_read=self._disk_queue.seconds_a_read,
             longest_wait=self._disk_queue.longest_wait,
             expiry_limit=None if lead is None else lead + runtime().monotonic(),
+            damaged_strays=self._damaged_strays,
         )
 
     def _room(self) -> Room:
@@ -234,6 +236,8 @@ class Node:
             self.remover.note_time(call.now)
         if call.expiry_limit is not None:
             self._expiry_lead = call.expiry_limit - runtime().monotonic()
+        if call.damaged_strays is not None:
+            self._damaged_strays = call.damaged_strays
         if call.format > self.disk.format:
             await asyncio.to_thread(self.disk.upgrade, call.format)
         if call.lake and not self.label.lake:

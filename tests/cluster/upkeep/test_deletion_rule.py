@@ -115,6 +115,7 @@ def test_a_large_clean_up_stops_until_an_operator_lets_it_go_on(make_cluster, ru
         path.write_bytes(bytes(path.stat().st_size))
     eventually(lambda: nodes_of(lake)[away]["counters"].get("damaged_fields"))
     assert not nodes_of(lake)[away]["damaged_volumes"]
+    run_cli("health", cluster.config_path, away, "--wait", "20")
     eventually(lambda: is_mended(lake))
 
     run_cli("cleanup", cluster.config_path, away, "--go-on")

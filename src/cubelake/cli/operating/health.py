@@ -50,7 +50,8 @@ async def _complaint(config: LakeConfig, name: str) -> str | None:
             presence = await ask(section.peer_port, Greet())
             return None if presence.ready else f"{name} has not read its site's catalog"
         if isinstance(section, NodeConfig):
-            damaged = (await ask(section.port, Pulse(accepted=""))).damaged
+            vitals = await ask(section.port, Pulse(accepted=""))
+            damaged = set(vitals.damaged).difference(vitals.damaged_strays)
             return f"{name} has {len(damaged)} damaged volumes to repair" if damaged else None
         status = await ask(section.control_port, GetStatus())
         return None if status.serving and status.audited else f"{name} is not ready: {status.note}"
