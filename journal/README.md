@@ -88,6 +88,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Interpolation](interpolation.md) | The site picks cells and weights, and the client applies them |
 | [Tests that failed by chance](steady-tests.md) | Pauses and stalls that make rare failures common, and a cure for each kind |
 | [Caveats](caveats.md) | Each caveat of the manual with a verdict, and the five that excused a fault |
+| [Sharing a hard disk](sharing-disks.md) | One queue for each disk, stripes that turn, and the rules that took a busy disk for an ill one |
 | [A true-size benchmark](true-size-benchmark.md) | Small grids that are cut as large ones, with real texture, cold reads and new dates |
 | [A second look at clocks, snapshots and full sites](review-of-storage-and-clocks.md) | Seven faults that other inputs found, what held, and the loss that snapshots of several etcd machines can still cause |
 | [The cube coder](cube-coder.md) | What made cubes smaller than CCSDS on rain and snow and quick to decode, and how messages are coded again |

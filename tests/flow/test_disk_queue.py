@@ -1,9 +1,19 @@
 """How a disk's time is shared, on model disks in the simulator's time."""
 
+import itertools
+
 import pytest
 
 from checks.simulation.machine.scheduler import Process, Thread, current, world
-from cubelake.flow.disk_queue import LAPSE, UPKEEP, UPKEEP_SHARE, DiskUser, disk_user, take_turn
+from cubelake.flow.disk_queue import (
+    INGEST,
+    LAPSE,
+    OWED_SHARE,
+    UPKEEP,
+    DiskUser,
+    disk_user,
+    take_turn,
+)
 from cubelake.flow.hedging import hedge_delay
 from tests.flow.spindles import HeldDisk, Spindles
 
@@ -49,17 +59,18 @@ def test_analysts_get_equal_time_however_much_each_asks_for_at_once():
     assert min(seconds) > 0.25
 
 
-def test_upkeep_is_not_starved_by_any_number_of_analysts():
+@pytest.mark.parametrize("name", [UPKEEP, INGEST])
+def test_upkeep_and_ingest_are_not_starved_by_any_number_of_analysts(name):
     disk = Spindles()
 
     def main():
-        disk.keep_reading(UPKEEP, threads=2)
+        disk.keep_reading(name, threads=2)
         for number in range(40):
             disk.keep_reading(f"analyst {number}", threads=1, reads=3, quick=True)
         return disk.shares(30)
 
     reads = disk.run(main)
-    assert reads[UPKEEP] / sum(reads.values()) == pytest.approx(UPKEEP_SHARE, rel=0.2)
+    assert reads[name] / sum(reads.values()) == pytest.approx(OWED_SHARE, rel=0.2)
 
 
 def test_a_read_that_hangs_holds_up_others_only_briefly():
@@ -102,3 +113,19 @@ def test_a_disk_that_is_held_to_a_known_rate_is_kept_from_stopping():
     reads, waits = disk.run(main)
     assert reads > 120
     assert waits[190] < 0.01
+
+
+def test_a_long_transfer_is_not_starved_by_ever_new_short_ones():
+    disk, names = Spindles(), itertools.count()
+
+    def newcomers():
+        while True:
+            disk.read(str(next(names)), 1)
+
+    def main():
+        for _ in range(16):
+            Thread(current().process, newcomers)
+        disk.keep_reading("whole fields", threads=1, size=4 << 20)
+        return disk.shares(20)
+
+    assert disk.run(main)["whole fields"] > 0.5

@@ -4,23 +4,26 @@ import contextvars
 import os
 import threading
 from concurrent.futures import wait
+from datetime import datetime, timedelta
 
 import numpy as np
 import pytest
 
 from cubelake import kernel, sealed
 from cubelake.flow.disk_queue import INGEST, UPKEEP, DiskQueue, DiskUser, disk_user
+from cubelake.grib.synthetic import climate_field
 from cubelake.host.buffers import take_pages
 from cubelake.node import calls
 from cubelake.node.copies.uncached import read_range, write_range
 from cubelake.node.storage.sharing import SharedPool, user_of
 from cubelake.runtime import runtime
+from tests.sealed.volumes import Site, build, field_of
 
 
 class Noting(DiskQueue):
     """As shallow as one hard disk's."""
 
-    depth = 6
+    depth, seconds_a_read = 6, 1e-4
 
     def __init__(self):
         super().__init__()
@@ -37,6 +40,7 @@ def queue():
     token = disk_user.set(DiskUser(Noting(), "ada"))
     yield disk_user.get().queue
     disk_user.reset(token)
+    kernel.read_in_turns()  # It forgets that the disk was slow.
 
 
 @pytest.fixture
@@ -111,3 +115,27 @@ def test_a_transfer_takes_no_turn_of_its_own_for_its_last_page(queue, cold):
     fd, content = cold
     assert read_range(fd, 100, 4 << 20, direct=True) == content[100 : 100 + (4 << 20)]
     assert len(queue.turns) == 1
+
+
+def evict(file):
+    os.fsync(file.fileno())
+    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
+def test_a_slow_disk_reads_through_the_gaps_between_steps(queue, cold, tmp_path):
+    days = [datetime(2020, 1, 1) + timedelta(day) for day in range(8)]
+    messages = [climate_field("icon", "2t", day, nside=64) for day in days]
+    fields = {(0, at): field for at, field in enumerate(list(map(field_of, messages)) * 64)}
+
+    def reads_of_one_step():
+        evict(site.file)
+        queue.turns.clear()
+        site.check_values([(0, 300)], [0, 20_000])
+        return sum(queue.turns)
+
+    with (tmp_path / "made").open("w+b") as scratch:
+        site = Site(tmp_path, fields, built=build(tmp_path, fields, scratch, cubes=True))
+    os.posix_fadvise(site.file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+    skipping = reads_of_one_step()
+    queue.seconds_a_read = 1 / 150
+    assert reads_of_one_step() < skipping / 2

@@ -23,7 +23,8 @@ MEASURED_WORK = 256  # The disk's speed is that of about so much of its latest w
 QUICK_TURN = 16  # A small answer's reads are not cut up, unless they are more than this.
 HEAD_START = 32  # that small answers have on all other work
 FORGET_IN = 2.0  # the half-life of what a user has had
-UPKEEP_SHARE = 1 / 8  # at least, however many others are waiting
+AGING = 10  # that a turn is let off for each second of waiting, so that a long one comes too
+OWED_SHARE = 1 / 8  # that upkeep and ingest each get at least, however many others are waiting
 SLOW_READ = 2e-3  # seconds. Such a disk is quicker to read through a gap than to skip it.
 LAPSE = 1.0  # A turn that has lasted so long holds up no others.
 # Of a disk that is held to a rate: the share that turns may use, since syncs take none, and the
@@ -115,7 +116,7 @@ class DiskQueue:
         self._waiting: list[DiskTurn] = []
         self._running: list[DiskTurn] = []
         self._served: dict[tuple[str, bool], Decaying] = {}
-        self._passed_upkeep = 0.0  # the work that has gone ahead of it
+        self._passed = {UPKEEP: 0.0, INGEST: 0.0}  # the work that has gone ahead of each
         # Of late, by a guess at first: the seconds for which the disk was busy, and its work.
         self._seconds, self._work = 0.016, 16.0
         self.longest_wait = 0.0  # seconds, about the most that small answers' turns took lately
@@ -194,17 +195,19 @@ class DiskQueue:
     def _rank(self, turn: DiskTurn, now: float) -> float:
         """The lowest goes next."""
         assert turn.user
-        is_owed = turn.work <= UPKEEP_SHARE * (self._passed_upkeep + turn.work)
-        if is_owed and turn.user.name == UPKEEP:
+        passed = self._passed.get(turn.user.name)
+        if passed and turn.work <= OWED_SHARE * (passed + turn.work):
             return -math.inf
         served = self._served.get(turn.user[1:])
-        return turn.work + (served.at(now) if served else 0) - HEAD_START * turn.user.quick
+        had = turn.work + (served.at(now) if served else 0) - AGING * (now - turn.asked)
+        return max(had, 0) - HEAD_START * turn.user.quick
 
     def _charge(self, user: DiskUser, work: float, now: float) -> None:
         served = self._served.setdefault(user[1:], Decaying(FORGET_IN))
         served.set(served.at(now) + work, now)
-        upkeep_waits = any(turn.user and turn.user.name == UPKEEP for turn in self._waiting)
-        self._passed_upkeep = (self._passed_upkeep + work) * (upkeep_waits and user.name != UPKEEP)
+        waiting = {turn.user.name for turn in self._waiting if turn.user} - {user.name}
+        for name, passed in self._passed.items():
+            self._passed[name] = passed + work if name in waiting else 0.0
         if now > self._pruned + FORGET_IN:
             self._served = {key: own for key, own in self._served.items() if own.at(now) >= 1}
             self._pruned = now
