@@ -45,7 +45,17 @@ Twelve disks lose a third, since a turn ends only with its slowest disk, and the
 Next is whoever has had the least in the last few seconds. We did not use the gateways' start-time queue, since a basin's first turn would tie with a point's.
 Syncs take no turn, except those of drafts: a slow one would hold up reads that the disk could serve meanwhile.
 
-FLASH
+By that rule alone, ever new analysts with short reads starved ingest on an overloaded disk, and a step timed out after 40 s.
+So ingest and upkeep are each owed an eighth, and a turn moves up as it waits.
+
+On flash the queue has a small price. These are the nodes' CPU in ms for 8,000 cold fields, as means of 40 requests, in three alternating runs on a busy machine.
+
+| | Point | 125 cells | 1,000 cells |
+| --- | --- | --- | --- |
+| Before | 6.9, 5.3, 6.7 | 16, 14, 23 | 92, 77, 103 |
+| With the queue | 7.0, 8.9, 7.6 | 16, 23, 22 | 104, 127, 117 |
+
+Warm requests, which take no turn, moved nearly as much: a full basin took 55, 62 and 74 ms, and then 60, 75 and 73. So the price is about a tenth, and these runs cannot say more.
 
 ## Turning a series' stripes
 
@@ -81,7 +91,7 @@ The last five rows are slices of two runs, in which the queue changed its rule e
 | A depth of 4 | The same | 0.10 | 0.29, 0.93, 0.90 |
 | Large work paced at 130 operations a second | The same | 0.042 | 0.18, 0.75, none |
 
-[Capacity](../docs/capacity.md#hard-disks) has the last runs.
+[Capacity](../docs/capacity.md) has the last runs.
 
 ## What misfired
 

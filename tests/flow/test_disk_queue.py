@@ -41,8 +41,9 @@ def test_a_disk_is_given_enough_at_once_to_keep_it_busy(count, seek, share):
         disk.keep_reading("greedy", size=1000)
         return disk.shares(2)["greedy"]
 
-    assert disk.run(main) > share * count / seek
-    assert disk.queue.seconds_a_read == pytest.approx(seek / count, rel=0.8)
+    reads = disk.run(main)
+    assert reads > share * count / seek
+    assert disk.queue.seconds_a_read == pytest.approx(1 / reads, rel=0.2)
 
 
 def test_analysts_get_equal_time_however_much_each_asks_for_at_once():
