@@ -83,3 +83,20 @@ for thread in threads:
 print(psutil.Process().memory_info().rss - before)
 """
     assert int(subprocess.check_output([sys.executable, "-c", program])) < 2 * 40e6
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="it is about glibc's heaps")
+def test_a_server_gives_back_the_memory_of_a_peak_that_has_passed():
+    program = """
+import psutil, time
+from cubelake.host import buffers
+
+buffers.TRIM_EVERY = 0.01
+buffers.keep_freed_memory()
+before = psutil.Process().memory_info().rss
+peak = [b"x" * size for size in [1_000_000] * 100]
+del peak[:-1]
+while psutil.Process().memory_info().rss - before > 20e6:
+    time.sleep(0.01)
+"""
+    assert subprocess.run([sys.executable, "-c", program], timeout=60).returncode == 0

@@ -7,7 +7,7 @@ import threading
 import time
 import weakref
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -16,6 +16,7 @@ GRAIN = 8 << 20  # smaller buffers are left to malloc, which recycles them itsel
 MOST_IDLE_BYTES = 512 << 20
 KEPT_FOR = 5.0
 KEPT_BY_MALLOC = 128 << 20
+TRIM_EVERY = 60.0
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
 
 
@@ -28,6 +29,15 @@ def keep_freed_memory() -> None:
         mallopt(M_ARENA_MAX, 1)
         mallopt(M_MMAP_THRESHOLD, GRAIN)
         mallopt(M_TRIM_THRESHOLD, KEPT_BY_MALLOC)
+    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        threading.Thread(target=_trim_heap, args=[trim], name="heap", daemon=True).start()
+
+
+def _trim_heap(trim: Callable[[ctypes.c_size_t], int]) -> None:
+    """By itself glibc gives back only the heap's end, so a peak would be kept for good."""
+    while True:
+        time.sleep(TRIM_EVERY)
+        trim(ctypes.c_size_t(0))
 
 
 def to_next_page(view: memoryview) -> int:

@@ -123,6 +123,7 @@ class Tls:
         context.set_tls13_ciphersuites(CIPHERS)
         context.set_cipher_list(CIPHERS_OF_TLS_1_2)
         context.set_options(SSL.OP_CIPHER_SERVER_PREFERENCE | SSL.OP_NO_RENEGOTIATION)
+        context.set_mode(SSL.MODE_RELEASE_BUFFERS)  # or an idle connection keeps 34 kB
         context.clear_mode(_lib.SSL_MODE_ENABLE_PARTIAL_WRITE)
 
     def calling(self, host: str, *, bulk: bool = False) -> Session:

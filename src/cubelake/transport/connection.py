@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import threading  # noqa: TID251 (only for a buffer, which no call leaves in use)
 from collections.abc import Sequence
 from typing import cast
 
@@ -25,6 +26,16 @@ def is_worn(carried: int) -> bool:
     return carried >= KEY_BYTES
 
 
+class _Staging(threading.local):
+    """Shared by an event loop's connections, so that an idle one holds next to nothing."""
+
+    def __init__(self) -> None:
+        self.buffer = memoryview(bytearray(STAGING_BYTES))
+
+
+_staging = _Staging()
+
+
 class Connection(asyncio.BufferedProtocol):
     """Small messages are cut from a staging buffer. A large one is read straight into its own."""
 
@@ -35,8 +46,8 @@ class Connection(asyncio.BufferedProtocol):
         self.loop = asyncio.get_running_loop()
         self.leaves_machine = self.is_full = False
         self.received = self.sent = 0
-        self._staging = memoryview(bytearray(STAGING_BYTES))
-        self._staged = 0
+        self._staging = _staging.buffer
+        self._unfinished = b""  # the start of a prefix
         self._large: memoryview | None = None
         self._large_filled = 0
         self._large_prefix = (0, 0, 0)
@@ -87,13 +98,13 @@ class Connection(asyncio.BufferedProtocol):
     def get_buffer(self, sizehint: int) -> memoryview:
         if self._large is not None:
             return self._large[self._large_filled :]
-        return self._staging[self._staged :]
+        self._staging[: len(self._unfinished)] = self._unfinished
+        return self._staging[len(self._unfinished) :]
 
     def buffer_updated(self, nbytes: int) -> None:
         self.received += nbytes
         if self._large is None:
-            self._staged += nbytes
-            self._cut_staged()
+            self._cut_staged(len(self._unfinished) + nbytes)
             return
         self._large_filled += nbytes
         if self._large_filled == len(self._large):
@@ -101,16 +112,15 @@ class Connection(asyncio.BufferedProtocol):
             kind, call_id, head = self._large_prefix
             self.on_message(kind, call_id, message[:head], message[head:])
 
-    def _cut_staged(self) -> None:
-        at = 0
-        while self._staged - at >= PREFIX.size:
+    def _cut_staged(self, staged: int) -> None:
+        at, self._unfinished = 0, b""
+        while staged - at >= PREFIX.size:
             kind, call_id, head, body = PREFIX.unpack_from(self._staging, at)
             if head + body > self.size_limit:
-                self._staged = 0
                 self.abort()
                 return
             start = at + PREFIX.size
-            at = min(start + head + body, self._staged)
+            at = min(start + head + body, staged)
             if at - start < head + body:
                 self._large = buffers.take(head + body, page_at=head)
                 self._large[: at - start] = self._staging[start:at]
@@ -118,6 +128,5 @@ class Connection(asyncio.BufferedProtocol):
                 break
             message = memoryview(bytes(self._staging[start:at]))
             self.on_message(kind, call_id, message[:head], message[head:])
-        if at < self._staged:
-            self._staging[: self._staged - at] = self._staging[at : self._staged]
-        self._staged -= at
+        if at < staged:
+            self._unfinished = bytes(self._staging[at:staged])
