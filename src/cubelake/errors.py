@@ -111,6 +111,12 @@ class TooLarge(CubelakeError):
     status, code = 413, "too_large"
 
 
+class Outgrown(TooLarge):
+    """Within and between gateways: the work must start again, in the turn of a larger size."""
+
+    code = "outgrown"
+
+
 class Overloaded(CubelakeError):
     """Too much is being asked at once. `retry_after` says when to come back."""
 

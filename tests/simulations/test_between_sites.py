@@ -6,7 +6,9 @@ from types import SimpleNamespace
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
 from cubelake.gateway.coordinator import answer
+from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.histories import Lag
+from cubelake.gateway.coordinator.site_stream import SiteOrder
 from cubelake.gateway.following.calls import Followed
 from cubelake.gateway.following.follower import Follower
 from cubelake.gateway.following.logs import Logs
@@ -129,6 +131,6 @@ def test_a_site_that_dies_before_it_has_passed_on_its_news_is_the_one_left_out(m
     monkeypatch.setattr(answer.Answer, "_settle", settle)
     kept, routes = [], Routes([Site("orca"), Site("lynx")])
     request, routes.here = parse_request({"expver": NAME}), "orca"
-    order = SimpleNamespace(request=request, want="keys", may_be_large=False, partial=True)
-    asyncio.run(answer.Answer(routes, None, None, None, order).open())
+    order = SiteOrder(request, "keys", "ana", partial=True)
+    asyncio.run(answer.Answer(routes, None, None, Admission(), order).open())
     assert kept == ["lynx"]

@@ -8,6 +8,7 @@ from cubelake.catalog.log.siblings import STORE_READ_EVERY, Siblings
 from cubelake.config import load_config
 from cubelake.errors import BadRequest
 from cubelake.flow.threads import Threads
+from cubelake.flow.workshop import Workshop
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.judging import Judge
 from cubelake.gateway.following.logs import Logs
@@ -64,7 +65,7 @@ class Gateway:
         self.credentials = credentials = Credentials.of(config, name)
         self.background = background = Background()
         self.metrics = Metrics()
-        self.threads = threads = Threads(settings.threads, "work")
+        self.threads = threads = Workshop(settings.threads, "work")
         # Apart, since an upload may wait long for ecCodes, and reads must not queue behind it.
         self._upload_threads = uploading = Threads(settings.threads, "upload")
 

@@ -9,8 +9,9 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.errors import TooLarge
+from cubelake.flow.effort import charge
 from cubelake.geometry.arrays import owners
-from cubelake.geometry.limits import MAX_CROSSINGS
+from cubelake.geometry.limits import A_CROSSING, MAX_CROSSINGS
 from cubelake.geometry.sphere import haversine
 from cubelake.model.arrays import Floats, Ints, aranges
 
@@ -62,6 +63,7 @@ def _crossings(latitudes: Floats, south: Floats, north: Floats) -> tuple[Ints, I
             f"the feature's outline crosses the grid's rows {total:,} times; "
             f"the limit is {MAX_CROSSINGS:,}"
         )
+    charge(total * A_CROSSING)
     return owners(counts), aranges(first, counts)
 
 

@@ -3,6 +3,7 @@
 import msgspec
 import numpy as np
 
+from cubelake.geometry.limits import A_POINT, A_VERTEX
 from cubelake.model.arrays import Floats
 
 LAT, LON = range(2)
@@ -80,6 +81,13 @@ class Trajectory(msgspec.Struct, frozen=True, tag="trajectory"):
 
 
 Feature = Points | Polygons | Circles | Trajectory
+
+
+def least_effort(feature: Feature | None) -> int:
+    """What selecting its cells takes on any grid, in the units of `flow.effort`."""
+    if feature is None:
+        return 0
+    return len(feature.packed) // 16 * (A_POINT if is_points(feature) else A_VERTEX)
 
 
 def is_points(feature: Feature) -> bool:

@@ -10,7 +10,7 @@ from cubelake.geometry.arrays import batches, to_ranges
 from cubelake.geometry.features import Feature, Points
 from cubelake.geometry.grids.base import FoundCells, Grid
 from cubelake.geometry.grids.cache import Coordinates
-from cubelake.geometry.limits import MAX_TARGETS, check_limit
+from cubelake.geometry.limits import A_TARGET, MAX_TARGETS, check_limit
 from cubelake.geometry.patches import cells_at
 from cubelake.geometry.selection import (
     Selection,
@@ -128,15 +128,24 @@ def select_to_interpolate(
     index = distinct(np.concatenate(read))
     if not len(index := index[index >= 0]):
         raise nothing_inside(grid, spec.name, feature)
-    selection = Selection(*grid.at(index), to_ranges(index), None, grid, strays)
-    cells = selection.cells()
     numbers, latitude, longitude = (column.tobytes() for column in places)
     asked = Cells(len(places.index), numbers, latitude, longitude, grid=target)
-    cells.blend = _packed(how.method, asked, _in_columns(plain, index))
+    blend = _packed(how.method, asked, _in_columns(plain, index))
+    del places, plain, read  # At the limit they take 400 MB.
+    selection = Selection(*_located(grid, index), to_ranges(index), None, grid, strays)
+    cells = selection.cells()
+    cells.blend = blend
     if len(which):
         polar = Cells(len(which), b"", b"", b"", which.tobytes())
-        cells.blend.caps = _packed(how.method, polar, _in_columns(caps, index))
+        blend.caps = _packed(how.method, polar, _in_columns(caps, index))
     return selection, cells
+
+
+def _located(grid: Grid, index: Ints) -> FoundCells:
+    found = FoundCells(index, np.empty(len(index)), np.empty(len(index)))
+    for some in batches(len(index), _BATCH):
+        _, found.latitude[some], found.longitude[some] = grid.at(index[some])
+    return found
 
 
 def _in_columns(stencil: Stencil, index: Ints) -> Stencil:
@@ -165,7 +174,8 @@ def _places(feature: Feature, how: Interpolation) -> tuple[FoundCells, GridSpec 
         chosen = select(target, feature)
         places = FoundCells(chosen.index, chosen.latitude, chosen.longitude)
         return places.take(chosen.order if chosen.order is not None else slice(None)), None
-    check_limit(count_about(target, feature), MAX_TARGETS, f"points of the grid {how.grid}")
+    count = count_about(target, feature)
+    check_limit(count, MAX_TARGETS, f"points of the grid {how.grid}", A_TARGET)
     places = cells_under(grids.get(target), feature)
     if not len(places.index):
         raise nothing_inside(grids.get(target), how.grid, feature)

@@ -5,7 +5,7 @@ import numpy as np
 from cubelake.geometry.areas import TOLERANCE
 from cubelake.geometry.arrays import owners
 from cubelake.geometry.features import LAT, LON, OFF_MAP, ON_MAP, Trajectory
-from cubelake.geometry.limits import MAX_VERTICES, check_limit
+from cubelake.geometry.limits import A_POINT, MAX_VERTICES, check_limit
 from cubelake.model.arrays import Flags, Floats, ramps
 
 _SAMPLES_PER_CELL = 4
@@ -16,7 +16,7 @@ def sample_path(feature: Trajectory, spacing: float) -> Floats:
     starts, ends = (points[:, ON_MAP] for points in feature.segments())
     lengths = np.hypot(*(ends - starts).T) * _SAMPLES_PER_CELL / max(spacing, 1e-6)
     counts = np.ceil(lengths).astype(np.int64) + 2
-    check_limit(int(counts.sum()), MAX_VERTICES, "quarter cells along its path")
+    check_limit(int(counts.sum()), MAX_VERTICES, "quarter cells along its path", A_POINT)
     leg = owners(counts)
     share = ramps(counts) / (counts[leg] - 1)
     return starts[leg] + (ends - starts)[leg] * share[:, None]

@@ -274,7 +274,7 @@ def serve() -> None:
     calls: queue.SimpleQueue[Invocation] = queue.SimpleQueue()
     threading.Thread(target=_listen, args=[calls], daemon=True).start()
     while True:
-        replies.write(pickle.dumps((*_outcome(calls.get()), _is_last_call)))
+        pickle.dump((*_outcome(calls.get()), _is_last_call), replies, protocol=5)
         replies.flush()
 
 

@@ -14,6 +14,8 @@ MAX_STAGES = 8  # of a reduction
 MAX_STATISTICS = 64  # of all its stages, multiplied
 MAX_UNFINISHED = 2 << 30  # bytes of partial results that only the client can put together
 MAX_FIELDS = 1_000_000_000
+# The effort of reading or judging each, in the units of `flow.effort`.
+A_VALUE, A_SERIES, A_MOMENT = 20, 50, 0.1
 
 
 def check_limit(count: int, limit: int, what: str) -> None:

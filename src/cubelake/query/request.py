@@ -11,6 +11,7 @@ from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import Variable
 from cubelake.model.moments import Beat, Moments
 from cubelake.model.reduction import Reduction
+from cubelake.query.limits import A_VALUE
 from cubelake.query.parse.spelling import DAY, FIRST_DAY, LAST_DAY
 from cubelake.query.selection import Axis, KeyValues, column, day_column, days_of_years
 from cubelake.query.window import Window
@@ -47,6 +48,12 @@ class Request(msgspec.Struct, omit_defaults=True):
     join: tuple[str, ...] = ()  # a key whose values make one series, and keys that change with it
     interpolation: Interpolation | None = None
     as_of: dict[str, str] | None = None  # a mark for each site
+
+    @property
+    def effort(self) -> int:
+        """Of going through the values that it lists, in the units of `flow.effort`."""
+        values = sum(len(own.listed) for own in self.keys.values())
+        return A_VALUE * (values + sum(len(own.progressions) for own in self.axes.values()))
 
     @property
     def infers_times(self) -> bool:

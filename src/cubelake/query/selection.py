@@ -7,6 +7,7 @@ from itertools import chain
 import msgspec
 import numpy as np
 
+from cubelake.flow.effort import charge
 from cubelake.model.arrays import Flags, Ints, distinct, ramps
 from cubelake.model.moments import Moments
 from cubelake.query.parse.spelling import DAY, axis_text, parse_number
@@ -68,6 +69,7 @@ class Axis(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
     @cached_property
     def listed(self) -> Ints:
+        charge(self.listed_count / 4)
         if len(self.progressions) == 1:
             first, last, stride = self.progressions[0]
             return np.arange(first, last + 1, stride)

@@ -119,7 +119,7 @@ def test_an_idle_download_gives_way_and_a_busy_one_does_not():
             self.aborted = True
 
     async def is_let_in(analyst):
-        entering = asyncio.create_task(places.wait_for(analyst, 1))
+        entering = asyncio.create_task(places.wait_for(analyst))
         await asyncio.sleep(0)
         return not entering.cancel()
 

@@ -1,16 +1,12 @@
 """A gateway's worker processes, as its event loop uses them."""
 
-import asyncio
-
 from cubelake.config import LakeConfig
 from cubelake.errors import Unavailable
-from cubelake.flow.tasks import abandon
+from cubelake.flow.workshop import IDLE_LIFE, in_child
 from cubelake.frontends.conversion.orders import Assignment, Product
 from cubelake.host.pool import ChildEnded, Invocation, ProcessPool
 from cubelake.security.tls import TlsFiles
 
-IDLE_LIFE = 600.0
-GRACE = 0.5  # for a job that nobody wants any more: replacing its worker would take longer
 WORKER = f"{__package__}.worker"  # by name, so that the gateway imports none of its libraries
 
 
@@ -26,19 +22,10 @@ class Workers:
 
     async def run(self, assignment: Assignment) -> Product:
         """Cancelling this kills a worker that does not end soon, which ends its request too."""
-        job = self._pool.submit(f"{WORKER}:carry_out", assignment)
-        done = asyncio.wrap_future(job)
         try:
-            return await asyncio.shield(done)
+            return await in_child(self._pool, f"{WORKER}:carry_out", assignment)
         except ChildEnded as ended:
             raise Unavailable(f"the process that was to write the answer {ended}") from None
-        except asyncio.CancelledError:
-            if not job.cancel():
-                await asyncio.wait([done], timeout=GRACE)
-            raise
-        finally:
-            self._pool.give_up(job)  # now, as the caller is about to remove its folder
-            abandon([done])
 
     def close(self) -> None:
         self._pool.close()

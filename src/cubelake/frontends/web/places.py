@@ -8,7 +8,9 @@ import shapely
 from aiohttp import web
 
 from cubelake.errors import BadRequest
-from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, authorize, read_body, reply
+from cubelake.flow.effort import charge_at_worst
+from cubelake.gateway.http.bodies import decode_json
+from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, authorize, read_bytes
 from cubelake.gateway.http.reads import body_turn
 from cubelake.geometry import Points, Polygons, Trajectory
 from cubelake.geometry.features import LAT, LON
@@ -38,8 +40,13 @@ class Place(msgspec.Struct):
 async def place(request: web.Request) -> web.Response:
     reader, gateway = authorize(request, "read"), request.app[GATEWAY]
     async with gateway.admission.opening(reader.subject), body_turn(request, reader.subject):
-        query = await read_body(request, PlaceQuery, MOST_JSON_BYTES)
-        return await gateway.threads.run(lambda: reply(read_place(query.feature)))
+        body = await read_bytes(request, MOST_JSON_BYTES)
+        text = await gateway.threads.run_anywhere(_place_as_json, body)
+        return web.Response(body=text, content_type="application/json")
+
+
+def _place_as_json(body: bytearray) -> bytes:
+    return msgspec.json.encode(read_place(decode_json(body, PlaceQuery).feature))
 
 
 def read_place(geojson: dict[str, Any]) -> Place:
@@ -63,6 +70,7 @@ def read_place(geojson: dict[str, Any]) -> Place:
 
 def _filled(feature: Polygons, positions: Floats) -> list[Any]:
     """Rings that cross are redrawn, since a map does not fill them by the lake's even-odd rule."""
+    charge_at_worst(len(positions) ** 2)
     parts: dict[int, list[Floats]] = {}
     rings = np.split(positions, integers(feature.ring_lengths).cumsum()[:-1])
     for part, ring in zip(integers(feature.ring_parts).tolist(), rings, strict=True):

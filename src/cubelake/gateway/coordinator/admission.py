@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
@@ -10,6 +11,7 @@ from typing import Protocol
 from cachetools import LRUCache
 
 from cubelake.errors import Overloaded
+from cubelake.flow.effort import Size
 from cubelake.flow.fair_queue import FairQueue, Turn
 from cubelake.gateway.coordinator.window import LinkWindow
 from cubelake.gateway.reading.calls import Guess
@@ -60,18 +62,18 @@ class Client(Protocol):
 class Slots:
     """For large answers. When all are taken, one whose client keeps it waiting gives way."""
 
-    def __init__(self, total: int, each: int) -> None:
-        self._queue, self._each = FairQueue(total), each
+    def __init__(self, total: int, each: int, running_each: float = math.inf) -> None:
+        self._queue, self._each = FairQueue(total, running_each), each
         self._clients: dict[Turn, Client] = {}
 
     def take_if_free(self, analyst: str) -> Turn | None:
         free = self._queue.has_room and self._queue.present_of(analyst) < self._each
         return self._queue.turn(analyst) if free else None
 
-    async def wait_for(self, analyst: str, weight: int) -> Turn:
+    async def wait_for(self, analyst: str) -> Turn:
         if self._queue.present_of(analyst) >= self._each or self._queue.present >= LARGE_WAITING:
             raise Overloaded("too many large answers are on their way", retry_after=5.0)
-        place = self._queue.turn(analyst, weight, weight)
+        place = self._queue.turn(analyst)
         try:
             while not place.started:
                 self._make_way_for(analyst)
@@ -93,24 +95,33 @@ class Slots:
 
     def _make_way_for(self, analyst: str) -> None:
         """A client that has stopped gives way to anyone, and a slow one to those who have less."""
-        held, clients = self._queue.present_of, self._clients
+        clients = self._clients
+        held = Counter(place.subject for place in clients)
         able = [
             place
             for place, client in clients.items()
-            if client.idle_for
-            > (0 if held(place.subject) - place.weight >= held(analyst) else IDLE)
+            if client.idle_for > (0 if held[place.subject] > held[analyst] + 1 else IDLE)
         ]
-        if able:
-            place = max(able, key=lambda one: (held(one.subject), clients[one].idle_for))
+        if able and not self._queue.has_room:
+            place = max(able, key=lambda one: (held[one.subject], clients[one].idle_for))
             clients[place].abort()
             self.leave(place)
+
+
+def _places() -> dict[Size, Slots]:
+    """One that is more than small takes its place before any site begins, since it holds cells."""
+    return {
+        "small": Slots(LARGE_ANSWERS, LARGE_ANSWERS_EACH),
+        "medium": Slots(8, WAITING_EACH, 4),
+        "large": Slots(1, WAITING_EACH),
+    }
 
 
 @dataclass
 class Admission:
     """Together its limits bound the gateway's memory."""
 
-    large_answers: Slots = field(default_factory=lambda: Slots(LARGE_ANSWERS, LARGE_ANSWERS_EACH))
+    places: dict[Size, Slots] = field(default_factory=_places)  # for answers of over one batch
     read_ahead: Quota = field(default_factory=lambda: Quota(READ_AHEAD, READ_AHEAD_EACH))
     # By site.
     windows: dict[str, LinkWindow] = field(default_factory=lambda: defaultdict(LinkWindow))
@@ -120,13 +131,13 @@ class Admission:
     _opening: FairQueue = field(default_factory=lambda: FairQueue(OPENING))
 
     @contextlib.asynccontextmanager
-    async def opening(self, analyst: str) -> AsyncIterator[None]:
-        """From reading a request's body until its sites have answered."""
+    async def opening(self, analyst: str) -> AsyncIterator[Turn]:
+        """From reading a request's body until its sites have answered, or the turn is ended."""
         if self._requests.present >= WAITING or self._requests.present_of(analyst) >= WAITING_EACH:
             raise Overloaded("too many requests are waiting", retry_after=1.0)
-        async with self._requests.turn(analyst), self._opening.turn(analyst) as turn:
+        async with self._requests.turn(analyst) as own, self._opening.turn(analyst) as turn:
             lapse = asyncio.get_running_loop().call_later(LONGEST_TURN, turn.end)
             try:
-                yield
+                yield own
             finally:
                 lapse.cancel()

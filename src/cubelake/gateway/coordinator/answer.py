@@ -13,11 +13,11 @@ from cubelake import query
 from cubelake.errors import BadRequest, Conflict, Missing, NodesSilent, PeerBug, Unavailable
 from cubelake.flow.fair_queue import Turn
 from cubelake.flow.tasks import all_of
-from cubelake.flow.threads import Threads
-from cubelake.gateway.coordinator.admission import Admission
+from cubelake.flow.workshop import Workshop
+from cubelake.gateway.coordinator.admission import Admission, Slots
 from cubelake.gateway.coordinator.histories import Lag, lagging, snapshot_of, uncompared
 from cubelake.gateway.coordinator.judging import Evidence, Judge, Ruling
-from cubelake.gateway.coordinator.site_stream import Outlet, SiteOrder, SiteStream
+from cubelake.gateway.coordinator.site_stream import FetchedCells, Outlet, SiteOrder, SiteStream
 from cubelake.gateway.coordinator.strays import stray_points
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.calls import STRAYS, Digests
@@ -36,7 +36,6 @@ from cubelake.query.completeness.gaps import LOST, UNREACHABLE
 from cubelake.query.parse.spelling import A_POINT
 
 log = logging.getLogger(__name__)
-CELLS_A_LARGE_ANSWER = 100_000  # whose coordinates take as much memory as a batch
 CATCH_UPS = 3  # rounds in which sites are told of attempts, since a running job goes on
 RESTARTS = 2  # of one site's result
 
@@ -47,7 +46,12 @@ class Answer:
     """
 
     def __init__(
-        self, routes: Routes, threads: Threads, judge: Judge, admission: Admission, order: SiteOrder
+        self,
+        routes: Routes,
+        threads: Workshop,
+        judge: Judge,
+        admission: Admission,
+        order: SiteOrder,
     ) -> None:
         request = order.request
         if order.want == "values" and request.feature is None:
@@ -69,11 +73,14 @@ class Answer:
         self._uncompared: list[Missing] = []
         self._ruling = Ruling()
         self._ruled_on: Evidence | None = None
-        self._place: Turn | None = None  # among the large answers
+        self._place: Turn | None = None  # among the answers of its size
+        self._cells = FetchedCells()
 
     async def open(self) -> None:
-        if self._order.may_be_large:
-            self._place = self._admission.large_answers.take_if_free(self._order.analyst)
+        if self._order.size != "small":
+            self._place = await self._places.wait_for(self._order.analyst)
+        elif self._order.may_be_large:
+            self._place = self._places.take_if_free(self._order.analyst)
         try:
             try:
                 far_first = sorted(self._names, key=self._routes.here.__eq__)
@@ -90,6 +97,10 @@ class Answer:
         except BaseException:
             self.close()
             raise
+
+    @property
+    def _places(self) -> Slots:
+        return self._admission.places[self._order.size]
 
     def cost(self) -> Cost:
         results = {name: stream.opened.cost for name, stream in self._streams_in_order().items()}
@@ -111,20 +122,15 @@ class Answer:
         return frames
 
     async def wait_for_place(self) -> None:
-        cells = [
-            c.count for stream in self._streams.values() for c in stream.site_result.cells.values()
-        ]
-        weight, places = 1 + sum(cells) // CELLS_A_LARGE_ANSWER, self._admission.large_answers
-        if not (self._place and self._place.weight == weight):
-            places.leave(self._place)
-            self._place = await places.wait_for(self._order.analyst, weight)
+        self._place = self._place or await self._places.wait_for(self._order.analyst)
 
     async def relay(self, outlet: Outlet) -> None:
         if self._place:
-            self._admission.large_answers.send_to(self._place, outlet)
+            self._places.send_to(self._place, outlet)
         # With every SiteResult first, the client can put a series' rows together.
         for stream in self._streams_in_order().values():
             stream.announce(outlet)
+        self._cells.by_digest.clear()
         await self._relay_streams(outlet)
         await self._settle()
 
@@ -141,7 +147,8 @@ class Answer:
     def close(self) -> None:
         for stream in self._streams.values():
             stream.close()
-        self._admission.large_answers.leave(self._place)
+        self._cells = FetchedCells()
+        self._places.leave(self._place)
         self._place = None
 
     async def _open_stream(self, name: str, *, last_try: bool = False) -> None:
@@ -149,9 +156,16 @@ class Answer:
         if (self._order.request.as_of or {}).get(name) == NOT_HEARD:
             return
         tolerated = [LOST, UNCOVERED] + [UNREACHABLE] * last_try + [STRAYS] * self._order.partial
+        eager = bool(self._place) and self._order.size == "small"
         try:
             self._streams[name] = await SiteStream.open(
-                self._routes, name, self._order, self._admission, tolerated, eager=bool(self._place)
+                self._routes,
+                name,
+                self._order,
+                self._admission,
+                tolerated,
+                self._cells,
+                eager=eager,
             )
         except PeerBug:
             raise
@@ -191,9 +205,8 @@ class Answer:
         self._streams, self._order = {}, replace(self._order, want="keys")
         await all_of([self._open_stream(name) for name in self._names])
         if len(self._streams) == len(self._names):
-            query.judge(
-                self._order.request, [f.site_result for f in self._streams_in_order().values()], {}
-            )
+            results = self._evidence().site_results
+            await self._threads.run_mostly_short(query.judge, self._order.request, results, {})
 
     async def _relay_streams(self, outlet: Outlet) -> None:
         await all_of([self._relay_stream(name, outlet) for name in self._streams_in_order()])
@@ -259,7 +272,8 @@ class Answer:
 
     async def _rule(self, evidence: Evidence) -> Ruling:
         ruling = await self._judge.rule(evidence)
-        more = stray_points(evidence.request.feature, evidence.site_results, ruling.omitted)
+        facts = evidence.request.feature, evidence.site_results, ruling.omitted
+        more = await self._threads.run_mostly_short(stray_points, *facts)
         more += [one for one in self._uncompared if all(m.site != one.site for m in ruling.missing)]
         return replace(ruling, missing=ruling.missing + more) if more else ruling
 

@@ -1,7 +1,6 @@
 """What is missing from an answer and what is left out of it, given what the sites said."""
 
 from dataclasses import dataclass, field
-from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -9,7 +8,7 @@ from cachetools import LRUCache
 
 from cubelake import query
 from cubelake.errors import BadRequest, Missing
-from cubelake.flow.threads import Threads
+from cubelake.flow.workshop import Workshop
 from cubelake.gateway.coordinator.histories import doubts, seams
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.reading.calls import ResultHistory
@@ -23,8 +22,6 @@ from cubelake.query.completeness.gaps import Gap, with_gaps
 from cubelake.query.completeness.reasons import with_reasons
 from cubelake.security.tokens import Projects
 
-SERIES_JUDGED_ON_THE_LOOP = 500  # more could hold up other requests for over 10 ms
-FIELDS_JUDGED_ON_THE_LOOP = 250_000  # likewise
 KEPT_BYTES = 16 << 20
 
 
@@ -94,7 +91,7 @@ class _Whole(NamedTuple):
 class Judge:
     """Remembers which evidence made a whole answer, since the next place asked for has the same."""
 
-    def __init__(self, threads: Threads, summaries: Summaries) -> None:
+    def __init__(self, threads: Workshop, summaries: Summaries) -> None:
         self._threads = threads
         self._summaries = summaries
         self._whole: LRUCache[bytes, _Whole] = LRUCache(KEPT_BYTES, lambda whole: whole.size)
@@ -116,14 +113,8 @@ class Judge:
             name: await self._summaries.sightings(name, request, evidence.projects)
             for name in evidence.silent
         }
-        count = sum(len(result.series) for result in evidence.site_results) + sum(
-            map(len, sighted.values())
-        )
         heard = {name: self._summaries.last_heard(name) for name in evidence.silent}
-        work = partial(rule, evidence, sighted, heard)
-        fields = sum(rows for result in evidence.site_results for rows in result.rows.values())
-        slow = count > SERIES_JUDGED_ON_THE_LOOP or fields > FIELDS_JUDGED_ON_THE_LOOP
-        ruling = await self._threads.run(work) if slow else work()
+        ruling = await self._threads.run_mostly_short(rule, evidence, sighted, heard)
         if said and ruling == WHOLE and whole.size < KEPT_BYTES // 4:
             self._whole[key] = whole
         return ruling

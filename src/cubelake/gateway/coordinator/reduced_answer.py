@@ -148,7 +148,9 @@ class ReducedAnswer(Answer):
         request = query.parse_request(mask.selector | {"gridspec": grid})
         if not self._order.request.sites:  # or the snapshot may not know the mask's site
             request.as_of = self._order.request.as_of
-        order = replace(self._order, request=request, want="messages", partial=False, guess=None)
+        order = replace(
+            self._order, request=request, want="messages", partial=False, guess=None, size="small"
+        )
         answer, outlet = (
             Answer(self._routes, self._threads, self._judge, self._admission, order),
             Collector(),

@@ -4,10 +4,11 @@ import asyncio
 import math
 from collections import deque
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol
 
 from cubelake import geometry
+from cubelake.flow.effort import Size
 from cubelake.flow.tasks import abandon
 from cubelake.gateway.coordinator.admission import Admission, Client, Quota
 from cubelake.gateway.coordinator.window import FIRST_WINDOW, WIDEST_WINDOW, LinkWindow
@@ -19,14 +20,16 @@ from cubelake.gateway.reading.calls import (
     Opened,
     OpenResult,
     ReadBatch,
+    ReadCells,
     ReduceBatch,
     ShortBatch,
     Want,
 )
+from cubelake.gateway.reading.cells import result_frame
 from cubelake.gateway.reading.packing import unpack
 from cubelake.host.process import request_id
 from cubelake.model.arrays import Buffer
-from cubelake.protocol.answer import SiteResult, frame_head
+from cubelake.protocol.answer import SiteResult
 from cubelake.protocol.tiles import FIRST_TILES
 from cubelake.query import Request
 from cubelake.query.completeness.gaps import Gap
@@ -36,6 +39,7 @@ from cubelake.transport import Reply
 
 STALL = 0.5  # a client that takes nothing for this long loses what was read ahead for it
 WHOLE_FIELD = 30.0  # seconds that one may take to gather. Heartbeats find a hung gateway sooner
+MOST_AHEAD_BYTES = 32 << 20
 Drawn = Reply[int | ShortBatch]
 
 
@@ -62,6 +66,7 @@ class SiteOrder:
     newest_tiles: int = FIRST_TILES
     guess: Guess | None = None
     whole: bool = False  # a listing of keys must have no holes
+    size: Size = "small"  # of its work at a site
 
     @property
     def may_be_large(self) -> bool:
@@ -69,6 +74,14 @@ class SiteOrder:
         area = feature is not None and not geometry.is_points(feature)
         held = area or self.request.reduce is not None
         return self.want == "messages" or (self.want == "values" and held)
+
+
+@dataclass
+class FetchedCells:
+    """Those of one answer that sites hold back. Sites with the same grid have the same."""
+
+    by_digest: dict[bytes, Buffer] = field(default_factory=dict)
+    fetching: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
 class SiteStream:
@@ -84,6 +97,8 @@ class SiteStream:
         self._window = window
         self._began = runtime().monotonic()
         self._short = False
+        self._widest = WIDEST_WINDOW
+        self._cells: dict[str, Buffer] = {}  # by grid, encoded
         self._ticket = runtime().random_name(8)
         self._announced = False
         self._sent = 0
@@ -102,6 +117,7 @@ class SiteStream:
         order: SiteOrder,
         admission: Admission,
         tolerated: list[str],
+        cells: FetchedCells,
         *,
         eager: bool,
     ) -> "SiteStream":
@@ -118,14 +134,14 @@ class SiteStream:
                 stream._ask_ahead(FIRST_WINDOW)
             elif eager and order.guess:
                 stream._ask_ahead(min(FIRST_WINDOW, order.guess.batches.get(name, 0)))
-            await stream._open(tolerated)
+            await stream._open([*tolerated, order.size])
+            await stream._fetch_cells(cells)
             return stream
 
         winner = None
         try:
-            winner = await routes.through_any(
-                name, attempt, WHOLE_FIELD if order.want == "messages" else 0.0
-            )
+            is_long = order.want == "messages" or order.size != "small"
+            winner = await routes.through_any(name, attempt, WHOLE_FIELD if is_long else 0.0)
             return winner
         finally:
             for stream in streams:
@@ -154,11 +170,11 @@ class SiteStream:
 
     def announce(self, outlet: Outlet) -> None:
         """Sends the SiteResult ahead of `relay`."""
-        outlet.write(self._counted(0, self._result_once()))
+        outlet.write(self._result_once())
 
     def first_frames(self) -> list[Buffer]:
         """The SiteResult unless it was announced, and any frames that came with it."""
-        return self._counted(self.opened.read_bytes, [*self._result_once(), *self._opened.buffers])
+        return self._result_once() + self._counted(self.opened.read_bytes, [*self._opened.buffers])
 
     async def relay(self, outlet: Outlet, *, may_restart: bool = False) -> None:
         """Sends the SiteResult and all its frames. Reads ahead only while the client keeps up.
@@ -179,7 +195,7 @@ class SiteStream:
                         await outlet.drain()
                 continue
             width = FIRST_WINDOW if self._short else self._window.width()
-            self._ask_ahead(min(window, width, self._count - self._sent))
+            self._ask_ahead(min(window, width, self._widest, self._count - self._sent))
             if not self._batches[0].done():
                 age = runtime().monotonic() - self._began
                 await self._route.wait_for(self._batches[0], age if may_restart else math.inf)
@@ -212,20 +228,34 @@ class SiteStream:
             order.projects,
             order.newest_tiles,
         )
-        self._opened = await self._route.call(call)
+        self._opened = await self._route.call(call, bulk=order.size != "small")
         self.site_result = unpack(self.opened.site_result)
         self.gaps += self.opened.gaps
         self._count = self.opened.batches
         plain = order.want == "values" and not order.request.reduce
-        self._short = plain and self._count <= FIRST_WINDOW
+        self._short = plain and self._count <= FIRST_WINDOW and order.size == "small"
+        if plain and self._count:  # A batch has at least one row, however wide that is.
+            fitting = MOST_AHEAD_BYTES * self._count // max(1, self.opened.cost.answer_bytes)
+            self._widest = min(max(1, fitting), WIDEST_WINDOW)
         if self.opened.batches:
             self._hold.append(asyncio.create_task(self._route.call(HoldResult(self._ticket))))
         else:
             self.close()
 
+    async def _fetch_cells(self, cells: FetchedCells) -> None:
+        for grid, digest in self.opened.held_cells.items():
+            async with cells.fetching:
+                if digest not in cells.by_digest:
+                    reply = await self._route.call(ReadCells(self._ticket, grid), bulk=True)
+                    (cells.by_digest[digest],) = self._counted(0, [*reply.buffers])
+            self._cells[grid] = cells.by_digest[digest]
+
     def _result_once(self) -> list[Buffer]:
         announced, self._announced = self._announced, True
-        return [] if announced else [frame_head(self.opened.site_result)]
+        frame = [] if announced else result_frame(self.opened.site_result, self._cells)
+        self._counted(0, [part for part in frame if id(part) not in map(id, self._cells.values())])
+        self._cells = {}
+        return frame
 
     def _ask_ahead(self, window: int) -> None:
         while len(self._batches) < window and (

@@ -3,10 +3,12 @@
 import numpy as np
 
 from cubelake.errors import Missing
+from cubelake.flow.effort import charge
 from cubelake.geometry import Feature, Points
 from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.delivery import deliveries
+from cubelake.query.limits import A_SERIES
 
 
 def stray_points(
@@ -21,6 +23,7 @@ def stray_points(
     }
     if not numbers or not isinstance(feature, Points):
         return []
+    charge(A_SERIES * sum(map(len, numbers.values())))
     delivering = {delivery.grid for delivery in deliveries(results, omitted)}
     return [
         Missing({"gridspec": grid} | feature.labels(number), UNCOVERED)

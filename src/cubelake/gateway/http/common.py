@@ -9,7 +9,9 @@ import msgspec
 from aiohttp import web
 
 from cubelake.errors import BadRequest, CubelakeError, TooLarge, Unauthorized
+from cubelake.flow.workshop import analyst
 from cubelake.gateway.assembly import Gateway
+from cubelake.gateway.http.bodies import decode_json
 from cubelake.security import tokens
 from cubelake.security.tokens import Identity, Role
 
@@ -37,6 +39,7 @@ def identify(request: web.Request, token: str | None) -> Identity:
     if token is None:
         raise Unauthorized("send a token, as `Authorization: Bearer TOKEN`")
     identity = request.app[GATEWAY].access.identify(token)
+    analyst.set(identity.subject)
     note(subject=identity.subject, token_id=identity.id)
     return identity
 
@@ -50,28 +53,27 @@ def authorize(request: web.Request, role: Role) -> Identity:
 
 async def read_bytes(request: web.Request, most_bytes: int) -> bytearray:
     body, declared = bytearray(), request.content_length or 0
+    members = marks = 0
     try:
         async with asyncio.timeout(BODY_WAIT):
             while max(declared, len(body)) <= most_bytes and not request.content.at_eof():
-                body += await request.content.readany()
+                body += (chunk := await request.content.readany())
+                members += chunk.count(b":")
+                marks += len(chunk) - len(chunk.translate(None, b",:[{\\"))
     except (TimeoutError, web.RequestPayloadError):
         raise BadRequest(f"the body did not arrive whole within {BODY_WAIT:g} s") from None
     if max(declared, len(body)) > most_bytes:
         raise TooLarge(f"the body is over the limit of {most_bytes:,} bytes")
     # Three bytes of JSON can take 70 once decoded. An escape may be a mark in a request's text.
-    if len(body) > MOST_JSON_MEMBERS and body.count(b":") > MOST_JSON_MEMBERS:
+    if members > MOST_JSON_MEMBERS:
         raise TooLarge(f"the body is over the limit of {MOST_JSON_MEMBERS:,} object members")
-    if len(body) > MOST_JSON_MARKS and sum(map(body.count, b",:[{\\")) > MOST_JSON_MARKS:
+    if marks > MOST_JSON_MARKS:
         raise TooLarge(f"the body is over the limit of {MOST_JSON_MARKS:,} items")
     return body
 
 
 async def read_body(request: web.Request, kind: type[T], most_bytes: int = MOST_ORDER_BYTES) -> T:
-    body = await read_bytes(request, most_bytes)
-    try:
-        return msgspec.json.decode(body, type=kind)
-    except (msgspec.MsgspecError, UnicodeDecodeError, RecursionError) as error:
-        raise BadRequest(f"the body is not the JSON expected: {error}") from error
+    return decode_json(await read_bytes(request, most_bytes), kind)
 
 
 def read_query(request: web.Request, kind: type[T]) -> T:

@@ -3,37 +3,40 @@
 import asyncio
 import contextlib
 import re
+from dataclasses import replace
 
 import msgspec
 from aiohttp import web
 
-from cubelake.errors import BadRequest, CubelakeError, Missing, Unavailable
+from cubelake.errors import BadRequest, CubelakeError, Missing, Outgrown, Unavailable
+from cubelake.flow.effort import sizes_for
 from cubelake.gateway.coordinator.answer import Answer
 from cubelake.gateway.coordinator.reduced_answer import ReducedAnswer
 from cubelake.gateway.coordinator.site_stream import SiteOrder
+from cubelake.gateway.http.bodies import parse_query
 from cubelake.gateway.http.common import (
     GATEWAY,
     MOST_JSON_BYTES,
     authorize,
     note,
     note_failure,
-    read_body,
+    read_bytes,
     read_query,
     reply,
 )
 from cubelake.gateway.http.outlet import ResponseOutlet
 from cubelake.gateway.reading.calls import Want
+from cubelake.geometry.features import least_effort
 from cubelake.protocol.answer import CONTENT_TYPE, End, Failure, frame_head
-from cubelake.protocol.api import Query
 from cubelake.protocol.tiles import FIRST_TILES, NEWEST_TILES, STRAYS_HEADER, TILES_HEADER
-from cubelake.query import parse_request
 from cubelake.security.tokens import Identity
 from cubelake.transport import LongLink
 
 routes = web.RouteTableDef()
 PARSE_INLINE_BYTES = 8192
 # A short range may be 100,000 values, and PROJ looks a reference system up on disk.
-SLOW_TO_PARSE = re.compile("by|interval|crs", re.IGNORECASE)
+# An escape may spell either, or the lines of YAML.
+SLOW_TO_PARSE = re.compile(rb"by|interval|crs|\\", re.IGNORECASE)
 LARGE_BODY_BYTES = 2 << 20  # larger ones take turns, which bounds the memory that they decode to
 FRAMES = {"Content-Type": CONTENT_TYPE}
 NO_TURN = contextlib.nullcontext()
@@ -80,28 +83,34 @@ async def _open_answer(request: web.Request, want: Want) -> Answer:
     """A request waits unread, so that a crowd of them costs little."""
     reader, gateway = authorize(request, "read"), request.app[GATEWAY]
     gateway.isolation.require_over()
-    async with gateway.admission.opening(reader.subject):
+    async with gateway.admission.opening(reader.subject) as turn:
         order = await _read_order(request, reader, want)
         kind = ReducedAnswer if order.request.reduce and want != "keys" else Answer
-        answer = kind(gateway.routes, gateway.threads, gateway.judge, gateway.admission, order)
-        await answer.open()
+        for size in sizes_for(least_effort(order.request.feature) + order.request.effort):
+            if size != "small" and request.content.total_bytes <= LARGE_BODY_BYTES:
+                turn.end()  # It waits among its own size, and the analyst's points do not.
+            order = replace(order, size=size)
+            answer = kind(gateway.routes, gateway.threads, gateway.judge, gateway.admission, order)
+            with contextlib.suppress(Outgrown):
+                await answer.open()
+                break
+        note(size=size)
         return answer
 
 
 async def _read_order(request: web.Request, reader: Identity, want: Want) -> SiteOrder:
     async with body_turn(request, reader.subject):
-        query = await read_body(request, Query, MOST_JSON_BYTES)
-        short = request.content.total_bytes < PARSE_INLINE_BYTES
-        if short and not SLOW_TO_PARSE.search(str(query.request)):
-            parsed = parse_request(query.request)
+        body = await read_bytes(request, MOST_JSON_BYTES)
+        if len(body) < PARSE_INLINE_BYTES and not SLOW_TO_PARSE.search(body):
+            parsed, partial = parse_query(body)
         else:
-            parsed = await request.app[GATEWAY].threads.run(parse_request, query.request)
+            parsed, partial = await request.app[GATEWAY].threads.run_anywhere(parse_query, body)
     if parsed.reduce and want == "values" and TILES_HEADER not in request.headers:
         raise BadRequest(
             "this client is too old to read the answer to `reduce`: upgrade it with pip, and the"
             " same program will work. Other programs can ask for format=json, csv or netcdf"
         )
-    partial = query.partial or want == "cost"
+    partial = partial or want == "cost"
     whole = want == "keys" and read_query(request, KeysQuery).whole
     tiles = _newest_tiles(request)
     return SiteOrder(parsed, want, reader.subject, partial, reader.sees, tiles, whole=whole)

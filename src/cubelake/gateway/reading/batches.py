@@ -1,7 +1,8 @@
 """Decides how each grid of a plan is read, what that costs, and which rows travel together."""
 
 import logging
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -12,16 +13,19 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import NodesSilent, TooLarge, Unavailable
-from cubelake.flow.threads import Threads
+from cubelake.flow.effort import ALLOWANCE, charge
+from cubelake.flow.workshop import Workshop
 from cubelake.gateway.reading.by_stripe import ByStripe
 from cubelake.gateway.reading.calls import STRAYS, OpenResult, ShortBatch
+from cubelake.gateway.reading.cells import Encoded, Selected, select_cells
 from cubelake.gateway.reading.costs import Area, add_cold_cost
 from cubelake.gateway.reading.fetching.fanout import Fetched
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.gridfiles import GridFiles
 from cubelake.gateway.reading.planning.plan import Plan
+from cubelake.geometry.features import least_effort
 from cubelake.geometry.grids.cache import Coordinates
-from cubelake.geometry.interpolation import check_suits, select_to_interpolate
+from cubelake.geometry.interpolation import check_suits
 from cubelake.geometry.regions.selection import Regions, in_columns, select_regions
 from cubelake.geometry.regions.shapes import Shape
 from cubelake.geometry.targets import Interpolation
@@ -31,7 +35,7 @@ from cubelake.model.ranges import as_ranges, count_cells
 from cubelake.model.reduction import UNCOVERED, Reduction
 from cubelake.model.slices import COUNT, ROW, VOLUME
 from cubelake.node.calls import Read
-from cubelake.protocol.answer import Cells, Reach, SiteResult
+from cubelake.protocol.answer import Reach, SiteResult
 from cubelake.protocol.api import SiteCost
 from cubelake.query.completeness.gaps import Gap
 from cubelake.reductions.aggregator import seconds_a_value
@@ -39,6 +43,7 @@ from cubelake.reductions.blocks import may_use_blocks, split_segments
 from cubelake.transport import Reply
 
 log = logging.getLogger(__name__)
+T = TypeVar("T")
 BATCH_BYTES = 2 << 20
 # Sealed messages are gathered from every piece of their grid, at one price for many neighbours.
 SEALED_BATCH_BYTES = 8 << 20
@@ -86,6 +91,7 @@ class Batches(msgspec.Struct, frozen=True):
     row_ranges: list[list[RowRange]] = []  # of each batch
     cost: SiteCost = msgspec.field(default_factory=SiteCost)
     gaps: list[Gap] = []  # the grids that the feature misses
+    held_cells: dict[str, Encoded] = {}  # by grid
 
 
 class Batch(msgspec.Struct):
@@ -116,7 +122,7 @@ class Batcher:
         catalog: Replica,
         reader: FieldReader,
         settings: Settings,
-        threads: Threads,
+        threads: Workshop,
     ) -> None:
         self._catalog, self._settings, self._threads = catalog, settings, threads
         self._grid_files = GridFiles(site_name, catalog, reader, settings, threads)
@@ -127,10 +133,11 @@ class Batcher:
         """Also completes the plan's SiteResult with its cells. The catalog must be pinned."""
         site_result, request = plan.site_result, call.request
         reads, total, gaps, work = {}, SiteCost(whole_bytes=site_result.whole_bytes), [], 0
+        held: dict[str, Encoded] = {}
         for name in plan.slices:
             grid, rows = self._catalog.view.grids[name], site_result.rows[name]
             try:
-                reads[name] = read = await self._read_of(grid, plan, call, as_of)
+                reads[name] = read = await self._read_of(grid, plan, call, as_of, held)
             except geometry.OffGrid as error:
                 if UNCOVERED not in call.tolerated:
                     raise
@@ -149,7 +156,7 @@ class Batcher:
             if call.want == "cost":
                 self._add_cold_cost(total, plan.slices[name], read, request.feature)
         sizes = [(name, site_result.rows[name], read) for name, read in reads.items()]
-        return Batches(reads, [] if request.reduce else _fill_batches(sizes), total, gaps)
+        return Batches(reads, [] if request.reduce else _fill_batches(sizes), total, gaps, held)
 
     def _add_cold_cost(
         self, cost: SiteCost, slices: Ints, read: GridRead, feature: geometry.Feature | None
@@ -162,7 +169,12 @@ class Batcher:
         add_cold_cost(cost, self._catalog.view, slices, area, scale, self._reader.seconds_a_read())
 
     async def _read_of(
-        self, grid: GridSpec, plan: Plan, call: OpenResult, as_of: int | None
+        self,
+        grid: GridSpec,
+        plan: Plan,
+        call: OpenResult,
+        as_of: int | None,
+        held: dict[str, Encoded],
     ) -> GridRead:
         site_result, feature, reduction = (
             plan.site_result,
@@ -178,17 +190,16 @@ class Batcher:
         coordinates = await self._grid_files.coordinates(grid, as_of, plan.past.names)
         if reduction and reduction.area:
             facts = grid, feature, coordinates, reduction, call.request_id, sealed
-            read, site_result.reach[grid.name] = await self._threads.run(_over_area, *facts)
+            found = await self._work_on(coordinates, plan, call, _over_area, *facts)
+            read, site_result.reach[grid.name] = found
             return read
-        partial = STRAYS in call.tolerated
         if how := call.request.interpolation:
             _check_variables(site_result, grid, how)
-            asked = grid, feature, coordinates, how, partial
-            found = await self._threads.run(select_to_interpolate, *asked)
-        else:
-            found = await self._select(grid, feature, coordinates, partial)
-        selection, site_result.cells[grid.name] = found
-        read = _values(selection.ranges, call.request_id)
+        selected = await self._select(grid, coordinates, plan, call)
+        site_result.cells[grid.name] = selected.cells
+        if selected.encoded:
+            held[grid.name] = selected.encoded
+        read = _values(selected.ranges, call.request_id)
         if reduction:
             read = _reduced(read, reduction, 0, sealed)
             site_result.reach[grid.name] = Reach(read.values, read.seconds)
@@ -200,28 +211,33 @@ class Batcher:
         return read
 
     async def _select(
-        self,
-        grid: GridSpec,
-        feature: geometry.Feature,
-        coordinates: Coordinates | None,
-        partial: bool,
-    ) -> tuple[geometry.Selection, Cells]:
+        self, grid: GridSpec, coordinates: Coordinates | None, plan: Plan, call: OpenResult
+    ) -> Selected:
+        feature, how = call.request.feature, call.request.interpolation
+        assert feature
+        asked = grid, feature, coordinates, how, STRAYS in call.tolerated
         one_point = geometry.is_points(feature) and len(feature.coordinates) == 1
-        if one_point and coordinates is None and grid.name == self._latest_grid:
-            return _selected(grid, feature, None)  # It takes less than waking a thread does.
-        found = await self._threads.run(_selected, grid, feature, coordinates, partial)
-        self._latest_grid = grid.name
+        if one_point and not how and coordinates is None and grid.name == self._latest_grid:
+            return select_cells(*asked)  # It takes less than waking a thread does.
+        found = await self._work_on(coordinates, plan, call, select_cells, *asked, bool(call.size))
+        if call.size in (None, "small"):
+            self._latest_grid = grid.name
         return found
 
-
-def _selected(
-    grid: GridSpec,
-    feature: geometry.Feature,
-    coordinates: Coordinates | None,
-    partial: bool = False,
-) -> tuple[geometry.Selection, Cells]:
-    selection = geometry.select(grid, feature, coordinates, partial)
-    return selection, selection.described(grid)
+    async def _work_on(
+        self,
+        coordinates: Coordinates | None,
+        plan: Plan,
+        call: OpenResult,
+        work: Callable[..., T],
+        *arguments: object,
+    ) -> T:
+        """For one of the plan's grids, which share the request's allowance."""
+        if call.size is None:
+            return await self._threads.run(work, *arguments)
+        # A child would have to be sent a grid file, and build its search tree each time.
+        run = self._threads.run_as if coordinates is None else self._threads.run_here
+        return await run(call.size, ALLOWANCE[call.size] / len(plan.slices), work, *arguments)
 
 
 def _check_variables(site_result: SiteResult, grid: GridSpec, how: Interpolation) -> None:
@@ -271,6 +287,7 @@ def _over_area(
     sealed: float,
 ) -> tuple[GridRead, Reach]:
     assert reduction.area
+    charge(least_effort(feature))
     regions = select_regions(grid, feature, coordinates, reduction.area)
     read = _values(in_columns(regions.segments)[0], request_id)
     read = replace(_reduced(read, reduction, len(regions.areas), sealed), regions=regions)

@@ -7,6 +7,7 @@ import msgspec
 
 from cubelake.catalog.records import Restart
 from cubelake.errors import Missing
+from cubelake.flow.effort import ALLOWANCE, Size
 from cubelake.model.field import Variable
 from cubelake.protocol.answer import PackedResult
 from cubelake.protocol.api import SiteCost
@@ -49,6 +50,7 @@ class Opened(msgspec.Struct):
     read_bytes: int = 0
     gaps: list[Gap] = []
     history: ResultHistory = msgspec.field(default_factory=ResultHistory)
+    held_cells: dict[str, bytes] = {}  # by grid, a digest of those that `ReadCells` gives
 
 
 class ShortBatch(msgspec.Struct):
@@ -65,9 +67,14 @@ class OpenResult(Call[Opened], tag="OpenShare"):
     want: Want
     analyst: str
     request_id: str
-    tolerated: list[str] = []  # reasons for a gap. Any other makes the call fail
+    tolerated: list[str] = []  # reasons for a gap, and a size. Any other makes the call fail
     projects: Projects = ()  # A gateway that knows nothing of projects gets only open data.
     newest_tiles: int = FIRST_TILES  # The encoding. An older gateway sends an older one.
+
+    @property
+    def size(self) -> Size | None:
+        """Of the work that the entry gateway has made room for. An older one does not say."""
+        return next((size for size in ALLOWANCE if size in self.tolerated), None)
 
     def needs_format(self) -> int:
         request = self.request
@@ -81,6 +88,13 @@ class HoldResult(Call[None], tag="HoldShare"):
     """Lasts until it is cancelled, and the snapshot with it."""
 
     ticket: str
+
+
+class ReadCells(Call[None]):
+    """The body is one grid's encoded Cells."""
+
+    ticket: str
+    grid: str
 
 
 class ReadBatch(Call[int | ShortBatch]):

@@ -19,7 +19,8 @@ from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of
-from cubelake.flow.threads import Threads
+from cubelake.flow.turnstile import Turnstile
+from cubelake.flow.workshop import Workshop, analyst
 from cubelake.gateway.reading.batches import Batch, Batcher, Batches, RowRange
 from cubelake.gateway.reading.calls import (
     Digests,
@@ -27,6 +28,7 @@ from cubelake.gateway.reading.calls import (
     Opened,
     OpenResult,
     ReadBatch,
+    ReadCells,
     ReduceBatch,
     ShortBatch,
 )
@@ -59,6 +61,11 @@ class Snapshot:
     lapse: asyncio.TimerHandle | None = None
     reducer: Reducer | None = None
 
+    def begin_reading(self) -> None:
+        """Only a small request's batches may be asked for before its cells."""
+        if self.call.size != "small":
+            self.batches.held_cells.clear()
+
 
 class SiteReads:
     def __init__(
@@ -68,20 +75,21 @@ class SiteReads:
         catalog: Replica,
         reader: FieldReader,
         settings: Settings,
-        threads: Threads,
+        threads: Workshop,
     ) -> None:
         self._site_name, self._catalog, self._reader = site_name, catalog, reader
         self._settings = settings
         self._held: dict[str, Snapshot] = {}
         self._plans = Plans(site_name, settings.most_fields)
         self._batcher = Batcher(site_name, catalog, reader, settings, threads)
-        self._opened = asyncio.Event()
+        self._opened, self._turnstile = asyncio.Event(), Turnstile()
         self._batch_turns, self._message_turns = FairQueue(BATCH_TURNS), FairQueue(BATCH_TURNS)
         turns = reducing_turns(section)
         self._new_reducer = partial(Reducer, site_name, reader, settings, threads, turns=turns)
         self.handlers: Handlers = {
             OpenResult: self._open,
             HoldResult: self._hold,
+            ReadCells: self._read_cells,
             ReadBatch: self._read_batch,
             ReduceBatch: self._reduce_batch,
             Digests: self._digests,
@@ -89,6 +97,9 @@ class SiteReads:
 
     async def _open(self, call: OpenResult, body: memoryview) -> Reply[Opened]:
         request_id.set(call.request_id)
+        analyst.set(call.analyst)
+        if call.size not in (None, "small"):  # Its lists are matched on the loop.
+            await self._turnstile.enter(call.analyst)
         with contextlib.ExitStack() as pin:
             pin.enter_context(self._catalog.pinned())
             view = await self._view((call.request.as_of or {}).get(self._site_name))
@@ -110,7 +121,7 @@ class SiteReads:
                 snapshot.reducer, count = self._new_reducer(plan, call, batches), 1
             if call.want == "cost" or not count:
                 return Reply(Opened(pack(plan.site_result), cost, 0, 0, batches.gaps, history))
-            if len(batches.row_ranges) == 1:
+            if len(batches.row_ranges) == 1 and not batches.held_cells:
                 batch = await self._read(snapshot, 0)
                 gaps = batches.gaps + batch.gaps
                 return Reply(
@@ -122,7 +133,8 @@ class SiteReads:
         self._held[call.ticket] = snapshot
         self._opened.set()
         self._opened = asyncio.Event()
-        return Reply(Opened(pack(plan.site_result), cost, count, 0, batches.gaps, history))
+        held = {grid: encoded.digest for grid, encoded in batches.held_cells.items()}
+        return Reply(Opened(pack(plan.site_result), cost, count, 0, batches.gaps, history, held))
 
     async def _view(self, as_of: str | None) -> View:
         view = await self._catalog.current()
@@ -147,8 +159,13 @@ class SiteReads:
     def _drop(self, ticket: str) -> None:
         self._held.pop(ticket).pin.close()
 
+    async def _read_cells(self, call: ReadCells, body: memoryview) -> Reply[None]:
+        held = (await self._snapshot(call.ticket)).batches.held_cells
+        return Reply(None, [held[call.grid].content])
+
     async def _read_batch(self, call: ReadBatch, body: memoryview) -> Reply[int | ShortBatch]:
         snapshot = await self._snapshot(call.ticket)
+        snapshot.begin_reading()
         count = len(snapshot.batches.row_ranges)
         cost = snapshot.batches.cost.node_seconds / count * min(count, LONG_ANSWER)
         if snapshot.call.want == "messages":  # Apart, since one may take a hard disk seconds.
@@ -165,9 +182,11 @@ class SiteReads:
         return batch.reply(max(0.0, loop.time() - lapses))
 
     async def _reduce_batch(self, call: ReduceBatch, body: memoryview) -> Reply[int | ShortBatch]:
-        reducer = (await self._snapshot(call.ticket)).reducer
-        assert reducer
-        return (await reducer.read(call.brief, call.number)).reply()
+        snapshot = await self._snapshot(call.ticket)
+        snapshot.begin_reading()
+        analyst.set(snapshot.call.analyst)
+        assert snapshot.reducer
+        return (await snapshot.reducer.read(call.brief, call.number)).reply()
 
     async def _snapshot(self, ticket: str) -> Snapshot:
         try:

@@ -145,7 +145,7 @@ class RowGrid(Grid):
 
     def inside(self, area: Area) -> FoundCells:
         first, stop = self._ordinals(area.spans(self._latitude), 0, self._count)
-        check_limit(int((stop - first).sum()), MAX_CELLS, "cells on this grid")
+        check_limit(int((stop - first).sum()), MAX_CELLS, "cells on this grid", 1)
         return self._numbered(aranges(first, stop - first))
 
     def count_inside(self, area: Area) -> int:

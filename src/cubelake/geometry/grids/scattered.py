@@ -8,6 +8,7 @@ from typing import Any, Generic, TypeVar
 import numpy as np
 
 from cubelake.errors import TooLarge
+from cubelake.flow.effort import charge
 from cubelake.geometry.areas import TOLERANCE, Area, Box, TooManyCrossings
 from cubelake.geometry.grids.base import FoundCells, Grid
 from cubelake.geometry.limits import MAX_CELLS, MAX_PLACED_CELLS, MAX_SCATTERED_SPANS, check_limit
@@ -69,10 +70,11 @@ class ScatteredGrid(Grid):
         south, north, west, east = area.bounds()
         margin = 4 * TOLERANCE
         start, stop = cells.latitude.searchsorted([south - margin, north + margin])
+        charge((stop - start) / 8)
         along = (cells.longitude[start:stop] - (west - margin)) % 360
         near = start + np.flatnonzero(along <= east - west + 2 * margin)
         held = _covered(area, cells.latitude[near], cells.longitude[near])
-        check_limit(int(held.sum()), MAX_CELLS, "cells on this grid")
+        check_limit(int(held.sum()), MAX_CELLS, "cells on this grid", 1)
         return cells.take(near[held])
 
 

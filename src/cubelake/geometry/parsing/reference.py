@@ -12,8 +12,9 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from cubelake.errors import BadRequest
+from cubelake.flow.effort import charge
 from cubelake.geometry.features import X
-from cubelake.geometry.limits import MAX_VERTICES, check_limit
+from cubelake.geometry.limits import A_POINT, MAX_VERTICES, check_limit
 from cubelake.geometry.parsing.coordinates import is_list, read_numbers, shown
 from cubelake.geometry.parsing.poles import around_a_pole
 from cubelake.geometry.sphere import EARTH_RADIUS
@@ -145,6 +146,7 @@ class _Redrawing:
         pieces = np.maximum(np.ceil(np.hypot(*edges.T) / self._piece), 1).astype(np.int64)
         self._vertices += int(pieces.sum())
         check_limit(self._vertices, MAX_VERTICES, "vertices once its edges are bent into degrees")
+        charge(A_POINT * int(pieces.sum()))
         shares = aranges(np.zeros_like(pieces), pieces) / pieces.repeat(pieces)
         fine = table[:-1].repeat(pieces, axis=0) + edges.repeat(pieces, axis=0) * shares[:, None]
         line = self._placed(np.vstack([fine, table[-1:]]))

@@ -10,12 +10,13 @@ from typing import Any, NamedTuple
 import numpy as np
 import shapely
 
+from cubelake.flow.effort import charge_at_worst
 from cubelake.geometry.areas import Box
 from cubelake.geometry.arrays import owners
 from cubelake.geometry.features import Polygons, X, Y
 from cubelake.geometry.grids.base import FoundCells, Grid
 from cubelake.geometry.grids.lattice import Lattice
-from cubelake.geometry.limits import MAX_CROSSINGS, check_limit
+from cubelake.geometry.limits import A_CROSSING, MAX_CROSSINGS, check_limit
 from cubelake.geometry.regions.sampling import scatter
 from cubelake.geometry.regions.shapes import each_region, integers, part_regions
 from cubelake.geometry.selection import area_of
@@ -45,7 +46,8 @@ class _Legs(NamedTuple):
 def crossed_cells(grid: Grid, lattice: Lattice, feature: Polygons) -> Crossed:
     pieces, regions, sheets = _on_sheets(_valid_shapes(feature), lattice.sheets())
     leg = min(LONGEST_LEG, grid.spacing)
-    check_limit(int(shapely.length(pieces).sum() / leg), 4 * MAX_CROSSINGS, "steps of outline")
+    steps = int(shapely.length(pieces).sum() / leg)
+    check_limit(steps, 4 * MAX_CROSSINGS, "steps of outline", A_CROSSING)
     rings, piece = shapely.get_rings(shapely.orient_polygons(pieces), return_index=True)
     points, ring = shapely.get_coordinates(shapely.segmentize(rings, leg), return_index=True)
     u, v = lattice.place(points[:, Y], points[:, X], sheets[piece[ring]])
@@ -100,6 +102,7 @@ def _valid_shapes(feature: Polygons) -> Any:
         shapely.linearrings(closed, indices=owners(lengths + 1)), indices=parts
     )
     invalid = ~shapely.is_valid(shapes)
+    _charge_redrawing(shapes[invalid])
     shapes[invalid] = shapely.make_valid(shapes[invalid])
     return _united(shapes, part_regions(feature))
 
@@ -110,8 +113,16 @@ def _united(shapes: Any, groups: Ints) -> Any:
     starts = np.flatnonzero(np.diff(groups[order], prepend=-1, append=-1))
     united = shapes[order[starts[:-1]]]
     for group in np.flatnonzero(np.diff(starts) > 1):
-        united[group] = shapely.union_all(shapes[order[starts[group] : starts[group + 1]]])
+        _charge_redrawing(parts := shapes[order[starts[group] : starts[group + 1]]])
+        united[group] = shapely.union_all(parts)
     return united
+
+
+def _charge_redrawing(shapes: Any) -> None:
+    """Every edge may cross every other, though few do. So only a child's cap can bound it."""
+    if len(shapes):
+        crossings = int(shapely.get_num_coordinates(shapes).sum()) ** 2
+        charge_at_worst(A_CROSSING * crossings)
 
 
 def _on_sheets(shapes: Any, sheets: list[Box]) -> tuple[Any, Ints, Ints]:
@@ -153,7 +164,7 @@ def _cut(across: _Legs, other: _Legs) -> tuple[Ints, Ints, _Legs, _Legs]:
     """
     first = np.floor(np.minimum(*across)).astype(np.int64)
     counts = np.floor(np.maximum(*across)).astype(np.int64) - first + 1
-    check_limit(int(counts.sum()), 8 * MAX_CROSSINGS, "crossings of cells")
+    check_limit(int(counts.sum()), 8 * MAX_CROSSINGS, "crossings of cells", 1)
     leg = owners(counts)
     floor, cut = first[leg], np.flatnonzero(counts[leg] > 1)
     floor[cut] += ramps(counts[counts > 1])

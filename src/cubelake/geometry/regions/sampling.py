@@ -2,10 +2,12 @@
 
 import numpy as np
 
+from cubelake.flow.effort import charge
 from cubelake.geometry.areas import Area
 from cubelake.geometry.arrays import merge, owners
 from cubelake.geometry.features import Polygons
 from cubelake.geometry.grids.base import Grid
+from cubelake.geometry.limits import A_POINT
 from cubelake.geometry.regions.shapes import Shape, boxes, each_region, region_count
 from cubelake.geometry.selection import area_of, is_line
 from cubelake.geometry.sphere import EARTH_RADIUS, to_degrees, to_vectors
@@ -48,6 +50,7 @@ def centres(feature: Shape) -> tuple[Floats, Floats]:
 
 def _reach_beyond(grid: Grid, low: Floats, high: Floats, across: int) -> Flags:
     """For boxes, by their corners, whether a lattice of points in each finds one off the grid."""
+    charge(A_POINT * len(low) * across**2)
     steps = np.indices((across, across)).reshape(2, -1).T / (across - 1)
     outside = grid.nearest(*(low[:, None] + steps * (high - low)[:, None]).reshape(-1, 2).T)[1]
     assert outside is not None
@@ -63,7 +66,8 @@ def scatter(area: Area, across: int) -> tuple[Floats, Floats, Floats]:
     starts, stops = merge(spans.west + spans.row * _APART, spans.east + spans.row * _APART)
     row = np.rint(starts / _APART).astype(np.int64)
     counts = np.ceil((stops - starts - 1e-6) * across / max(east - west, 1e-6)).astype(np.int64)
-    span = owners(counts := counts.clip(0))
+    charge(A_POINT * int((counts := counts.clip(0)).sum()))
+    span = owners(counts)
     step = (stops - starts)[span] / counts[span]
     longitude = (starts - row * _APART)[span] + (ramps(counts) + 0.5) * step
     latitude = parallels[row[span]]

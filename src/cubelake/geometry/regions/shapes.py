@@ -5,7 +5,9 @@ from collections.abc import Iterator
 import msgspec
 import numpy as np
 
+from cubelake.flow.effort import charge
 from cubelake.geometry.features import Circles, Polygons, Trajectory
+from cubelake.geometry.limits import A_REGION
 from cubelake.model.arrays import Floats, Ints, aranges
 
 Shape = Polygons | Circles | Trajectory
@@ -29,6 +31,7 @@ def each_region(feature: Shape, which: Ints | None = None) -> Iterator[tuple[int
     if not isinstance(feature, Polygons) or not feature.regions:
         yield from ((0, feature) for _ in numbers)
         return
+    charge(len(numbers) * A_REGION)
     lengths, parts = integers(feature.ring_lengths), integers(feature.ring_parts)
     starts, regions = lengths.cumsum() - lengths, part_regions(feature)[parts]
     order = regions.argsort(kind="stable")

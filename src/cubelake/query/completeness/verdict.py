@@ -15,6 +15,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.errors import Missing
+from cubelake.flow.effort import charge
 from cubelake.model.arrays import Ints
 from cubelake.model.dating import DATING_KEYS, RUN_KEYS, dating_of
 from cubelake.model.field import SOFT_KEYS
@@ -28,6 +29,7 @@ from cubelake.query.completeness.runs import LiveSpan, live_spans
 from cubelake.query.completeness.timetable import Timetable
 from cubelake.query.completeness.unbroken import is_unbroken
 from cubelake.query.joins import as_joined, unjoined
+from cubelake.query.limits import A_MOMENT, A_SERIES
 from cubelake.query.match.candidates import Candidate, RowCodes, Terms, VariableStock
 from cubelake.query.match.choice import (
     choose,
@@ -68,6 +70,10 @@ def judge(
     With `listing`, left-out keys mean `all`, and only a silent site makes anything missing.
     A listing that is to be `whole` must also have no hole in any series.
     """
+    series = sum(len(result.series) for result in results) + sum(map(len, unreachable.values()))
+    fields = sum(rows for result in results for rows in result.rows.values())
+    combinations = prod(max(1, len(own.listed)) for own in request.keys.values())
+    charge(A_SERIES * max(series, combinations) + A_MOMENT * fields + request.effort)
     if not unreachable:
         check_keys_known(request, results)
     asked, (request, sighted) = request, as_joined(request, {} if listing else unreachable)

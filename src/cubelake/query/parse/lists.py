@@ -8,7 +8,8 @@ from functools import lru_cache
 from itertools import islice
 from typing import Any
 
-from cubelake.query.limits import MAX_PERIODS, MAX_SPANS, MAX_VALUES, check_limit
+from cubelake.flow.effort import charge
+from cubelake.query.limits import A_VALUE, MAX_PERIODS, MAX_SPANS, MAX_VALUES, check_limit
 from cubelake.query.parse.native import plain_value
 from cubelake.query.parse.spelling import (
     AXIS_PARSERS,
@@ -52,6 +53,7 @@ class Term:
 def split_items(key: str, value: Any) -> list[str]:
     items = list(islice(_items(key, value), MAX_VALUES + 1))
     check_limit(len(items), MAX_VALUES, f"or more values of {key}")
+    charge(A_VALUE * len(items))
     if not items or not all(items):
         raise bad_value(key, "/".join(items), "a value is empty")
     if key in DATE_KEYS:
@@ -123,6 +125,7 @@ def _read_values(key: str, value: Any) -> KeyValues:
         if key == "hdate":
             days = read_axis("date", [term])
             check_limit(len(listed) + days.listed_count, MAX_VALUES, f"values of {key}")
+            charge(A_VALUE * days.listed_count)
             listed += [axis_text("date", day) for day in days.listed.tolist()]
             spans += [(axis_text("date", a), axis_text("date", b)) for a, b in days.spans]
             continue
@@ -139,6 +142,7 @@ def _read_values(key: str, value: Any) -> KeyValues:
         _check_stride(key, term, float(by), float(last - first))
         count = int(abs(last - first) / abs(by)) + 1
         check_limit(len(listed) + count, MAX_VALUES, f"values of {key}")
+        charge(A_VALUE * count)
         by = abs(by) if last >= first else -abs(by)
         listed += [fold(key, number_text(first + by * n)) for n in range(count)]
     check_limit(len(spans), MAX_SPANS, f"ranges of {key}")

@@ -5,7 +5,8 @@ import re
 from typing import Any, TypeVar
 
 from cubelake.errors import BadRequest
-from cubelake.query.limits import MAX_KEYS, MAX_TEXT, MAX_VALUES, MAX_YAML, check_limit
+from cubelake.flow.effort import charge
+from cubelake.query.limits import A_VALUE, MAX_KEYS, MAX_TEXT, MAX_VALUES, MAX_YAML, check_limit
 from cubelake.query.parse.spelling import shorten
 
 T = TypeVar("T")
@@ -113,6 +114,7 @@ def _read_yaml(text: str) -> Pairs:
     import yaml
 
     check_limit(len(text), MAX_YAML, "characters, and is not JSON or MARS text")
+    charge(A_VALUE * len(text))
 
     def plain(node: yaml.Node, numbers: bool) -> Any:
         if id(node) in seen:

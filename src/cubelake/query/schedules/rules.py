@@ -4,10 +4,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from cubelake.flow.effort import charge
 from cubelake.model.arrays import Ints, distinct
 from cubelake.model.dating import add_months
 from cubelake.model.moments import DAY, Moments, duration_text
-from cubelake.query.limits import MAX_MOMENTS, check_limit
+from cubelake.query.limits import A_MOMENT, MAX_MOMENTS, check_limit
 from cubelake.query.selection import Axis, first_days, months_of
 
 IRREGULAR = "irregular"
@@ -124,3 +125,4 @@ def axis_of(values: Ints) -> Axis:
 def check_count(count: int) -> None:
     what = "times for each variable by its schedule, which `ls` shows and `declare` corrects"
     check_limit(count, MAX_MOMENTS, what)
+    charge(A_MOMENT * count)

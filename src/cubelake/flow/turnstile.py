@@ -1,0 +1,22 @@
+"""Lets a crowd onto the event loop one at a time, so that it takes at most half of it."""
+
+import asyncio
+
+from cubelake.flow.fair_queue import FairQueue
+
+
+class Turnstile:
+    def __init__(self) -> None:
+        self._line = FairQueue(1)
+
+    async def enter(self, subject: str = "") -> None:
+        """The next waits until the caller has yielded, and then for as long again."""
+        turn, loop = self._line.turn(subject), asyncio.get_running_loop()
+        try:
+            await turn.wait()
+        finally:
+            if turn.started:
+                began = loop.time()
+                loop.call_soon(lambda: loop.call_later(loop.time() - began, turn.end))
+            else:
+                turn.end()
