@@ -11,6 +11,7 @@ from cubelake.flow.threads import Threads
 from cubelake.flow.workshop import Workshop
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.judging import Judge
+from cubelake.gateway.following.crowd import Crowd
 from cubelake.gateway.following.logs import Logs
 from cubelake.gateway.listing.directory import Directory
 from cubelake.gateway.locator import Locator
@@ -86,7 +87,7 @@ class Gateway:
         self.admission, self.judge = Admission(), Judge(threads, summaries)
         self.directory = Directory(threads, summaries)
         reads = SiteReads(site, section, catalog, reader, settings, threads)
-        self._logs = Logs(site, catalog, settings)
+        self._logs, self.crowd = Logs(site, catalog, settings), Crowd()
 
         # Writes.
         asker = Asker(routes, settings)

@@ -5,7 +5,11 @@ import contextlib
 import functools
 import itertools
 from collections import defaultdict
+from collections.abc import Callable, Hashable
+from contextlib import AbstractAsyncContextManager
 from typing import TypeVar
+
+import msgspec
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.simulations.bookmarks import Bookmark
@@ -56,7 +60,12 @@ class Follower:
         followed: Followed,
         reader: Identity,
         named_site: str | None,
+        turn: Callable[[str], AbstractAsyncContextManager[object]] = contextlib.nullcontext,
     ) -> None:
+        """Each look at the sites is made in a `turn` of the subject's."""
+        self.has_looked = False
+        self.quiet: Events | None = None  # its answer, while it waits and holds nothing back
+        self._turn = turn
         self._catalog, self._routes, self._settings = catalog, routes, settings
         self._summaries, self._followed = summaries, followed
         self._reader, self._named_site = reader, named_site and routes.check_site(named_site)
@@ -70,6 +79,13 @@ class Follower:
         self._in_full = False
         self._limit = 1  # of the changes that each site sends
         self._exchanged = False  # whether the sites swapped records just before the last look
+
+    def key(self, after: int | Position, cursor: str | None) -> Hashable:
+        """Equal for followers whose polls give the same. A cursor only says where to start."""
+        has_started = isinstance(after, Position) and all(s in after.marks for s in self._names)
+        named = (self._reader.subject, cursor) if cursor and not has_started else None
+        facts = self._followed, self._reader.sees, self._named_site, after, named
+        return msgspec.msgpack.encode(facts)
 
     async def poll(
         self, after: int | Position, cursor: str | None, wait: float, most: int = EVENTS_A_CALL
@@ -98,6 +114,9 @@ class Follower:
                 continue
             longest = min(wait, SILENT_WAIT) if self._awaited else wait
             left = began + longest - runtime().monotonic()
+            notice = None if logs else self._notice()
+            alone = self._followed.name and sum(map(len, position.bookmarks.values())) <= 1
+            batch = Events(start, events, position.text(), notice, bool(alone), kept)
             if not events:
                 self._refuse_if_ended(logs, unread)
                 # That nothing matches is said at once, or soon to one who may not look for it.
@@ -105,12 +124,11 @@ class Follower:
                     left -= wait - (0 if self._followed.request else min(wait, SILENT_WAIT))
                 if left > 0:
                     held = bool(unread or self._awaited)
+                    self.quiet = None if held else batch
                     await self._wait(min(left, RETRY_PAUSE) if held else left)
                     continue
                 self._refuse_if_held(unread)
-            notice = None if logs else self._notice()
-            alone = self._followed.name and sum(map(len, position.bookmarks.values())) <= 1
-            return Events(start, events, position.text(), notice, bool(alone), kept)
+            return batch
 
     async def save_cursor(self, name: str, to: int | Position, since: Position | None) -> int:
         """Moves the cursor at each site that has a part of it. Returns its sequence."""
@@ -191,7 +209,9 @@ class Follower:
             for site, looked in self._looks.items()
             for source in looked.sources
         }
-        replies = await all_of([look(site) for site in self._names])
+        async with self._turn(self._reader.subject):
+            self.has_looked = True
+            replies = await all_of([look(site) for site in self._names])
         self._looks = {site: got for site, got in zip(self._names, replies, strict=True) if got}
         await self._weigh_silence(position)
         simulations = self._group()

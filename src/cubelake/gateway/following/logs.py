@@ -12,6 +12,7 @@ from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, NotFound, TooLarge
+from cubelake.flow.turnstile import Turnstile
 from cubelake.gateway.following.calls import (
     AwaitChange,
     ForgetCursor,
@@ -39,6 +40,7 @@ class Logs:
     def __init__(self, site_name: str, catalog: Replica, settings: Settings) -> None:
         self._site_name, self._catalog, self._settings = site_name, catalog, settings
         self._waiting = 0
+        self._turnstile = Turnstile()
         self._awaited = asyncio.Event()
         self.handlers: Handlers = {
             Look: self._look,
@@ -57,7 +59,9 @@ class Logs:
             await asyncio.sleep(max(0.0, began + LOOK_EVERY - runtime().monotonic()))
 
     async def _look(self, call: Look, body: memoryview) -> Looked:
-        view = (await self._catalog.current()).narrowed(call.projects)
+        current = await self._catalog.current()
+        await self._turnstile.enter()
+        view = current.narrowed(call.projects)
         pacer = Pacer()
         for name in names_of(view, call.followed) if call.in_full else ():
             while not view.whole_log(name)[1]:  # A gateway's first look at a long log takes turns.
@@ -118,6 +122,7 @@ class Logs:
                 async with asyncio.timeout(wait):
                     while not condition(self._catalog.view):
                         await self._catalog.changed.wait()
+                        await self._turnstile.enter()
         finally:
             self._waiting -= 1
             if not self._waiting:

@@ -6,27 +6,31 @@ from typing import Annotated, Any
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from cubelake.errors import BadRequest, CubelakeError, Unavailable
 from cubelake.gateway.following.calls import Followed
 from cubelake.gateway.following.follower import EVENTS_A_CALL, RETRY_PAUSE, Follower
 from cubelake.gateway.following.position import Position
+from cubelake.gateway.http.bodies import decode_json
 from cubelake.gateway.http.common import (
     GATEWAY,
     MOST_JSON_BYTES,
     authorize,
     note_failure,
     read_body,
+    read_bytes,
     read_query,
     reply,
 )
 from cubelake.gateway.http.reads import NO_TURN, body_turn
 from cubelake.gateway.writing.ingest import check_name
-from cubelake.protocol.api import CursorMove, Events, Query
+from cubelake.protocol.api import CursorMove, Event, Events, Query
 from cubelake.query import jsonable, parse_request
 from cubelake.query.events import check_stepwise, request_for, split_selector
 
 routes = web.RouteTableDef()
+Packed = dict[str, msgspec.Raw]  # as JSON, which takes an eighth of the memory
 SSE_WAIT = 15.0
 RESULTS_A_CALL = 8
 # An extraction as JSON, or None if it has no field. The front ends supply it.
@@ -54,26 +58,45 @@ class CursorQuery(Following, kw_only=True):
 @routes.get("/v1/events")
 @routes.post("/v1/events")
 async def events(request: web.Request) -> web.StreamResponse:
-    subject = authorize(request, "read").subject
-    async with body_turn(request, subject) if request.can_read_body else NO_TURN:
-        if request.method == "POST":
-            query = await read_body(request, EventsQuery, MOST_JSON_BYTES)
-        else:
-            query = read_query(request, EventsQuery)
-        compute = request.app[GATEWAY].threads.run
-        followed, extraction = (
-            await compute(_followed, query) if query.selector else _followed(query)
-        )
+    subject, gateway = authorize(request, "read").subject, request.app[GATEWAY]
+    size = len(request.raw_path) + (request.content_length or MOST_JSON_BYTES * request.body_exists)
+    with gateway.crowd.admitting(subject, size):
+        await gateway.crowd.turnstile.enter(subject)
+        async with body_turn(request, subject) if request.can_read_body else NO_TURN:
+            if request.method == "POST":
+                body = await read_bytes(request, MOST_JSON_BYTES)
+                query, followed, extraction = await gateway.threads.run_anywhere(_posted, body)
+                del body
+            else:
+                query = read_query(request, EventsQuery)
+                followed, extraction = await _read_followed(request, query)
+        return await _send_events(request, subject, query, followed, extraction)
+
+
+async def _send_events(
+    request: web.Request, subject: str, query: EventsQuery, followed: Followed, extraction: Packed
+) -> web.StreamResponse:
+    crowd = request.app[GATEWAY].crowd
+
+    async def with_result(event: Event) -> Event:
+        if not (asked := request_for(event, extraction)):
+            return event
+        async with crowd.results.turn(subject):
+            result = await request.app[EXTRACT](request, Query(asked, partial=True))
+        return replace(event, result=result and msgspec.Raw(result), expired=not result)
 
     async def poll(after: int | Position, wait: float) -> Events:
         # Made each time, since a token can end while a stream is open.
         follower = _follower(request, followed, query.site)
         most = RESULTS_A_CALL if extraction else EVENTS_A_CALL
-        batch = await follower.poll(after, query.cursor, wait, most)
-        for event in batch.events if extraction else ():
-            if asked := request_for(event, extraction):
-                result = await request.app[EXTRACT](request, Query(asked, partial=True))
-                event.result, event.expired = result and msgspec.Raw(result), not result
+        try:
+            batch = await crowd.poll(follower, after, query.cursor, wait, most)
+        except CubelakeError:
+            await crowd.turnstile.enter(subject)
+            raise
+        if extraction:
+            batch = replace(batch, events=[await with_result(event) for event in batch.events])
+        await crowd.turnstile.enter(subject)
         return batch
 
     if "text/event-stream" not in request.headers.get("Accept", ""):
@@ -109,12 +132,12 @@ async def events(request: web.Request) -> web.StreamResponse:
 
 @routes.put("/v1/cursors")
 async def save_cursor(request: web.Request) -> web.Response:
-    authorize(request, "read")
+    await request.app[GATEWAY].crowd.turnstile.enter(authorize(request, "read").subject)
     move = await read_body(request, CursorMove, 1 << 20)
     check_name("cursor", move.name)
     if (to := move.position or move.sequence) is None:
         raise BadRequest("give the event's `position`, or its `sequence`")
-    followed, _ = _followed(Following(move.stream, move.selector))
+    followed, _ = await _read_followed(request, Following(move.stream, move.selector))
     since = Position.parse(move.since) if move.since else None
     follower = _follower(request, followed, move.site)
     move.sequence = await follower.save_cursor(move.name, _start(to), since)
@@ -125,7 +148,8 @@ async def save_cursor(request: web.Request) -> web.Response:
 async def forget_cursor(request: web.Request) -> web.Response:
     authorize(request, "read")
     query = read_query(request, CursorQuery)
-    await _follower(request, _followed(query)[0], query.site).forget_cursor(query.name)
+    followed, _ = await _read_followed(request, query)
+    await _follower(request, followed, query.site).forget_cursor(query.name)
     return reply({})
 
 
@@ -139,10 +163,22 @@ def _follower(request: web.Request, followed: Followed, site: str | None) -> Fol
         followed,
         authorize(request, "read"),
         site,
+        gateway.crowd.looking,
     )
 
 
-def _followed(query: Following) -> tuple[Followed, dict[str, Any]]:
+async def _read_followed(request: web.Request, query: Following) -> tuple[Followed, Packed]:
+    if query.selector is None:
+        return _followed(query)
+    return await request.app[GATEWAY].threads.run_anywhere(_followed, query)
+
+
+def _posted(body: bytearray) -> tuple[EventsQuery, Followed, Packed]:
+    query = decode_json(body, EventsQuery)
+    return replace(query, selector=None), *_followed(query)
+
+
+def _followed(query: Following) -> tuple[Followed, Packed]:
     """Also what to extract from each step, if anything."""
     given = {} if query.selector is None else jsonable(query.selector)
     keys, extraction = split_selector(given)
@@ -150,7 +186,8 @@ def _followed(query: Following) -> tuple[Followed, dict[str, Any]]:
         raise BadRequest("give a simulation's name as `stream`, or its keys as `selector`")
     if extraction:
         check_stepwise(parse_request(extraction))
-    return Followed(query.stream, parse_request(keys) if keys else None), extraction
+    packed = {key: msgspec.Raw(msgspec.json.encode(own)) for key, own in extraction.items()}
+    return Followed(query.stream, parse_request(keys) if keys else None), packed
 
 
 def _start(after: int | str) -> int | Position:
