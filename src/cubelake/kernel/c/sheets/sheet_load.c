@@ -1,0 +1,157 @@
+#include "sheet_load.h"
+
+#define SMALLEST_DIRECT (16 << 10) /* bytes of a job's average extent */
+#define LONGEST_BRIDGED (160 << 10)
+
+static int compare_fetched(const void *a, const void *b) {
+    const Fetched *one = a, *other = b;
+    ORDER_BY(volume);
+    ORDER_BY(start);
+    ORDER_BY(length);
+    return 0;
+}
+
+static const Fetched *find_patch(const Reading *reading, const Job *job, Extent extent) {
+    Fetched key = {job->parts->volume, extent.start, extent.length};
+    if (!reading->patch_count) return NULL;
+    return bsearch(&key, reading->patches, reading->patch_count, sizeof key, compare_fetched);
+}
+
+void want(Reading *reading, Job *job, Extent extent, bool damaged) {
+    Fetched wanted = {job->parts->volume, extent.start, extent.length, damaged};
+    if (extent.length) add(reading, &reading->wanted, &wanted, sizeof wanted);
+    job->waiting = true;
+}
+
+void require(Reading *reading, Job *job, Extent extent) {
+    if (extent.length && !is_local(job->held, extent) && !find_patch(reading, job, extent))
+        want(reading, job, extent, false);
+}
+
+bool is_on_disk(const Reading *reading, const Job *job, Extent extent) {
+    return is_local(job->held, extent) && !find_patch(reading, job, extent);
+}
+
+/* The same for any steps of the same cells. */
+static uint32_t key_of(const Reading *reading, const Job *job) {
+    const Extent *first = extents_of(reading) + job->first_extent;
+    const Extent *last = extents_of(reading) + job->stop_extent - 1;
+    const uint64_t chunks[] = {job->sheet->first_chunk + first->first_piece,
+                               last->first_piece + last->pieces};
+    return crc32c(job->held->seed, chunks, sizeof chunks);
+}
+
+/* The shortest gaps are read too, until they add about a tenth. A hard disk is spared more seeks. */
+static void bridge_gaps(Extent *first, const Extent *stop, int64_t bytes) {
+    const int64_t always = disk_turns.is_slow ? SLOW_DISK_GAP : SMALL_GAP;
+    int64_t spare = bytes / 10 - CHUNK_GAP / 2;
+    for (int64_t longest = LONGEST_BRIDGED / 4; longest <= LONGEST_BRIDGED; longest *= 2)
+        for (Extent *one = first + 1; one < stop; one++) {
+            int64_t gap = one->start - one[-1].start - one[-1].length;
+            if (!one->joins_last && gap <= MAX(always, MIN(longest, spare)))
+                one->joins_last = true, spare -= gap;
+        }
+}
+
+/* An area's chunks of cubes are kept in the page cache only once they have been asked for twice.
+ * A single chunk costs no more through it, and so does any read of a few steps, whose neighbours
+ * are likely to be asked for next. */
+static Way way_of(Reading *reading, Job *job) {
+    if (job->way) return job->way;
+    Extent *first = extents_of(reading) + job->first_extent;
+    Extent *stop = extents_of(reading) + job->stop_extent;
+    int64_t bytes = 0, pieces = 0;
+    for (const Extent *one = first; one < stop; one++) bytes += one->length, pieces += one->pieces;
+    job->way = THROUGH_CACHE;
+    const bool suits = job->sheet->tile_order && !job->by_table && pieces > 1 &&
+                       bytes > SMALLEST_DIRECT * (stop - first);
+    if (!suits || job->held->in_memory || disk_turns.hides_cache) return job->way;
+    const Extent middle = first[(stop - first) / 2];
+    if ((reading->is_warm && !reading->is_cold) || !is_local(job->held, middle) ||
+        was_read_lately(key_of(reading, job)))
+        return job->way;
+    reading->is_warm = is_cached(job->held->fd, offset_of(job->held, middle) + middle.length / 2);
+    if (reading->is_warm) return job->way;
+    bridge_gaps(first, stop, bytes);
+    return job->way = PAST_CACHE;
+}
+
+/* The next extents that this job, and the later ones of its way, will read of their own files. */
+static size_t list_next(Reading *reading, Job *own, size_t first, Extent **chosen,
+                        FileRange *ranges) {
+    const Job *end = (Job *)reading->jobs.at + COUNT_OF(reading->jobs, Job);
+    size_t count = 0;
+    for (Job *job = own; job < end && count < MANY_RANGES; job++) {
+        if (job != own && (job->waiting || way_of(reading, job) != own->way)) continue;
+        for (size_t i = job == own ? first : job->first_extent;
+             i < job->stop_extent && count < MANY_RANGES; i++) {
+            Extent *extent = chosen[count] = extents_of(reading) + i;
+            if (is_on_disk(reading, job, *extent)) ranges[count++] = range_of(job->held, *extent);
+        }
+    }
+    return count;
+}
+
+/* These two read as many of those as one turn allows. */
+static void bring_in_next(Reading *reading, Job *job, size_t first) {
+    Extent *chosen[MANY_RANGES];
+    FileRange ranges[MANY_RANGES];
+    size_t count = bring_in(ranges, list_next(reading, job, first, chosen, ranges));
+    while (count--) chosen[count]->is_brought_in = true;
+}
+
+static void read_next_past_cache(Reading *reading, Job *job, size_t first) {
+    Extent *chosen[MANY_RANGES];
+    FileRange ranges[MANY_RANGES], reads[MOST_DIRECT_READS];
+    size_t stops[MOST_DIRECT_READS], count = 0; /* of each read's ranges */
+    const uint8_t *found[MOST_DIRECT_READS];
+    for (size_t i = 0, listed = list_next(reading, job, first, chosen, ranges); i < listed; i++) {
+        const bool follows = i && chosen[i]->joins_last && chosen[i - 1] + 1 == chosen[i];
+        const int64_t end = ranges[i].offset + ranges[i].length;
+        if (follows && end - reads[count - 1].offset <= DIRECT_BYTES - 2 * DIRECT_BLOCK)
+            reads[count - 1].length = end - reads[count - 1].offset;
+        else if (count < MOST_DIRECT_READS)
+            reads[count++] = ranges[i];
+        else
+            break;
+        stops[count - 1] = i + 1;
+    }
+    count = read_past_cache(&reading->room, reads, count, found);
+    for (size_t n = 0, i = 0; n < count; n++)
+        for (; i < stops[n]; i++) {
+            chosen[i]->is_brought_in = true;
+            if (found[n]) chosen[i]->bytes = found[n] + (ranges[i].offset - reads[n].offset);
+        }
+}
+
+const uint8_t *load(Reading *reading, Job *job, Extent extent, size_t number, void *to) {
+    if (reading->gave_up) return NULL;
+    const Fetched *patch = find_patch(reading, job, extent);
+    const int64_t offset = offset_of(job->held, extent);
+    reading->read_bytes += extent.length;
+    if (patch) return memcpy(to, (const void *)(intptr_t)patch->detail, extent.length);
+    const bool is_direct = number != SIZE_MAX && way_of(reading, job) == PAST_CACHE;
+    if ((number != SIZE_MAX || reading->at_once) && !extent.is_brought_in &&
+        !job->held->in_memory) {
+        /* Even asking the cache starts a read, which has had no turn. So one miss is enough. */
+        if (!reading->is_cold && !is_direct &&
+            read_cached(job->held->fd, offset, extent.length, to))
+            return to;
+        if (reading->at_once) return job->waiting = reading->gave_up = true, NULL;
+        reading->is_cold = true;
+        (is_direct ? read_next_past_cache : bring_in_next)(reading, job, number);
+    }
+    if (is_direct) note_read(key_of(reading, job));
+    if (is_direct && extents_of(reading)[number].bytes) return extents_of(reading)[number].bytes;
+    if ((is_direct ? read_fully : read_now)(job->held->fd, offset, extent.length, to)) return to;
+    return want(reading, job, extent, true), NULL;
+}
+
+Bytes bytes_after(const Reading *reading, const Job *job, size_t number, Bytes chunk) {
+    const Extent *extent = extents_of(reading) + number;
+    if (!extent->bytes) return (Bytes){NULL};
+    if (chunk.at + chunk.length < extent->bytes + extent->length)
+        return (Bytes){chunk.at + chunk.length, chunk.length};
+    if (number + 1 == job->stop_extent || !extent[1].bytes) return (Bytes){NULL};
+    return (Bytes){extent[1].bytes, extent[1].length / extent[1].pieces};
+}
