@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from cubelake import kernel, sealed
-from cubelake.flow.disk_queue import INGEST, UPKEEP, DiskQueue, DiskUser, disk_user
+from cubelake.flow.disk_queue import INGEST, UPKEEP, DiskQueue, DiskUser, disk_user, take_turn
 from cubelake.grib.synthetic import climate_field
 from cubelake.host.buffers import take_pages
 from cubelake.node import calls
@@ -36,11 +36,11 @@ class Noting(DiskQueue):
 
 @pytest.fixture
 def queue():
-    kernel.read_in_turns()
+    kernel.read_in_turns(take_turn, True)
     token = disk_user.set(DiskUser(Noting(), "ada"))
     yield disk_user.get().queue
     disk_user.reset(token)
-    kernel.read_in_turns()  # It forgets that the disk was slow.
+    kernel.read_in_turns(take_turn, True)  # It forgets that the disk was slow.
 
 
 @pytest.fixture

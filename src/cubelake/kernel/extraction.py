@@ -1,14 +1,13 @@
 """Cutting the same cells from a batch of stored fields."""
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from cubelake.flow.disk_queue import take_turn
 from cubelake.kernel import _native
 from cubelake.model.ranges import START, STOP, count_cells
-from cubelake.runtime import runtime
 
 OK = 0
 DAMAGED = 1  # unreadable, or not the bytes that were indexed: ask another copy
@@ -71,6 +70,6 @@ def checked_ranges(ranges: ArrayLike) -> NDArray[np.int64]:
     return np.ascontiguousarray(pairs[pairs[:, START] < pairs[:, STOP]])
 
 
-def read_in_turns() -> None:
+def read_in_turns(take_turn: Callable[[int, int], object], shows_cache: bool) -> None:
     """From now on, a read that would wait for the disk first takes a turn in its queue."""
-    _native.read_in_turns(take_turn, runtime().shows_cache)
+    _native.read_in_turns(take_turn, shows_cache)

@@ -13,7 +13,7 @@ from typing import Any
 from cubelake import kernel
 from cubelake.config import LakeConfig, NodeConfig, load_config
 from cubelake.errors import StorageFull, Unavailable
-from cubelake.flow.disk_queue import UPKEEP, DiskQueue, DiskUser, disk_user
+from cubelake.flow.disk_queue import UPKEEP, DiskQueue, DiskUser, disk_user, take_turn
 from cubelake.host.file_systems import unfit_for_data
 from cubelake.host.process import Background, halt, log_as, until_stopped
 from cubelake.kernel.sheets import direct_counts
@@ -99,7 +99,7 @@ class Node:
         )
         self._reducers = watchdog.pool(threads, "read", SYNC_SILENCES * silence)
         self._disk_queue = DiskQueue(config.settings.disk_operations)
-        kernel.read_in_turns()
+        kernel.read_in_turns(take_turn, runtime().shows_cache)
         self._writers = watchdog.pool(threads, "write", SYNC_SILENCES * silence)
         self._log_writer = watchdog.pool(1, "write", SYNC_SILENCES * silence)
         self.other_work = watchdog.pool(None, "call", SYNC_SILENCES * silence)
