@@ -109,6 +109,8 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Attempts](attempts.md) | Each attempt claims its steps in a record that sites merge. It replaces the restarts of [Simulations](simulations.md) |
 | [Cubes](cubes.md) | Tiles of 32 cells by 32 steps beside records, a lane for each variable, and why cubes won |
 | [A cold read's cost](read-cpu.md) | Where a node's CPU went, reading past the page cache, and why tiles of grids in rows are tall |
+| [Whole fields from deep stripes](layers.md) | Each shard's node decodes its own windows and keeps the other steps, and why flash cannot match version 0.2 |
+| [IEEE floats](floats.md) | A float is an integer that is not scaled, and needs no map of its bits |
 | [Tables in memory](chunk-table.md) | How a node came to hold only its own shard's chunk table, at a byte a chunk |
 | [Merging by copying](merging-by-copying.md) | A deep stripe is made a window at a time from shallow ones, and four variables share a lane to keep the catalog small |
 | [Judging attempts](judging-attempts.md) | Jobs side by side, joins, publishing and reinstating under faults |

@@ -46,6 +46,9 @@ about 0.4 bits a value at 12 bits. Tiles of 4 by 8 cells are within 0.005 on smo
 stored plain, at 0.99. No real 24-bit or IEEE series was at hand. The hourly series with 8 random bits
 added takes 15.2 bits a value, and as float32 with 6 random bits, 13.2.
 
+Sealed by the product, with block sums, notes, heads and checksums, the same fields take [1.07 bytes a byte as 10+3](../docs/performance.md#disk), or 1.13 without precipitation type.
+The worst are cloud cover and snow albedo at 1.31 and 1.30, where a million cells give runs of only 500 bytes. In the pieces of true size none is over 1.3, so I changed nothing.
+
 ## What made it small
 
 Options were first compared in a NumPy model of the code lengths, on 250 cubes of each field.
