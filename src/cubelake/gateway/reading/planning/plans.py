@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 import msgspec
-from cachetools import LRUCache
+from cachetools import TTLCache
 
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest
@@ -11,8 +11,10 @@ from cubelake.gateway.reading.packing import keep_packed
 from cubelake.gateway.reading.planning.plan import Plan, Planner
 from cubelake.gateway.reading.planning.undated import refuse_passing_over
 from cubelake.query import Request
+from cubelake.runtime import runtime
 
 KEPT_BYTES = 32 << 20
+KEPT_FOR = 300.0  # seconds after its last use. Most are used once, and would pile up for hours.
 SERIES_BYTES, LEAST_BYTES = 200, 4096
 
 
@@ -52,7 +54,9 @@ class Plans:
     def __init__(self, site: str, most_fields: int) -> None:
         self._site, self._most_fields = site, most_fields
         self._view: View | None = None
-        self._kept: LRUCache[bytes, _Kept] = LRUCache(KEPT_BYTES, lambda kept: kept.size)
+        self._kept: TTLCache[bytes, _Kept] = TTLCache(
+            KEPT_BYTES, KEPT_FOR, lambda: runtime().monotonic(), lambda kept: kept.size
+        )
 
     async def plan(self, view: View, request: Request, *, listing: bool = False) -> Plan:
         """The catalog must be pinned. The caller may replace the result's members only."""
@@ -72,8 +76,8 @@ class Plans:
             kept = _Kept(
                 plan, sources, size + SERIES_BYTES * (len(plan.site_result.series) + len(sources))
             )
-            if view.whole is self._view and kept.size < KEPT_BYTES // 4:
-                self._kept[key] = kept
+        if view.whole is self._view and kept.size < KEPT_BYTES // 4:
+            self._kept[key] = kept
         if kept.plan.undated and request.feature is not None:
             raise BadRequest(
                 f"fields such as undated={kept.plan.undated} have a date or a step that cannot be"
