@@ -29,6 +29,7 @@ from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster
 
 SITES, DAYS, RATE, IN_FLIGHT, SUBSCRIBERS = ["kestrel", "orca", "lynx"], 3000, 20, 8, 2000
+ARRIVAL = 5  # seconds in which a crowd arrives. Of those, only the longest wait counts.
 FIRST = datetime(2000, 1, 1)
 RUN = {"expver": "0001", "param": "2t", "date": "20000101/to/20080318"}
 FINE = {"expver": "0002", "param": "2t", "date": "20000101/to/20000103"}  # a field at each site
@@ -175,9 +176,9 @@ def trial(cluster: LocalCluster, kind: str, tokens: list[str], seconds: float) -
                 with contextlib.suppress(psutil.NoSuchProcess):
                     sizes = [one.memory_info().rss for one in [gateway, *gateway.children()]]
                     alone, together = max(alone, sizes[0]), max(together, sum(sizes))
-    p50, p99, most = np.percentile(
-        [1000 * w.result() for w in waits], [50, 99, 100], method="lower"
-    )
+    took = [1000 * wait.result() for wait in waits]
+    settled = took[ARRIVAL * RATE :] if kind in CROWDS else took
+    (p50, p99), most = np.percentile(settled, [50, 99], method="lower"), max(took)
     return (
         f"{kind:12} p50 {p50:6.0f}  p99 {p99:6.0f}  longest {most:6.0f} ms"
         f"  {alone / 1e9:.2f} GB, {together / 1e9:.2f} in all  {results.get()}"

@@ -23,7 +23,7 @@ from cubelake.gateway.http.common import (
     read_query,
     reply,
 )
-from cubelake.gateway.http.reads import NO_TURN, body_turn
+from cubelake.gateway.http.reads import NO_TURN, body_turn, is_quick_to_parse
 from cubelake.gateway.writing.ingest import check_name
 from cubelake.protocol.api import CursorMove, Event, Events, Query
 from cubelake.query import jsonable, parse_request
@@ -168,7 +168,7 @@ def _follower(request: web.Request, followed: Followed, site: str | None) -> Fol
 
 
 async def _read_followed(request: web.Request, query: Following) -> tuple[Followed, Packed]:
-    if query.selector is None:
+    if is_quick_to_parse(msgspec.json.encode(query.selector)):
         return _followed(query)
     return await request.app[GATEWAY].threads.run_anywhere(_followed, query)
 

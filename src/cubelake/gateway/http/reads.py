@@ -79,6 +79,10 @@ def body_turn(request: web.Request, analyst: str) -> contextlib.AbstractAsyncCon
     return admission.large_bodies.turn(analyst, size) if size > LARGE_BODY_BYTES else NO_TURN
 
 
+def is_quick_to_parse(text: bytes | bytearray) -> bool:
+    return len(text) < PARSE_INLINE_BYTES and not SLOW_TO_PARSE.search(text)
+
+
 async def _open_answer(request: web.Request, want: Want) -> Answer:
     """A request waits unread, so that a crowd of them costs little."""
     reader, gateway = authorize(request, "read"), request.app[GATEWAY]
@@ -101,7 +105,7 @@ async def _open_answer(request: web.Request, want: Want) -> Answer:
 async def _read_order(request: web.Request, reader: Identity, want: Want) -> SiteOrder:
     async with body_turn(request, reader.subject):
         body = await read_bytes(request, MOST_JSON_BYTES)
-        if len(body) < PARSE_INLINE_BYTES and not SLOW_TO_PARSE.search(body):
+        if is_quick_to_parse(body):
             parsed, partial = parse_query(body)
         else:
             parsed, partial = await request.app[GATEWAY].threads.run_anywhere(parse_query, body)
