@@ -3,7 +3,7 @@ import asyncio
 import msgspec
 import numpy as np
 
-from cubelake.node.calls import Holders, ShardInfo, SourceNode
+from cubelake.node.calls import Holders, ReadShards, ShardInfo, SourceNode
 from cubelake.node.shards import gathering
 from cubelake.node.shards.gathering import Gatherer, Peers, Wanted
 from cubelake.node.shards.reading import drive
@@ -56,3 +56,16 @@ def test_large_reads_take_turns_and_small_ones_pass_them(monkeypatch):
         assert not peers.gathering.present
 
     asyncio.run(scene())
+
+
+def test_a_call_allows_for_a_busy_hard_disk_that_reads_through_its_gaps(monkeypatch):
+    class Peer:
+        async def call(self, call, timeout, large_reply):
+            return Reply(timeout)
+
+    peers, starts = Peers(None, "own", None), np.arange(4096) << 16
+    ranges = np.column_stack([np.ones_like(starts), starts, np.full_like(starts, 2048)])
+    monkeypatch.setattr(peers, "to", lambda *_, bulk: Peer())
+    call = ReadShards(0, ranges.tobytes(), False)
+    reply = asyncio.run(peers.read(SourceNode("other", "", 0), call, ranges))
+    assert reply.value > 30 * starts[-1] / 150e6  # It may be one of 30 such reads.

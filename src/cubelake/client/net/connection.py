@@ -35,7 +35,7 @@ class Timeouts:
 
     connect: float = 3.0  # to connect, and for the answer to a health check
     quiet: float = 2.0  # a gateway that is quiet for this long gets a health check
-    silence: float = 300.0  # one that passes its health checks may be quiet for this long
+    silence: float = 600.0  # one that passes its health checks may be quiet for this long
     retry: float = 20.0  # after its first failure, a call is tried again for this long
 
 

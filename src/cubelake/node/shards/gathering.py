@@ -33,6 +33,7 @@ from cubelake.node.calls import (
     SourceNode,
 )
 from cubelake.node.shards.file import BLOCK
+from cubelake.node.shards.scattered import FEWEST_RANGES, WIDEST_GAP
 from cubelake.node.shards.shared import SharedWork
 from cubelake.runtime import runtime
 from cubelake.sealed.read.fetching import FAILURES
@@ -94,7 +95,7 @@ class Peers:
             return await self._read_own(call)
         size, expected = int(ranges[:, LENGTH].sum()), self.expect(ranges)
         is_large = size >= BULK_BYTES
-        timeout = CALL_WAIT + RANGE_WAIT * len(ranges) + size / LEAST_RATE
+        timeout = CALL_WAIT + RANGE_WAIT * len(ranges) + _passed_over(ranges, size) / LEAST_RATE
         peer, began, reply = self.to(source, bulk=call.bulk), runtime().monotonic(), None
         try:
             reply = await peer.call(call, timeout=timeout, large_reply=is_large)
@@ -382,6 +383,13 @@ class Gatherer:
             )
         first = info.index if info.data_shards == 1 else 0  # Any whole copy will do.
         return list(self._groups).index(key) * MOST_SHARDS + first, info.length
+
+
+def _passed_over(ranges: Ints, size: int) -> int:
+    """Their bytes, and those between them that a slow disk would read through."""
+    if len(ranges) <= FEWEST_RANGES:
+        return size
+    return max(size, int(np.diff(ranges[:, OFFSET]).clip(0, WIDEST_GAP).sum()))
 
 
 def _cut(ranges: Ints, units: Ints) -> tuple[Ints, Ints, Ints]:
