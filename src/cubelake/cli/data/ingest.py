@@ -1,8 +1,12 @@
 """`ingest` and `extend`: putting data in, and keeping it longer."""
 
+import io
+import os
 import sys
 from collections import Counter
+from functools import partial
 from itertools import groupby
+from typing import Any, cast
 
 import click
 import msgspec
@@ -12,6 +16,8 @@ from cubelake.cli.data.declare import schedule_lines
 from cubelake.cli.data.withdraw import DRY_RUN, describe_changes, dry_run_option
 from cubelake.cli.display import counted, printable, size_text, time_text
 from cubelake.cli.options import assignments, holder, json_option
+from cubelake.errors import BadRequest
+from cubelake.host.extras import naming_extras
 from cubelake.protocol.api import Receipt, StepReceipt
 
 OUTCOMES = {
@@ -26,6 +32,7 @@ OUTCOMES = {
 @click.argument("lake")
 @click.argument("files", nargs=-1, required=True, type=click.Path(exists=True, allow_dash=True))
 @click.option("--site", required=True, help="The site that is to keep the data.")
+@click.option("--follow", is_flag=True, help="Read a pipe, and save each step as the next begins.")
 @click.option("--stream", help="The stream's name.  [default: from the simulation's keys]")
 @click.option("--expires", metavar="WHEN", help="Such as 90s, 12h, 28d or 2031-01-31T12:00Z.")
 @click.option(
@@ -62,6 +69,7 @@ def ingest(
     lake: str,
     files: tuple[str, ...],
     site: str,
+    follow: bool,
     stream: str | None,
     expires: str | None,
     overrides: dict[str, str],
@@ -81,29 +89,38 @@ def ingest(
 
     They may come in any order, and - is standard input. Running it again is safe.
     """
-    sources = [sys.stdin.buffer if file == "-" else file for file in files]
+
+    def show(receipt: Receipt) -> None:
+        text = printable(describe_receipt(receipt, dry_run))
+        click.echo(msgspec.json.encode(receipt) if as_json else text)
+
+    if follow and (len(files) > 1 or os.path.isdir(files[0]) or grid or replace or dry_run):
+        raise BadRequest("--follow reads one pipe, and takes no --grid, --replace or --dry-run")
+    of_a_job: dict[str, Any] = {"attempt": attempt, "supersede": supersede, "project": project}
+    of_a_job |= {"part": part, "of": of, "schedule": schedule}
     with open_lake(lake, site) as connected:
+        if follow:
+            with click.open_file(files[0], "rb") as pipe, naming_extras("grib"):
+                from cubelake.client.write.following import follow as steps_from
+
+                new_step = partial(connected.step, site, stream, expires, overrides, **of_a_job)
+                for receipt in steps_from(cast(io.BufferedIOBase, pipe), new_step, overrides):
+                    show(receipt)
+            return
         receipt = connected.ingest(
-            sources,
+            [sys.stdin.buffer if file == "-" else file for file in files],
             site,
             expires,
             stream,
             overrides,
             grid=grid,
             replace_grid=replace_grid,
-            attempt=attempt,
-            supersede=supersede,
             replace=replace,
             dry_run=dry_run,
-            project=project,
-            part=part,
-            of=of,
-            schedule=schedule,
             progress=sys.stderr.isatty(),
+            **of_a_job,
         )
-    click.echo(
-        msgspec.json.encode(receipt) if as_json else printable(describe_receipt(receipt, dry_run))
-    )
+    show(receipt)
 
 
 def describe_receipt(receipt: Receipt, dry_run: bool = False) -> str:

@@ -9,19 +9,29 @@ from typing import Any
 
 import msgspec
 
+from cubelake.client.inputs import tables
+from cubelake.client.inputs.stations import read_stations, rows_of_csv
 from cubelake.errors import BadRequest
 from cubelake.host.extras import naming_extras
 from cubelake.query.parse.spelling import A_POINT
 
-_WITH_LAYER = re.compile(r"(?is)(.*\.(?:gpkg|zip))(?::|\|layername=)(.+)")
+_WITH_LAYER = re.compile(r"(?is)(.*\.(?:gpkg|zip|xlsx))(?::|\|layername=)(.+)")
+_TABLES = (".csv", ".tsv", ".txt", ".xlsx", ".parquet")
 
 
 @naming_extras("geo")
-def load_feature(feature: Any, columns: Sequence[str] = ()) -> Any:
+def load_feature(feature: Any, columns: Sequence[str] = (), name: str | None = None) -> Any:
     """A mapping in Polytope's vocabulary or GeoJSON, from that, a geometry or a file's path.
 
     `columns` are the attributes that the gateway will need, if the shapes come with a table.
+    `name` is the column that names a table's points.
     """
+    if _is_table(feature):
+        return _read_table(feature, name)
+    if name is not None:
+        raise BadRequest(
+            "`name` goes with points in a DataFrame, or a .csv, .parquet or .xlsx file"
+        )
     if hasattr(feature, "crs") and hasattr(feature, "geometry") and hasattr(feature, "index"):
         from cubelake.client.inputs.layers import Layer
 
@@ -39,15 +49,17 @@ def load_feature(feature: Any, columns: Sequence[str] = ()) -> Any:
         if not isinstance(given.get("file"), str | os.PathLike):
             raise BadRequest("a shapefile feature needs `file`, a path on this machine")
         return load_feature(given["file"], columns)
-    for name in ("points", "center", "shape", "geojson"):
-        held = given.get(name)
-        if isinstance(held, str | os.PathLike | Mapping) or hasattr(held, "__geo_interface__"):
-            inner = load_feature(held, columns)
+    for key in ("points", "center", "shape", "geojson"):
+        held = given.get(key)
+        is_given_apart = isinstance(held, str | os.PathLike | Mapping) or tables.is_frame(held)
+        if is_given_apart or hasattr(held, "__geo_interface__"):
+            title = given.pop("name", None)
+            inner = load_feature(held, columns, None if title is None else str(title))
             if inner.get("type") == "timeseries":  # stations, for another kind of feature
                 kind = str(given.get("type")).lower()
                 named = kind in ("timeseries", "position", "verticalprofile")
-                return (inner if named else {}) | given | {name: inner["points"]}
-            return given | {name: inner}
+                return (inner if named else {}) | given | {key: inner["points"]}
+            return given | {key: inner}
     return _in_degrees(feature, "the feature")
 
 
@@ -62,9 +74,33 @@ def read_text(path: Path) -> str:
         raise BadRequest(f"cannot read {path}: {error.strerror}") from error
 
 
-def _read_file(name: str, columns: Sequence[str]) -> Any:
+def _path_and_layer(name: str) -> tuple[Path, str | None]:
     parts = None if os.path.exists(name) else _WITH_LAYER.fullmatch(name)
-    path, layer = Path(parts[1] if parts else name).expanduser(), parts[2] if parts else None
+    return Path(parts[1] if parts else name).expanduser(), parts[2] if parts else None
+
+
+def _is_table(feature: Any) -> bool:
+    if isinstance(feature, str | os.PathLike) and not str(feature).lstrip().startswith("{"):
+        return _path_and_layer(os.fspath(feature))[0].suffix.lower() in _TABLES
+    return tables.is_frame(feature) and not hasattr(feature, "__geo_interface__")
+
+
+def _read_table(table: Any, name: str | None) -> dict[str, Any]:
+    if tables.is_frame(table):
+        return read_stations(tables.rows_of_frame(table), "the DataFrame", name)
+    path, sheet = _path_and_layer(os.fspath(table))
+    suffix, source = path.suffix.lower(), str(path)
+    if suffix not in (".xlsx", ".parquet"):
+        return read_stations(rows_of_csv(read_text(path), source), source, name, "line")
+    if not os.access(path, os.R_OK):
+        raise BadRequest(f"cannot read {path}: no such file, or no permission")
+    is_workbook = suffix == ".xlsx"
+    rows = tables.rows_of_workbook(path, sheet) if is_workbook else tables.rows_of_parquet(path)
+    return read_stations(rows, source, name)
+
+
+def _read_file(name: str, columns: Sequence[str]) -> Any:
+    path, layer = _path_and_layer(name)
     suffix = path.suffix.lower()
     if suffix in (".shp", ".zip", ".gpkg") and not os.access(path, os.R_OK):
         raise BadRequest(f"cannot read {path}: no such file, or no permission")
@@ -76,15 +112,11 @@ def _read_file(name: str, columns: Sequence[str]) -> Any:
         from cubelake.client.inputs.geopackages import read_geopackage
 
         return read_geopackage(path, layer).geojson(str(path), columns)
-    if suffix in (".csv", ".tsv", ".txt"):
-        from cubelake.client.inputs.stations import read_stations
-
-        return read_stations(read_text(path), str(path))
     if suffix in (".geojson", ".json"):
         return _document(read_text(path), str(path))
     raise BadRequest(
         f"cannot read a feature from {str(path)[:200]!r}: "
-        f"give a .geojson, .csv, .gpkg, .shp or .zip, or JSON such as {A_POINT}"
+        f"give a .geojson, .csv, .xlsx, .parquet, .gpkg, .shp or .zip, or JSON such as {A_POINT}"
     )
 
 

@@ -1,4 +1,4 @@
-"""Reads a CSV of named stations, as spreadsheets save them."""
+"""Reads a table of named stations, as people and spreadsheets save them."""
 
 import csv
 import io
@@ -38,6 +38,8 @@ _UNIT = re.compile(r"(?i)[\[(]?(°\s*[NE]?|dd|(decimal )?deg[a-z_ .]*)[\])]?")
 _TOTAL = re.compile(r"(?i)(grand )?(total|sum|summe|average|mean):?")
 _TYPOGRAPHY = str.maketrans("\u2212\u2013\u2032\u2019\u2033\u201d\u00ba", "--''\"\"°")
 
+Rows = list[tuple[int, list[str]]]  # each after its number
+
 
 class _Header(NamedTuple):
     cells: list[str]
@@ -45,16 +47,24 @@ class _Header(NamedTuple):
     longitude: int
 
 
-def read_stations(text: str, source: str) -> dict[str, Any]:
-    """A timeseries feature with the stations in the file's order."""
-    header, rows = _table(text.replace("\0", ""), source)
+def read_stations(
+    table: Rows, source: str, name: str | None = None, unit: str = "row"
+) -> dict[str, Any]:
+    """A timeseries feature with the stations in order. `name` is the title of their names."""
+    if not (found := _split(table, source)):
+        separators = " (with commas, semicolons, tabs or bars between them)" * (unit == "line")
+        raise BadRequest(
+            f"{source} needs a header row that names its columns, such as: "
+            f"name,latitude,longitude{separators}"
+        )
+    header, rows = found
     if rows and _is_units(rows[0][1], header):
         del rows[0]
     if rows and _TOTAL.fullmatch(next(filter(None, rows[-1][1]))):
         del rows[-1]
     points = []
     for line, cells in rows:
-        where = f"{source}, line {line}"
+        where = f"{source}, {unit} {line}"
         if any(cells[len(header.cells) :]):
             raise BadRequest(
                 f"{where}: more columns than the header has; "
@@ -72,8 +82,20 @@ def read_stations(text: str, source: str) -> dict[str, Any]:
         points.append([latitude, longitude])
     if not points:
         raise BadRequest(f"{source} has a header and no stations")
-    labels = _labels(header, [cells for _, cells in rows])._asdict()
+    body = [cells for _, cells in rows]
+    labels = (_chosen(header, body, name, source) if name else _labels(header, body))._asdict()
     return {"type": "timeseries", "points": points} | {k: own for k, own in labels.items() if own}
+
+
+def _chosen(header: _Header, rows: list[list[str]], name: str, source: str) -> Labels:
+    """A title that is spelt exactly so comes before one in another case."""
+    exact = [at for at, title in enumerate(header.cells) if title == name]
+    found = exact or [at for at, title in enumerate(header.cells) if title.lower() == name.lower()]
+    if len(found) != 1:
+        problem = "several columns" if found else "no column"
+        raise BadRequest(f"{source} has {problem} named {name!r}: {', '.join(header.cells)}")
+    names, ids = [cells[found[0]] for cells in rows], _labels(header, rows).ids
+    return Labels(names, None if ids == names else ids)
 
 
 def _labels(header: _Header, rows: list[list[str]]) -> Labels:
@@ -86,25 +108,31 @@ def _labels(header: _Header, rows: list[list[str]]) -> Labels:
     return labels
 
 
-def _table(text: str, source: str) -> tuple[_Header, list[tuple[int, list[str]]]]:
+def rows_of_csv(text: str, source: str) -> Rows:
     """The separator is the one under which some row names a latitude and a longitude."""
+    text = text.replace("\0", "")
     for delimiter in _DELIMITERS:
         reader = csv.reader(io.StringIO(text, None), delimiter=delimiter, skipinitialspace=True)
         try:
             rows = [(reader.line_num, [cell.strip() for cell in row]) for row in reader]
         except csv.Error as error:
             raise BadRequest(f"{source}, line {reader.line_num}: {error}") from error
-        rows = [(line, cells) for line, cells in rows if any(cells)]
-        for at, (_, cells) in enumerate(rows):
-            if header := _header(cells, source):
-                body = [
-                    row for row in rows[at + 1 :] if row[1] != cells and not _is_comment(row[1])
-                ]
-                return header, body
-    raise BadRequest(
-        f"{source} needs a header row that names its columns, such as: name,latitude,longitude "
-        "(with commas, semicolons, tabs or bars between them)"
-    )
+        if has_header(rows, source):
+            return rows
+    return []
+
+
+def has_header(rows: Rows, source: str) -> bool:
+    return any(_header(cells, source) for _, cells in rows)
+
+
+def _split(rows: Rows, source: str) -> tuple[_Header, Rows] | None:
+    """The header, and the rows after it, without blank ones, comments and repeated headers."""
+    rows = [(line, cells) for line, cells in rows if any(cells)]
+    for at, (_, cells) in enumerate(rows):
+        if header := _header(cells, source):
+            return header, [r for r in rows[at + 1 :] if r[1] != cells and not _is_comment(r[1])]
+    return None
 
 
 def _is_units(cells: list[str], header: _Header) -> bool:

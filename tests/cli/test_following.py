@@ -1,0 +1,44 @@
+"""A running job pipes its output into `cubelake ingest --follow`."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+
+from cubelake.errors import Incomplete
+from tests.lake import Simulation
+
+
+def following(cluster):
+    arguments = ["ingest", str(cluster.folder), "-", "--follow", "--json", "--site", "orca"]
+    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+    return subprocess.Popen([sys.executable, "-m", "cubelake", *arguments], bufsize=0, **pipes)
+
+
+def days_of(lake, run):
+    return sorted({key["date"][-1] for key in lake.keys({"expver": run.expver})})
+
+
+def test_each_step_is_saved_when_its_simulations_next_time_begins(shared_cluster):
+    lake, run, other = shared_cluster.connect(), Simulation("f001"), Simulation("f002")
+    with following(shared_cluster) as job:
+        job.stdin.write(run.field(0) + other.steps([0]) + run.field(0, "msl") + run.field(1))
+        assert json.loads(job.stdout.readline())["fields"] == 2
+        assert days_of(lake, run) == ["1"]
+        with pytest.raises(Incomplete):
+            lake.download(other.request([0]))
+        rest, errors = job.communicate(run.field(1, "msl") + run.steps([2]))
+    assert job.returncode == 0, errors
+    assert [json.loads(line)["fields"] for line in rest.splitlines()] == [2, 2, 2]
+    run.check_readable(lake, range(3))
+    other.check_readable(lake, [0])
+
+
+def test_a_job_that_dies_inside_a_message_leaves_no_part_of_its_last_step(shared_cluster):
+    lake, run = shared_cluster.connect(), Simulation("f003")
+    with following(shared_cluster) as job:
+        receipts, errors = job.communicate(run.steps([0, 1])[:-100])
+    assert job.returncode == 1 and len(receipts.splitlines()) == 1
+    assert b"the message is cut" in errors and b"Traceback" not in errors
+    assert days_of(lake, run) == ["1"]

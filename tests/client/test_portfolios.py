@@ -1,0 +1,99 @@
+"""A portfolio gives the same points as a DataFrame, a Parquet file, a workbook or a CSV."""
+
+import numpy as np
+import openpyxl
+import pandas as pd
+import pytest
+
+from cubelake.client.inputs.features import load_feature
+from cubelake.errors import BadRequest
+from tests.lake import Simulation
+
+ASSETS = pd.DataFrame(
+    {
+        "asset_id": [1001, 1002, 1003],
+        "City": ["Paris", "São Paulo", "Reykjavík"],
+        "Latitude": [48.86, -23.55, 64.0],
+        "Longitude": [2.35, -46.63, -2.5e-05],
+    }
+)
+POINTS = ASSETS[["Latitude", "Longitude"]].values.tolist()
+IDS = ["1001", "1002", "1003"]
+CLEAN = {"type": "timeseries", "points": POINTS, "names": list(ASSETS.City), "ids": IDS}
+
+
+def workbook(path, **sheets):
+    book = openpyxl.Workbook()
+    book.remove(book.active)
+    for title, rows in sheets.items():
+        sheet = book.create_sheet(title)
+        for row in rows:
+            sheet.append(row)
+    book.save(path)
+    return path
+
+
+def rows_of(frame):
+    return [list(frame.columns), *map(list, frame.itertuples(index=False))]
+
+
+def test_every_form_gives_the_same_points_names_and_ids(tmp_path):
+    ASSETS.to_csv(csv := tmp_path / "a.csv", index=False)
+    ASSETS.to_parquet(parquet := tmp_path / "a.parquet")
+    ASSETS.to_excel(excel := tmp_path / "a.XLSX", index=False, engine="openpyxl")
+    narrow = ASSETS.astype({"Latitude": "float32", "asset_id": "float64", "City": "category"})
+    for form in (ASSETS, ASSETS.set_index("asset_id"), narrow, csv, parquet, str(excel)):
+        assert load_feature(form) == CLEAN
+        named = load_feature({"type": "timeseries", "points": form, "name": "ASSET_ID"})
+        assert named == {"type": "timeseries", "points": POINTS, "names": IDS}
+
+
+def test_a_workbook_may_have_a_cover_a_title_blank_rows_text_numbers_and_a_total(tmp_path):
+    header, paris, *others = rows_of(ASSETS)
+    paris[2:] = "48,86", " 2°21'E "
+    rows = [["Portfolio 2030"], [], header, paris, [], *others, ["Total", None, None, None]]
+    path = workbook(tmp_path / "a.xlsx", Cover=[["Confidential"]], Assets=rows)
+    assert load_feature(path) == CLEAN
+
+
+def test_one_of_several_sheets_must_be_named(tmp_path):
+    path = workbook(tmp_path / "a.xlsx", Europe=rows_of(ASSETS), Rest=rows_of(ASSETS[1:]))
+    with pytest.raises(BadRequest, match="sheets Europe, Rest: name one"):
+        load_feature(path)
+    assert load_feature(f"{path}:Rest")["points"] == POINTS[1:]
+    with pytest.raises(BadRequest, match="no sheet named 'Asia', but Europe, Rest"):
+        load_feature(f"{path}:Asia")
+
+
+def test_bad_tables_are_refused_with_their_cause(tmp_path):
+    blank = ASSETS.assign(Latitude=[48.86, np.nan, 64])
+    for suffix in (".xlsx", ".parquet"):
+        (tmp_path / f"text{suffix}").write_text("lat,lon\n1,2\n")
+    for feature, cause in [
+        (blank, "the DataFrame, row 2: 'Latitude' is empty"),
+        (
+            workbook(tmp_path / "a.xlsx", A=rows_of(ASSETS.assign(Latitude=95))),
+            "row 2: latitude 95",
+        ),
+        (ASSETS.drop(columns="Longitude"), "needs a header row"),
+        (ASSETS[:0], "no stations"),
+        ({"type": "timeseries", "points": ASSETS, "name": "id"}, "no column named 'id': asset_id"),
+        ({"type": "timeseries", "points": "a.geojson", "name": "id"}, "`name` goes with points in"),
+        (tmp_path / "text.xlsx", "as an Excel workbook"),
+        (tmp_path / "text.parquet", "as Parquet"),
+        (tmp_path / "none.xlsx", "no such file"),
+    ]:
+        with pytest.raises(BadRequest, match=cause):
+            load_feature(feature)
+
+
+def test_a_frames_points_and_names_reach_the_result(shared_cluster):
+    lake, run = shared_cluster.connect(), Simulation()
+    lake.ingest(run.steps(range(2)))
+    feature = {"type": "timeseries", "points": ASSETS, "name": "asset_id"}
+    result = lake.extract(run.request(range(2)), feature=feature)
+    run.check(result, range(2))
+    assert list(result.to_pandas()["station"].unique()) == IDS
+    plain = lake.extract(run.request(range(2)), feature=ASSETS)
+    assert np.array_equal(plain.series()[0].index, result.series()[0].index)
+    assert list(plain.to_pandas()["station"].unique()) == list(ASSETS.City)
