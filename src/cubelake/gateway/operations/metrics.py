@@ -129,6 +129,8 @@ class SiteCollector:
             yield _gauge(f"node_{name}", meaning, ["node"], values)
         refused = {(node.name,): node.refused is not None for node in nodes}
         yield _gauge("node_refused", "Whether its disk is foreign or a copy", ["node"], refused)
+        unfit = {(node.name,): node.unfit_file_system is not None for node in nodes}
+        yield _gauge("node_unfit_file_system", "Whether it may lose synced data", ["node"], unfit)
         for name in sorted({name for node in nodes for name in node.counters}):
             family = CounterMetricFamily(
                 f"cubelake_node_{name}", "As the node counts it", labels=["node"]

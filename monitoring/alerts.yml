@@ -1,0 +1,144 @@
+# Prometheus rules. `status` is the word that `cubelake status` shows for the same trouble.
+# `runbook` is a page of the manual: put the address of your copy before it.
+groups:
+- name: cubelake
+  rules:
+  - alert: CubelakeGatewayUnreachable
+    expr: up{job="cubelake"} == 0
+    for: 2m
+    labels:
+      severity: critical
+    annotations:
+      summary: '{{ $labels.instance }} does not answer'
+      action: Clients use the other gateways. Run `cubelake health` on its machine, and read its log.
+      runbook: docs/monitoring.md#logs
+      status: UNREACHABLE
+  - alert: CubelakeCatalogUnavailable
+    expr: cubelake_catalog_available == 0
+    for: 1m
+    labels:
+      severity: critical
+    annotations:
+      summary: '{{ $labels.instance }} cannot read its site''s catalog'
+      action: Run `cubelake status`, whose line `trouble` names what the site waits for.
+      runbook: docs/operations.md#a-site-that-waits-for-a-node
+      status: UNAVAILABLE
+  - alert: CubelakeCatalogMemberNotReady
+    expr: max by (member) (cubelake_catalog_member_healthy) == 0
+    for: 5m
+    labels:
+      severity: warning
+    annotations:
+      summary: The etcd member {{ $labels.member }} does not vote
+      action: Start its machine, or replace the member.
+      runbook: docs/operations.md#replacing-a-catalog-member
+      status: NOT READY
+  - alert: CubelakeNodeSilent
+    expr: max by (node) (cubelake_node_up) == 0 unless max by (node) (cubelake_node_refused) == 1
+    for: 5m
+    labels:
+      severity: warning
+    annotations:
+      summary: The node {{ $labels.node }} is silent
+      action: Start it, or replace it. Its data is rebuilt elsewhere after `repair_after`.
+      runbook: docs/operations.md#replacing-a-node
+      status: SILENT
+  - alert: CubelakeNodeRefused
+    expr: max by (node) (cubelake_node_refused) == 1
+    for: 1m
+    labels:
+      severity: warning
+    annotations:
+      summary: The disk of {{ $labels.node }} is another lake's, or a copy
+      action: Give the node its own disk back, or an empty one.
+      runbook: docs/operations.md#disks
+      status: REFUSED
+  - alert: CubelakeFieldsLost
+    expr: cubelake_lost_fields > 0
+    for: 1m
+    labels:
+      severity: critical
+    annotations:
+      summary: '{{ $value }} fields have no sound copy, as {{ $labels.instance }} sees it'
+      action: Bring back any disks that are away, or send the streams that `cubelake status` names again.
+      runbook: docs/sealing.md#repair
+      status: LOST
+  - alert: CubelakeFileSystemNotSafe
+    expr: max by (node) (cubelake_node_unfit_file_system) == 1
+    for: 1m
+    labels:
+      severity: critical
+    annotations:
+      summary: The file system of {{ $labels.node }} may lose what it has synced
+      action: Move its data folder to a local disk.
+      runbook: docs/operations.md#disks
+      status: NOT SAFE
+  - alert: CubelakeClocksJumped
+    expr: cubelake_clock_jump_seconds != 0
+    for: 1m
+    labels:
+      severity: warning
+    annotations:
+      summary: Most clocks at the site of {{ $labels.instance }} have jumped, so nothing expires
+      action: Correct the clocks, or if they are right run `cubelake accept-clocks`.
+      runbook: docs/operations.md#clocks
+      status: CLOCKS
+  - alert: CubelakeJobFailing
+    expr: cubelake_failing_jobs > 0
+    for: 10m
+    labels:
+      severity: warning
+    annotations:
+      summary: Background work keeps failing at the site of {{ $labels.instance }}
+      action: Run `cubelake status`, which gives the process and the error.
+      runbook: docs/monitoring.md#status-and-health
+      status: FAILING
+  - alert: CubelakeCleanupStopped
+    expr: max by (node) (cubelake_node_held_volumes) > 0
+    for: 1m
+    labels:
+      severity: warning
+    annotations:
+      summary: '{{ $labels.node }} has stopped an unusually large clean-up'
+      action: Look at it with `cubelake cleanup` before you let it go on.
+      runbook: docs/operations.md#what-is-deleted
+      status: STOPPED
+  - alert: CubelakeLinkDown
+    expr: cubelake_link_up == 0
+    for: 5m
+    labels:
+      severity: warning
+    annotations:
+      summary: '{{ $labels.instance }} cannot reach {{ $labels.gateway }}'
+      action: Check that gateway, and the ports between the two machines.
+      runbook: docs/security.md#ports
+      status: DOWN
+  - alert: CubelakeAnotherConfig
+    expr: cubelake_link_same_config == 0
+    for: 30m
+    labels:
+      severity: warning
+    annotations:
+      summary: '{{ $labels.instance }} and {{ $labels.gateway }} list different processes'
+      action: Deploy the same config on every machine.
+      runbook: docs/operations.md#deploying
+      status: ANOTHER CONFIG
+  - alert: CubelakeCertificatesEnding
+    expr: cubelake_certificate_end_seconds - time() < 60 * 86400
+    for: 1m
+    labels:
+      severity: warning
+    annotations:
+      summary: The certificate of {{ $labels.instance }} ends within 60 days
+      action: Renew the certificates.
+      runbook: docs/security.md#renewing
+      status: RENEW THE CERTIFICATES
+  - alert: CubelakeSiteFillingUp
+    expr: cubelake_full_at_seconds - time() < 7 * 86400
+    for: 1h
+    labels:
+      severity: warning
+    annotations:
+      summary: The site of {{ $labels.instance }} will be full within a week
+      action: Add a node, or let some data expire.
+      runbook: docs/sealing.md#a-full-site
