@@ -15,7 +15,7 @@ from typing import Any, NoReturn
 
 import click
 
-from checks.simulation.forks import STOPS, Outcome, in_forks
+from checks.simulation.forks import STOPS, Outcome, in_forks, listed
 from checks.simulation.machine import install
 
 ENVIRONMENT = {"PYTHONHASHSEED": "0", "TZ": "UTC", "OPENBLAS_NUM_THREADS": "1"}
@@ -114,10 +114,11 @@ def _speed(outcomes: list[Outcome]) -> str:
 
 def _totals(outcomes: list[Outcome]) -> str:
     faults = sum((outcome.faults for outcome in outcomes), Counter[str]())
+    stripes = sum((outcome.stripes for outcome in outcomes), Counter[str]())
     broken = sorted(outcome.seed for outcome in outcomes if outcome.broken)
     return (
-        ", ".join(f"{kind} {count:,}" for kind, count in faults.most_common())
-        + f"\n{len(outcomes):,} seeds, {faults.total():,} faults, "
+        f"{listed(faults)}\nstripes: {listed(stripes)}\n"
+        f"{len(outcomes):,} seeds, {faults.total():,} faults, "
         f"{sum(outcome.calls for outcome in outcomes):,} calls, {_speed(outcomes)}. "
         f"{len(broken):,} seeds broke a promise{f': {broken}' if broken else '.'}"
     )

@@ -1,5 +1,7 @@
 """The faults that only a simulated machine can have. The others are those of the promise check."""
 
+import random
+
 from checks.promises.faults.blow import (
     GATEWAY,
     MACHINE,
@@ -35,3 +37,14 @@ WRITING_TO_DISKS = DESTROYING | {"swap-disks", "power-cut", "power-cut-machine",
 # After these, a field's bytes may be on a disk without the record that names them.
 STOPPING_WRITES = WRITING_TO_DISKS | {"restart", "full-disk"}
 STOPPING_WRITES |= {"kill", "kill-two-nodes", "kill-machine", "kill-site"}
+
+
+def draw_kinds(dice: random.Random) -> list[str]:
+    """With few kinds, one meets another often. With all, any can follow any.
+
+    Faults inside sites are so frequent that they excuse nearly every refusal. So a quarter of the
+    seeds have faults of links alone.
+    """
+    if count := dice.choice([0, 6, 12, len(KINDS)]):
+        return dice.sample(KINDS, count)
+    return [kind.name for kind in LINK_FAULTS]

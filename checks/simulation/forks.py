@@ -25,6 +25,7 @@ class Outcome:
     report: str
     broken: list[str]  # the rules
     faults: Counter[str] = field(default_factory=Counter)
+    stripes: Counter[str] = field(default_factory=Counter)  # by how they were made
     calls: int = 0
     seconds: float = 0.0  # simulated
     digest: str = ""  # of all that clients saw and servers logged, with its times
@@ -32,6 +33,10 @@ class Outcome:
 
 
 Simulate = Callable[[int, Path], Outcome]
+
+
+def listed(counts: Counter[str]) -> str:
+    return ", ".join(f"{kind} {count:,}" for kind, count in counts.most_common())
 
 
 def in_forks(simulate: Simulate, seeds: range, jobs: int, keep: Path | None) -> Iterator[Outcome]:

@@ -25,10 +25,11 @@ from checks.promises.workload import run_workload
 from checks.promises.workload.clients import Target
 from checks.promises.workload.sweep import sweep
 from checks.simulation.copies import Watch
-from checks.simulation.faults import KINDS
-from checks.simulation.forks import Outcome, show_life
+from checks.simulation.faults import draw_kinds
+from checks.simulation.forks import Outcome, listed, show_life
 from checks.simulation.machine.scheduler import Process, Thread, world
 from checks.simulation.rig import SimulatedRig
+from checks.simulation.sealing import vary_sealing
 from checks.simulation.servers import Logs
 from cubelake.catalog.stores.sqlite import SqliteStore
 from cubelake.local import LocalCluster
@@ -56,6 +57,7 @@ def simulate(
     vars(server).update(BURST_BYTES=SPREAD_BYTES, FILLER_BYTES=1)
     tempfile.tempdir = str(folder)
     logs, began = Logs(), world.now
+    stripes = vary_sealing(began + seconds / 3 if seed % 4 == 3 else began)
     logging.basicConfig(level=logging.INFO, handlers=[logs], force=True)
     rig = SimulatedRig(folder / "lake", logs, shares_machines=setup.machines == "shared")
     disks.leave_room = rig.leave_room
@@ -72,15 +74,14 @@ def simulate(
         return Outcome(seed, f"The operator waits at:\n{operator.stack()}", ["the run never ends"])
     verdict = judge(History(record.load(folder / "record")))
     verdict.findings += watches[0].judge(verdict.history)
-    return _conclude(seed, verdict, folder, world.now - began)
+    return _conclude(seed, verdict, stripes, folder, world.now - began)
 
 
 def _operate(
     rig: SimulatedRig, seed: int, seconds: float, kinds: Sequence[str], setup: Setup
 ) -> Watch:
     dice = random.Random(f"{seed}/plan")
-    # With few kinds, one meets another often. With all, any can follow any.
-    kinds = kinds or dice.sample(KINDS, dice.choice([6, 12, len(KINDS)]))
+    kinds = kinds or draw_kinds(dice)
     # A slow repair is still under way when the next fault comes.
     settings = setup.settings() | {"repair_rate": dice.choice([200e6, 1e6, 150e3])}
     shape = {"catalog": "embedded", "nodes": dice.choice([4, 4, 5]), "settings": settings}
@@ -116,7 +117,9 @@ def collect_garbage(count: int = 0) -> None:
     world.after(COLLECT_EVERY, collect_garbage, count + 1)
 
 
-def _conclude(seed: int, verdict: Verdict, folder: Path, seconds: float) -> Outcome:
+def _conclude(
+    seed: int, verdict: Verdict, stripes: Counter[str], folder: Path, seconds: float
+) -> Outcome:
     history, digest = verdict.history, xxhash.xxh3_128()
     for entry in record.load(folder / "record"):
         if not isinstance(entry, record.Census):  # File systems differ in their sizes.
@@ -126,9 +129,10 @@ def _conclude(seed: int, verdict: Verdict, folder: Path, seconds: float) -> Outc
         digest.update(lines.replace(bytes(folder), b""))
     return Outcome(
         seed=seed,
-        report=str(verdict),
+        report=f"stripes: {listed(stripes)}\n{verdict}",
         broken=sorted({f"{finding.promise}: {finding.rule}" for finding in verdict.findings}),
         faults=Counter(fault.kind for fault in history.all(record.Fault)),
+        stripes=stripes,
         calls=len(history.calls()),
         seconds=seconds,
         digest=digest.hexdigest(),

@@ -62,6 +62,7 @@ def run_workload(
 
     writing: dict[str, Role] = {"bulky": simulations.simulate_bulky, "twice": rivals.write_twice}
     writing["retrying"] = simulations.retry_late
+    writing["layers"] = simulations.ingest_layers
     for site in run.sites:
         writing[f"{site}-whole"] = partial(simulations.simulate, site=site, parts=1)
         writing[f"{site}-parts"] = partial(simulations.simulate, site=site, parts=3)

@@ -85,6 +85,7 @@ class Progress:
     stream: Stream
     name: str | None  # None until a receipt tells the default name
     bulky: bool = False
+    merging: bool = False
     kept: bool = False  # beyond the run
     saved: int = 0
     finished: bool = False

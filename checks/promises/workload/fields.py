@@ -26,6 +26,7 @@ SHARED_KEYS = {
 SMALL_GRIDS = ("nested", "ring", "regular")
 GRIDSPECS = {"h8-nested": "nested", "h8-ring": "ring"}  # as many cells, so easy to mistake
 BULKY_GRID = "bulky"  # enough to fill socket buffers, so that a slow reader holds the lake up
+MERGING_GRID = "merging"  # On a smaller one, headers are too much of a stripe for it to be copied.
 LARGE_GRID = "large"  # over 8 MiB without a bitmap, from where the lake takes other paths
 PACKINGS = (
     *["grid_ccsds"] * 4,
@@ -111,7 +112,7 @@ def _layout(grid: str) -> tuple[dict[str, object], int]:
             "iDirectionIncrementInDegrees": 10,
             "jDirectionIncrementInDegrees": 10,
         }, 36 * 18
-    nside = {BULKY_GRID: 64, LARGE_GRID: 512}.get(grid, 8)
+    nside = {MERGING_GRID: 16, BULKY_GRID: 64, LARGE_GRID: 512}.get(grid, 8)
     return {
         "gridType": "healpix",
         "Nside": nside,

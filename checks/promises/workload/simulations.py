@@ -6,6 +6,8 @@ from checks.promises.workload.clients import Clients, Progress
 from checks.promises.workload.fields import EXTRA_PARAM, PARAMS
 from checks.promises.workload.writers import KEPT, LONGEST_BRIEF, Writer
 
+LAYER_STEPS = 32
+
 
 def simulate(clients: Clients, dice: random.Random, pace: float, site: str, parts: int) -> None:
     """A running simulation whose steps come in `parts` parts."""
@@ -59,6 +61,20 @@ def simulate_bulky(clients: Clients, dice: random.Random, pace: float) -> None:
         for sequence in range(1, 25):
             if not writer.save(sequence):
                 return
+        progress.finished = True
+
+
+def ingest_layers(clients: Clients, dice: random.Random, pace: float) -> None:
+    """Series whose files each fill a layer of cubes, so that their stripes merge by copying."""
+    while clients.rest(dice, 4 * pace):
+        progress = clients.open_stream(clients.pick_entry(dice), list(PARAMS[:2]))
+        progress.merging = progress.continued = True
+        writer = Writer(clients, progress, dice, dice.choice([KEPT, LONGEST_BRIEF]))
+        for _ in range(dice.randint(3, 4)):
+            sequences = list(range(progress.saved + 1, progress.saved + LAYER_STEPS + 1))
+            if not writer.save_files(sequences) or not clients.rest(dice, pace):
+                return
+        writer.extend()  # so that a deep stripe may expire in part
         progress.finished = True
 
 

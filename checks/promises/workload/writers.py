@@ -217,6 +217,8 @@ class Writer:
     def _any_form(self) -> tuple[str, str]:
         if self.stream.is_large:
             return fields.LARGE_GRID, self.dice.choice(["grid_ccsds", "grid_simple"])
+        if self.progress.merging:
+            return fields.MERGING_GRID, self.dice.choice(["grid_ccsds", "grid_simple"])
         if self.progress.bulky:
             return fields.BULKY_GRID, "grid_ccsds"
         grid = fields.GRIDSPECS.get(self.stream.gridspec or "")
