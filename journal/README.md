@@ -93,6 +93,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [A second look at clocks, snapshots and full sites](review-of-storage-and-clocks.md) | Seven faults that other inputs found, what held, and the loss that snapshots of several etcd machines can still cause |
 | [The cube coder](cube-coder.md) | What made cubes smaller than CCSDS on rain and snow and quick to decode, and how messages are coded again |
 | [Drawn statistics](drawn-statistics.md) | Drawn chains of statistics against xarray, and what they found |
+| [Links alone](links-alone.md) | Seeds with no fault inside a site, the three faults of doubt that they found, and merging under faults |
 | [Faults of whole machines](faults-of-machines.md) | Shared clocks, snapshots, full sites and default timers in the checks |
 | [Finding a place, in every interface](finding-a-place.md) | One rule for a point's cell in every interface |
 | [Schedules are recorded, and requests only subtract](recorded-schedules.md) | Ingest records when a run writes, and requests only subtract |

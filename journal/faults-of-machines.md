@@ -108,8 +108,6 @@ Seeds that were still running when a batch was stopped are not counted. Those ar
 
 ## Open
 
-- **Faults of sites hide what faults of links show.** In a usual seed nearly every call has some fault near it, which excuses a refusal.
-  With links alone, seeds 849003 and 849012 call a site unreachable with no fault near it, and 849010 breaks a rule about steps of two jobs. None is diagnosed.
+- [Faults of links alone](links-alone.md) showed what faults of sites hide.
 - In one run a good token was refused as expired under clock faults. A starting gateway could indeed take the later of two readings, which is fixed, but that run was not repeated.
-- `cubelake health` asks the node alone, so it still counts a damaged stray while a clean-up is stopped.
 - A surplus copy that goes aside keeps its fields for `keep_aside`, even if they expire meanwhile. `fill-site` would flag that, and has not met it yet.

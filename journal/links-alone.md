@@ -1,0 +1,39 @@
+# Faults of links alone, and merging under faults
+
+## The problem
+
+On 001795e, 28 of 29 ordinary seeds of 200 s kept every promise. With only `cut-link` and `cut-link-one-way`, 9 of 21 seeds of 80 s broke one.
+In an ordinary seed each site has a fault every few seconds, and any refusal within 20 s of one is excused. So more faults made a weaker check.
+A quarter of the seeds now draw the faults of links and no others.
+
+## What they found
+
+All three causes lay in [doubt about a project](attempts.md#whose-it-is-in-doubt), which needs a run that begins at a site while another is silent.
+
+| Seeds | Finding | Cause | Fix |
+| --- | --- | --- | --- |
+| 849010, 860010, 860104 | A step of two jobs is delivered | Its makers were kept under the name that its parts had waited under, with the stand-in for its project. Once the doubt had ended, the part that showed the mixture looked under another name | A saved step is remembered without its project |
+| 860017 | One of two fields that fit is chosen without a word | The site in doubt was left out of the answer. That was marked only if the run had attempts, and the other site had every key on another grid | It is always marked |
+| 849003, 849012, 860005 and 7 more | A site is called unreachable with no fault near it | A run began openly at one site, and moved on before its record had. The second site could not ask the third, so it stayed in doubt, and was left out of answers even at its own gateway | See below |
+
+The causes were read from the records of 860005 and 860017, and from the reports of the others. Each has a test that fails without its fix.
+
+| Option for the third | Verdict |
+| --- | --- |
+| Excuse a site that may be in doubt | It weakens the check, and the answers stay partial for as long as any site is silent |
+| Let the entry gateway ask every site, and end the doubt | It helps only where the entry hears the site that the other cannot |
+| **End the doubt once the open record shows the same kind of writer** | Chosen. Had the record come before the upload, there would have been no doubt. So the outcome no longer depends on which came first |
+
+It opens nothing that the other order would have kept private. That includes an admin's run that began openly at a site which had never heard of any project.
+If another kind of writer began the open run, the doubt rightly lasts, and the site is still listed as `unreachable` though it answers.
+
+## Merging and rewriting
+
+Ordinary seeds merged next to nothing by copying, and never met a stripe of records. The nodes' counters start again with each restart, so the simulator now counts stripes itself.
+
+| Obstacle | Change |
+| --- | --- |
+| A series merges at 1,024 steps, or an hour after its end under default timers | The simulator merges at 96 |
+| Few series filled two layers | A client ingests files of 32 steps |
+| That client still merged nothing. On 768 cells, headers and bitmaps are over an eighth of a stripe, and some packings are kept as records | It has 3,072 cells, and simple or CCSDS packing |
+| Only a site of format 2 seals records | Every fourth seed seals them for its first third |
