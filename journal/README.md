@@ -13,6 +13,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [A node's memory](node-memory.md) | Why nodes ran out: a heap for each thread. And what bounds them now |
 | [Repair](repair.md) | Why a lost node would have taken up to two days, and what brought that to two or three hours |
 | [Slow nodes](slow-nodes.md) | A rebuild costs ten reads, so only a lone straggler is gone round |
+| [Silent machines](silent-machines.md) | A client races health checks and not requests, and a write that lags goes into a new volume |
 | [Other packings](other-packings.md) | A complex message is predicted from its values, so it is kept once |
 | [Series copy](series-copy.md) | Replaced by sealing. Each node derived its own time-ordered copy, in strips of 16 cells |
 | [Sealed form](sealed-form.md) | One copy in time order, of the messages' own coded bits, decoded 32 steps at a time |

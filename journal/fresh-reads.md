@@ -63,7 +63,7 @@ acknowledgements back until 4 s after it saw itself listed, and one that is not 
 
 So the list is needed only for speed, and any gateway may rewrite it. Clocks matter in one case: a gateway is added, no listed
 sibling of a reader has heard of it, and that reader's clock loses a second in four. Pauses, partitions and restarts of listed
-gateways rest on no clock. The price is that an added gateway acknowledges its first step 4 s after each start.
+gateways rest on no clock. The price is that an added gateway acknowledges its first step 4 s after it starts, [once](silent-machines.md#coming-back).
 
 A sibling that is down makes reads use the store, and one that is paused costs them 20 ms. A read costs one call for each sibling, shared by all
 who wait, so a site of many gateways pays more. The simulator now takes this path on two seeds in three.
