@@ -191,6 +191,7 @@ class CopyDeposit(Call[None]):
 
     ticket: bytes
     source: SourceNode
+    incarnation: int = 0  # of the source. From format 3 on.
 
 
 class FetchDeposit(Call[int]):

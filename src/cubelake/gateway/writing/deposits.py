@@ -105,10 +105,13 @@ class Deposited:
         """
         others = [node for node in nodes if node is not self._first and node not in self._copied]
         self.holders += [node for node in others if node not in self.holders]
-        call = calls.CopyDeposit(self.ticket, self._first.source)
+        incarnation = self._first.vitals.incarnation if self._first.vitals else 0
 
         async def fetch(node: NodeLink) -> None:
-            await node.writes.ask(call, timeout)
+            start = incarnation if node.reads_format >= 3 else 0
+            await node.writes.ask(
+                calls.CopyDeposit(self.ticket, self._first.source, start), timeout
+            )
             self._copied.add(node)
 
         copying = Copying(others, fetch)

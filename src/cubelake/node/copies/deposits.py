@@ -119,7 +119,7 @@ class Deposits:
 
     async def _copy(self, call: calls.CopyDeposit, _: memoryview) -> None:
         """It waits for no room: two nodes might each be full of what the other must copy."""
-        peer = self._peers.to(call.source, bulk=True)
+        peer = self._peers.to_process(call.source, call.incarnation)
         reply = await peer.call(calls.FetchDeposit(call.ticket), large_reply=True)
         size, expiry = reply.value, self._drop_after(KEPT_FOR, call.ticket)
         self._held[call.ticket] = HeldDeposit(

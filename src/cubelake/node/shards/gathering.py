@@ -68,12 +68,23 @@ class Peers:
         self._paces = Pace(), Pace()  # of small calls, and of large
         self._credentials, self._read_own = credentials, read_own
         self._peers: dict[tuple[str, str, int, bool], Peer] = {}
+        self._processes: dict[tuple[str, str, int], tuple[int, Peer]] = {}
 
     def to(self, source: SourceNode, *, bulk: bool) -> Peer:
         key = source.name, source.host, source.port, bulk
         if key not in self._peers:
             self._peers[key] = Peer(*key[:3], self._credentials)
         return self._peers[key]
+
+    def to_process(self, source: SourceNode, incarnation: int) -> Peer:
+        """On no connection from before that start, which a power cut would have left open."""
+        key = source.name, source.host, source.port
+        known = self._processes.get(key)
+        if not known or known[0] != incarnation:
+            if known:
+                known[1].close()
+            known = self._processes[key] = incarnation, Peer(*key, self._credentials)
+        return known[1]
 
     async def fetch_head(self, holders: Holders, mark: int) -> tuple[ShardInfo, bytes]:
         (stripe,) = holders.stripes
