@@ -60,9 +60,10 @@ Sharing is the whole gain for consecutive fields: without it 16 would take 16 sw
 | Cubes | 3.5 to 3.7 | 0.22 to 0.26 | 5.5 to 6.0 | 14.9 to 15.8 |
 
 All ten shards share that disk, which read 15 GB through at 4.4 GB/s. The largest node took 330 MB for one field, and 355 MB with three dead.
+On the model of hard disks, as 4+2 with shards of 0.5 GB, a field took 10.9 s, and 13.4 s with two nodes dead, in one run each.
 
 ## What is left
 
-- Each lost shard costs the others one more sweep. With three lost, a field takes four sweeps, or over four minutes on hard disks. One sweep could serve all four.
+- Each lost shard costs the others one more sweep. With three lost, a field takes four sweeps, or by arithmetic over four minutes on hard disks. One sweep could serve all four.
 - Two downloads of different 100 MB variables through one node do not both fit in 512 MB, so each sweeps more than once a layer.
 - Stripes of records share only through the page cache, as [before](whole-fields.md).
