@@ -78,3 +78,18 @@ then pass 1.3 by themselves, where two did. Tall tiles won because the whole sta
 With wide tiles the cluster still took 2,700 reads, which had another cause. A stripe is made of volumes in the order in which they were written or sealed, so a series can go to
 and fro between stripes. Batches were ranges of rows, and each then took a few steps of several stripes, with a read for every chunk. A large answer is now sent stripe by
 stripe. On one series in rows, that took a full basin from 569 reads and 96 calls to 138 and 52.
+
+## Where it stands
+
+[Performance](../docs/performance.md#cold-reads-at-true-size) has the table. With smooth 16-bit fields the nodes take 16 to 17, 75 to 84 and 276 to 296 ms without calls,
+which is about twice the targets. With calls a full basin takes 560 to 600 ms, where noisy fields had taken over 1,000.
+The kernel alone takes 9, 31 and 175 ms for noisy fields on the same VM, and took 9, 26 and 133 in its quietest run. Half of its time on smooth fields is the decoder's.
+
+- The rest is mostly what a call costs before it cuts anything: Python on cold caches, a turn at the disk, and waking a thread. That is about 1 ms without the call itself,
+  and 2 to 3 with it. A full basin on the small grid makes up to 190 calls, since it spans up to four shards. At true size it would seldom span two.
+- So the number of calls decides the mix. At 50,000 an hour, with no TLS or ingest, a request made 14 calls, and took 43 ms of the nodes and 42 of the gateways,
+  heartbeats included. A gateway's profile is flat but for its sends. The target is 30 ms for both together.
+- At least three of the five lakes had stripes turned to other disks, which is meant for hard disks. Their flash had probably measured as slow while they were loaded. Where all were turned, a point made 18 calls and not 8.
+- In the mix, its four full basins waited 0.8 s, where the median alone is 0.22 s. A process's first basin is its slowest, which may be why.
+- With 256 variables a step, 1,024 days at nside 16 took 5.4 reads for a point of four series, and 24 for a small basin. Each variable had a sheet of its own. The 30 years were not loaded so.
+- A daily series out of hourly output reads and decodes 24 times its values, since every layer of 32 steps has one of its days.
