@@ -6,7 +6,8 @@
 # members and a generator of its own, and ingests 40 fields a second.
 # A trial that is named more than once is also reported pooled.
 # The archive is loaded in the true-size layout unless DIR has it. NSIDE is its grid, and LOAD
-# holds further options for that, such as "--packing noisy-16". Reads are cold.
+# holds further options for that, such as "--packing noisy-16". MIX holds some for the mix.
+# Reads are cold. LEAD is the seconds in which the running simulation writes its first 500 steps.
 # Needs what join.sh needs, and cubelake and etcd on PATH. Exits with 1 after any miss.
 set -eu
 mkdir -p "${1:?a folder for the lake}"
@@ -66,7 +67,7 @@ generate() {
   [[ $fault = greedy && $1 = 1 ]] && greedy=8
   at "$1" cubelake bench mix "$lake" --site "site$1" --oracle "$folder/oracle" --ingest "${INGEST:-40}" \
     --generators 3 --generator $(($1 - 1)) --records "$records-$seed-$1.json" --greedy $greedy \
-    "${@:2}" > /dev/null
+    ${MIX:-} "${@:2}" > /dev/null
 }
 
 disturb() {
@@ -107,7 +108,7 @@ if [ ! -e "$folder/loaded" ]; then
   touch "$folder/loaded"
 fi
 
-status=0 lead=${LEAD:-40}
+status=0 lead=${LEAD:-80}
 for trial in "$@"; do
   echo "== $trial"
   IFS=: read -r rate seconds fault <<< "$trial"
