@@ -2,14 +2,17 @@
 
     python -m checks.upgrade [--catalog etcd] [--order nodes-first] [--seed 1] [--release DIR]
 
-The earlier release writes the lake. Then each process is restarted as this release, while a writer
-saves steps, short streams expire, a reader compares what it gets and a subscriber counts. It exits
-with 1 if any call failed, any answer was wrong, or the upgraded site lacks anything.
+The earlier release writes the lake and seals it. Then each process is restarted as this release,
+while a writer saves steps, short streams expire, a reader compares what it gets and a subscriber
+counts. That load goes on, and nodes are killed in turn, until every stripe is rewritten as cubes.
+It exits with 1 if any call failed, any answer was wrong, or the upgraded site lacks anything.
 
 The first release cannot run beside this one. With `--order all-at-once` it writes the lake, the
 whole site is restarted as this release, and the same load then runs on that.
 """
 
+import contextlib
+import functools
 import random
 import subprocess
 import sys
@@ -28,11 +31,11 @@ import cubelake
 from cubelake.grib import decode
 from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster
+from cubelake.node.shards.file import DamagedShard, Shard
 from cubelake.protocol.formats import NEWEST_FORMAT
 
 FIRST_RELEASE, RELEASE = "5a6c5d5", "5957533"
-OLD_STREAMS, OLD_STEPS = 12, 20
-SETTLE_WAIT = 120.0
+SETTLE_WAIT, REWRITE_WAIT = 120.0, 600.0
 BOX = {"type": "boundingbox", "points": [[10, 10], [40, 60]]}
 ORDERS = {
     "nodes-first": ("node", "catalog", "gateway"),
@@ -44,6 +47,7 @@ def when(day: int) -> datetime:
     return datetime(1990, 1, 1) + timedelta(days=day)
 
 
+@functools.cache
 def field(run: str, day: int) -> bytes:
     return climate_field("icon", "2t", when(day), nside=16, seed=int(run), keys={"expver": run})
 
@@ -64,8 +68,9 @@ def check_run(lake: cubelake.Lake, run: str, days: int) -> None:
 class Load:
     """Each job runs over and over in a thread, with a client that has the default timeouts."""
 
-    def __init__(self, cluster: LocalCluster, seed: int) -> None:
-        self.saved = {f"{number:04}": OLD_STEPS for number in range(1, OLD_STREAMS + 1)}
+    def __init__(self, cluster: LocalCluster, seed: int, streams: int, steps: int) -> None:
+        self.saved = {f"{number:04}": steps for number in range(1, streams + 1)}
+        self.old_steps = steps
         self.heard: list[int] = []
         self.done: Counter[str] = Counter()
         self.failures: list[str] = []
@@ -108,7 +113,7 @@ class Load:
         self.saved["0001"] += 1
 
     def _write_short_lived(self, lake: cubelake.Lake) -> None:
-        lake.ingest(field("0099", self.done["write_short_lived"]), expires="3s")
+        lake.ingest(field("9999", self.done["write_short_lived"]), expires="3s")
 
     def _read(self, lake: cubelake.Lake) -> None:
         check_run(lake, *self._dice.choice(list(self.saved.items())))
@@ -146,8 +151,29 @@ def upgrade(cluster: LocalCluster, names: list[str]) -> None:
             ), "the site took up the new format too soon"
             cluster.stop(name)
             cluster.start(name)
-            settle(cluster)
+            if name != names[-1]:  # The rewriting then begins, and must meet the kills.
+                settle(cluster)
             click.echo(f"upgraded {name}")
+
+
+def stripes_of_records(cluster: LocalCluster) -> set[str]:
+    found = set()
+    for path in cluster.folder.glob("data/*/v1/volumes/*.shard"):
+        with contextlib.suppress(FileNotFoundError, DamagedShard):  # The node is running.
+            if not Shard(path, int(path.stem)).info.cubes:
+                found.add(path.stem)
+    return found
+
+
+def kill_nodes_until_rewritten(cluster: LocalCluster, dice: random.Random) -> None:
+    deadline = time.monotonic() + REWRITE_WAIT
+    while left := len(stripes_of_records(cluster)):
+        assert time.monotonic() < deadline, f"{left} stripes are not rewritten as cubes"
+        cluster.kill(name := dice.choice(cluster.names(role="node")))
+        click.echo(f"killed {name}, with {left} stripes of records left")
+        time.sleep(dice.uniform(0, 4))
+        cluster.start(name)
+        time.sleep(dice.uniform(1, 4))
 
 
 def check_afterwards(cluster: LocalCluster, load: Load) -> None:
@@ -157,7 +183,7 @@ def check_afterwards(cluster: LocalCluster, load: Load) -> None:
             check_run(lake, run, days)
         status = lake.status()
     assert load.heard == list(range(1, len(load.heard) + 1)), "steps were heard out of order"
-    assert len(load.heard) > OLD_STEPS, "no new step was heard"
+    assert len(load.heard) > load.old_steps, "no new step was heard"
     assert status["catalog"]["format"] == NEWEST_FORMAT and status["catalog"]["lake"], (
         "the site did not move on"
     )
@@ -175,8 +201,12 @@ def check_afterwards(cluster: LocalCluster, load: Load) -> None:
 )
 @click.option("--nodes", default=5)
 @click.option("--seed", default=0)
+@click.option("--streams", default=12, help="That the earlier release writes.")
+@click.option("--steps", default=20, help="Of each. With more, kills meet more of the rewriting.")
 @click.option("--release", type=Path, help="A built checkout.  [default: builds the release]")
-def main(catalog: str, order: str, nodes: int, seed: int, release: Path | None) -> None:
+def main(
+    catalog: str, order: str, nodes: int, seed: int, streams: int, steps: int, release: Path | None
+) -> None:
     with tempfile.TemporaryDirectory() as scratch, LocalCluster(Path(scratch, "lake")) as cluster:
         rolling = order != "all-at-once"
         commit = RELEASE if rolling else FIRST_RELEASE
@@ -189,13 +219,18 @@ def main(catalog: str, order: str, nodes: int, seed: int, release: Path | None) 
         with cluster.connect() as lake:
             began_at = lake.status()["catalog"].get("format", 1)
             assert began_at < NEWEST_FORMAT, f"{source} is not the earlier release"
-        load = Load(cluster, seed)
+        load = Load(cluster, seed, streams, steps)
         load.write_old_streams()
-        if not rolling:
+        if rolling:
+            with cluster.connect() as lake:
+                lake.seal()
+            assert stripes_of_records(cluster), "the earlier release sealed nothing"
+        else:
             cluster.down()
             cluster.up()
         with load:
             upgrade(cluster, names if rolling else [])
+            kill_nodes_until_rewritten(cluster, random.Random(seed))
             time.sleep(5)
         click.echo(f"{dict(load.done)}; the longest call took {load.longest_wait:.1f} s")
         if load.failures:
