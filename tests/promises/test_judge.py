@@ -429,15 +429,30 @@ def test_each_refusal_needs_a_cause(call, kind, targets, outage, explained):
 
 
 @pytest.mark.parametrize(
-    ("outage_ends", "refused_at", "too_long"),
-    [(200, range(20, 200, 20), False), (50, range(20, 200, 20), True), (200, [20, 180], True)],
+    ("kind", "outages", "refused_at", "too_long"),
+    [
+        ("withdrawal", [(0, 200)], range(20, 200, 20), False),
+        ("withdrawal", [(0, 50)], range(20, 200, 20), True),
+        ("withdrawal", [(0, 200)], [20, 180], True),
+        ("withdrawal", [(at, at + 1) for at in range(10, 200, 20)], range(20, 200, 20), True),
+        ("step", [(0, 200)], range(20, 200, 20), True),
+    ],
 )
-def test_only_prompt_refusals_in_an_outage_excuse_a_change_that_waits(
-    outage_ends, refused_at, too_long
+def test_only_prompt_refusals_in_an_outage_excuse_a_change_that_needs_every_site(
+    kind, outages, refused_at, too_long
 ):
-    fault = r.Fault(kind="kill-site", targets=["orca"], start=0, end=outage_ends, outage=True)
+    faults = [r.Fault("kill-site", ["orca"], start, end, outage=True) for start, end in outages]
+    change = r.Change(simulation=0, number=0, kind=kind, site="lynx", days=[1], at=0)
     send = r.Send(simulation=0, change=0, start=0, end=200, refused_at=list(refused_at))
-    assert ("a call takes too long" in progress_rules(fault, send)) == too_long
+    assert ("a call takes too long" in progress_rules(*faults, change, send)) == too_long
+
+
+@pytest.mark.parametrize("outage", [False, True])
+def test_only_an_outage_excuses_refusing_every_follower(outage):
+    fault = r.Fault("kill", ["orca", "orca-node-1"], 25, 50, outage=outage)
+    run = r.Run(seed=0, expver="test", sites=["orca", "lynx"], start=0, seconds=60, wall_offset=0)
+    findings = judge_progress(History([run, fault, REFUSED_FOLLOW]))
+    assert any(finding.detail.endswith("refused: Follow") for finding in findings) != outage
 
 
 def test_a_conflict_with_no_rival_does_not_end_a_stall():

@@ -171,6 +171,10 @@ def test_a_hang_just_after_two_other_disks_were_lost_excuses_only_prompt_refusal
     for end, outage, excused in (38, True, True), (36, True, False), (38, False, False):
         pause = r.Fault(kind="pause", targets=[site], start=33, end=end, outage=outage)
         assert (rule not in rules(*ended, pause, late)) == excused
+    never_refused = msgspec.structs.replace(late, refused_at=[39])
+    for kind in "hung-disk", "pause":
+        later = r.Fault(kind=kind, targets=[site], start=33, end=50, outage=kind == "pause")
+        assert rule in rules(*ended, later, never_refused)
     for other in (loss([site, "b"], 1), loss(["far", "b", "c"], 1), loss([site, "b", "c"], 21)):
         assert rule in rules(other, hung, slow)
     assert rule in rules(loss([*hung.targets, "b"], 1), hung, slow)

@@ -6,7 +6,7 @@ from itertools import pairwise
 
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import History
-from checks.promises.judge.progress import is_served, only_site
+from checks.promises.judge.progress import is_served, only_site, time_outside
 from checks.promises.judge.refusals import BAD_DISKS
 from checks.promises.record import DISK_DEADLINE, Call, Fault, Inspection, Look, Read, Write
 
@@ -69,7 +69,7 @@ def _is_prompt(history: History, fault: Fault, call: Call, served: bool) -> bool
     """Once the disk is marked, each try is refused at once. The client may try for longer.
 
     A try may also meet the site's next hang, which has its own time to be marked, or be held up
-    by an outage of the site that began once this disk was back.
+    by an outage of the site that began once this disk was back. Those excuse only their own time.
     """
     refusals = call.refused_at if isinstance(call, Write) else []
     tries = list(pairwise([call.start, *refusals, call.end]))
@@ -80,6 +80,10 @@ def _is_prompt(history: History, fault: Fault, call: Call, served: bool) -> bool
     stops = [f for f in own if f.outage and f.start > fault.end and f.kind != "hung-third-disk"]
     excused += [(f.start, f.end + AT_ONCE) for f in stops]
     return all(
-        end <= start + AT_ONCE or any(since < end <= until for since, until in excused)
+        end <= start + AT_ONCE
+        or (
+            any(since < end <= until for since, until in excused)
+            and time_outside(start, end, excused) <= AT_ONCE
+        )
         for start, end in tries
     )

@@ -12,6 +12,7 @@ from checks.promises.judge.writes import rivals_of
 from checks.promises.record import (
     LARGE_GENERATION,
     Call,
+    Change,
     Extend,
     Fault,
     Follow,
@@ -60,18 +61,36 @@ def _breaches(history: History, call: Call) -> Iterator[str]:
 
 
 def _wait(history: History, call: Call) -> float:
-    """A change may need every site, and outages can follow each other without a gap.
+    """Some changes need every site, and outages can follow each other without a gap.
 
-    So its tries do not count if they were refused promptly, during an outage.
+    So their tries do not count for as long as they were refused promptly, during an outage.
     """
-    outages = [fault for fault in history.faults_near(call, 0) if fault.outage]
-    tries = pairwise([call.start, *call.refused_at]) if isinstance(call, Send) else ()
-    excused = sum(
-        end - start
-        for start, end in tries
-        if end - start < PROMPT and any(one.start < end and start < one.end for one in outages)
+    whole = call.end - call.start
+    if whole <= LONGEST_WAIT or not (isinstance(call, Send) and _needs_every_site(history, call)):
+        return whole
+    outages = [(fault.start, fault.end) for fault in history.faults_near(call, 0) if fault.outage]
+    return whole - sum(
+        end - start - time_outside(start, end, outages)
+        for start, end in pairwise([call.start, *call.refused_at])
+        if end - start < PROMPT
     )
-    return call.end - call.start - excused
+
+
+def _needs_every_site(history: History, send: Send) -> bool:
+    return any(
+        change.kind in ("withdrawal", "reinstatement", "publication") and not change.only_at_site
+        for change in history.all(Change)
+        if (change.simulation, change.number) == (send.simulation, send.change)
+    )
+
+
+def time_outside(start: float, end: float, spans: list[tuple[float, float]]) -> float:
+    """The seconds from `start` to `end` that lie in none of these, which may overlap."""
+    outside = 0.0
+    for since, until in sorted(spans):
+        outside += max(0.0, min(since, end) - start)
+        start = max(start, until)
+    return outside + max(0.0, end - start)
 
 
 def _shares(history: History) -> Iterator[Finding]:
@@ -126,8 +145,7 @@ def is_served(history: History, call: Call) -> bool:
     ):
         return True
     if isinstance(call, Follow | JobFollow) and call.error == "unavailable":
-        # It must wait for a silent site.
-        return bool(call.events) or has_a_cause(history, call)
+        return bool(call.events)  # It was served until it had to wait for a silent site.
     if isinstance(call, Summary) and call.periods:
         return True
     if isinstance(call, Read) and not call.fields:

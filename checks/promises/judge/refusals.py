@@ -4,7 +4,17 @@ from collections.abc import Iterator
 
 from checks.promises.judge.gaps import Gap
 from checks.promises.judge.history import AFTERSHOCK, History
-from checks.promises.record import Call, Fault, Fetch, JobRead, Listen, Read, Write
+from checks.promises.record import (
+    Call,
+    Fault,
+    Fetch,
+    Follow,
+    JobFollow,
+    JobRead,
+    Listen,
+    Read,
+    Write,
+)
 
 FILLING = ("full-disk", "fill-site")
 BAD_DISKS = ("hung-disk", "failing-disk")  # hardware.py says which calls these may cost
@@ -28,8 +38,8 @@ def had_to_be_refused(history: History, call: Call) -> bool:
     if isinstance(call, Write):
         return _stops_write(history, call, faults)
     outages = [fault for fault in faults if fault.outage]
-    needs_a_site = silent_sites(call) or (isinstance(call, Listen) and call.error == "unavailable")
-    return bool(needs_a_site) and _parts_it_from_its_sites(history, call, outages)
+    waits = isinstance(call, Listen | Follow | JobFollow) and call.error == "unavailable"
+    return bool(waits or silent_sites(call)) and _parts_it_from_its_sites(history, call, outages)
 
 
 def silent_sites(call: Call) -> set[str]:

@@ -127,7 +127,7 @@ class _Answer:
             return
         if any(gap.names_silent(version.change.site) for gap in self._gaps):
             return
-        if self._may_be_in_doubt(version):
+        if any(gap.reason == "unreachable" for gap in gaps) and self._may_be_in_doubt(version):
             return
         if any(self._key(*field) == key for field in self._got):
             return  # Another version, which is judged as delivered.
@@ -137,19 +137,15 @@ class _Answer:
             yield Promise.NEVER_SILENT, "a hidden step is called absent or expired", what
 
     def _may_be_in_doubt(self, version: Version) -> bool:
-        """A site that missed the publication keeps new steps private. The answer must be marked."""
+        """A site that missed the publication keeps new steps private. The answer must list them."""
         timeline, site = self._timeline, version.change.site
         earlier = timeline.changes[: timeline.changes.index(version.change)]
-        return (
-            self._fetch.by_outsider
-            and any(gap.reason == "unreachable" for gap in self._gaps)
-            and any(
-                change.site != site and fault.may_part(change.site, site)
-                for change in earlier
-                if change.kind == "publication"
-                for send in timeline.sends[change.number]
-                for fault in self._history.faults_near(send, AFTERSHOCK)
-            )
+        return self._fetch.by_outsider and any(
+            change.site != site and fault.may_part(change.site, site)
+            for change in earlier
+            if change.kind == "publication"
+            for send in timeline.sends[change.number]
+            for fault in self._history.faults_near(send, AFTERSHOCK)
         )
 
     def _key(self, version: Version, param: int) -> Key:
