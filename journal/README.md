@@ -117,3 +117,4 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Merging by copying](merging-by-copying.md) | A deep stripe is made a window at a time from shallow ones, and four variables share a lane to keep the catalog small |
 | [Judging attempts](judging-attempts.md) | Jobs side by side, joins, publishing and reinstating under faults |
 | [Order near faults](order-near-faults.md) | Sites exchange their records before a step passes for a copy, and subscribers wait for the site of their last step |
+| [An independent audit](independent-audit.md) | A second reading of every change to a fault check, four excuses that were narrowed, and what is still not judged |

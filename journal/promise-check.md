@@ -611,4 +611,34 @@ Two sites at different releases were tried by hand, without load or faults.
 ### What the check still does not judge
 
 A search of `checks/` finds no use of declared schedules, quotas, grid files, the lazy view, `nearest` or `year_starts`.
-No seed draws `sealed_form: cubes`. `declare` did what the manual says in one trial by hand, after a kill of every process.
+No seed drew cubes, which were not yet the default. `declare` did what the manual says in one trial by hand, after a kill of every process.
+
+## An independent check
+
+These runs belong to [the independent audit](independent-audit.md). All are on real processes, and every run is listed. A restart resets a node's counters,
+so `merged_bytes` was read from status each second. The last column counts how often it rose, and how often that was during a fault of the same site.
+
+| Seed | Commit | Lake | Faults | Verdict | Merges |
+| --- | --- | --- | --- | --- | --- |
+| 3101 | 001795e | etcd, TLS, shared machines, short timers | 66 of all kinds | **Failed**: a site did not recover from `rescue`. Stopped during the sweep | 7, 3 |
+| 3102 | 001795e | Embedded, shared, short | 77 of all kinds | Passed | 3, 2 |
+| 3103 | 001795e | etcd, shared, default | 63 of all kinds | Passed | 3, 3 |
+| 3106 | 001795e | Embedded, TLS, apart, default brakes, volumes of 128 KiB | 77 of all kinds | **Failed** on progress, once | 29, 13 |
+| 3107 | Before 770339a | etcd, apart, short | `rescue`, once in each site | **Failed** in all three, as 3101 did. Stopped | |
+| 3108 | Before 770339a | etcd, TLS, six nodes apart, short, volumes of 64 KiB | 59 of processes and disks | Passed | 295, 179 |
+| 3109 | After 770339a | etcd, apart, short | 6 of `rescue`, 7 of `kill` | Passed | 1, 0 |
+
+The first four ran with a kernel that was built just before a change to the reads of slow disks.
+
+**Seed 3101** broke the first promise. The gateways had stayed up, yet `cubelake rescue` said that they did not remember the catalog, and offered only to end every stream.
+Since 9004f6a a gateway doubts an etcd that has restarted, and it gave that doubt as its own memory's. 770339a fixed it. The judge found nothing else before the sweep.
+
+**Seed 3106** resent a step while a third disk hung. Its first refusal came after 12 s, and the second took 3.6 s, where 2 are allowed. The step was saved once the disk was back.
+The rule is the same before and after the audit's tightening. The machine had a load of up to 29 on 8 cores, which may be the cause.
+
+`checks.upgrade` from 5957533 left the lake whole twice, while nodes were killed during the rewriting. No call failed.
+
+| Seed | Lake | The release's stripes that were left at each kill | Calls | Longest |
+| --- | --- | --- | --- | --- |
+| 3201 | Embedded, 5 nodes, 40 streams of 300 steps | 44, 26 | 1,430 | 1.3 s |
+| 3202 | etcd, 7 nodes, 150 streams of 400 steps | 155, 112, 56 | 2,072 | 0.9 s |

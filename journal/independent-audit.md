@@ -1,0 +1,86 @@
+# An independent audit of the fault checks
+
+This is a language model's reading. It wrote none of the lake or its checks, and took nothing from [the authors' table](restoring-the-checks.md) on trust.
+It covers the history up to 770339a. Verdicts come from the diffs, unless a run is named.
+
+A new excuse, a rest, a warm-up, a longer limit or a feature switched off counts as weaker. The exception is where the old rule demanded
+something that the promises do not, and the new one still catches every real breach.
+
+## The 19 rows of the first audit
+
+Today's check was compared with the one before the commit that weakened it, and with what the audit asked for.
+
+| Rows | Verdict |
+| --- | --- |
+| 1, 3, 4, 8, 12, 16, 17, 19 | As strict as before, and as the audit asked |
+| 13 | Unchanged, as the audit asked |
+| 14, 15 | As the audit asked. Seeds with default timers, one in five, do not judge whether space comes back |
+| 18 | As strict in what must be found. One bug is met by a scripted read across a cut, not by the workload. Two old bugs of copies are in no test |
+| 2: the third disk | **Weaker than before**, since there was no excuse. The audit allows prompt refusals, but two later commits also excused delays. Now tightened |
+| 5: refusals in an outage | As the audit asked. Such refusals stay out of the 50% share, and the promises do not demand that they be served |
+| 6, 7: refused subscribers | **Not as strict.** A refused `Follow` counted as served if `may_part` held for any site. That is true of any fault in any site, even one node's, and in these runs one is always near. Now tightened |
+| 9: brief steps | **Not as strict**, though as the audit asked. Once a step is saved twice, its stream is not extended, and its events' `expired` is not judged |
+| 10: untold steps | **Not as strict.** A step that was saved and withdrawn behind a cut may go untold. [Subscriptions](../docs/subscriptions.md#while-a-site-is-silent) says so, and the fourth promise now does too |
+| 11: a lone reachable day | **Not as strict, and not as the audit asked.** Both verdicts still pass where the record cannot tell what the gateway knew |
+
+## Later changes
+
+These are the commits that modify or remove lines of a fault check.
+
+| Commit | What it does | Verdict |
+| --- | --- | --- |
+| 75ac658, 378342b | Excuse a try that meets the next hang or outage | **Weaker.** Only the try's end was looked at, so one that hung for all of the first hang passed. That is the fault of seed 10095. Now tightened |
+| 60a6c5b | Leaves a change's refused tries out of its 120 s | **Weaker.** Any outage anywhere excused a plain upload at a sound site, and a moment of outage excused a try of 60 s. Now tightened |
+| 69ac5d1 | Lets a site that missed a publication leave steps out | **Weaker.** Any `unreachable` entry would do, even for other keys. Now tightened |
+| 1aa0d10 | Names the variables when it reinstates a day that once had more | **Weaker**, in coverage. No fault now meets a reinstatement that brings back parts of two versions |
+| 5d05104 | 13 s to mark a disk; fields that a full site keeps; a subscriber's cause | **Weaker** in the first two, which df21300 and 8532d86 undid. The third is as strict, since a subscription must wait for each site of its run |
+| 024ba07, 9513cf6 | Excuse fields kept aside, and a winner told as a backfill | **Weaker**, and undone by 8532d86 and 679a756 |
+| 8a49ee3 | `test_later_runs_with_more_steps_spoil_nothing` gets five early runs for two | **Weaker, and it hid a regression.** With two or three, the first assertion fails: a request that the release answered whole is refused. The changelog now says so |
+| 07fc6db | `checks.upgrade` begins at 5957533 | **Weaker.** 8dee7df restored a restart from the first release, but no rolling upgrade |
+| 32f7e87, 4f4f503 | Choose a seed for one planted bug, and enlarge another | **Weaker** as tests of the check, which has an easier bug to find. They excuse nothing in the lake |
+| c385dd5 | Bare calls try each gateway in turn, for 20 s from the first failure | As strict. That is the client's own rule, and the limits on a call are unchanged |
+| 478d49c, e53e419 | More room and time to set up a full site | As strict. The site is still filled until it refuses, and must free every expired byte |
+| f03de5f | Tests that skip time lift the limit on small jumps | As strict. No promise says that a jump is believed at once. The limit has tests of its own, and the promise check keeps it |
+| 58cbaa0, 9d14a62, d51f6a4 | A site that starts without a node must wait and name it | As strict, after d51f6a4. Waiting costs time and no answer, but the release did serve in that case |
+| d5e6bf7, c3098ec | Allow a lower attempt, or a join, where a site was cut off | As strict. The third promise allows it, and 83eb56a ties it to the site that answered |
+| 735ca34 | Draws no floats that were rounded coarsely first | As strict. Their totals did fall, so a refusal was right |
+| 1da092a | Waits for all sites' repairs side by side | Stricter: 120 s in all, where it was up to 360 |
+| 4134d7d, 590c28d, 52de3eb, 028023f, 216d216, 7752110, b4265e9, 544e2eb, 60693ba, 8e465da, e4c009a, a2b759f, 83eb56a, a97c707, d285980, d2c59a7, df21300, 8532d86, 679a756, 8dee7df, 9004f6a, a696305, 8f1151e, c5c56e4 | Restore or add rules, faults and tests | Stricter than their parents. The excuses that they leave are in the first table |
+| 301815a, 8b0bbf7, 7a6cfb3, ad92eb8, a46bdac, f33d7d1, f96e8b2, 0a8a69d, e5e7c9e, fb534b9, fd17b58, 001795e, e57c4af | Follow the code, or add a case | As strict |
+
+## What was tightened
+
+| Rule | Now |
+| --- | --- |
+| A try during a third disk's hang | A later fault excuses only its own time. The rest of the try has 2 s |
+| A change's 120 s | Only a withdrawal, reinstatement or publication at every site is excused, and only for the seconds of an outage |
+| A refused `Follow` | It is not served. It leaves the share only if an outage parted its sites while it ran |
+| A step in doubt | An `unreachable` entry must cover its keys |
+| `checks.upgrade` | The release must have sealed stripes. Nodes are killed under load until all are rewritten as cubes |
+
+The first three have tests of the judge that fail without them.
+Nothing has failed because of these: see [the runs](promise-check.md#an-independent-check). Four simulated seeds with all faults passed too (931000 to 931003).
+
+The excuses of rows 10 and 11, the subscriber's cause of 5d05104, and 1aa0d10 were then taken out on trial. Eight simulated seeds of 70 s (932000 to 932007),
+with kills and cut links, all passed. So these cases are rare, and that trial says little. They were left in, since in each the manual allows what the old rule would report.
+
+## What the promise check does not judge
+
+The design and the manual promise these too. [The check's page](../docs/promises.md#what-it-does-not-judge) lists more.
+
+- **Any target of speed**, or that a fault at most doubles a wait. The simulator's `--waits` has its own limits, in virtual time.
+- **Schedules** other than an inferred daily one, `declare`, ensemble members within a step, and forecasts.
+- **Quotas, grid files, logins, the lazy view, exported files** and stations by name.
+- **Deep stripes.** Its streams have tens of steps, so no stripe nears 1,024. Merging by copying ran only three times in a run of 300 s, and 295 times with a small `volume_bytes`.
+- **Clock steps of under an hour**, and a token's own expiry.
+- **A cause for a refused read**, in effect. Any fault in a site within 20 s counts, so under all faults only the 50% share holds a lake to serving reads.
+- **etcd in the simulator.** So a fault of `rescue` with etcd, which every try shows, passed the simulator and the tests, and was found only on [real processes](promise-check.md#an-independent-check).
+
+## The rules of simulations, read cold
+
+Six cases were predicted from [the page](../docs/simulations.md) alone, and then tried on a local cluster: attempts, `supersede`, `replace` with a snapshot,
+`free` with `reinstate`, schedules, and a cut-off site with a project. Five came out as predicted.
+
+The sixth saved days 1, 3 and 5, and then day 4. The page said that denser output narrows the schedule "from then on", but day 2 became due too,
+since the old spacing had not lasted four intervals. The page now says so. It also says what the reader had to guess: that attempts do not look at
+whether bytes are the same, and that `reinstate` goes field by field.
