@@ -126,8 +126,6 @@ class Settings(Section):
     piece_scale: Annotated[int, msgspec.Meta(gt=0)] = 1
     sealing: bool = True  # closed volumes are rewritten in time order, with parity for copies
     seal_after: Annotated[float, msgspec.Meta(gt=0)] = 5.0  # a writer's pause that closes a volume
-    series_copy: bool = True  # These two are the first release's. They load, and do nothing.
-    series_params: list[str | int] | None = None
     format_workers: int = 4  # processes of a gateway that write CoverageJSON and other formats
     spool_bytes: int = 16 << 30  # of such answers, on a gateway's disk
     result_lifetime: float = 3600.0  # a Polytope result can be fetched for this long
@@ -184,7 +182,7 @@ class LakeConfig(Section):
 
 def load_config(path: Path) -> LakeConfig:
     try:
-        config = msgspec.yaml.decode(path.read_bytes(), type=LakeConfig)
+        config = msgspec.convert(_migrated(msgspec.yaml.decode(path.read_bytes())), LakeConfig)
     except (OSError, msgspec.MsgspecError) as error:
         raise BadRequest(f"cannot read the config {path}: {error}") from error
     if config.version != FORMAT_VERSION:
@@ -192,6 +190,14 @@ def load_config(path: Path) -> LakeConfig:
             f"{path} has version {config.version}; this release reads {FORMAT_VERSION}"
         )
     return config
+
+
+def _migrated(document: object) -> object:
+    """Earlier releases saved two settings that have no effect."""
+    if isinstance(document, dict) and isinstance(settings := document.get("settings"), dict):
+        for name in ("series_copy", "series_params"):
+            settings.pop(name, None)
+    return document
 
 
 def save_config(config: LakeConfig, path: Path) -> None:
