@@ -7,8 +7,10 @@ import shutil
 import tarfile
 
 import pytest
+import yaml
 
 import cubelake
+from cubelake.config import load_config
 from cubelake.local.ports import reserve_port
 from tests import gribs
 from tests.cluster.failures.test_disk_identity import (
@@ -205,3 +207,11 @@ def test_a_disk_of_another_stored_lake_is_refused_though_they_were_fed_alike(clu
     eventually(lambda: "another lake" in (nodes_of(lake)[node]["refused"] or ""))
     check_contents(cluster, lake, upgraded=False)  # The site waits for the refused node.
     assert contents(cluster.data(node) / "v1" / "volumes") == before
+
+
+def test_a_saved_config_loses_the_settings_that_did_nothing(make_cluster):
+    path = make_cluster(start=False).config_path
+    expected, document = load_config(path), yaml.safe_load(path.read_text())
+    document["settings"] |= {"series_copy": False, "series_params": ["2t", 151]}
+    path.write_text(yaml.safe_dump(document))
+    assert load_config(path) == expected
