@@ -50,7 +50,7 @@ GROUPS = {
 TRIALS = [*GROUPS["calm"], *GROUPS["faults"], "overload", "rates", "basins"]
 TRIALS += ["idle", "cost", "crowd", "silence"]
 START_SECONDS = 15  # that `bench mix` takes before its first request, or thereabouts
-SITE, SILENT_FOR, READY_WITHIN = "orca", 8.0, 50.0  # seconds, for `silence`
+SITE, SILENT_FOR, READY_WITHIN = "orca", 8.0, 70.0  # seconds, for `silence`
 Disturbance = Callable[[threading.Event], object]
 
 

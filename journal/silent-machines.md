@@ -21,6 +21,10 @@ seconds, over pauses, cuts and power losses of 4 s, on seeds 2 and 3 (3 to 6 in 
 | Another gateway's health check takes a new connection | 0.42 | under 0.6 | 2.2 |
 | A node that has not answered since it lagged ranks last | 0.40 | 0.63 | 0.58 |
 
+A last case came with a later history. A node fetched a deposit on a connection from before its source had lost power, and a step hung for 1.4 s.
+The order now names the source's incarnation.
+
+Sixteen further seeds then stayed within 0.42 s for a point and 0.89 s for a step.
 The 2.2 s is not the fault of its row. It is a case that the earlier histories had missed: see [below](#two-marked-nodes-of-four).
 
 ## The client
@@ -68,14 +72,35 @@ every second. Elections took 1.25 to 2.5 s and take half that, which costs twice
 
 Each volume was opened by an entry of its own, one after another. A field now gets its position at once, and waits for the volume's number only to be sent.
 
-FIRST
+A step of 256 small fields in 128 volumes, with TLS, etcd and four nodes. Seconds, for the second and third run that a gateway sees, in three alternations on a busy machine:
+
+| | First step | Later steps |
+| --- | --- | --- |
+| One after another | 3.3 to 5.1 | 0.23 to 0.87 |
+| Together | 1.5 to 2.4 | 0.28 to 0.63 |
+
+On a quiet machine it is 1.3 to 2.4 s, against 0.3 s for later steps, so the goal is missed. We expected the entries to be all of it. The rest fits
+[ecCodes naming each new variable](header-cache.md), at 6.6 ms, though we did not profile it. A gateway's very first step takes 3 to 4 s, also when a writer has just moved to it.
+A restarted gateway's first point takes 0.05 to 0.09 s, and later ones 0.01 s.
 
 ## Over real TCP
 
-REAL
+`benchmarks/under_load.py DIR silence --tls --nodes 4 --nside 32 --rate 60000 --ingest 12 --seconds 16`, on one 8-core AMD EPYC VM, in the true-size layout, cold, with etcd and
+sites 60 ms apart. It asks only for points. The release holds that rate, and collapsed under the whole mix at 120,000. Each machine is paused for 8 s, and later paused, killed and started.
+The longest wait in seconds, as a range over runs that alternated:
+
+| Silent | The release: a point | A step | Now: a point | A step |
+| --- | --- | --- | --- | --- |
+| Nothing | 0.35-0.58 | 1.7-2.0 | 0.17-0.21 | 0.73-0.82 |
+| A gateway or the janitor | 5.4-5.5 | 6.7-6.9 | 0.43-0.45 | 0.87 |
+| A node | 5.2-11.6 | 4.6-5.9 | 0.38-**0.57** | 0.41-0.44 |
+| etcd's leader | 0.49-1.7 | 1.3-3.1 | 0.21-0.24 | 0.74-0.82 |
+
+The gain is not all from these changes, since a healthy point has also become twice as quick. etcd's members take 22 to 26 ms a request at this rate, and took 19.
 
 ## Left
 
+- A point beside a silent node can take over 0.5 s. A read's hedge waits longer as reads pile up at the node, which may be the cause.
 - Where the fastest copy of a write takes over 0.1 s, ten times that is over a second.
 - A download waits for the heartbeat if a site's gateway falls silent before its first whole field.
 - Orders, such as a withdrawal, and subscriptions' polls still wait 5 s for a silent gateway.
