@@ -9,7 +9,13 @@ import uvloop
 
 import cubelake
 from cubelake.client.read.assembly import assemble
-from cubelake.gateway.coordinator.admission import OPENING, WAITING_EACH, Admission, Slots
+from cubelake.gateway.coordinator.admission import (
+    OPENING,
+    OPENING_EACH,
+    WAITING_EACH,
+    Admission,
+    Slots,
+)
 from cubelake.gateway.http.listening import listen
 from tests.lake import BOX, Simulation, eventually
 
@@ -34,6 +40,22 @@ def test_a_crowd_waits_its_turn_and_only_the_greedy_are_refused():
         assert (refused, most) == (["greedy"] * (100 - WAITING_EACH), OPENING)
 
     asyncio.run(scenario())
+
+
+def test_listings_are_bounded_too_and_do_not_wait_for_their_analysts_reads():
+    async def scenario():
+        admission = Admission()
+
+        async def survey():
+            async with admission.surveying("ana"):
+                await asyncio.sleep(0)
+
+        async with contextlib.AsyncExitStack() as reads, asyncio.timeout(30):
+            for _ in range(OPENING_EACH):
+                await reads.enter_async_context(admission.opening("ana"))
+            return await asyncio.gather(*(survey() for _ in range(100)), return_exceptions=True)
+
+    assert asyncio.run(scenario()).count(None) == WAITING_EACH
 
 
 def test_requests_that_wait_for_a_site_hold_up_no_others():

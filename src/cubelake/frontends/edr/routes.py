@@ -104,15 +104,17 @@ async def collections(request: web.Request) -> web.Response:
         found = list(filter(is_within, listed.collections.values()))
         return documents.listing(_root(request), found, listed.survey)
 
-    listed = await request.app[COLLECTIONS].list(projects)
-    return _marked(await request.app[GATEWAY].threads.run(describe, listed), listed)
+    async with request.app[GATEWAY].admission.surveying(caller(request)[0]):
+        listed = await request.app[COLLECTIONS].list(projects)
+        return _marked(await request.app[GATEWAY].threads.run(describe, listed), listed)
 
 
 @routes.get("/edr/collections/{id}")
 async def collection(request: web.Request) -> web.Response:
     projects = projects_of(request)
     _options(request)
-    listed = await request.app[COLLECTIONS].list(projects)
+    async with request.app[GATEWAY].admission.surveying(caller(request)[0]):
+        listed = await request.app[COLLECTIONS].list(projects)
     found = listed.find(request.match_info["id"])
     return _marked(documents.describe(_root(request), found, listed.survey), listed)
 

@@ -13,6 +13,7 @@ from cachetools import LRUCache
 from cubelake.errors import Overloaded
 from cubelake.flow.effort import Size
 from cubelake.flow.fair_queue import FairQueue, Turn
+from cubelake.flow.turnstile import Turnstile
 from cubelake.gateway.coordinator.window import LinkWindow
 from cubelake.gateway.reading.calls import Guess
 
@@ -129,6 +130,14 @@ class Admission:
     large_bodies: FairQueue = field(default_factory=lambda: FairQueue(LARGE_BODIES, 1))
     _requests: FairQueue = field(default_factory=lambda: FairQueue(WAITING, OPENING_EACH))
     _opening: FairQueue = field(default_factory=lambda: FairQueue(OPENING))
+    _surveys: Turnstile = field(default_factory=Turnstile)
+
+    @contextlib.asynccontextmanager
+    async def surveying(self, analyst: str) -> AsyncIterator[None]:
+        """For listings and status. They count apart, so that stuck reads hide no status."""
+        async with self.opening(f"{analyst}\nsurveys"):
+            await self._surveys.enter(analyst)
+            yield
 
     @contextlib.asynccontextmanager
     async def opening(self, analyst: str) -> AsyncIterator[Turn]:

@@ -69,13 +69,16 @@ async def sites(request: web.Request) -> web.Response:
 
 @routes.get("/v1/status")
 async def status(request: web.Request) -> web.Response:
-    return reply(await request.app[GATEWAY].status(authorize(request, "read")))
+    reader, gateway = authorize(request, "read"), request.app[GATEWAY]
+    async with gateway.admission.surveying(reader.subject):
+        return reply(await gateway.status(reader))
 
 
 @routes.get("/metrics")
 async def metrics(request: web.Request) -> web.Response:
     reader, gateway = authorize(request, "read"), request.app[GATEWAY]
-    text = gateway.metrics.render(await gateway.status(reader))
+    async with gateway.admission.surveying(reader.subject):
+        text = gateway.metrics.render(await gateway.status(reader))
     return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
 

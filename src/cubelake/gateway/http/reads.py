@@ -63,8 +63,9 @@ async def keys(request: web.Request) -> web.StreamResponse:
 
 @routes.get("/v1/streams")
 async def streams(request: web.Request) -> web.Response:
-    projects = authorize(request, "read").sees
-    return reply(await request.app[GATEWAY].summaries.listing(projects))
+    reader, gateway = authorize(request, "read"), request.app[GATEWAY]
+    async with gateway.admission.surveying(reader.subject):
+        return reply(await gateway.summaries.listing(reader.sees))
 
 
 @routes.post("/v1/cost")

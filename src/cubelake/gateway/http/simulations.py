@@ -18,9 +18,10 @@ class SimulationsQuery(msgspec.Struct, forbid_unknown_fields=True):
 
 @routes.get("/v1/simulations")
 async def simulations(request: web.Request) -> web.Response:
-    projects = authorize(request, "read").sees
+    reader = authorize(request, "read")
     asked, gateway = read_query(request, SimulationsQuery), request.app[GATEWAY]
-    survey = await gateway.directory.survey(projects)
-    if asked.name is not None:
-        return reply(await gateway.threads.run(survey.one, asked.name))
-    return reply(await gateway.threads.run(survey.listing, asked.search, asked.limit))
+    async with gateway.admission.surveying(reader.subject):
+        survey = await gateway.directory.survey(reader.sees)
+        if asked.name is not None:
+            return reply(await gateway.threads.run(survey.one, asked.name))
+        return reply(await gateway.threads.run(survey.listing, asked.search, asked.limit))
