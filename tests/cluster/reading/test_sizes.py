@@ -1,6 +1,7 @@
 """Requests that outgrow the room of a small one."""
 
 import json
+from types import SimpleNamespace
 
 import numpy as np
 import psutil
@@ -10,6 +11,7 @@ from cubelake.errors import Outgrown
 from cubelake.flow.effort import ALLOWANCE, within
 from cubelake.gateway.http.bodies import parse_query
 from cubelake.gateway.reading.cells import select_cells
+from cubelake.gateway.reading.reducing import MOST_SEGMENTS, _Flow
 from cubelake.geometry.regions.selection import select_regions
 from cubelake.model.field import GridSpec
 from cubelake.query import judge, parse_request
@@ -73,3 +75,11 @@ def test_many_cells_are_selected_by_a_child_and_cross_between_sites_once(make_cl
     (mean,) = lake.extract(request, reduce={"time": "mean", "period": "all"}).series()
     values = np.concatenate([series.values for series in result.series()])
     np.testing.assert_allclose(mean.values[0], values.mean(axis=0))
+
+
+@pytest.mark.parametrize(
+    ("segments", "calls"), [(1, 1), (MOST_SEGMENTS, 1), (10 * MOST_SEGMENTS, 10)]
+)
+def test_a_call_to_a_node_carries_a_bounded_share_of_many_regions(segments, calls):
+    program = SimpleNamespace(ground=SimpleNamespace(segments=range(segments)))
+    assert _Flow("fine", program, None, 10_000_000).widest == 10_000_000 // calls

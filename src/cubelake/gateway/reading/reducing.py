@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
+from functools import partial
 from itertools import pairwise
 
 import msgspec
@@ -37,6 +38,7 @@ SHORTEST_PORTION = 0.005
 PORTIONS_AT_ONCE = 6  # of one batch, which mostly lies on one node
 # Of a portion, however few its steps. Their cubes then take 32 MB, and mostly lie in one shard.
 MOST_SEALED_CELLS = 1 << 19
+MOST_SEGMENTS = 200_000  # of regions, in one call. They take 6 MB, and 10 ms to pick and encode.
 MOST_UNSETTLED = 1 << 20  # numbers
 _decode_heads = msgspec.msgpack.Decoder(list[PartialHead]).decode
 
@@ -47,6 +49,12 @@ class _Flow:
     program: Program
     ranges: Ints  # of the cells that are read
     columns: int
+
+    @property
+    def widest(self) -> int:
+        """The columns that one call may take, by the segments that it would carry."""
+        segments = len(self.program.ground.segments) if self.program.ground else 0
+        return max(1, self.columns * MOST_SEGMENTS // max(segments, MOST_SEGMENTS))
 
     def seconds(self, way: GridRead, part: Portion) -> float:
         return way.seconds * len(part.rows) * (part.columns[1] - part.columns[0]) / self.columns
@@ -123,26 +131,34 @@ class Reducer:
         most = flow.seconds(read.expected, portion) / self._settings.threads * 1.01
         most = min(max(most, SHORTEST_PORTION), PORTION_SECONDS)
 
-        async def reduce_all(part: Portion, way: GridRead) -> None:
+        def cut(part: Portion, way: GridRead) -> Iterator[Portion]:
+            part = part._replace(band=min(part.band, flow.widest))
             if read.sealed > 0.5:
                 widest = MOST_SEALED_CELLS * read.values // max(1, way.values)
                 part = part._replace(band=min(part.band, widest))
-            portions = _smaller(part, way.seconds / flow.columns, most, by_cells=read.sealed > 0.5)
-            await all_of([reduce_portion(own, way) for own in portions])
+            return _smaller(part, way.seconds / flow.columns, most, by_cells=read.sealed > 0.5)
 
-        async def reduce_portion(part: Portion, way: GridRead) -> None:
+        async def reduce_portion(part: Portion, way: GridRead) -> Portion | None:
             seconds = flow.seconds(way, part)
             async with at_once:
                 async with self._turns.turn(self._call.analyst, seconds):
-                    call, slices = self._read_of(flow, part, by_blocks=way is read.by_blocks)
+                    make = partial(self._read_of, flow, part, by_blocks=way is read.by_blocks)
+                    is_slow = flow.widest < flow.columns
+                    call, slices = await self._threads.run(make) if is_slow else make()
                     fanout = self._reader.fanout(call, seconds / len(part.rows), bulk=True)
                     fetched = await fanout.read(slices)
                 batch.note(fetched, flow.grid, self._call, self._site_name)
                 await merger.add(fetched)
-            if left := self._without_sums(part, fetched):
-                await reduce_all(left, read)
+            return self._without_sums(part, fetched)
 
-        await reduce_all(portion, read.by_blocks or read)
+        # None of these calls itself: such a cycle would keep the snapshot until a full collection.
+        async def reduce_all(part: Portion, way: GridRead) -> None:
+            if left := await reduce_portion(part, way):
+                unread = await all_of([reduce_portion(own, read) for own in cut(left, read)])
+                assert not any(unread)
+
+        best = read.by_blocks or read
+        await all_of([reduce_all(own, best) for own in cut(portion, best)])
         batch.frames += await self._threads.run(merger.frames, portion)
 
     def _without_sums(self, part: Portion, fetched: Fetched) -> Portion | None:
@@ -191,8 +207,8 @@ class _Merger:
     async def add(self, fetched: Fetched) -> None:
         async with self._merging:
             for reply in fetched.replies:
-                for partial in wire.decode(_decode_heads(reply.value.tiles[0].spans), reply.body):
-                    self._cascade.add(partial)
+                for result in wire.decode(_decode_heads(reply.value.tiles[0].spans), reply.body):
+                    self._cascade.add(result)
             if self._cascade.unsettled > MOST_UNSETTLED:
                 await self._threads.run(self._cascade.settle)
 
