@@ -47,6 +47,7 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Regions](regions.md) | Areas as runs of cells, and fractions from the outline alone |
 | [Block sums](block-sums.md) | Sums of packed integers, used only where they provably give the defined bits |
 | [Client results](client-results.md) | Frames decode straight into the answer's arrays |
+| [Sizes of work](sizes-of-work.md) | Work counts itself before each step, and starts again in a child process when it outgrows its size |
 | [Fair sharing](fair-sharing.md) | Queues ordered by each analyst's cost so far, in place of rate limits |
 | [Format gate](format-gate.md) | One number, raised when every process reads it, and marks that stop the older release |
 | [Believing a catalog](believing-a-catalog.md) | Evidence that a node's log is current or a copy, and eras that show a fork |
