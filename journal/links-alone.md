@@ -27,6 +27,13 @@ The causes were read from the records of 860005 and 860017, and from the reports
 It opens nothing that the other order would have kept private. That includes an admin's run that began openly at a site which had never heard of any project.
 If another kind of writer began the open run, the doubt rightly lasts, and the site is still listed as `unreachable` though it answers.
 
+## Revocations
+
+Two of 82 short seeds had served too few of their one to three revocations. Those histories could not be repeated. So three seeds were run with ten times the calls,
+under long outages. Of 88 grants and revocations 6 were refused, each after 20 s or more in which a site was down or waiting for a node, and two others took over 10 s.
+The judge did not know which site such a call needs, so any fault anywhere explained a refusal, and none ever forced one. The record now names the site.
+Only a fault inside it explains a refusal, which is stricter. A refusal during its outage no longer counts against the share that is served, which is weaker, and is the rule for writes.
+
 ## Merging and rewriting
 
 Ordinary seeds merged next to nothing by copying, and never met a stripe of records. The nodes' counters start again with each restart, so the simulator now counts stripes itself.

@@ -379,14 +379,16 @@ class Pry(Call, kw_only=True):
     found: int = 0  # fields or events, where the question fits nothing else
 
 
-class Grant(Call, kw_only=True):
+class TokenChange(Call, kw_only=True):
+    subject: str
+    site: str  # whose catalog must take it. No other is needed.
+
+
+class Grant(TokenChange, kw_only=True):
     """A reader's token is issued."""
 
-    subject: str
 
-
-class Revoke(Call, kw_only=True):
-    subject: str
+class Revoke(TokenChange, kw_only=True):
     token: str = ""  # kept only once it is revoked, for the sweep to try
 
 

@@ -249,7 +249,7 @@ def test_a_token_works_until_it_is_revoked(rules):
     def knock(at, **outcome):
         return r.Knock(start=at, end=at + 1, subject="ana", gateway="", **outcome)
 
-    revoke = r.Revoke(start=20, end=21, subject="ana")
+    revoke = r.Revoke(start=20, end=21, subject="ana", site="orca")
     cut = r.Fault(kind="cut-link", targets=[], start=0, end=50)
     assert not rules(knock(10), revoke, knock(22), knock(22, error="unauthorized"))
     assert rules(knock(10, error="unauthorized"), revoke) == {"a good token is refused"}

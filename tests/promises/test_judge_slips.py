@@ -230,3 +230,21 @@ def test_rotating_disks_keeps_their_bytes_and_holes(tmp_path):
     for folder, name in zip(folders, [b"b", b"c", b"a"], strict=True):
         assert (folder / "v1/data").read_bytes() == name + bytes(1 << 20)
         assert (folder / "v1/data").stat().st_blocks * 512 < 1 << 19
+
+
+@pytest.mark.parametrize(
+    ("kind", "site", "outage", "is_explained", "is_forced"),
+    [
+        ("kill-site", "orca", True, True, True),
+        ("kill", "orca", False, True, False),
+        ("kill-site", "lynx", True, False, False),
+        ("cut-link", "orca", True, False, False),
+    ],
+)
+def test_a_revocation_needs_its_own_site_and_no_other(kind, site, outage, is_explained, is_forced):
+    run = r.Run(seed=0, expver="test", sites=["orca", "lynx"], start=0, seconds=60, wall_offset=0)
+    revoke = r.Revoke(start=20, end=40, subject="ana", site="orca", error="unavailable")
+    fault = r.Fault(kind, [site, "lynx"], 19, 41, outage)
+    findings = judge(History([run, revoke, fault])).findings
+    assert any("no fault explains" in one.rule for one in findings) != is_explained
+    assert any(one.detail.endswith("refused: Revoke") for one in findings) != is_forced

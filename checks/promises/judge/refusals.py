@@ -13,6 +13,7 @@ from checks.promises.record import (
     JobRead,
     Listen,
     Read,
+    TokenChange,
     Write,
 )
 
@@ -24,6 +25,8 @@ def has_a_cause(history: History, call: Call) -> bool:
     faults = history.faults_near(call, AFTERSHOCK)
     if any(not fault.targets for fault in faults):  # Nothing is known of a remote lake's faults.
         return True
+    if isinstance(call, TokenChange):
+        return any(fault.may_be_inside(call.site) for fault in faults)
     if isinstance(call, Write):
         site = history.streams[call.stream].site
         during = history.faults_near(call, 0)
@@ -38,6 +41,8 @@ def had_to_be_refused(history: History, call: Call) -> bool:
     if isinstance(call, Write):
         return _stops_write(history, call, faults)
     outages = [fault for fault in faults if fault.outage]
+    if isinstance(call, TokenChange):
+        return any(fault.may_be_inside(call.site) for fault in outages)
     waits = isinstance(call, Listen | Follow | JobFollow) and call.error == "unavailable"
     return bool(waits or silent_sites(call)) and _parts_it_from_its_sites(history, call, outages)
 

@@ -156,9 +156,8 @@ def pry(clients: Clients, dice: random.Random, pace: float, board: Board) -> Non
     """A reader who is in another project. What is published, it must be given as anyone is."""
     subject, outsider = f"check-{clients.expver}-outsider", None
     while not outsider and clients.rest(dice, pace):
-        with clients.calling(Grant(subject=subject)):
-            admin = clients.lakes[clients.pick_entry(dice)]
-            issued = admin.issue_token(subject, "read", projects=["another"])
+        with clients.calling(grant := Grant(subject=subject, site=clients.pick_entry(dice))):
+            issued = clients.lakes[grant.site].issue_token(subject, "read", projects=["another"])
             outsider = clients.acting_as(subject, issued["token"])
     questions = [partial(_ask_around, route=route) for route in AROUND]
     questions += [partial(_ask_outright, verb=verb) for verb in OUTRIGHT]

@@ -38,8 +38,8 @@ def share_cursor_names(clients: Clients, dice: random.Random, pace: float) -> No
     analysts: list[Clients] = []
     while len(analysts) < 2 and clients.rest(dice, pace):
         subject = f"check-{clients.expver}-analyst-{len(analysts)}"
-        with clients.calling(Grant(subject=subject)):
-            issued = clients.lakes[clients.pick_entry(dice)].issue_token(subject, "read")
+        with clients.calling(grant := Grant(subject=subject, site=clients.pick_entry(dice))):
+            issued = clients.lakes[grant.site].issue_token(subject, "read")
             analysts.append(clients.acting_as(subject, issued["token"]))
     while clients.rest(dice, 3 * pace):
         progress = clients.pick_stream(dice)

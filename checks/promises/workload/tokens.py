@@ -16,16 +16,15 @@ def issue_and_revoke(clients: Clients, dice: random.Random, pace: float) -> None
         if not clients.rest(dice, 20 * pace):
             return
         subject, issued = f"check-{clients.expver}-{number}", None
-        with clients.calling(Grant(subject=subject)):
-            admin = clients.lakes[clients.pick_entry(dice)]
-            issued = admin.issue_token(subject, "read", lifetime=LIFETIME)
+        with clients.calling(grant := Grant(subject=subject, site=clients.pick_entry(dice))):
+            issued = clients.lakes[grant.site].issue_token(subject, "read", lifetime=LIFETIME)
         if not issued:
             continue
         for url in dice.choices(gateways(clients), k=3):
             knock(clients, subject, issued["token"], url)
-        with clients.calling(revoke := Revoke(subject=subject)):
-            which = dice.choice([{"id": issued["id"]}, {"subject": subject}])
-            clients.lakes[clients.pick_entry(dice)].revoke(**which)
+        which = dice.choice([{"id": issued["id"]}, {"subject": subject}])
+        with clients.calling(revoke := Revoke(subject=subject, site=clients.pick_entry(dice))):
+            clients.lakes[revoke.site].revoke(**which)
             revoke.token = issued["token"]
             revoked.append(revoke)
         for earlier in dice.choices(revoked, k=2) if revoked else []:
