@@ -2,25 +2,26 @@
 
 A file for each design decision: the problem, the options with their measurements, and what failed.
 Figures here date from the decision. Current ones are in [docs](../README.md#documentation).
+Where a later decision replaced all or part of one, its row says so in bold.
 
 | Decision | In a line |
 | --- | --- |
-| [Baseline](baseline.md) | The first working version, with one read a field, timed beside its peers |
+| [Baseline](baseline.md) | The first working version, with one read a field, timed beside its peers. **Replaced** by the [byte index](byte-index.md) and [sealing](sealing.md) |
 | [Earlier figures](earlier-figures.md) | Timings of version 0.1, and of sealing when it was new |
 | [Byte index](byte-index.md) | A decoder that resumes at a checksummed mark every 256 values |
-| [Sealing](sealing.md) | A stripe is a volume of shards that other volumes point into, so merging, widening and freeing dead bytes are one operation |
-| [Whole fields](whole-fields.md) | A node times its disk, and reads through the gaps if that is quicker than skipping them |
+| [Sealing](sealing.md) | A stripe is a volume of shards that other volumes point into, so merging, widening and freeing dead bytes are one operation. **Partly replaced:** large stripes now [merge by copying](merging-by-copying.md) |
+| [Whole fields](whole-fields.md) | A node times its disk, and reads through the gaps if that is quicker than skipping them. **Partly replaced:** [each shard's node](layers.md) decodes a field of cubes |
 | [A node's memory](node-memory.md) | Why nodes ran out: a heap for each thread. And what bounds them now |
-| [Repair](repair.md) | Why a lost node would have taken up to two days, and what brought that to two or three hours |
-| [Slow nodes](slow-nodes.md) | A rebuild costs ten reads, so only a lone straggler is gone round |
+| [Repair](repair.md) | Why a lost node would have taken up to two days, and what brought that to two or three hours. **Partly replaced:** repair now [waits for a reboot](waiting-for-a-reboot.md) |
+| [Slow nodes](slow-nodes.md) | A rebuild costs ten reads, so only a lone straggler is gone round. **Partly replaced:** what counts as late now [allows for a hard disk's waits](sharing-disks.md) |
 | [Silent machines](silent-machines.md) | A client races health checks and not requests, and a write that lags goes into a new volume |
 | [Other packings](other-packings.md) | A complex message is predicted from its values, so it is kept once |
-| [Series copy](series-copy.md) | Replaced by sealing. Each node derived its own time-ordered copy, in strips of 16 cells |
-| [Sealed form](sealed-form.md) | One copy in time order, of the messages' own coded bits, decoded 32 steps at a time |
+| [Series copy](series-copy.md) | Each node derived its own time-ordered copy, in strips of 16 cells. **Replaced** by [sealing](sealing.md) |
+| [Sealed form](sealed-form.md) | One copy in time order, of the messages' own coded bits, decoded 32 steps at a time. **Replaced** by [cubes](cubes.md), except for columns that cannot be cubes |
 | [What a read costs the nodes](cutting.md) | Steps are decoded side by side with AVX2 too, warm points need no thread, and each shard's node cuts its own cells |
 | [Wire tiles](wire-tiles.md) | Values travel as packed integers with their scaling |
 | [Volumes](volumes.md) | A field's address is a volume, a column and a position, and is written once |
-| [Placement](placement.md) | A series keeps a set of three nodes, which moves a node at a time |
+| [Placement](placement.md) | A series keeps a set of three nodes, which moves a node at a time. **Partly replaced:** on hard disks, [each stripe starts at another disk](sharing-disks.md) |
 | [Layouts](layouts.md) | A volume says where to read, what is lacking and how to repair, and upkeep decides in pure functions |
 | [A gateway's parts](gateway-parts.md) | Each part is handed what it uses, and each word has one meaning |
 | [Disk identity](disk-identity.md) | Data is placed on labelled disks, and a disk without a label is judged by its contents |
@@ -35,28 +36,28 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Separate machines](separate-machines.md) | Sealed storage on VMs: cold disks, lost nodes, long links and true-size ingest, and what limited each |
 | [Earlier capacity trials](earlier-capacity.md) | The catalog at scale, and runs on separate machines before sealing |
 | [Long links](long-links.md) | BBR starts afresh before each small answer, and parity spares it the wait for a lost packet |
-| [etcd reads](etcd-reads.md) | Reads of etcd go through its Raft log, so none is stale |
+| [etcd reads](etcd-reads.md) | Reads of etcd go through its Raft log, so none is stale. **Partly replaced:** most requests now [ask the other gateways](fresh-reads.md) |
 | [etcd supervisor](etcd-supervisor.md) | Every member's directory is doubted at start |
 | [Key identity](key-identity.md) | MARS keys, and more only where they would not tell two fields apart |
 | [Header cache](header-cache.md) | ecCodes is asked only about the first field of a variable |
-| [Missing keys](missing-keys.md) | An answer is compared with its request once for each distinct timeline |
+| [Missing keys](missing-keys.md) | An answer is compared with its request once for each distinct timeline. **Partly replaced:** [recorded schedules](recorded-schedules.md) say what is due |
 | [Geometry](geometry.md) | Areas are spans on parallels, found without the grid's coordinates |
-| [Reductions](reductions.md) | Exact sums, so the bits do not depend on where the fields lie |
+| [Reductions](reductions.md) | Exact sums, so the bits do not depend on where the fields lie. **Partly replaced:** its two fixed stages became [one aggregator](one-aggregator.md) |
 | [One aggregator](one-aggregator.md) | Nodes, sites and the client run one cascade over one plan, which is kept for the next place |
-| [Statistics that make sense](statistics-that-make-sense.md) | Running totals are known by their periods, and dates mean days only where runs cut them |
+| [Statistics that make sense](statistics-that-make-sense.md) | Running totals are known by their periods, and dates mean days only where runs cut them. **Partly replaced:** [one rule](what-a-number-allows.md) now decides refusals and units |
 | [Regions](regions.md) | Areas as runs of cells, and fractions from the outline alone |
 | [Block sums](block-sums.md) | Sums of packed integers, used only where they provably give the defined bits |
 | [Client results](client-results.md) | Frames decode straight into the answer's arrays |
 | [Sizes of work](sizes-of-work.md) | Work counts itself before each step, and starts again in a child process when it outgrows its size |
 | [Fair sharing](fair-sharing.md) | Queues ordered by each analyst's cost so far, in place of rate limits |
 | [Format gate](format-gate.md) | One number, raised when every process reads it, and marks that stop the older release |
-| [Believing a catalog](believing-a-catalog.md) | Evidence that a node's log is current or a copy, and eras that show a fork |
+| [Believing a catalog](believing-a-catalog.md) | Evidence that a node's log is current or a copy, and eras that show a fork. **Partly replaced:** a site now [waits without limit](retiring-nodes.md) for a silent node, and trusts no sign on a disk |
 | [Read cost](read-cost.md) | Where a gateway's CPU goes, what was cut, and why a third of it was not reached |
 | [TLS on the loop](tls-on-the-loop.md) | A faster OpenSSL under calls and HTTP, a slice a turn, and why a point gets little cheaper |
 | [Final timings](final-timings.md) | The second release beside the first, the baseline and array stores: faster, but short of its aims |
 | [Fresh reads](fresh-reads.md) | A read asks the gateways that the catalog lists. Asking those of the config could miss a step |
 | [Flow control](flow-control.md) | Fair queues whose turns lapse, in place of feedback from the event loop |
-| [Simulations](simulations.md) | A log above the streams, hidden fields in place of deleted ones, and restarts that spread without agreement |
+| [Simulations](simulations.md) | A log above the streams, hidden fields in place of deleted ones, and restarts that spread without agreement. **Partly replaced:** restarts are now [attempts](attempts.md) |
 | [Forgetting](forgetting.md) | All but the last thousand expired streams leave 16 bytes each |
 | [Lost fields](lost-fields.md) | Loss is found by reading, and a disk is hung when its reader uses no processor |
 | [Tail latency](tail-latency.md) | The release's p99 under load, and long answers that give way on a full link |
@@ -77,16 +78,17 @@ Figures here date from the decision. Current ones are in [docs](../README.md#doc
 | [Review of assumptions](review-of-assumptions.md) | Faults found by reading for unlucky orders of events and wrong assumptions |
 | [Design review](design-review.md) | What following a request and a step through the code changed |
 | [First reading](first-reading.md) | What a model that read only the architecture page got wrong, and what the page did |
+| [A newcomer's trial](newcomer-trial.md) | Three tasks that a model did from the manual alone, and where the manual misled it |
 | [Worst gaps](worst-gaps.md) | Timing every other feature, and mending JPEG series, ensembles and small fields |
 | [What a field means](what-a-field-means.md) | Times and periods are a pure function of the variable, and keys never move |
 | [Rereading](rereading.md) | An upgrade reads every stored header again, and moves fields between variables |
-| [What is due](what-is-due.md) | One judge, which goes by schedules, siblings and cadences that have lasted |
+| [What is due](what-is-due.md) | One judge, which goes by schedules, siblings and cadences that have lasted. **Partly replaced:** schedules are now [recorded at ingest](recorded-schedules.md), and no cadence is guessed |
 | [Upkeep that stalls](stalls.md) | Repairs that were starved and not hung, and two other ways in which work was left undone |
 | [The simulator](simulator.md) | Greenlets under a simulated machine, so that the real client, faults and judge run unchanged |
-| [Following](following.md) | A subscriber holds a number for each site's log, and its gateway merges them. Its rules for silent sites were [later replaced](order-near-faults.md) |
-| [Projects](projects.md) | The holding site narrows its view, so that a hidden run is as if never saved |
+| [Following](following.md) | A subscriber holds a number for each site's log, and its gateway merges them. **Partly replaced:** [Order near faults](order-near-faults.md) has the rules for silent sites |
+| [Projects](projects.md) | The holding site narrows its view, so that a hidden run is as if never saved. **Partly replaced:** a run's project is now in the [record that sites merge](attempts.md) |
 | [A light install](light-install.md) | NumPy and little else, with a second tile reader where there is no compiler |
-| [The lazy view](lazy-view.md) | One listing, then a request for each read, also under Dask |
+| [The lazy view](lazy-view.md) | One listing, then a request for each read, also under Dask. **Partly replaced:** [one rule](finding-a-place.md) now finds a point's cell |
 | [Interpolation](interpolation.md) | The site picks cells and weights, and the client applies them |
 | [Tests that failed by chance](steady-tests.md) | Pauses and stalls that make rare failures common, and a cure for each kind |
 | [Caveats](caveats.md) | Each caveat of the manual with a verdict, and the five that excused a fault |
