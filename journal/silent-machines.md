@@ -87,14 +87,14 @@ A restarted gateway's first point takes 0.05 to 0.09 s, and later ones 0.01 s.
 
 `benchmarks/under_load.py DIR silence --tls --nodes 4 --nside 32 --rate 60000 --ingest 12 --seconds 16`, on one 8-core AMD EPYC VM, in the true-size layout, cold, with etcd and
 sites 60 ms apart. It asks only for points. The release holds that rate, and collapsed under the whole mix at 120,000. Each machine is paused for 8 s, and later paused, killed and started.
-The longest wait in seconds, as a range over runs that alternated:
+The longest wait in seconds, as a range over three runs of each, which alternated. One more was thrown away, since a second generator was started on its lake by mistake.
 
 | Silent | The release: a point | A step | Now: a point | A step |
 | --- | --- | --- | --- | --- |
 | Nothing | 0.35-0.58 | 1.7-2.0 | 0.17-0.21 | 0.73-0.82 |
-| A gateway or the janitor | 5.4-5.5 | 6.7-6.9 | 0.43-0.45 | 0.87 |
-| A node | 5.2-11.6 | 4.6-5.9 | 0.38-**0.57** | 0.41-0.44 |
-| etcd's leader | 0.49-1.7 | 1.3-3.1 | 0.21-0.24 | 0.74-0.82 |
+| A gateway or the janitor | 5.4-5.5 | 6.7-6.9 | 0.40-0.45 | 0.87-0.93 |
+| A node | 5.2-11.6 | 4.6-5.9 | 0.38-**0.57** | 0.36-0.44 |
+| etcd's leader | 0.49-1.7 | 1.3-3.1 | 0.21-0.27 | 0.74-0.82 |
 
 The gain is not all from these changes, since a healthy point has also become twice as quick. etcd's members take 22 to 26 ms a request at this rate, and took 19.
 
