@@ -57,11 +57,11 @@ How often an outline crosses itself cannot be counted cheaply, so there only the
 - Making everything over 30,000 cells medium would have cut the 24 answers that an analyst may have open to 4. A test of stalled readers caught it. Such cells now travel apart in a small request too.
 - The gateway that grew by megabytes a minute had no leak that tracing could find. Caches were filling with plans that are never used again, and glibc kept the heap's holes.
   In 35 minutes of the mix with rolling ingest, three untraced gateways went from 154-170 MB at the fifth minute to 180-194, and nodes were level from the tenth. Plans now go five minutes
-  after their last use, and the heap is trimmed each minute. Four gateways then stayed within 140-163 MB from the third minute to the thirteenth.
+  after their last use, and the heap is trimmed each minute. Four gateways then stayed within 135-164 MB from the third minute to the nineteenth.
 
 ## Still open
 
-- No run of an hour has been made. A gateway's objects still grew by 3,000 to 6,000 a minute in the thirteenth minute. The 10,000 uploads that a catalog remembers explain about half, and end after 33 minutes.
+- No run of an hour has been made. A gateway's objects still grew by 3,000 to 6,000 a minute in the nineteenth minute. The 10,000 uploads that a catalog remembers explain about half, and end after 33 minutes.
 - The regions still stall the loop for 0.4 to 0.8 s. The ranges of a fine grid, up to 100 MB, are encoded there for each call to a node.
-- A step wakes all the sharers of a poll in one turn, before the turnstile paces their answers. That is the likely cause of their 200 ms.
+- Why a point waits 200 ms beside subscribers is not known. Waking a poll's sharers one by one gave 206 to 291 ms in three runs, and was dropped.
 - Subscribers who each extract their own point at every step are a burst of ordinary requests, which others queue among.
