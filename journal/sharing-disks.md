@@ -80,18 +80,23 @@ The last five rows are slices of two runs, in which the queue changed its rule e
 
 | Change | Ingest | Point p50 | p99: point, small, full |
 | --- | --- | --- | --- |
-| None. Eviction also dropped what sealing had read ahead, which made it worse | 25 MB fields | 0.33 | 4.5, 4.7, 21 |
+| None. Eviction also dropped what sealing had read ahead, which made it worse | 15 MB fields | 0.33 | 4.5, 4.7, 21 |
 | The queue | The same | 0.12 | 0.58, 3.1, 18 |
 | Batches end with stripes, and give up their turns while they wait | None | 0.13 | 1.1, 5.8, 12 |
 | Stripes turn | None | 0.069 | 0.48, 2.0, 8.5 |
-| The same | 25 MB fields | 0.15 | 0.40, 1.9, 3.5 |
+| The same | 15 MB fields | 0.15 | 0.40, 1.9, 3.5 |
 | Merging in order, reading through gaps, less bypassing the queue, patient hedges | The same | 0.15 | 0.51, 1.6, 1.4 |
 | The same, and a depth of 4 | The same | 0.12 | 0.37, 0.79, 1.2 |
 | The same code, at its own depth | 100 MB fields | 0.091 | 0.23, 0.61, 0.50 |
 | A depth of 4 | The same | 0.10 | 0.29, 0.93, 0.90 |
 | Large work paced at 130 operations a second | The same | 0.042 | 0.18, 0.75, none |
 
-[Capacity](../docs/capacity.md) has the last runs.
+[Capacity](../docs/capacity.md#hard-disks) has the last runs, which miss the target. They took in 15 MB fields, since 70 MB/s of 100 MB ones is only three streams.
+Those lay on at most nine disks, of 22 GB, which nearly filled. One such run, with pacing, had a point p50 of 0.043 and a p99 of 0.86, 1.7 and 3.3.
+Its slowest points came while a node deleted 3.2 GB of copies, which takes no turn. At 100,000 an hour its points had a p50 of 0.051, but basins waited 40 s.
+
+In the run beside whole fields, four of about 55 downloads were refused as incomplete.
+Older steps were expiring then, but we did not check that those were the ones.
 
 ## What misfired
 
@@ -119,6 +124,8 @@ It now works out chunks as sealing would. For 512 steps in the true-size layout,
 ## Left
 
 - A stripe is built on one node, whose disk reads it three times and writes it once.
-- A cancelled read still takes its turns.
+- A running simulation's copies are read from one of their three disks, one read after another. That is probably why the site did not hold 15,000 requests an hour with one.
+- A held disk that is lightly used seems fast: 0.7 ms a read at 50,000 an hour. So without `disk_operations` its stripes may not turn.
+- Deleting a large file takes no turn, and a cancelled read still takes its own.
 - Each entry of the log takes three operations on each of its three nodes, so a site commits at most about 40 a second.
 - Small appends take two syncs, of the data and of its table. With 100 MB fields that is under 1% of the operations, but at 40 small fields a second it would be 9%.
