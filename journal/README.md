@@ -53,6 +53,7 @@ Where a later decision replaced all or part of one, its row says so in bold.
 | [Format gate](format-gate.md) | One number, raised when every process reads it, and marks that stop the older release |
 | [Believing a catalog](believing-a-catalog.md) | Evidence that a node's log is current or a copy, and eras that show a fork. **Partly replaced:** a site now [waits without limit](retiring-nodes.md) for a silent node, and trusts no sign on a disk |
 | [Read cost](read-cost.md) | Where a gateway's CPU goes, what was cut, and why a third of it was not reached |
+| [Planning](planning.md) | Requests with new dates, and what the mix costs at true size |
 | [TLS on the loop](tls-on-the-loop.md) | A faster OpenSSL under calls and HTTP, a slice a turn, and why a point gets little cheaper |
 | [Final timings](final-timings.md) | The second release beside the first, the baseline and array stores: faster, but short of its aims |
 | [Fresh reads](fresh-reads.md) | A read asks the gateways that the catalog lists. Asking those of the config could miss a step |
