@@ -96,11 +96,14 @@ The longest wait in seconds, as a range over three runs of each, which alternate
 | A node | 5.2-11.6 | 4.6-5.9 | 0.38-**0.57** | 0.36-0.44 |
 | etcd's leader | 0.49-1.7 | 1.3-3.1 | 0.21-0.27 | 0.74-0.82 |
 
+In one run at 150,000 an hour, points waited 0.49 s at most beside a silent gateway, but **2.1 s** beside a silent node. Steps waited **1.01 s**, and 0.94 s with no fault.
+
 The gain is not all from these changes, since a healthy point has also become twice as quick. etcd's members take 22 to 26 ms a request at this rate, and took 19.
 
 ## Left
 
 - A point beside a silent node can take over 0.5 s. A read's hedge waits longer as reads pile up at the node, which may be the cause.
+  The next thing to try is to route round a node whose heartbeat is late, and to charge no hedge for that.
 - Where the fastest copy of a write takes over 0.1 s, ten times that is over a second.
 - A download waits for the heartbeat if a site's gateway falls silent before its first whole field.
 - Orders, such as a withdrawal, and subscriptions' polls still wait 5 s for a silent gateway.
