@@ -27,5 +27,7 @@ class BuildKernel(build_ext):
         super().run()
 
 
+# CUBELAKE_KERNEL=no builds a wheel that installs anywhere. It is off since such a wheel can only be
+# a client, and a slower one. scripts/build-wheels uses it: see journal/light-install.md.
 wanted = os.environ.get("CUBELAKE_KERNEL") != "no"
 setup(ext_modules=[kernel] if wanted else [], cmdclass={"build_ext": BuildKernel})

@@ -144,6 +144,8 @@ class LakeConfig(Section):
     version: int
     sites: dict[str, SiteConfig]
     secret_file: str  # shared by all processes: signs tokens and admits peers
+    # TLS keeps a lake private on a network, and `federation init` always turns it on. It costs CPU,
+    # so a cluster on one machine has it only with `--tls`. See journal/tls-on-the-loop.md.
     tls: TlsConfig | None = None
     settings: Settings = msgspec.field(default_factory=Settings)
     # "SITE>GATEWAY": "host:port", where that site's gateways reach that gateway by a detour.

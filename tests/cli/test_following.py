@@ -10,8 +10,8 @@ from cubelake.errors import Incomplete
 from tests.lake import Simulation
 
 
-def following(cluster):
-    arguments = ["ingest", str(cluster.folder), "-", "--follow", "--json", "--site", "orca"]
+def following(cluster, *options):
+    arguments = ["ingest", str(cluster.folder), "-", "--follow", "--site", "orca", *options]
     pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
     return subprocess.Popen([sys.executable, "-m", "cubelake", *arguments], bufsize=0, **pipes)
 
@@ -22,7 +22,7 @@ def days_of(lake, run):
 
 def test_each_step_is_saved_when_its_simulations_next_time_begins(shared_cluster):
     lake, run, other = shared_cluster.connect(), Simulation("f001"), Simulation("f002")
-    with following(shared_cluster) as job:
+    with following(shared_cluster, "--json") as job:
         job.stdin.write(run.field(0) + other.steps([0]) + run.field(0, "msl") + run.field(1))
         assert json.loads(job.stdout.readline())["fields"] == 2
         assert days_of(lake, run) == ["1"]
@@ -39,6 +39,7 @@ def test_a_job_that_dies_inside_a_message_leaves_no_part_of_its_last_step(shared
     lake, run = shared_cluster.connect(), Simulation("f003")
     with following(shared_cluster) as job:
         receipts, errors = job.communicate(run.steps([0, 1])[:-100])
-    assert job.returncode == 1 and len(receipts.splitlines()) == 1
+    assert job.returncode == 1 and receipts.count(b"1 step saved") == 1
+    assert receipts.startswith(b"date=19900101,time=0000 at orca: 2 fields")
     assert b"the message is cut" in errors and b"Traceback" not in errors
     assert days_of(lake, run) == ["1"]

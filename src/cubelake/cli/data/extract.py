@@ -48,7 +48,11 @@ class OutputPath(click.Path):
     type=OutputPath(".nc", ".csv", ".parquet", ".zarr", ".json"),
     help="A .nc, .csv, .parquet, .zarr or .json file.",
 )
-@click.option("--feature", metavar="FILE", help="GeoJSON, GeoPackage, shapefile or station CSV.")
+@click.option(
+    "--feature",
+    metavar="FILE",
+    help="GeoJSON, GeoPackage, shapefile, or points in CSV, .xlsx or .parquet.",
+)
 @click.option("--reduce", metavar="HOW", help="Such as area-mean, or area-mean/monthly-sum.")
 @click.option("--cost", is_flag=True, help="Only say what the request would take.")
 @click.option("--plot", type=OutputPath(".png", ".svg", ".pdf"), help="Draw a series or a map.")

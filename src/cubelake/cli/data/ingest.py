@@ -18,6 +18,7 @@ from cubelake.cli.display import counted, printable, size_text, time_text
 from cubelake.cli.options import assignments, holder, json_option
 from cubelake.errors import BadRequest
 from cubelake.host.extras import naming_extras
+from cubelake.model.field import key_text
 from cubelake.protocol.api import Receipt, StepReceipt
 
 OUTCOMES = {
@@ -91,7 +92,8 @@ def ingest(
     """
 
     def show(receipt: Receipt) -> None:
-        text = printable(describe_receipt(receipt, dry_run))
+        times = dict.fromkeys(f"{key_text(step.key)} at " for step in receipt.steps if follow)
+        text = printable("".join(times) + describe_receipt(receipt, dry_run))
         click.echo(msgspec.json.encode(receipt) if as_json else text)
 
     if follow and (len(files) > 1 or os.path.isdir(files[0]) or grid or replace or dry_run):

@@ -18,6 +18,8 @@
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
 #define INLINE static inline __attribute__((always_inline))
 
+/* CUBELAKE_PORTABLE builds the slower code that other processors get, so that it can be tested
+ * here: see journal/cutting.md. */
 #if defined(__x86_64__) && !defined(CUBELAKE_PORTABLE)
 #define X86_DISPATCH
 #include <immintrin.h>
