@@ -44,3 +44,18 @@ Ordinary seeds merged next to nothing by copying, and never met a stripe of reco
 | Few series filled two layers | A client ingests files of 32 steps |
 | That client still merged nothing. On 768 cells, headers and bitmaps are over an eighth of a stripe, and some packings are kept as records | It has 3,072 cells, and simple or CCSDS packing |
 | Only a site of format 2 seals records | Every fourth seed seals them for its first third |
+
+## Runs after the fixes
+
+Seeds that were still running when a batch was stopped are not counted.
+
+| Commit | Seeds | Broken | Stripes merged by copying, and rewritten |
+| --- | --- | --- | --- |
+| 3bd7da5 | 19 of 80 s, the three faults of links | None | 112, 201 |
+| 8b311cb | 32 of 80 s, only cuts, from 867000 | None | 179, 353 |
+| 8b311cb | 40 of 80 s, from 867100 | None | 256, 387 |
+| 8b311cb | 15 of 200 s, from 867200 | 1 | |
+
+Seed 867211 is open. Lynx, behind a cut, saved a step and withdrew it with `site=`, and Kestrel then saved that step. A subscriber heard only Kestrel's.
+That is [the one allowance](judging-attempts.md#subscribers), but for its entry site, which was Lynx. Lynx's gateways were refusing subscribers then, so its client had probably gone to another site.
+The record does not say which site answered a subscriber, so that is not proven.
