@@ -285,8 +285,11 @@ class Nodes:
         accepted = "" if node.refusal else node.serial
         pulse = self._register.pulse()
         call = replace(pulse, accepted=accepted, lake=lake, now=self._time_for_nodes)
-        call.damaged_strays = self._register.damaged_strays(node.vitals) if node.vitals else None
-        call.expiry_limit = self.clock.expiry_limit()
+        if call.format >= 3:  # An older node refuses a heartbeat with these.
+            call.damaged_strays = (
+                self._register.damaged_strays(node.vitals) if node.vitals else None
+            )
+            call.expiry_limit = self.clock.expiry_limit()
         try:
             node.reported = await node.pulse.ask(call, timeout)
         except Unavailable:

@@ -19,6 +19,7 @@ from cubelake.cli.options import assignments, holder, json_option
 from cubelake.errors import BadRequest
 from cubelake.host.extras import naming_extras
 from cubelake.model.field import key_text
+from cubelake.model.moments import TIME_AXES
 from cubelake.protocol.api import Receipt, StepReceipt
 
 OUTCOMES = {
@@ -92,8 +93,8 @@ def ingest(
     """
 
     def show(receipt: Receipt) -> None:
-        times = dict.fromkeys(f"{key_text(step.key)} at " for step in receipt.steps if follow)
-        text = printable("".join(times) + describe_receipt(receipt, dry_run))
+        when = f"{_time_of(receipt.steps[0])} at " if follow and receipt.steps else ""
+        text = printable(when + describe_receipt(receipt, dry_run))
         click.echo(msgspec.json.encode(receipt) if as_json else text)
 
     if follow and (len(files) > 1 or os.path.isdir(files[0]) or grid or replace or dry_run):
@@ -142,6 +143,10 @@ def describe_receipt(receipt: Receipt, dry_run: bool = False) -> str:
     for name in receipt.side_streams:
         lines.append(f"Used the side stream {name}, which subscribers follow by that name.")
     return "\n".join(lines)
+
+
+def _time_of(step: StepReceipt) -> str:
+    return key_text({name: step.key[name] for name in TIME_AXES if name in step.key})
 
 
 def _describe_steps(steps: list[StepReceipt]) -> str:
