@@ -1,6 +1,7 @@
 """Nothing is written that an older process would misread, and nothing newer is passed over."""
 
 import asyncio
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -11,6 +12,7 @@ from cubelake.catalog.older_formats import as_written_in, format_needed
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.tables import Tables
 from cubelake.errors import CubelakeError, Unavailable
+from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import Pulse
 from cubelake.transport.call import encode_call, without_format
 from tests.catalog.test_replica import LogReplicas, gateway
@@ -80,3 +82,17 @@ def test_a_call_of_a_newer_format_cannot_be_read_as_an_older_one():
     assert msgspec.msgpack.decode(head, type=Pulse) == Pulse(2)
     with pytest.raises(Unavailable, match="format 4"):
         without_format(memoryview(encode_call(Pulse(4))))
+
+
+@pytest.mark.parametrize("site_format", [2, 3])
+def test_a_heartbeat_has_newer_fields_only_once_every_node_can_read_them(site_format):
+    async def ask(call, timeout):
+        return msgspec.to_builtins(call)
+
+    register = SimpleNamespace(pulse=lambda: Pulse(site_format), damaged_strays=lambda _: [])
+    clock = SimpleNamespace(expiry_limit=lambda: 5.0)
+    nodes = SimpleNamespace(_register=register, clock=clock, _time_for_nodes=4.0)
+    node = SimpleNamespace(refusal=None, serial="s", vitals=True, pulse=SimpleNamespace(ask=ask))
+    sent = asyncio.run(Nodes._pulse(nodes, node, "lake", 1))
+    newer = sent.keys() - {"type", "format", "index", "accepted", "lake", "now"}
+    assert newer == ({"expiry_limit", "damaged_strays"} if site_format == 3 else set())
