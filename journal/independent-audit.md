@@ -1,7 +1,7 @@
 # An independent audit of the fault checks
 
 This is a language model's reading. It wrote none of the lake or its checks, and took nothing from [the authors' table](restoring-the-checks.md) on trust.
-It covers the history up to 770339a. Verdicts come from the diffs, unless a run is named.
+It covers the history up to e440bff. Verdicts come from the diffs, unless a run is named.
 
 A new excuse, a rest, a warm-up, a longer limit or a feature switched off counts as weaker. The exception is where the old rule demanded
 something that the promises do not, and the new one still catches every real breach.
@@ -16,7 +16,7 @@ Today's check was compared with the one before the commit that weakened it, and 
 | 13 | Unchanged, as the audit asked |
 | 14, 15 | As the audit asked. Seeds with default timers, one in five, do not judge whether space comes back |
 | 18 | As strict in what must be found. One bug is met by a scripted read across a cut, not by the workload. Two old bugs of copies are in no test |
-| 2: the third disk | **Weaker than before**, since there was no excuse. The audit allows prompt refusals, but two later commits also excused delays. Now tightened |
+| 2: the third disk | **Weaker than before**, since there was no excuse. The audit allows prompt refusals, but two later commits also excused delays. Now tightened. On busy machines [the lake still misses this rule](promise-check.md#an-independent-check) |
 | 5: refusals in an outage | As the audit asked. Such refusals stay out of the 50% share, and the promises do not demand that they be served |
 | 6, 7: refused subscribers | **Not as strict.** A refused `Follow` counted as served if `may_part` held for any site. That is true of any fault in any site, even one node's, and in these runs one is always near. Now tightened |
 | 9: brief steps | **Not as strict**, though as the audit asked. Once a step is saved twice, its stream is not extended, and its events' `expired` is not judged |
@@ -44,6 +44,8 @@ These are the commits that modify or remove lines of a fault check.
 | 58cbaa0, 9d14a62, d51f6a4 | A site that starts without a node must wait and name it | As strict, after d51f6a4. Waiting costs time and no answer, but the release did serve in that case |
 | d5e6bf7, c3098ec | Allow a lower attempt, or a join, where a site was cut off | As strict. The third promise allows it, and 83eb56a ties it to the site that answered |
 | 735ca34 | Draws no floats that were rounded coarsely first | As strict. Their totals did fall, so a refusal was right |
+| 8b311cb | A token's refusal needs a fault of its own site, and leaves the share during its outage | As strict. A site that is down need not revoke |
+| 3a3db5c, 9d7db68 | The tests of damage and of disk cost follow the new layout | As strict, and stricter: the second adds shuffled volumes |
 | 1da092a | Waits for all sites' repairs side by side | Stricter: 120 s in all, where it was up to 360 |
 | 4134d7d, 590c28d, 52de3eb, 028023f, 216d216, 7752110, b4265e9, 544e2eb, 60693ba, 8e465da, e4c009a, a2b759f, 83eb56a, a97c707, d285980, d2c59a7, df21300, 8532d86, 679a756, 8dee7df, 9004f6a, a696305, 8f1151e, c5c56e4 | Restore or add rules, faults and tests | Stricter than their parents. The excuses that they leave are in the first table |
 | 301815a, 8b0bbf7, 7a6cfb3, ad92eb8, a46bdac, f33d7d1, f96e8b2, 0a8a69d, e5e7c9e, fb534b9, fd17b58, 001795e, e57c4af | Follow the code, or add a case | As strict |
@@ -59,7 +61,7 @@ These are the commits that modify or remove lines of a fault check.
 | `checks.upgrade` | The release must have sealed stripes. Nodes are killed under load until all are rewritten as cubes |
 
 The first three have tests of the judge that fail without them.
-Nothing has failed because of these: see [the runs](promise-check.md#an-independent-check). Four simulated seeds with all faults passed too (931000 to 931003).
+None of the later failures is due to the four narrower rules: see [the runs](promise-check.md#an-independent-check). Four simulated seeds with all faults passed too (931000 to 931003).
 
 The excuses of rows 10 and 11, the subscriber's cause of 5d05104, and 1aa0d10 were then taken out on trial. Eight simulated seeds of 70 s (932000 to 932007),
 with kills and cut links, all passed. So these cases are rare, and that trial says little. They were left in, since in each the manual allows what the old rule would report.

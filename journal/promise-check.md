@@ -627,18 +627,33 @@ so `merged_bytes` was read from status each second. The last column counts how o
 | 3107 | Before 770339a | etcd, apart, short | `rescue`, once in each site | **Failed** in all three, as 3101 did. Stopped | |
 | 3108 | Before 770339a | etcd, TLS, six nodes apart, short, volumes of 64 KiB | 59 of processes and disks | Passed | 295, 179 |
 | 3109 | After 770339a | etcd, apart, short | 6 of `rescue`, 7 of `kill` | Passed | 1, 0 |
+| 3110 | After 770339a | As 3106, on a machine that ran nothing else | 12 of `hung-third-disk`, 8 of `cut-link` | Passed | 10, 1 |
+| 3111 | 447f6c7 | etcd, five nodes apart, default brakes, volumes of 64 KiB | 62 of all kinds | **Failed** on progress, twice | 141, 55 |
+| 3112 | 07cb899 | etcd, TLS, apart, default | 31 of all kinds | **Failed** on progress, once | 2, 2 |
+| 3113 | 07cb899 | Embedded, TLS, shared, short, volumes of 64 KiB | 56 of all kinds | **Failed** on progress, once | 6, 3 |
+| 3114 | 07cb899 | etcd, shared, short | 40 of all kinds | Passed | 11, 8 |
 
 The first four ran with a kernel that was built just before a change to the reads of slow disks.
 
 **Seed 3101** broke the first promise. The gateways had stayed up, yet `cubelake rescue` said that they did not remember the catalog, and offered only to end every stream.
 Since 9004f6a a gateway doubts an etcd that has restarted, and it gave that doubt as its own memory's. 770339a fixed it. The judge found nothing else before the sweep.
 
-**Seed 3106** resent a step while a third disk hung. Its first refusal came after 12 s, and the second took 3.6 s, where 2 are allowed. The step was saved once the disk was back.
-The rule is the same before and after the audit's tightening. The machine had a load of up to 29 on 8 cores, which may be the cause.
+**Seeds 3106 and 3111 to 3113** broke one rule, and it is still broken. A step is sent again while a third disk hangs, and from 10 s on each try must be refused within 2 s.
+Every such step was saved once the disk was back, and no answer was wrong. The audit's tightening plays no part, since no later fault was near.
+In 3106, 3112 and 3113 the late refusals took 2.2 to 3.6 s, on 8 cores with a load of over 20. In 3111, on a busy machine of 32 cores, a gateway took 9.2 and 6.4 s to refuse,
+and the second of those began 13 s into the hang. Load may explain the first three. We did not find the cause of the last.
 
-`checks.upgrade` from 5957533 left the lake whole twice, while nodes were killed during the rewriting. No call failed.
+`checks.upgrade` ran seven times, and killed nodes while the release's stripes were rewritten. It passed six times, with no failed call.
 
 | Seed | Lake | The release's stripes that were left at each kill | Calls | Longest |
 | --- | --- | --- | --- | --- |
 | 3201 | Embedded, 5 nodes, 40 streams of 300 steps | 44, 26 | 1,430 | 1.3 s |
 | 3202 | etcd, 7 nodes, 150 streams of 400 steps | 155, 112, 56 | 2,072 | 0.9 s |
+| 3203 | Embedded, gateways first | **Failed** at its first gateway | | |
+| 3204 | Embedded, gateways first, 30 streams of 200 steps | 33, 33, 3 | 1,517 | 0.5 s |
+| 3205 | etcd, nodes first, likewise | 30, 17 | 1,528 | 0.5 s |
+| 3206 | etcd, shuffled, likewise | 18 | 1,367 | 0.5 s |
+| 3207 | Embedded, all at once from the first release | It has no stripes | 144 | 0.4 s |
+
+**Seed 3203**, on 447f6c7, found that a new gateway took all of the release's nodes for down. e57c4af and 7e9baa1 had each added a field to the heartbeat, which those nodes refuse.
+e440bff fixed it, and the last four runs are on that commit.
