@@ -83,7 +83,8 @@ A rate counts as held within 1, 2 and 10 s. The floor above would allow about 28
 The table is not met, and neither trial shows what a lake with enough cores would do. Both are of commit d28848f, by `benchmarks/long_links/trial.sh`.
 
 - **50,000 an hour** ran on a VM of eight cores, whose load average was over 20. Full basins were 2% of the requests, to get enough of them.
-  In 400 s, p50 was 0.19, 0.47 and 1.9 s and p99 0.86, 2.1 and 5.7, of 4,942, 529 and 121 requests. None was missed. Ingest's p99 was 16 s.
+  Over two runs of 400 s, p50 was 0.20, 0.45 and 2.1 s and p99 0.83, 2.1 and 5.7, of 9,957, 1,046 and 227 requests. None was missed. Ingest's p99 was 16 s.
 - **500,000 an hour** ran for 160 s on the VM of 32 cores. Of 22,085 requests, 308 were refused and 18,276 had no answer 30 s after the end. None was wrong.
   By our mistake the trial on four cores overlapped its first 85 s. Ingest recovered once that had ended, **but requests did not**, and we do not know why.
   By the figures above, each of the six gateways would need over 0.8 of its one core at this rate, before the cost of long links.
+  A second try, with four gateways a site, gave no figures, since a generator was not ready in time.
