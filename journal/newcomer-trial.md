@@ -20,8 +20,8 @@ It read the three tutorials and eleven reference pages first, so it knew more th
 | Nothing led from `SILENT` in `status` to its alert | The tutorial and the page on monitoring do |
 | After a `Conflict`, `status` showed bytes kept aside, where the manual said that a refused upload is freed at once | That holds only for an upload that fails before its commit, and the manual says so |
 
-## Faults of the product, as found
+## Faults of the product
 
-- With one field corrected and then three days withdrawn, the refusal counted four missing fields. It listed the corrected key twice, as superseded and as withdrawn.
-- The receipts of `--follow` named neither a step's date nor its number, so a job's log did not show how far it had come.
-- `cubelake extract --help` did not mention Excel or Parquet.
+- With one field corrected and then three days withdrawn, the refusal counted four missing fields. It listed the corrected key twice, as superseded and as withdrawn. This is not fixed.
+- The receipts of `--follow` named neither a step's date nor its number, so a job's log did not show how far it had come. They now give the step's time.
+- `cubelake extract --help` did not mention Excel or Parquet. It now does.
