@@ -43,3 +43,11 @@ def test_a_job_that_dies_inside_a_message_leaves_no_part_of_its_last_step(shared
     assert receipts.startswith(b"date=19900101,time=0000 at orca: 2 fields")
     assert b"the message is cut" in errors and b"Traceback" not in errors
     assert days_of(lake, run) == ["1"]
+
+
+def test_nor_does_one_that_dies_between_two_messages(shared_cluster):
+    lake, run = shared_cluster.connect(), Simulation("f004")
+    with following(shared_cluster) as job:
+        _, errors = job.communicate(run.steps([0]) + run.field(1))
+    assert job.returncode == 1 and b"after 1 of the 2 fields" in errors
+    assert days_of(lake, run) == ["1"]

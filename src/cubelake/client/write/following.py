@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from typing import NamedTuple
 
@@ -27,12 +28,16 @@ def follow(
 ) -> Iterator[Receipt]:
     """A simulation's step is saved when its next time begins, or when the pipe ends cleanly.
 
-    After an error, or a message that is cut short, the steps that had begun are not saved.
+    After an error, or a message that is cut short, the steps that had begun are not saved. Nor are
+    they if one looks unfinished, since a job that dies closes its pipe just as one that ends.
     """
     begun: dict[str, _Begun] = {}  # by simulation
+    fields = Counter[str]()  # in those steps
+    usual = defaultdict[str, set[int]](set)  # the numbers of fields that saved steps had
 
     def save(name: str) -> Receipt:
         own = begun.pop(name)
+        usual[name].add(fields.pop(name))
         own.ending.close()
         assert own.step.receipt
         return own.step.receipt
@@ -49,6 +54,13 @@ def follow(
                 ending = contextlib.ExitStack()
                 begun[name] = _Begun((base, lead), ending.enter_context(new_step()), ending)
             begun[name].step.put(field)
+            fields[name] += 1
+        for name, count in fields.items():
+            if count not in usual[name] and count < (most := max(usual[name], default=0)):
+                raise BadGrib(
+                    f"the pipe ended after {count} of the {most} fields that a step of {name} has,"
+                    " so its last step is not saved. If that step is whole, ingest it as a file"
+                )
         yield from map(save, list(begun))
     except BaseException as error:
         for own in begun.values():
