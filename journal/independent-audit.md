@@ -61,7 +61,7 @@ These are the commits that modify or remove lines of a fault check.
 | `checks.upgrade` | The release must have sealed stripes. Nodes are killed under load until all are rewritten as cubes |
 
 The first three have tests of the judge that fail without them.
-None of the later failures is due to the four narrower rules: see [the runs](promise-check.md#an-independent-check). Four simulated seeds with all faults passed too (931000 to 931003).
+None of the later failures is due to the four narrower rules: see [the runs](promise-check.md#an-independent-check). Of 18 simulated seeds with all faults, one [failed for another reason](promise-check.md#a-reinstatement-that-does-nothing).
 
 The excuses of rows 10 and 11, the subscriber's cause of 5d05104, and 1aa0d10 were then taken out on trial. Eight simulated seeds of 70 s (932000 to 932007),
 with kills and cut links, all passed. So these cases are rare, and that trial says little. They were left in, since in each the manual allows what the old rule would report.
@@ -77,6 +77,11 @@ The design and the manual promise these too. [The check's page](../docs/promises
 - **Clock steps of under an hour**, and a token's own expiry.
 - **A cause for a refused read**, in effect. Any fault in a site within 20 s counts, so under all faults only the 50% share holds a lake to serving reads.
 - **etcd in the simulator.** So a fault of `rescue` with etcd, which every try shows, passed the simulator and the tests, and was found only on [real processes](promise-check.md#an-independent-check).
+
+## Ending a doubt about a project
+
+5d9eb6e was read, and not tried. It makes no new kind of leak, since it applies an existing rule to a record that comes late. But that rule now holds more often.
+If tokens of the same projects, or admins, used one set of keys both openly and for a project behind a cut, steps in doubt may become open where they used to wait.
 
 ## The rules of simulations, read cold
 

@@ -627,7 +627,7 @@ so `merged_bytes` was read from status each second. The last column counts how o
 | 3107 | Before 770339a | etcd, apart, short | `rescue`, once in each site | **Failed** in all three, as 3101 did. Stopped | |
 | 3108 | Before 770339a | etcd, TLS, six nodes apart, short, volumes of 64 KiB | 59 of processes and disks | Passed | 295, 179 |
 | 3109 | After 770339a | etcd, apart, short | 6 of `rescue`, 7 of `kill` | Passed | 1, 0 |
-| 3110 | After 770339a | As 3106, on a machine that ran nothing else | 12 of `hung-third-disk`, 8 of `cut-link` | Passed | 10, 1 |
+| 3110 | After 770339a | As 3106, on a less busy machine | 12 of `hung-third-disk`, 8 of `cut-link` | Passed | 10, 1 |
 | 3111 | 447f6c7 | etcd, five nodes apart, default brakes, volumes of 64 KiB | 62 of all kinds | **Failed** on progress, twice | 141, 55 |
 | 3112 | 07cb899 | etcd, TLS, apart, default | 31 of all kinds | **Failed** on progress, once | 2, 2 |
 | 3113 | 07cb899 | Embedded, TLS, shared, short, volumes of 64 KiB | 56 of all kinds | **Failed** on progress, once | 6, 3 |
@@ -640,7 +640,7 @@ Since 9004f6a a gateway doubts an etcd that has restarted, and it gave that doub
 
 **Seeds 3106 and 3111 to 3113** broke one rule, and it is still broken. A step is sent again while a third disk hangs, and from 10 s on each try must be refused within 2 s.
 Every such step was saved once the disk was back, and no answer was wrong. The audit's tightening plays no part, since no later fault was near.
-In 3106, 3112 and 3113 the late refusals took 2.2 to 3.6 s, on 8 cores with a load of over 20. In 3111, on a busy machine of 32 cores, a gateway took 9.2 and 6.4 s to refuse,
+In 3106, 3112 and 3113 the late refusals took 2.2 to 3.6 s, on 8 cores with a load of over 20, which four simulations shared. In 3111, on a busy machine of 32 cores, a gateway took 9.2 and 6.4 s to refuse,
 and the second of those began 13 s into the hang. Load may explain the first three. We did not find the cause of the last.
 
 `checks.upgrade` ran seven times, and killed nodes while the release's stripes were rewritten. It passed six times, with no failed call.
@@ -657,3 +657,28 @@ and the second of those began 13 s into the hang. Load may explain the first thr
 
 **Seed 3203**, on 447f6c7, found that a new gateway took all of the release's nodes for down. e57c4af and 7e9baa1 had each added a field to the heartbeat, which those nodes refuse.
 e440bff fixed it, and the last four runs are on that commit.
+
+### The final commit
+
+Three new seeds ran side by side on ba84984, for 240 s each and with all kinds of fault. They shared 8 cores with one simulation, and the load reached 91, so they made few calls.
+
+| Seed | Lake | Faults | Steps | Fields | Events | Merges | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3121 | etcd, TLS, shared machines, default timers | 35 | 493 | 12,071 | 2,555 | 3, 3 | Passed |
+| 3122 | Embedded, apart, short, volumes of 64 KiB | 53 | 620 | 19,684 | 3,106 | 23, 10 | Passed |
+| 3123 | etcd, TLS, apart, short, volumes of 64 KiB | 45 | 513 | 7,943 | 1,540 | 24, 8 | Passed |
+
+Nothing was changed for the third disk's rule, so these passes do not clear it.
+
+### A reinstatement that does nothing
+
+Of 18 simulated seeds with all faults on 001795e (931000 to 931018, less one that we stopped), 17 passed. **Seed 931009 failed, and the fault is still in ba84984.**
+
+1. Lynx holds a step of attempt 1, and is down while Kestrel supersedes it as attempt 2.
+2. Kestrel withdraws its own version, naming its `site`.
+3. Lynx returns, and the step is reinstated before Lynx has hidden the old attempt.
+4. The call succeeds, and the step stays withdrawn. By the code, `Versions.unrivalled` takes Lynx's outdated version for one that was saved again.
+
+On real processes at ba84984, a reinstatement up to 0.45 s after a link's return gave a receipt of 0 steps in three tries of three. From 0.6 s on it worked in three of three.
+Repeating the call 6 s later brought the step back each time. So nothing is lost, and the receipt is true, but no error tells the writer to try again.
+The judge takes the call as done, and reports a step that is left out. A likely cure is for the sites to exchange the run's record before they compare versions.
