@@ -677,7 +677,7 @@ Of 18 simulated seeds with all faults on 001795e (931000 to 931018, less one tha
 1. Lynx holds a step of attempt 1, and is down while Kestrel supersedes it as attempt 2.
 2. Kestrel withdraws its own version, naming its `site`.
 3. Lynx returns, and the step is reinstated before Lynx has hidden the old attempt.
-4. The call succeeds, and the step stays withdrawn. By the code, `Versions.unrivalled` takes Lynx's outdated version for one that was saved again.
+4. The call succeeds, and the step stays withdrawn. By the code, `VersionChooser.unrivalled` takes Lynx's outdated version for one that was saved again.
 
 On real processes at ba84984, a reinstatement up to 0.45 s after a link's return gave a receipt of 0 steps in three tries of three. From 0.6 s on it worked in three of three.
 Repeating the call 6 s later brought the step back each time. So nothing is lost, and the receipt is true, but no error tells the writer to try again.
