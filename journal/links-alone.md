@@ -59,3 +59,15 @@ Seeds that were still running when a batch was stopped are not counted.
 Seed 867211 is open. Lynx, behind a cut, saved a step and withdrew it with `site=`, and Kestrel then saved that step. A subscriber heard only Kestrel's.
 That is [the one allowance](judging-attempts.md#subscribers), but for its entry site, which was Lynx. Lynx's gateways were refusing subscribers then, so its client had probably gone to another site.
 The record does not say which site answered a subscriber, so that is not proven.
+
+## Open: 5 of 244 seeds on ba84984
+
+These had 200 s each and every option left to the seed, from 870000 on. Twenty more were stopped before they ended.
+
+| Seed | Finding | Reading |
+| --- | --- | --- |
+| 870068 | After `lose-fields`, "the last copy of a live field is gone", and three fields are called lost that the fault did not list | It repeats. The copy was in volume 253, whose bytes the lake had already put aside on two other nodes as `unnamed`. So it is probably what a write left when it went round a late node. The fault then destroyed the copies that the catalog names, and counted the leftover as a survivor. That would be the check's mistake, but it is not proven |
+| 870192 | An acknowledged reinstatement leaves the step out | It looks like [seed 931009](promise-check.md), where a site that had not yet heard of a restart still offered its old version |
+| 870103 | A withdrawal is announced without its reason | Not diagnosed |
+| 870240 | A write that ends in `Conflict` takes 18.6 s beside a bad disk | Not diagnosed |
+| 870245 | A call is refused, and no fault explains it | Not diagnosed |

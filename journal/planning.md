@@ -88,3 +88,7 @@ The table is not met, and neither trial shows what a lake with enough cores woul
   By our mistake the trial on four cores overlapped its first 85 s. Ingest recovered once that had ended, **but requests did not**, and we do not know why.
   By the figures above, each of the six gateways would need over 0.8 of its one core at this rate, before the cost of long links.
   A second try, with four gateways a site, gave no figures, since a generator was not ready in time.
+
+A later trial on ba84984 asked whether an overload lasts. Three sites with TLS and etcd shared eight cores with the clients, without long links, and requests were for 29,000 fields.
+At 1,000,000 an hour for 25 s, 82% got no answer, and the generator itself ran up to 39 s late. Afterwards, at 30,000 an hour, none was missed and a point's p99 was 0.22 s, against 0.23 before.
+So the lake recovers once the load falls. It refused none of those requests, though, where it should shed them quickly.

@@ -103,3 +103,8 @@ Two seeds with only `hung-disk` and `empty-two-disks` had 41 such faults, and pa
 
 A write that takes ten times as long as its fastest copy, and over 0.25 s, marks its node for a minute. With two of four nodes marked, too few were left, so the marks were ignored
 and steps stayed on a node that took 8 s. Raising the threshold, as the test did, only moves the problem. Ranking the marks needs no second threshold.
+
+## The size of an install
+
+Row 19's limit of 142 MiB stands, and `scripts/check-installs` fails it again. On the lowest declared versions a plain install takes 142.8 MiB, and on the newest 133.
+The client needs psutil, 2.4 MiB, only for the machine's memory, so that is the next thing to shed.
