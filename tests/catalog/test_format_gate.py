@@ -22,19 +22,14 @@ class Novel(records.Record):
     pass
 
 
-def test_a_site_writes_format_1_until_it_is_upgraded(tmp_path):
+def test_a_site_leaves_format_1_before_it_serves_and_then_writes_format_2(tmp_path):
     async def main():
         log_replicas = LogReplicas(format=1)
         async with gateway(tmp_path / "catalog", log_replicas) as replica:
-            await replica.propose(records.Drain("a", True))
-            with pytest.raises(Unavailable, match="needs format 2"):
-                await replica.propose(records.Forget([]))
-            await replica.checkpoint()
-            assert {entry[0] for entry in log_replicas.entries.values()} == {1}
+            assert (await replica.sync()).format == 2
             assert msgspec.msgpack.decode(log_replicas.checkpoint.state)["rest"][0] == 1
-
-            await replica.propose(records.Upgrade(2))
-            assert log_replicas.entries[replica.state.index][0] == replica.format == 2
+            await replica.propose(records.Drain("a", True))
+            assert {entry[0] for entry in log_replicas.entries.values()} == {2}
             await replica.checkpoint()
             assert msgspec.msgpack.decode(log_replicas.checkpoint.state)["rest"][0] == 2
             with pytest.raises(Unavailable, match="needs format 3"):
@@ -44,7 +39,7 @@ def test_a_site_writes_format_1_until_it_is_upgraded(tmp_path):
 
 
 def test_a_later_type_is_noticed_inside_a_record():
-    assert format_needed(records.Commit([], [records.Lengthen("a", 1, 2, 3.0)], {})) == 1
+    assert format_needed(records.Commit([], [records.Lengthen("a", 1, 2, 3.0)], {})) == 2
     assert format_needed(records.Commit([], [], {}, at=1.0)) == 2
     assert format_needed(records.Commit([], [Novel()], {})) == 3
 
@@ -53,7 +48,7 @@ def test_a_later_field_needs_format_3_if_it_is_set_and_is_left_out_before():
     class Drain(records.Drain):
         why: str = ""
 
-    assert format_needed(Drain("a", True)) == 1
+    assert format_needed(Drain("a", True)) == 2
     assert format_needed(Drain("a", True, "old")) == 3
     assert as_written_in(2, [Drain("a", True)]) == [["Drain", "a", True]]
 
@@ -75,7 +70,8 @@ def test_a_checkpoint_with_an_unknown_table_is_refused():
 
 
 def test_a_call_of_a_newer_format_cannot_be_read_as_an_older_one():
-    assert msgspec.msgpack.decode(encode_call(Pulse(1)), type=Pulse) == Pulse(1)
+    unmarked = memoryview(msgspec.msgpack.encode(Pulse(1)))
+    assert msgspec.msgpack.decode(without_format(unmarked), type=Pulse) == Pulse(1)
     with pytest.raises(msgspec.DecodeError):
         msgspec.msgpack.decode(encode_call(Pulse(2)), type=Pulse)
     head = without_format(memoryview(encode_call(Pulse(2))))

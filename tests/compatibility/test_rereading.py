@@ -1,7 +1,5 @@
 """On upgrade, what an older release stored is named as if it had been ingested today."""
 
-import time
-
 import pytest
 
 from cubelake import grib
@@ -10,7 +8,7 @@ from cubelake.grib.naming.revision import revised
 from tests import gribs
 from tests.compatibility.store_a_cluster import SITE
 from tests.compatibility.store_misread_fields import ARCHIVE, EARLIER_ARCHIVE, cases, overrides
-from tests.compatibility.test_stored_clusters import GLOBE, canonical, start_and_lose, unpacked
+from tests.compatibility.test_stored_clusters import GLOBE, canonical, unpacked
 from tests.lake import eventually
 
 
@@ -35,15 +33,10 @@ def check(lake):
 
 
 def test_stored_fields_are_corrected_though_the_gateway_that_began_it_dies(make_cluster):
-    cluster, late = unpacked(ARCHIVE, make_cluster), f"{SITE}-node-3"
-    start_and_lose(cluster, late)
-    lake = cluster.connect()
-    eventually(lambda: lake.status()["catalog"]["upgrade_waits_for"] == [late])
-    assert {key["timespan"] for key in lake.keys({"case": "months"})} == {"fs"}
+    cluster = unpacked(ARCHIVE, make_cluster)
+    cluster.configure(gateways=2)
+    lake = cluster.up().connect()
     events = [(e.sequence, e.key["date"]) for e in lake.subscribe("winds", after=0, timeout=0)]
-    cluster.start(late)
-    while lake.status()["catalog"]["format"] == 1:
-        time.sleep(0.02)
     cluster.kill(f"{SITE}-gateway-1")
     eventually(lambda: is_done(lake))
     check(lake)

@@ -12,7 +12,6 @@ import yaml
 import cubelake
 from cubelake.config import load_config
 from cubelake.local.ports import reserve_port
-from tests import gribs
 from tests.cluster.failures.test_disk_identity import (
     contents,
     nodes_of,
@@ -55,7 +54,7 @@ def unpacked(name, make_cluster):
 
 
 def start_and_lose(cluster, node):
-    """Leaves the site serving in its old format, with every process but that node.
+    """Leaves the site serving in format 2, with every process but that node.
 
     Started without it, the site must wait and name it, since it might hold later entries. Once it
     has been heard it is lost again. A new gateway holds the format back meanwhile.
@@ -78,7 +77,7 @@ def total(cluster, lake, name):
     return sum(counter(lake, node, name) for node in cluster.names(role="node"))
 
 
-def check_contents(cluster, lake, upgraded=True):
+def check_contents(cluster, lake):
     expected = json.loads((cluster.folder / "expected.json").read_text())
     fields = {canonical(field["key"]): field for field in expected["fields"]}
     assert sorted(map(canonical, lake.keys())) == sorted(fields)
@@ -92,10 +91,7 @@ def check_contents(cluster, lake, upgraded=True):
             values[canonical(field.key)] = digest(field.values.tobytes())
     assert values == {key: field["values"] for key, field in fields.items()}
 
-    if upgraded:
-        check_histories(lake, expected["streams"])
-    else:
-        assert history(lake) == expected["streams"]
+    check_histories(lake, expected["streams"])
     for day in EXPIRED_DAYS:
         with pytest.raises(cubelake.Incomplete) as refusal:
             lake.download(RUN.request([day]))
@@ -157,12 +153,12 @@ def test_it_moves_to_the_newest_format_only_once_every_process_is_there(cluster)
     lake = cluster.connect()
     eventually(lambda: lake.status()["catalog"]["upgrade_waits_for"] == [late])
     check_writing_goes_on(lake)
-    assert lake.status()["catalog"]["format"] == 1
+    assert lake.status()["catalog"]["format"] == 2
     gateway = cluster.config.sites[SITE].gateways[0]
     call = http.client.HTTPConnection(gateway.host, gateway.port)
-    undated = gribs.message({"year": 2021, "month": 2, "day": 30})
-    call.request("POST", "/v1/ingest", undated, {"Authorization": f"Bearer {cluster.token}"})
-    assert "needs format 2" in call.getresponse().read().decode()
+    bearer = {"Authorization": f"Bearer {cluster.token}"}
+    call.request("POST", "/v1/ingest?attempt=2", RUN.steps([30]), bearer)
+    assert "needs format 3" in call.getresponse().read().decode()
     call.close()
     assert not list(cluster.folder.glob("data/*/v3"))
     cluster.start(late)
@@ -205,7 +201,7 @@ def test_a_disk_of_another_stored_lake_is_refused_though_they_were_fed_alike(clu
     cluster.start(node)
     lake = cluster.connect()
     eventually(lambda: "another lake" in (nodes_of(lake)[node]["refused"] or ""))
-    check_contents(cluster, lake, upgraded=False)  # The site waits for the refused node.
+    check_contents(cluster, lake)
     assert contents(cluster.data(node) / "v1" / "volumes") == before
 
 

@@ -8,7 +8,7 @@ import msgspec
 from cubelake.catalog import records as r
 from cubelake.catalog.older_formats import as_written_in
 from cubelake.errors import CubelakeError
-from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_FORMAT
+from cubelake.protocol.formats import FIRST_FORMAT, NEWEST_FORMAT
 from cubelake.runtime import runtime
 
 _decode = msgspec.msgpack.Decoder(tuple[bytes, list[r.AnyRecord]]).decode
@@ -20,7 +20,7 @@ def compress(plain: bytes, version: int) -> bytes:
 
 
 def decompress(stored: bytes) -> bytes:
-    if not OLDEST_FORMAT <= stored[0] <= NEWEST_FORMAT:
+    if not FIRST_FORMAT <= stored[0] <= NEWEST_FORMAT:
         raise CubelakeError(
             f"the catalog has format {stored[0]}; this release reads up to {NEWEST_FORMAT}"
         )

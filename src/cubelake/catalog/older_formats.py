@@ -1,4 +1,4 @@
-"""What the catalog's older formats can hold, so that a site writes no more until it has moved on.
+"""What the catalog's format 2 can hold, so that a site writes no more until it has moved on.
 
 A new type needs no entry here, and neither does a new field, which goes last and has a default.
 Both then belong to the newest format.
@@ -8,22 +8,19 @@ from typing import Any
 
 import msgspec
 
-from cubelake.protocol.formats import NEWEST_FORMAT
+from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_FORMAT
 
 # How many fields each type has, by its name.
 # fmt: off
-_IN_FORMAT_1 = {
-    "Abandon": 2, "Anchor": 1, "Append": 5, "Close": 1, "Commit": 4, "Define": 2, "Drain": 2,
-    "Drop": 1, "Expire": 1, "GridSpec": 4, "Lengthen": 4, "MoveCursor": 3, "Open": 3, "Place": 3,
-    "Revoke": 1, "StagePart": 7, "Upgrade": 1, "Variable": 7,
-}
-_IN_FORMAT_2 = _IN_FORMAT_1 | {
-    "BeginEra": 1, "BeginStripe": 3, "Commit": 11, "Declare": 2, "DropCursor": 3, "Enrol": 3,
-    "Enrolled": 3, "FieldSelection": 3, "Forget": 1, "Hiding": 6, "Identify": 2, "Known": 3,
-    "ListGateways": 1, "MoveCursor": 6, "NoteRivals": 4, "NoteWriter": 2, "Ownership": 3,
-    "Publish": 1, "Relabel": 4, "Relabelling": 3, "Restart": 9, "Restarted": 4, "Seal": 7,
-    "SetQuota": 2, "SimulationRow": 8, "Staged": 2, "StagePart": 9, "Stream": 22, "Stripe": 7,
-    "Volume": 10, "Withdraw": 3,
+_IN_FORMAT_2 = {
+    "Abandon": 2, "Anchor": 1, "Append": 5, "BeginEra": 1, "BeginStripe": 3, "Close": 1,
+    "Commit": 11, "Declare": 2, "Define": 2, "Drain": 2, "Drop": 1, "DropCursor": 3, "Enrol": 3,
+    "Enrolled": 3, "Expire": 1, "FieldSelection": 3, "Forget": 1, "GridSpec": 4, "Hiding": 6,
+    "Identify": 2, "Known": 3, "Lengthen": 4, "ListGateways": 1, "MoveCursor": 6, "NoteRivals": 4,
+    "NoteWriter": 2, "Open": 3, "Ownership": 3, "Place": 3, "Publish": 1, "Relabel": 4,
+    "Relabelling": 3, "Restart": 9, "Restarted": 4, "Revoke": 1, "Seal": 7, "SetQuota": 2,
+    "SimulationRow": 8, "Staged": 2, "StagePart": 9, "Stream": 22, "Stripe": 7, "Upgrade": 1,
+    "Variable": 7, "Volume": 10, "Withdraw": 3,
 }
 _TABLES_IN_FORMAT_2 = (
     "format", "lake", "site", "disks", "gateways", "anchored", "eras", "rescued", "packed_at",
@@ -37,24 +34,22 @@ _TABLES_IN_FORMAT_2 = (
 
 def format_needed(record: Any) -> int:
     """Returns the oldest format whose readers would miss nothing of the record."""
-    if _fits(record, _IN_FORMAT_1):
-        return 1
-    return 2 if _fits(record, _IN_FORMAT_2) else NEWEST_FORMAT
+    return OLDEST_FORMAT if _fits(record) else NEWEST_FORMAT
 
 
-def _fits(value: Any, field_counts: dict[str, int]) -> bool:
+def _fits(value: Any) -> bool:
     if isinstance(value, dict):
         value = list(value.values())
     if isinstance(value, list | tuple):
-        return all(_fits(item, field_counts) for item in value)
+        return all(_fits(item) for item in value)
     if not isinstance(value, msgspec.Struct):
         return True
-    known = field_counts.get(type(value).__name__)
+    known = _IN_FORMAT_2.get(type(value).__name__)
     if known is None:
         return False
     fields = msgspec.structs.astuple(value)
     later_fields_unset = len(fields) == known or value == type(value)(*fields[:known])
-    return later_fields_unset and _fits(fields[:known], field_counts)
+    return later_fields_unset and _fits(fields[:known])
 
 
 def as_written_in(version: int, value: Any) -> Any:

@@ -11,7 +11,7 @@ import xxhash
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import table_of
 from cubelake.node.table import FieldSummary
-from cubelake.protocol.formats import OLDEST_FORMAT
+from cubelake.protocol.formats import FIRST_FORMAT, OLDEST_FORMAT
 from cubelake.protocol.job import Job
 from cubelake.protocol.tiles import FIRST_TILES
 from cubelake.transport import Call
@@ -68,7 +68,7 @@ class Vitals(msgspec.Struct):
 class Pulse(Call[Vitals]):
     """The heartbeat. A node too old for the site's format cannot answer, and counts as down."""
 
-    format: int = OLDEST_FORMAT  # that the site uses
+    format: int = FIRST_FORMAT  # that the site uses
     index: int = 0  # that the catalog had reached a moment ago, if the caller can tell
     # The serial of the disk that the caller accepts. A node with another heeds nothing of the call.
     accepted: str | None = None  # None from a release that accepts any
@@ -78,7 +78,7 @@ class Pulse(Call[Vitals]):
     damaged_strays: list[int] | None = None  # They need no repair, which only the catalog can tell.
 
     def needs_format(self) -> int:
-        return self.format
+        return max(self.format, OLDEST_FORMAT)
 
 
 # Writing and reading fields
@@ -136,7 +136,7 @@ class Read(Call[Tiles]):
     def needs_format(self) -> int:
         if self.reduce and any(step.stage.needs_format_3 for step in self.reduce.steps):
             return 3
-        return 2 if self.reduce or self.holders else 1
+        return 2
 
     def skipped_shards(self) -> int:
         """A bit for each shard that is left to another call. The lowest takes the unnamed."""
@@ -151,9 +151,6 @@ class Fetch(Call[bytes]):
 
     slices: bytes = msgspec.field(name="pieces")
     holders: bytes = b""  # as in Read
-
-    def needs_format(self) -> int:
-        return 2 if self.holders else 1
 
 
 class SourceNode(msgspec.Struct, array_like=True):
@@ -244,9 +241,6 @@ class Fill(Call[int]):
     closed: bool = False  # and with no unfinished step, so only expiry will change these slices
     sealed: list[Origin] = []  # for what no copy has
 
-    def needs_format(self) -> int:
-        return 2 if self.sealed else 1
-
 
 # Stripes
 
@@ -304,7 +298,7 @@ class BuildStripe(Call[ShardInfo]):
     copy_from: list[tuple[Holders, int]] = []
 
     def needs_format(self) -> int:
-        return 3 if self.cubes else 1
+        return 3 if self.cubes else 2
 
 
 class PutShard(Call[None]):
@@ -415,10 +409,6 @@ class Delete(Call[None]):
     index: int
     reason: Literal["expired", "replaced", "surplus", "drained", "unnamed", "unstated"] = "unstated"
     expired: bytes = b""  # slices that are freed at once. Whatever else it holds is kept aside.
-
-    def needs_format(self) -> int:
-        """An older node keeps nothing aside."""
-        return OLDEST_FORMAT if self.reason in ("expired", "unstated") else 2
 
 
 class Verify(Call[int]):

@@ -169,7 +169,7 @@ class End(msgspec.Struct, tag="end"):
     omitted: list[Omission] = []
     site_bytes: int = 0  # received from other sites
     read_bytes: int = 0  # read by storage nodes
-    snapshot: str | None = None  # for `as_of`; None while a site uses format 1
+    snapshot: str | None = None  # for `as_of`
 
 
 class Failure(msgspec.Struct, tag="failure"):

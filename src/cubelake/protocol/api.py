@@ -88,7 +88,7 @@ class Changed(msgspec.Struct):
 class Receipt(msgspec.Struct):
     site: str
     steps: list[StepReceipt] = []
-    side_streams: list[str] = []  # only at a site that still uses format 1
+    side_streams: list[str] = []  # begun because a rescue had terminated the stream
     fields: int = 0
     bytes: int = 0
     lighter_gateway: str | None = None  # a URL for this writer's next steps

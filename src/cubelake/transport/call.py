@@ -31,13 +31,12 @@ class Call(msgspec.Struct, Generic[R], tag=True, forbid_unknown_fields=True, omi
 
 
 def encode_call(call: Call[Any]) -> bytes:
-    """A newer format goes first, as a bare number, where an older process cannot overlook it."""
-    head, needed = msgspec.msgpack.encode(call), call.needs_format()
-    return head if needed == OLDEST_FORMAT else bytes([needed]) + head
+    """Puts the call's format first, as a bare number, where an older process must see it."""
+    return bytes([call.needs_format()]) + msgspec.msgpack.encode(call)
 
 
 def without_format(head: memoryview) -> memoryview:
-    if head[0] >= FIRST_MAP_BYTE:
+    if head[0] >= FIRST_MAP_BYTE:  # Version 0.2 leaves it out of most calls.
         return head
     if head[0] > NEWEST_FORMAT:
         raise Unavailable(f"the call needs format {head[0]}, which this release lacks")
@@ -87,19 +86,15 @@ class Credentials:
 
     def greeting(self, addressee: str) -> bytes:
         """Names the server too, so that one process is never counted as another."""
-        return self.storage_greeting(addressee) or self._full_greeting(addressee) or b""
+        return self.storage_greeting(addressee) or self.full_greeting(addressee) or b""
 
     def storage_greeting(self, addressee: str) -> bytes | None:
         """With which one node calls another's disk."""
         key = self.storage_site and self._key(storage_key(self.storage_site))
         return derive(key, addressee) if key and " " in addressee else None
 
-    def full_greetings(self, addressee: str) -> list[bytes]:
-        """Those that open every call. The second is from a node of the first release."""
-        both = self._full_greeting(addressee), self._key(process_key(addressee))
-        return [one for one in both if one]
-
-    def _full_greeting(self, addressee: str) -> bytes | None:
+    def full_greeting(self, addressee: str) -> bytes | None:
+        """With which a process may make every call."""
         name, _, serial = addressee.partition(" ")
         key = self._key(process_key(name))
         return derive(key, serial) if key and serial else key

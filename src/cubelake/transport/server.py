@@ -38,7 +38,7 @@ class Server:
         grants = {
             greeting: Grant(handlers)
             for addressee in (name, *aliases)
-            for greeting in credentials.full_greetings(addressee)
+            if (greeting := credentials.full_greeting(addressee))
         }
         for greeting in filter(None, map(credentials.storage_greeting, aliases)):
             grants[greeting] = Grant({kind: handlers[kind] for kind in for_nodes})

@@ -32,7 +32,7 @@ from cubelake.catalog.view import View
 from cubelake.errors import Conflict, CubelakeError, TooLarge, Unavailable
 from cubelake.host.process import Background, halt
 from cubelake.membership.gateways import Memory, Recollect
-from cubelake.protocol.formats import NEWEST_FORMAT
+from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_FORMAT
 from cubelake.runtime import runtime
 from cubelake.transport import Reply
 
@@ -62,6 +62,11 @@ class Witness(Protocol):
         """Whether the store has kept running since some gateway believed it."""
 
     def may_have_restarted(self, since: float) -> bool: ...
+
+
+def _is_open(state: State) -> bool:
+    """Whether the nodes have this generation's checkpoint, and its format is one that is served."""
+    return state.tables.anchored == state.generation != 0 and state.tables.format >= OLDEST_FORMAT
 
 
 class Replica:
@@ -109,7 +114,7 @@ class Replica:
 
     @property
     def ready(self) -> bool:
-        return self._trusted and self.state.tables.anchored == self.state.generation != 0
+        return self._trusted and _is_open(self.state)
 
     @property
     def format(self) -> int:
@@ -272,7 +277,9 @@ class Replica:
                     one.answer.set_result(outcome)
 
     def _opening(self) -> list[Record]:
-        return [records.BeginEra(new_era())] if self.format >= 2 else []
+        """Returns the records that begin this gateway's first entry. They migrate format 1."""
+        era = records.BeginEra(new_era())
+        return [era] if self.format >= OLDEST_FORMAT else [records.Upgrade(OLDEST_FORMAT), era]
 
     async def _decide(self, entry: bytes, batch: list[Waiter[Record, int]]) -> list[int]:
         """Appends the entry to the log, and returns the outcome of each record.
@@ -371,8 +378,9 @@ class Replica:
                     continue
                 self._compared_at = began
 
-            # 6. Use a new generation only once the nodes have its checkpoint.
-            if state.tables.anchored == state.generation:
+            # 6. Use a new generation only once the nodes have its checkpoint, and a lake of
+            # format 1 only once it is migrated. One entry does both.
+            if _is_open(state):
                 return page
             await self._anchor(state, page)
 

@@ -52,7 +52,7 @@ class Siblings:
         Otherwise two gateways whose configs differ would keep removing each other.
         """
         catalog, gateways = self._catalog, self._gateways
-        if not (catalog.ready and catalog.format >= 2):
+        if not catalog.ready:
             return
         listed, config = catalog.state.tables.gateways.keys(), gateways.fingerprint
         wanted = {gateways.identity, *(link.identity for link in gateways.siblings)}

@@ -1,5 +1,7 @@
 """What a site does when it takes up a newer format, and the rules that only format 2 has.
 
+No site serves in format 1: the first gateway to open such a lake moves it to format 2.
+
 A site of format 2 recorded restarts in place of attempts. Those rules must stay exactly as they
 were: stored logs hold such entries, and older gateways go on making them until all are upgraded.
 """
@@ -12,8 +14,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.records import Restart
-from cubelake.catalog.rules import revising, scheduling
-from cubelake.catalog.simulations import cursors, epochs, hiding, numbering
+from cubelake.catalog.rules import scheduling
+from cubelake.catalog.simulations import epochs, hiding, numbering
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import NO_STREAMS
 from cubelake.catalog.state.tables import Restarted, SimulationRow, Tables
@@ -29,13 +31,26 @@ from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Vers
 def upgrade(state: State, newer: int) -> None:
     tables = state.tables
     if tables.format < 2 <= newer:
-        revising.begin(tables)
+        _mark_for_rereading(tables)
         _number_changes(state)
     if tables.format < 3 <= newer:
         _make_records(state)
         scheduling.migrate(state)
     tables.format = max(tables.format, newer)
-    cursors.drop_useless(tables)
+    _drop_unmoved_cursors(tables)
+
+
+def _mark_for_rereading(tables: Tables) -> None:
+    """Marks every field that format 1 named, so that upkeep reads its header again."""
+    tables.unread = {name: (0, own.last) for name, own in tables.streams.items() if own.expiries}
+    tables.outdated = set(range(len(tables.variables)))
+    tables.staged_by_older = set(tables.staged)
+
+
+def _drop_unmoved_cursors(tables: Tables) -> None:
+    """Drops format 1's cursors that stand at 0, which mean the same as having none."""
+    moved = {s: {n: at for n, at in named.items() if at} for s, named in tables.cursors.items()}
+    tables.cursors = {stream: named for stream, named in moved.items() if named}
 
 
 def _number_changes(state: State) -> None:

@@ -13,13 +13,6 @@ from cubelake.catalog.state.tables import Known, Tables
 from cubelake.model.field import Variable
 
 
-def begin(tables: Tables) -> None:
-    """Marks every field that an older release named, so that it is read again."""
-    tables.unread = {name: (0, own.last) for name, own in tables.streams.items() if own.expiries}
-    tables.outdated = set(range(len(tables.variables)))
-    tables.staged_by_older = set(tables.staged)
-
-
 def finish_staged(tables: Tables, step: str, streams: list[str]) -> None:
     if step in tables.staged_by_older:
         tables.staged_by_older.remove(step)

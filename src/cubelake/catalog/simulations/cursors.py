@@ -15,9 +15,6 @@ def position(tables: Tables, subject: str, stream: str, name: str) -> CursorPart
 
 
 def has_room(tables: Tables, record: MoveCursor) -> bool:
-    if not record.subject:
-        shared = tables.cursors.get(record.stream, {})
-        return record.name in shared or len(shared) < MOST_CURSORS
     own = tables.own_cursors.get(record.subject, {})
     if (record.stream, record.name) in own or len(own) < MOST_CURSORS:
         return True
@@ -30,7 +27,7 @@ def move(tables: Tables, record: MoveCursor) -> bool:
     before = position(tables, record.subject, record.stream, record.name)
     bookmark = before.bookmark.union(Bookmark(record.sequence, record.ahead))
     reached = CursorPart(bookmark, max(before.sequence, record.events or record.sequence))
-    if not record.subject:
+    if not record.subject:  # in a stored log of format 1
         tables.cursors.setdefault(record.stream, {})[record.name] = bookmark.after
     elif has_room(tables, record):
         own = tables.own_cursors.get(record.subject, {})
@@ -46,9 +43,3 @@ def drop(tables: Tables, record: DropCursor) -> bool:
     if own:
         tables.own_cursors[record.subject] = own
     return found
-
-
-def drop_useless(tables: Tables) -> None:
-    """Drops format 1's cursors that stand at 0, which mean the same as having none."""
-    moved = {s: {n: at for n, at in named.items() if at} for s, named in tables.cursors.items()}
-    tables.cursors = {stream: named for stream, named in moved.items() if named}

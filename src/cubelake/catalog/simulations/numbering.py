@@ -52,7 +52,7 @@ def side_stream_name(simulation: str, number: int) -> str:
 
 
 def streams_of(state: State, simulation: str) -> Streams:
-    """Before format 2, and by a side stream's own name, a stream is a simulation by itself."""
+    """Returns a simulation's streams. A side stream's own name gives that stream alone."""
     if streams := state.by_simulation.get(simulation):
         return streams
     stream = state.tables.streams.get(simulation)

@@ -17,7 +17,7 @@ from cubelake.membership.clocks import ClockNote
 from cubelake.membership.register import Enrolled
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
-from cubelake.protocol.formats import OLDEST_FORMAT
+from cubelake.protocol.formats import FIRST_FORMAT
 from cubelake.simulations.record import RunName, RunRecord, Versions
 
 Writer = tuple[str, int]  # gateway and incarnation
@@ -114,7 +114,7 @@ class Lapsed(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields
 
 
 class Tables(msgspec.Struct, forbid_unknown_fields=True):
-    format: int = OLDEST_FORMAT  # that the site uses
+    format: int = FIRST_FORMAT  # that the site uses
     lake: str = ""
     site: str = ""
     disks: dict[str, Enrolled] = {}  # by serial; replaced as a whole when it changes

@@ -120,7 +120,7 @@ class AwaitChange(Call[None]):
 
 class SaveCursor(Call[Cursor]):
     cursor: Cursor
-    subject: str = ""
+    subject: str
     projects: Projects = ()
     ahead: tuple[tuple[int, int], ...] = ()  # as in MoveCursor
     events: int = 0

@@ -89,7 +89,7 @@ class Logs:
         changed = [view.streams_in(name).last_changed for name in names]
         return Looked(
             [reader.read(name, heard, limit) for name, heard in bookmarks.items()],
-            str(view.mark(max(changed))) if any(changed) and self._catalog.format >= 2 else "",
+            str(view.mark(max(changed))) if any(changed) else "",
             view.index,
             view.alternatives(call.followed.request) if call.followed.request and not names else {},
             sequence,
@@ -135,8 +135,9 @@ class Logs:
             raise NotFound(f"{self._site_name} has no stream named {cursor.stream[:300]!r}")
         if not 0 <= cursor.sequence <= Bookmark(cursor.sequence, call.ahead).furthest <= last:
             raise BadRequest(f"the stream {cursor.stream!r} has no step {cursor.sequence}")
-        later = (call.subject, call.ahead, call.events) if catalog.format >= 2 else ()
-        move = MoveCursor(cursor.stream, cursor.name, cursor.sequence, *later)
+        move = MoveCursor(
+            cursor.stream, cursor.name, cursor.sequence, call.subject, call.ahead, call.events
+        )
         if not (view.has_room_for(move) and await catalog.propose(move)):
             raise TooLarge(
                 f"a site keeps {cursors.MOST_CURSORS:,} cursors for each subject:"

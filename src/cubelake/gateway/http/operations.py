@@ -118,7 +118,6 @@ async def accept_the_clocks(request: web.Request) -> web.Response:
 async def set_quota(request: web.Request) -> web.Response:
     authorize(request, "admin")
     gateway, order = request.app[GATEWAY], await read_body(request, QuotaOrder)
-    await gateway.catalog.require_format(2, "a quota")
     note(project=tokens.check_project(order.project), quota=order.bytes)
     await gateway.catalog.propose(SetQuota(order.project, order.bytes))
     return reply(project_use(gateway.catalog.view, order.project))

@@ -39,6 +39,7 @@ from cubelake.model.slices import expand, slices_at, table_of
 from cubelake.node import table
 from cubelake.node.calls import Contents, Fetch, Inventory, LogDump
 from cubelake.node.table import AT_COLUMN, AT_POSITION, ENTRY_WIDTH, LENGTH
+from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.runtime import runtime
 from cubelake.transport import Credentials, Peer, Reply
 
@@ -124,6 +125,8 @@ async def survey(config: LakeConfig, gateway: str, catalog: Replica, nodes: Node
     ]
     doubt = catalog.log_replicas.doubt_rebuild(catalog.log_replicas.standings_of(heard), state)
     proven = doubt is None and state.index >= history.known
+    if state.tables.format < OLDEST_FORMAT:
+        rules.apply(state, records.Upgrade(OLDEST_FORMAT))
     inventories = await asyncio.gather(*[n.control.ask(Inventory(), CALL_WAIT) for n in heard])
     findings = Findings(
         state,
@@ -170,8 +173,7 @@ async def install(store: LogStore, findings: Findings, spared_until: float) -> N
     """
     state = findings.state
     lost_from, state.index = state.index + 1, max(state.index, findings.known) + LEAP
-    if state.tables.format >= 2:
-        state.tables.eras.append(Era(lost_from, new_era()))
+    state.tables.eras.append(Era(lost_from, new_era()))
     state.tables.rescued = state.index  # A node that returns with lost entries is no stranger.
     state.tables.retired = frozenset()  # They may be the only nodes that are left.
     if not findings.whole:
@@ -226,7 +228,7 @@ def _put_stripes_back(state: State, stripes: dict[int, FoundStripe]) -> None:
 
 def _name_of_disk(state: State, node: NodeLink) -> str:
     """The name of the node's disk, which is enrolled again if that entry was lost."""
-    if state.tables.format >= 2 and node.vitals and node.vitals.lake:
+    if node.vitals and node.vitals.lake:
         for name in (node.name, new_disk_name(node.name, node.serial)):
             rules.apply(state, records.Enrol(node.serial, name, node.name))
     enrolled = state.tables.disks.get(node.serial)

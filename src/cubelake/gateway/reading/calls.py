@@ -34,7 +34,7 @@ class RunHistory(NamedTuple):
 class ResultHistory(msgspec.Struct):
     """What a result says of its simulations' past. See planning/history.py."""
 
-    mark: str = ""  # of its snapshot; empty at format 1
+    mark: str = ""  # of its snapshot
     gone: list[Gone] = []
     restarts: list[Restart] = []  # in place of `runs`, from a site of format 2
     rivals: list[Missing] = []  # what it delivers that another site has with other bytes
@@ -80,8 +80,7 @@ class OpenResult(Call[Opened], tag="OpenShare"):
         request = self.request
         if request.by_calendar and (request.valid or request.axes.get("step", STEP_0) != STEP_0):
             return 3  # An older site would test the months and years in which runs start.
-        newer = request.reduce or request.valid or request.exact or request.join or request.as_of
-        return 2 if newer else 1
+        return 2
 
 
 class HoldResult(Call[None], tag="HoldShare"):
@@ -137,6 +136,3 @@ class Digests(Call[list[bytes | None]]):
     variable: Variable
     moments: bytes
     as_of: str | None = None  # a mark
-
-    def needs_format(self) -> int:
-        return 2 if self.as_of else 1

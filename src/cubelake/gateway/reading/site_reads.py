@@ -140,7 +140,7 @@ class SiteReads:
         view = await self._catalog.current()
         if as_of is None:
             return view
-        if not (view.format >= 2 and view.has_passed(mark := Mark.parse(as_of))):
+        if not view.has_passed(mark := Mark.parse(as_of)):
             raise Conflict(
                 f"{self._site_name} has no such snapshot: it is of another lake, or the site was"
                 " restored from an older copy since"

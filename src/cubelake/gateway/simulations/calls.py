@@ -105,7 +105,7 @@ class Compare(Call[Compared]):
     places: bool = False
 
     def needs_format(self) -> int:
-        return 3 if self.places else 1
+        return 3 if self.places else 2
 
 
 class Preview(Call[list[Changed]]):
@@ -172,4 +172,4 @@ class Amend(Call[StepCounts]):
     sites: list[str] = []  # that a reinstatement is put to
 
     def needs_format(self) -> int:
-        return 3 if self.purpose else 1
+        return 3 if self.purpose else 2

@@ -103,8 +103,7 @@ class Comparer:
 
     @property
     def others(self) -> list[str]:
-        """The sites to compare with: none until this one uses format 2."""
-        return self._asker.others if self._catalog.format >= 2 else []
+        return self._asker.others
 
     async def look_elsewhere(
         self, keys: dict[Run, list[Key]], ahead: bool, places: bool
@@ -224,13 +223,8 @@ class Comparer:
     async def _propose(self, records: Sequence[Record]) -> None:
         await asyncio.gather(*map(self._catalog.propose, records))
 
-    async def _current(self) -> View:
-        view = await self._catalog.current()
-        await self._catalog.require_format(2, "comparing with other sites")
-        return view
-
     async def _find_owners(self, call: FindOwners, body: memoryview) -> dict[str, Holder]:
-        view, found = await self._current(), {}
+        view, found = await self._catalog.current(), {}
         for name in call.names:
             project = view.project_by_keys(name)
             if project is not None and not doubt.is_stand_in(project):
@@ -239,14 +233,14 @@ class Comparer:
         return found
 
     async def _survey(self, call: Survey, body: memoryview) -> Surveyed:
-        view, names = await self._current(), sorted({span.run.name for span in call.spans})
+        view, names = await self._catalog.current(), sorted({span.run.name for span in call.spans})
         unheard = [name for name in names if not view.is_written_at(name, call.caller)]
         await self._propose([NoteWriter(name, call.caller) for name in unheard])
         return Surveyed([_held(self._catalog.view, span) for span in call.spans], [], view.format)
 
     async def _compare(self, call: Compare, body: memoryview) -> Compared:
         with self._catalog.pinned():
-            view, run = await self._current(), call.span.run
+            view, run = await self._catalog.current(), call.span.run
             if not has_run(view, run):
                 return Compared({}, [None] * len(call.variables))
             numbers = [view.numbers.get(variable.identity) for variable in call.variables]
@@ -267,7 +261,7 @@ class Comparer:
         return compared
 
     async def _preview(self, call: Preview, body: memoryview) -> list[Changed]:
-        view = await self._current()
+        view = await self._catalog.current()
         for name, project in (facts.run for facts in call.facts):
             if has_run(view, Run(name, None, project)) and view.project_by_keys(name) != project:
                 raise Unavailable("what that hides is not known until the run's project is")
@@ -275,7 +269,7 @@ class Comparer:
         return summarize(view, self._here, view.readable_among(selections))
 
     async def _take_news(self, call: Tell, body: memoryview) -> None:
-        await self._current()
+        await self._catalog.current()
         await self._propose([one for one in call.rivals if not self._catalog.view.has_noted(one)])
 
     async def _list_no_restarts(self, call: ListRestarts, body: memoryview) -> tuple[int, list]:

@@ -243,7 +243,7 @@ class Strays:
             expired = self._expired.get(number)
             if stopped and expired is None:
                 return True  # The node would refuse, so nothing is reread for it.
-            if self._catalog.format >= 2 and not await self.can_do_without(number, [disk]):
+            if not await self.can_do_without(number, [disk]):
                 return False
             call = Delete(
                 [number], index, "unnamed" if expired is None else "expired", expired or b""

@@ -113,20 +113,13 @@ class Ingest:
 
     async def _require_format(self, terms: Terms, declared: list[SchedulePart]) -> None:
         require = self._catalog.require_format
-        if declared:
-            await require(
-                3 if any(one.output.irregular for one in declared) else 2, "That schedule"
-            )
+        if any(one.output.irregular for one in declared):
+            await require(3, "That schedule")
         if terms.may_replace or terms.dry_run:
             await require(3, "`attempt`, `supersede`, `replace` or `dry_run`")
-        if terms.part is not None and not terms.running:
-            await require(2, "Sending files in parts")
-        if terms.project is not None:
-            await require(2, "a project")
 
     async def permit(self, header: Buffer, size: int, terms: Terms) -> Permit:
         """Lets a writer send a field to the node that suits its header. It is named later."""
-        await self._catalog.require_format(2, "Sending a field straight to a node")
         named = await self._upload_threads.run(grib.describe, header, terms.overrides)
         source = (terms.stream or named.stream, terms.part)
         nodes = self.volumes.likely_nodes(source, named.variable.identity, size)

@@ -24,7 +24,7 @@ from cubelake.host.process import Background
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Buffer
-from cubelake.model.field import UNDATED_KEY, FieldHeader, Identity
+from cubelake.model.field import FieldHeader, Identity
 from cubelake.model.slices import Address, slices_at, table_of
 from cubelake.node import table
 from cubelake.node.calls import AppendDeposit, AppendFields, Release
@@ -379,8 +379,6 @@ class Upload:
             for identity, header in headers.items()
             if self._catalog.view.needs_defining(identity)
         ]
-        if any(UNDATED_KEY in header.variable.key for header in new):
-            await self._catalog.require_format(2, "A field whose date is not in the calendar")
         if new:
             grids = {
                 h.grid.name: h.grid for h in new if h.grid.name not in self._catalog.view.grids

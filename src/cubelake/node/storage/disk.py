@@ -19,7 +19,7 @@ from cubelake.node.shards.file import Shard
 from cubelake.node.storage.files import lock_folder, sync_folder
 from cubelake.node.storage.recent import Recent, announce
 from cubelake.node.table import OFFSET
-from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_FORMAT
+from cubelake.protocol.formats import FIRST_FORMAT, NEWEST_FORMAT
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
@@ -47,13 +47,13 @@ class Disk:
     """Holds copies and shards. A shard's stripe counts as a volume, but `volume` gives None."""
 
     def __init__(self, data: Path, capacity: int | None) -> None:
-        readable = {f"v{number}": number for number in range(OLDEST_FORMAT, NEWEST_FORMAT + 1)}
+        readable = {f"v{number}": number for number in range(FIRST_FORMAT, NEWEST_FORMAT + 1)}
         layouts = [path.name for path in data.glob("v[0-9]*")]
         if others := [name for name in layouts if name not in readable]:
             raise BadRequest(
                 f"{data} has the layout {others[0]}; this release reads up to v{NEWEST_FORMAT}"
             )
-        self.format = max((readable[name] for name in layouts), default=OLDEST_FORMAT)
+        self.format = max((readable[name] for name in layouts), default=FIRST_FORMAT)
         self.root = data / LAYOUT
         self.folder = self.root / "volumes"
         self.folder.mkdir(parents=True, exist_ok=True)

@@ -41,7 +41,7 @@ def history_of(
     view: View, mark: Mark, request: Request, result: SiteResult, past: PlannedHistory
 ) -> ResultHistory:
     """`mark` is where the view stood when the result was planned."""
-    history = ResultHistory(str(mark) if view.format >= 2 else "", past.gone, lapsed=past.lapsed)
+    history = ResultHistory(str(mark), past.gone, lapsed=past.lapsed)
     for name in past.names:
         history.restarts += view.restarts_of(name, mark.entry)
         run = RunName(name, view.project_by_keys(name) or "")

@@ -1,7 +1,6 @@
 """Gives the site's catalog its identity, and each disk the name that volumes are placed on.
 
-Every gateway does this, since each must know its nodes' disks even before the site's format
-lets the catalog record them.
+Every gateway does this, since each must know its nodes' disks.
 """
 
 import asyncio
@@ -39,19 +38,18 @@ async def enrol_disks(
     view = await catalog.sync()
     if unnamed := nodes.unnamed():
         await _name(nodes, view, unnamed)
-    if catalog.format >= 2:
-        if not view.lake:
-            await _identify(catalog, nodes)
-        await asyncio.gather(
-            *[_enrol(catalog, nodes, n) for n in nodes.up() if _is_due(catalog, gateways, n)]
-        )
+    if not view.lake:
+        await _identify(catalog, nodes)
+    await asyncio.gather(
+        *[_enrol(catalog, nodes, n) for n in nodes.up() if _is_due(catalog, gateways, n)]
+    )
 
 
 def _is_due(catalog: Replica, gateways: Gateways, node: NodeLink) -> bool:
     enrolled = catalog.view.disks.get(node.serial)
     if enrolled:  # Only one gateway records a move, or two that see different twins would quarrel.
         return enrolled.node != node.name and gateways.leads()
-    return catalog.format >= 2
+    return True
 
 
 async def _name(nodes: Nodes, view: View, unnamed: list[NodeLink]) -> None:

@@ -6,6 +6,6 @@ from cubelake.membership.gateways import Gateways
 
 
 async def forget_spent_streams(catalog: Replica, gateways: Gateways) -> None:
-    on_duty = catalog.ready and catalog.format >= 2 and gateways.leads()
+    on_duty = catalog.ready and gateways.leads()
     if on_duty and (names := catalog.view.due_to_be_forgotten()):
         await catalog.propose(Forget(names))

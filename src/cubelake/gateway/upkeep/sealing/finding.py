@@ -36,7 +36,7 @@ async def find_stripes(view: View, held: Mapping[NodeLink, Set[int]]) -> dict[in
     """Those with enough shards to be read, the oldest first."""
     found: dict[tuple[int, int], FoundStripe] = {}
     drafts = set(view.empty_stripes())
-    for node, numbers in held.items() if view.format >= 2 else ():
+    for node, numbers in held.items():
         for number in sorted(n for n in numbers if n >= view.next_volume or n in drafts):
             if info := (await node.control.ask(InspectShard(number, False), CALL_WAIT)).info:
                 found.setdefault((number, info.mark), FoundStripe(info)).nodes[info.index] = node

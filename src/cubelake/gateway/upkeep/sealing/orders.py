@@ -22,7 +22,6 @@ async def seal_now(
     catalog: Replica, gateways: Gateways, routes: Routes, before: int | None
 ) -> SealProgress:
     """Safe to repeat, with the `before` of the first answer, until nothing is waiting."""
-    await catalog.require_format(2, "sealing")
     call = SealNow(before or (await catalog.sync()).next_volume)
     own, others = await asyncio.gather(
         routes.handlers[SealNow](call, memoryview(b"")),

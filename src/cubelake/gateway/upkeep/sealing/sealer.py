@@ -196,8 +196,6 @@ class Sealer:
     def _why_not(self, health: SiteHealth) -> str | None:
         if not self._settings.sealing:
             return "the setting `sealing` is off"
-        if self._catalog.format < 2:
-            return "the site's upgrade is not finished"
         if not (self._on_duty and self._gateways.siblings_agree()) or health.awaiting_disks:
             return "the gateways have yet to agree on the site's disks"
         return None

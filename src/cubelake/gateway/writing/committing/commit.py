@@ -213,9 +213,9 @@ class Committer:
             also_completes=list(order.completes[1:]),
             behind=decision.behind,
             ownership=order.owners.for_commit(steps, charges),
+            at=self._nodes.now(),
+            upload=order.terms.upload if steps else 0,
         )
-        if view.format >= 2:
-            record.at, record.upload = self._nodes.now(), order.terms.upload if steps else 0
         if view.format >= 3:
             record.facts, record.records_seen = decision.replacement.facts, decision.records_seen
         return record

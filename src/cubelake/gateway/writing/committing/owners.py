@@ -77,12 +77,6 @@ async def find_owners(
     """This site's catalog decides, and asks the others about what it cannot know."""
     view = catalog.view
     samples = list({(one.stream, one.variable): one for one in fields}.values())
-    if view.format < 2:  # Such a site cannot hold a project's steps.
-        heard = map(summaries.owner_of, {one.stream for one in samples})
-        if theirs := {owner.project for owner in heard if owner}:
-            _choose(theirs, terms, "this upload")
-            await catalog.require_format(2, "saving a project's simulation")
-        return Owners()
     known = all(view.owner_by_name(one.stream) and view.streams_of(one.variable) for one in samples)
     is_all_open = not (terms.project or view.has_projects)
     if is_all_open and (not comparer.others or (known and _goes_on_openly(view, samples, terms))):

@@ -218,7 +218,7 @@ class Parts:
             fields=np.array(rows, STAGED_FIELD).tobytes(),
             expires=self._order.expires,
             at=self._nodes.now(),
-            upload=terms.upload if format >= 2 else 0,
+            upload=terms.upload,
             supersedes=terms.supersede,
             job=terms.job if format >= 3 else 0,
             unless=[name for name in self._names_of(fields[0]) if name != step],

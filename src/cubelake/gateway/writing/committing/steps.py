@@ -48,12 +48,8 @@ def number_steps(
                     f"{key_of(view, first)} is new, but {name!r} already has that step: send a"
                     " step in parts, or add variables with `ingest`"
                 )
-            # Staying with one stream keeps its steps evenly spaced. But format 1 announces only
-            # the steps of the first.
-            if not (chosen and view.format >= 2):
-                chosen = _stream_for(view, name, first)
-            if view.format < 2 and chosen.name != name and (terms.running or terms.stream):
-                raise Conflict(f"{key_of(view, first)} is a backfill, which needs format 2")
+            # Staying with one stream keeps its steps evenly spaced.
+            chosen = chosen or _stream_for(view, name, first)
             added[chosen.name] += 1
             steps[chosen.name, chosen.last + added[chosen.name]] = members
     return steps
@@ -84,9 +80,7 @@ def _stream_for(view: View, name: str, first: UploadedField) -> Stream:
     simulation = view.simulation(name)
     numbers = itertools.count(len(simulation.streams) if simulation else 1)
     names = (side_stream_name(name, number) for number in numbers)
-    sides = (view.stream(side) or Stream(side) for side in names)
-    # At format 1 the site does not know its side streams for what they are.
-    return next(side for side in sides if not side.simulation and side.accepts(first.moment))
+    return Stream(next(side for side in names if not view.stream(side)))
 
 
 def appends_for(steps: dict[Step, list[UploadedField]], expires: float) -> list[Append]:

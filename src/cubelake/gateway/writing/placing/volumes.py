@@ -241,7 +241,7 @@ class Volumes:
     def _is_due_for_sealing(self, volume: OpenVolume) -> bool:
         """A fast writer's volume is left to fill, so that its fields are rewritten only once."""
         settings, now = self._settings, runtime().monotonic()
-        if not (settings.sealing and self._catalog.format >= 2 and volume.pace):
+        if not (settings.sealing and volume.pace):
             return False
         pause = max(settings.seal_after, PAUSE_GAPS * volume.pace.gap)
         is_old = now - volume.opened > SLOW_AGE * settings.seal_after
