@@ -245,6 +245,7 @@ class Commit(Record):
     upload: int = 0  # a hash of the idempotency key, if it had one
     facts: list[AddFacts] = []  # They are added first, and may hide fields with the same keys.
     records_seen: list[tuple[RunName, int]] = []  # each one's last change, as the proposer saw it
+    copied: bool = False  # whether the steps are copies of another site's
 
 
 class Withdraw(Record):

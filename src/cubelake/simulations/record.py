@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from cubelake.simulations import attempts, schedules
 from cubelake.simulations.attempts import claims_in
+from cubelake.simulations.copies import Copies
 
 Versions = dict[str, float]  # a stamp for each site
 _STAMP = attrgetter("stamp")
@@ -54,6 +55,7 @@ class Withdrawal(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
     free_at: float = 0.0  # when steps that are left with no field expire. 0 keeps their expiry
     stamp: float = 0.0
     lasts: tuple[tuple[str, int], ...] = ()  # each simulation's last change there, before this one
+    copies: Copies | None = None  # that are hidden too, wherever they were on their way to
 
 
 class RunRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):

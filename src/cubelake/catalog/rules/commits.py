@@ -57,6 +57,8 @@ def commit(state: State, record: r.Commit) -> bool:
     for added in record.facts:
         recording.add_facts(state, added)
     newcomers = {append.stream: _append(state, append) for append in record.appends}
+    for append in record.appends if record.copied else ():
+        tables.streams[append.stream].note_copied(append.after + 1)
     _fill_volumes(state, record)
     if tables.format >= 2:
         _log_steps(state, record)

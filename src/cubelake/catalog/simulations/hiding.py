@@ -26,7 +26,8 @@ from cubelake.catalog.state.veils import (
 )
 from cubelake.model.arrays import Flags, Ints, distinct, without
 from cubelake.model.moments import Moment, Moments
-from cubelake.simulations.record import FieldSelection, Withdrawal
+from cubelake.simulations import copies
+from cubelake.simulations.record import FieldSelection, RunName, Withdrawal
 
 NO_STEPS = np.zeros(0, np.int64)
 ByStream = list[tuple[Stream, list[FieldSelection]]]
@@ -44,6 +45,38 @@ def obey(state: State, order: Withdrawal, epoch: complex) -> None:
         for stream, alike, asked in groups_in(state, order.fields)
         if len(steps := asked[~_changed_since(stream, alike[0], asked, SHOWN, mark.entry)])
     ]
+    _carry_out(state, selections, order, epoch)
+
+
+def obey_for_copies(state: State, run: RunName, order: Withdrawal, epoch: complex) -> None:
+    """Hides the copies of an order's fields that were saved here after its caller had looked."""
+    site, meant = state.tables.site, order.copies
+    if not meant or (meant.sites is not None and site not in meant.sites):
+        return
+    mark, selections = dict(meant.marks).get(site), list[FieldSelection]()
+    for stream in state.by_default_name.get(run.name, ()):
+        if stream.copied and state.tables.simulations[stream.source].project == run.project:
+            steps = sequences_in(stream.copied)
+            steps = steps[steps > stream.last_at(Mark.parse(mark).entry)] if mark else steps
+            selections += _with_keys(state, stream, steps, meant.keys)
+    _carry_out(state, selections, order, epoch)
+
+
+def _with_keys(
+    state: State, stream: Stream, steps: Ints, keys: Iterable[copies.Keys]
+) -> Iterator[FieldSelection]:
+    knowns, times = state.tables.variables, stream.moments(steps).sortable()
+    numbers = {copies.code_of(knowns[n].variable): n for n in stream.roster.variables.tolist()}
+    for codes, moments in keys:
+        own = steps[np.isin(times, Moments.unpack(moments).sortable())]
+        if len(own) and (held := codes.intersection(numbers)):
+            yield FieldSelection(stream.name, ranges_of(own), frozenset(numbers[c] for c in held))
+
+
+def _carry_out(
+    state: State, selections: list[FieldSelection], order: Withdrawal, epoch: complex
+) -> None:
+    assert order.kind != "reinstated"
     hide(state, selections, order.kind, order.reason, epoch, order.stamp)
     for stream, own in _by_stream(state, selections) if order.free_at else ():
         steps = _steps_in(own)

@@ -71,6 +71,8 @@ def learn(state: State, news: RunRecord) -> None:
         for order in news.withdrawals.get(site, ()):
             if order.site == tables.site and order.stamp > seen:
                 hiding.obey(state, order, epoch_of(tables, [run]))
+            if order.copies and order.stamp > seen:
+                hiding.obey_for_copies(state, run, order, epoch_of(tables, [run]))
     projects.publish(state, sorted(news.published - before.published), run.project)
     _settle_doubts(state, run.name)
 

@@ -26,7 +26,7 @@ from cubelake.catalog.state.extents import (
     without_volume,
 )
 from cubelake.catalog.state.roster import NO_TRACK, TRACK, Roster
-from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding, Veils
+from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding, Ranges, Veils
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import Beat, Moment, Moments
 from cubelake.model.slices import Address, table_of
@@ -85,6 +85,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     # From format 3 on. Before, veils are drawn anew when a checkpoint is read.
     veils: Veils = ()
     freed: dict[int, float] = {}  # by sequence, the expiry that a step had until it was freed
+    copied: Ranges = ()  # the steps that `copy` brought from another site
 
     @property
     def source(self) -> str:
@@ -263,6 +264,12 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         self.begins, self.ends = self.moment(1), self.moment(self.last)
         self.expiries += np.array(expires, "<f8").tobytes()
         self.next_expiry = min(self.next_expiry, *expires)
+
+    def note_copied(self, first: int) -> None:
+        """The steps from that sequence on are copies."""
+        if self.copied and self.copied[-1][1] + 1 == first:
+            first, self.copied = self.copied[-1][0], self.copied[:-1]
+        self.copied += ((first, self.last),)
 
     def add_extents(self, variables: Ints, extents: Ints) -> list[int]:
         """Adds one extent for each of `variables`. Returns those that are new to it."""

@@ -37,6 +37,7 @@ from cubelake.protocol.snapshot import parse_snapshot, snapshot_text
 from cubelake.query.parse.spelling import canonical_key, shorten
 from cubelake.query.window import time_text
 from cubelake.simulations import doubt, record
+from cubelake.simulations.copies import Copies
 from cubelake.simulations.record import RunName, RunRecord
 from cubelake.transport.server import Handlers
 
@@ -106,7 +107,8 @@ class Amender:
         free_at = self._nodes.now() + self._settings.keep_aside if asked.free else None
         if not asked.dry_run:
             blank = record.Withdrawal("withdrawn", "", "", (), reason, free_at or 0.0)
-            await self._record(self._orders(found, blank), found)
+            sites = await self._sites_for_copies(target)
+            await self._record(self._orders(found, blank, sites), found)
         return Withdrawn(
             sum(one.meant for one in found.values()),
             _sources(found),
@@ -158,10 +160,32 @@ class Amender:
             target.permit(name)
         return found
 
-    def _orders(self, found: Found, blank: record.Withdrawal) -> list[RunRecord]:
-        orders = defaultdict(list)
+    def _sites_meant(self, target: Target) -> list[str]:
+        request = target.steps.request
+        allowed = (request and request.sites) or self._routes.sites
+        return [*map(self._routes.check_site, [target.site] if target.site else allowed)]
+
+    async def _sites_for_copies(self, target: Target) -> tuple[str, ...]:
+        """A site that the caller may not change must have none of the steps, even since `as_of`."""
+        names, barred = self._sites_meant(target), {}
+        for name in names:
+            try:
+                target.permit(name)
+            except Forbidden as error:
+                barred[name] = error
+        found, silent = await self._ask(list(barred), Amend(target.steps))
+        if holders := [name for name, one in found.items() if one.live]:
+            raise barred[holders[0]]
+        return tuple(name for name in names if name not in silent)
+
+    def _orders(
+        self, found: Found, blank: record.Withdrawal, sites: tuple[str, ...] = ()
+    ) -> list[RunRecord]:
+        """The orders also hold for copies that are on their way to `sites`."""
+        orders, marks = defaultdict(list), tuple((site, one.mark) for site, one in found.items())
         for site, one in found.items():
-            for run, fields in one.fields:
+            for (run, fields), keys in zip(one.fields, one.keys_meant, strict=True):
+                blank = replace(blank, copies=Copies(keys, marks, sites) if sites[1:] else None)
                 order = replace(blank, site=site, mark=one.mark, fields=fields, lasts=one.lasts)
                 orders[run].append(order)
         here = self._nodes.site
@@ -182,9 +206,7 @@ class Amender:
     ) -> tuple[Found, list[str]]:
         """Returns what each site that holds any of the steps has, and those that did not answer."""
         steps = target.steps
-        allowed = (steps.request and steps.request.sites) or self._routes.sites
-        names = [*map(self._routes.check_site, [target.site] if target.site else allowed)]
-        names = [name for name in names if marks is None or name in marks]
+        names = [name for name in self._sites_meant(target) if marks is None or name in marks]
         call = Amend(steps, purpose=purpose, marks=marks or {})
         call.sites = names if purpose == "reinstate" else []
         found, silent = await self._ask(names, call)

@@ -12,6 +12,7 @@ from cubelake.model.moments import Moment
 from cubelake.protocol.api import Changed
 from cubelake.query import Request
 from cubelake.security.tokens import Projects
+from cubelake.simulations.copies import Keys
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
 from cubelake.transport import Call
 
@@ -155,6 +156,7 @@ class StepCounts(msgspec.Struct):
     meant: int = 0  # steps that it applies to, or had already been applied to
     mark: str = ""
     fields: list[tuple[RunName, tuple[FieldSelection, ...]]] = []  # to name in an order
+    keys_meant: list[tuple[Keys, ...]] = []  # of each of those
     changes: list[Changed] = []  # that such an order would make
     lasts: tuple[tuple[str, int], ...] = ()  # as in a Withdrawal
     private: list[tuple[RunName, str]] = []  # projects' simulations, by record and name

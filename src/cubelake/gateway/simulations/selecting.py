@@ -23,6 +23,7 @@ from cubelake.protocol.api import Changed
 from cubelake.query import Request, Timing
 from cubelake.security.tokens import Projects, is_member
 from cubelake.simulations import doubt
+from cubelake.simulations.copies import Keys
 from cubelake.simulations.record import FieldSelection, RunName
 
 
@@ -141,10 +142,17 @@ def describe(
     for selection in fields:
         by_record[record_for(view, view.stream_of(selection))].append(selection)
     found.fields = [(run, tuple(own)) for run, own in by_record.items()]
+    found.keys_meant = [tuple(_keys_of(view, one) for one in own) for own in by_record.values()]
     found.lasts = tuple((source, view.last_change(source)) for source in found.sources)
     changed = view.readable_among(fields) if purpose == "free" else fields
     found.changes = summarize(view, site, changed)
     return found
+
+
+def _keys_of(view: View, fields: FieldSelection) -> Keys:
+    stream = view.stream_of(fields)
+    numbers = fields.variables or stream.roster.variables.tolist()
+    return Keys.of(map(view.variable, numbers), stream.moments(sequences_in(fields.steps)))
 
 
 def selections_of(places: Iterable[Place]) -> tuple[FieldSelection, ...]:

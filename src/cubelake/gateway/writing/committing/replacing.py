@@ -1,5 +1,6 @@
 """What an upload replaces, here and at other sites, and whether it may. No I/O."""
 
+import itertools
 from collections import defaultdict
 from dataclasses import dataclass, field
 
@@ -11,8 +12,10 @@ from cubelake.gateway.simulations.comparing import Elsewhere, Key
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.writing.committing.claiming import RunUpload
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, key_of
+from cubelake.model.moments import Moments
 from cubelake.simulations import attempts, doubt
 from cubelake.simulations.attempts import Attempt, Claims
+from cubelake.simulations.copies import Copies, Keys
 from cubelake.simulations.record import RunRecord, Withdrawal
 
 WAY_ON = (
@@ -114,7 +117,8 @@ class Replacer:
         view, found = self._view, self._found
         places: defaultdict[str, list[Place]] = defaultdict(list)
         differing = {one.key for one in self._sorting.differing}
-        for key in sorted({one.key for one in fields} & self._changed - found.keys):
+        corrected = sorted({one.key for one in fields} & self._changed - found.keys)
+        for key in corrected:
             if key not in self._sent_before:
                 found.keys.add(key)
             if key in differing and (saved := view.locate(*key)):
@@ -123,7 +127,16 @@ class Replacer:
             for site in self._rivals.get(key, ()):
                 places[site].append(self._others.places[key, site])
         marks = self._others.marks | {self._site: str(view.mark())}
+        copies = Copies(_shared_keys(view, corrected), tuple(marks.items()))
         return tuple(
-            Withdrawal("superseded", site, marks[site], selections_of(own), REPLACED)
+            Withdrawal("superseded", site, marks[site], selections_of(own), REPLACED, copies=copies)
             for site, own in places.items()
         )
+
+
+def _shared_keys(view: View, keys: list[Key]) -> tuple[Keys, ...]:
+    """Takes sorted keys, and puts the variables that have the same moments together."""
+    alike = defaultdict(list)
+    for number, own in itertools.groupby(keys, lambda key: key[0]):
+        alike[tuple(moment for _, moment in own)].append(view.variable(number))
+    return tuple(Keys.of(variables, Moments.of(moments)) for moments, variables in alike.items())
