@@ -68,30 +68,52 @@ def _destroy(blow: Blow, writer: Writer) -> None:
     }
     doomed, began = blow.dice.choice(list(keys)), time.monotonic()
     (cluster.pause if how == "overwrite" else cluster.kill)(*blow.victims)
-    held = list(stored(blow))
-    aims = [(path, found) for path, found in held if found.digest == doomed]
-    # All of a stripe goes, even while the copies that it has replaced are still there.
-    shards = {path for path, _ in aims if path.suffix == SUFFIX}
-    with_stripe = {found.digest for path, found in held if path in shards}
-    for path, found in aims:
-        if how == "overwrite":
-            with path.open("r+b") as file:
-                file.seek(found.start)
-                file.write(bytes(found.stop - found.start))
-        elif how == "cut":
-            os.truncate(path, found.start + 100)
-        else:
-            for sibling in sorted(path.parent.glob(f"{path.stem}.*")):
-                sibling.unlink(missing_ok=True)
-    left = {found.digest for _, found in stored(blow)} - with_stripe
+    left = destroy(blow.disks, doomed, how)
     blow.clients.recorder.add(Loss(began, [key for d, key in keys.items() if d not in left]))
     (cluster.resume if how == "overwrite" else blow.rig.start)(*blow.victims)
 
 
-def stored(blow: Blow) -> Iterator[tuple[Path, Found]]:
+def destroy(disks: list[Path], field: int, how: str) -> set[int]:
+    """Every copy of the field with that digest. Returns the digests of the fields that survive.
+
+    Its neighbours may go with it. A write that was tried twice leaves a field in two volumes, and
+    the files do not say which one the catalog names. So what goes from one goes from the other too.
+    """
+    doomed, with_stripe = {field}, set[int]()
+    held = list(stored(disks))
+    while doomed:
+        aims = [(path, found) for path, found in held if found.digest in doomed]
+        # All of a stripe goes, even while the copies that it has replaced are still there.
+        shards = {path for path, _ in aims if path.suffix == SUFFIX}
+        with_stripe |= {found.digest for path, found in held if path in shards}
+        for path, found in aims:
+            _damage(path, found, how)
+        before, held = held, list(stored(disks))
+        left = {found.digest for _, found in held} - with_stripe
+        doomed = left & {digest for digest, _ in _in_volumes(before) - _in_volumes(held)}
+    return left
+
+
+def _in_volumes(held: list[tuple[Path, Found]]) -> set[tuple[int, str]]:
+    return {(found.digest, path.stem) for path, found in held if path.parent.name == "volumes"}
+
+
+def _damage(path: Path, found: Found, how: str) -> None:
+    if how == "overwrite":
+        with path.open("r+b") as file:
+            file.seek(found.start)
+            file.write(bytes(found.stop - found.start))
+    elif how == "cut":
+        os.truncate(path, found.start + 100)
+    else:
+        for sibling in sorted(path.parent.glob(f"{path.stem}.*")):
+            sibling.unlink(missing_ok=True)
+
+
+def stored(disks: list[Path]) -> Iterator[tuple[Path, Found]]:
     """A sealed message lies in all of each shard of its stripe."""
     shards = {}
-    for path in sorted(path for disk in blow.disks for path in disk.rglob("*")):
+    for path in sorted(path for disk in disks for path in disk.rglob("*")):
         with contextlib.suppress(FileNotFoundError):
             if path.is_file() and path.stat().st_size < SMALL_FILE:
                 if path.suffix != SUFFIX:

@@ -37,7 +37,7 @@ def fill_site(blow: Blow) -> None:
     time.sleep(max(0.0, expiry - time.monotonic()))
 
     def complain() -> str | None:
-        left = sorted({str(path) for path, found in stored(blow) if found.digest in brief})
+        left = sorted({str(path) for path, found in stored(blow.disks) if found.digest in brief})
         if left:
             time.sleep(2)  # Each look reads every disk.
         return f"a full site keeps expired fields in {left}" if left else None
