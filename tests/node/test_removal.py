@@ -210,3 +210,14 @@ def test_damage_that_is_found_as_its_volume_is_deleted_is_not_reported(disk):
     Remover(disk, Settings()).delete(1, Delete([1], 0, "replaced", slices(*range(6))))
     disk.report_damage(volume, volume.entries())
     assert disk.damaged() == []
+
+
+def test_a_spare_copy_is_kept_only_until_its_first_field_expires(disk):
+    remover = Remover(disk, Settings(keep_aside=100))
+    remover.note_time(1000)
+    remover.delete(1, Delete([1], 0, "surplus", until=1020))
+    remover = Remover(disk, Settings(keep_aside=100))  # as after a restart
+    for now, left in ((1019, 1), (1021, 0)):
+        remover.note_time(now)
+        remover.free()
+        assert len(list((disk.root / "aside").iterdir())) == left

@@ -161,6 +161,18 @@ class StorageView:
         spans = self._tables.volumes[number].spans
         return max((float(self._expiries(span).max(initial=0)) for span in spans), default=0.0)
 
+    def first_expiry(self, number: int) -> float:
+        """From when on a copy of the volume, or a shard of the stripe, holds an expired field.
+
+        A copy can free those that have expired so far, and a shard cannot.
+        """
+        volume = self._tables.volumes[number]
+        if volume.stripe:
+            is_whole = all(n and not len(self.contents(n)[1]) for n in volume.stripe.volumes)
+            return min(map(self.first_expiry, volume.stripe.volumes)) if is_whole else EXPIRED
+        expiries = np.concatenate([np.zeros(0), *map(self._expiries, volume.spans)])
+        return float(expiries[expiries != EXPIRED].min(initial=np.inf))
+
     def is_spent(self, volume: Volume) -> bool:
         """A quick test: it is closed, and each of its streams has expired past its last step."""
         streams = self._tables.streams

@@ -1,6 +1,7 @@
 """What gateways and other nodes can ask of a storage node. `slices` are packed int64 rows."""
 
 import functools
+import math
 import operator
 from collections.abc import Iterable
 from typing import Literal
@@ -409,6 +410,7 @@ class Delete(Call[None]):
     index: int
     reason: Literal["expired", "replaced", "surplus", "drained", "unnamed", "unstated"] = "unstated"
     expired: bytes = b""  # slices that are freed at once. Whatever else it holds is kept aside.
+    until: int | None = None  # when a spare copy's first field expires, and it is kept no longer
 
 
 class Verify(Call[int]):
@@ -424,6 +426,11 @@ class KeptAside(msgspec.Struct, frozen=True):
     reason: str
     since: int  # by the site's clocks
     bytes: int
+    until: int | None = None  # as in Delete
+
+    def due(self, keep_aside: float) -> float:
+        """When it is deleted."""
+        return min(self.since + keep_aside, math.inf if self.until is None else self.until)
 
 
 class CleanupReport(msgspec.Struct):

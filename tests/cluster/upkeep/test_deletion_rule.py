@@ -1,10 +1,14 @@
 """A copy of a live field goes only when the others are sound, and can then be had back."""
 
+import math
 import re
 import shutil
 from urllib.request import Request, urlopen
 
+import pytest
+
 from cubelake.grib import scan
+from cubelake.node.storage.removal import list_aside
 from tests.lake import Simulation, eventually, is_mended, volume_files
 
 RUN = Simulation(nside=32)
@@ -68,6 +72,26 @@ def test_what_was_put_aside_can_be_saved_and_brought_back(make_cluster, run_cli,
     run_cli(*cleanup, "--restore")
     eventually(lambda: all(volume_files(cluster, name) for name in holders) and is_mended(lake))
     RUN.check_readable(lake, range(3))
+
+
+@pytest.mark.parametrize("sealing", [False, True])
+def test_a_spare_copy_is_not_kept_aside_past_an_expiry(make_cluster, run_cli, sealing):
+    cluster = make_cluster(nodes=5, settings=QUIET | {"sealing": sealing, "seal_after": 3600})
+    lake = cluster.connect()
+    (first,) = lake.ingest(RUN.steps([0]), expires="1h").steps
+    lake.ingest(RUN.steps([1, 2]), expires="30d")
+    if sealing:
+        lake.seal()
+    eventually(lambda: is_mended(lake))
+    leaving = max(nodes_of(lake).values(), key=lambda node: node["volumes"])["name"]
+    cluster.configure(nodes=6).start("kestrel-node-6")
+    run_cli("reload", cluster)
+    lake.drain(leaving)
+
+    def kept_until():
+        return [kept.due(86400) for kept in list_aside(cluster.data(leaving) / "v1").values()]
+
+    eventually(lambda: math.ceil(first.expires) in kept_until())
 
 
 def test_shards_that_were_put_aside_are_saved_with_those_of_other_machines(

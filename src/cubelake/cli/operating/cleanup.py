@@ -67,7 +67,7 @@ def cleanup(
         [
             str(kept.volume),
             size_text(kept.bytes),
-            time_text(kept.since + report.keep_aside),
+            time_text(kept.due(report.keep_aside)),
             REASONS.get(kept.reason, kept.reason),
         ]
         for kept in report.kept

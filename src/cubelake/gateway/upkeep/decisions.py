@@ -3,6 +3,7 @@
 Nothing here waits, calls or changes anything. The other files of this folder carry it out.
 """
 
+import math
 from collections.abc import Container, Mapping, Set
 from dataclasses import dataclass
 from enum import Enum, auto
@@ -116,6 +117,16 @@ def fate_of_stray(
     if not up or layout.lacking([name for name in layout.disks if not health.is_gone(name)]):
         return Stray.ADOPT
     return Stray.WAIT if layout.lacking(up) else Stray.VERIFY
+
+
+def spare_copy_deletion(view: View, number: int, index: int, *, drained: bool) -> Delete:
+    """For a copy or shard that the others make needless. It is kept aside, but past no expiry."""
+    call = Delete([number], index, "drained" if drained else "surplus")
+    if not view.volumes[number].stripe:
+        call.expired = view.contents(number)[1].tobytes()
+    if view.format >= 3 and (first := view.first_expiry(number)) < math.inf:
+        call.until = math.ceil(first)
+    return call
 
 
 def names_by_contents(

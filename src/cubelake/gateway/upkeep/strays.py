@@ -13,7 +13,7 @@ from weakref import WeakValueDictionary
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Place
 from cubelake.gateway.locator import Locator
-from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray
+from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray, spare_copy_deletion
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing.inspection import inspect, sound_shards
 from cubelake.gateway.upkeep.worklist import Worklist
@@ -217,7 +217,7 @@ class Strays:
         if not (is_surplus and node) or view.volumes.get(number) != volume:
             self._on_adoption(number)
             return False
-        call = Delete([number], view.index, "drained" if node.name in view.draining else "surplus")
+        call = spare_copy_deletion(view, number, view.index, drained=node.name in view.draining)
         if (number, disk) in self._moved:
             call.reason = "replaced"
         await node.control.ask(call, CALL_WAIT)
@@ -250,7 +250,7 @@ class Strays:
             )
             await node.control.ask(call, CALL_WAIT)
         else:
-            kept, expired = (slices.tobytes() for slices in view.contents(number))
+            kept = view.contents(number)[0].tobytes()
             drained = health.disks[disk].draining
             stopped &= not drained
             check = Verify(number, kept, reread=not stopped)
@@ -258,10 +258,11 @@ class Strays:
                 return await self._adopt(node, Place(number, volume.placed, [*layout.disks, disk]))
             if stopped:
                 return True
-            now = (await self._catalog.sync()).volumes.get(number)
+            view = await self._catalog.sync()
+            now = view.volumes.get(number)
             if now is None or now.placed != volume.placed:
                 return False
-            call = Delete([number], index, "drained" if drained else "surplus", expired)
+            call = spare_copy_deletion(view, number, index, drained=drained)
             await node.control.ask(call, CALL_WAIT)
         self._on_disk[disk].discard(number)
         return True

@@ -2,7 +2,8 @@
 
 Fields that the caller names as expired, or as replaced by a stripe that it has just checked, are
 freed at once. Any others are logged and moved into the folder `aside`, where they stay for
-`keep_aside`. A clean-up that grows unusually large stops until an operator lets it go on.
+`keep_aside`. A spare copy stays only until one of its fields expires, if that is sooner.
+A clean-up that grows unusually large stops until an operator lets it go on.
 tests/node/test_removal.py holds the rest of the code to this.
 """
 
@@ -36,7 +37,8 @@ TIME_IS_NEWS_FOR = 60.0
 USUAL_VOLUMES = 16  # a day, which never stop a clean-up, whatever share of the disk they are
 PERMIT_LAPSES = 3600.0  # after the last thing that it let through
 AT_ONCE = ("expired", "replaced")
-FOLDER_NAME = re.compile(r"(\d+)-(\d+)-([a-z]+)-[0-9a-f]+")  # time, volume, reason
+# Since when it is kept, its volume, the reason, a random name, and perhaps until when.
+FOLDER_NAME = re.compile(r"(\d+)-(\d+)-([a-z]+)-[0-9a-f]+(?:-(\d+))?")
 
 
 def is_unusual(lately: Sequence[KeptAside], field_bytes: int, share: float) -> bool:
@@ -52,7 +54,8 @@ def list_aside(root: Path) -> dict[Path, KeptAside]:
     found = {}
     for folder in sorted((root / ASIDE).glob("*")):
         if name := FOLDER_NAME.fullmatch(folder.name):
-            found[folder] = KeptAside(int(name[2]), name[3], int(name[1]), _stored_bytes(folder))
+            since, until = int(name[1]), int(name[4]) if name[4] else None
+            found[folder] = KeptAside(int(name[2]), name[3], since, _stored_bytes(folder), until)
     return found
 
 
@@ -120,16 +123,15 @@ class Remover:
         """Frees the volume or puts it aside. False if the clean-up has stopped, and it stays."""
         volume, slices = self._disk.volume(number), table_of(call.expired)
         if self._disk.has_shard(number) and call.reason not in AT_ONCE:
-            return self._move_aside(number, call.reason)
+            return self._move_aside(number, call.reason, call.until)
         if volume is not None:
             expired = volume.look_up(slices[slices[:, VOLUME] == number])
             if call.reason not in AT_ONCE or len(_without(volume.entries(), expired)):
                 if len(expired):
                     volume.release(expired, unused_too=False)
                     self._disk.recount(volume)
-                return self._move_aside(
-                    number, "unnamed" if call.reason in AT_ONCE else call.reason
-                )
+                reason = "unnamed" if call.reason in AT_ONCE else call.reason
+                return self._move_aside(number, reason, call.until)
         self._disk.detach(number, lambda path: path.unlink(missing_ok=True))
         self.held.discard(number)
         return True
@@ -167,16 +169,16 @@ class Remover:
                     self._free(folder)
 
     def _is_due(self, folder: Path) -> bool:
-        since, stay = self._aside[folder].since, self._settings.keep_aside
-        if since > self._now():  # A wrong clock dated it, so the stay is timed here.
+        kept, stay = self._aside[folder], self._settings.keep_aside
+        if kept.since > self._now():  # A wrong clock dated it, so the stay is timed here.
             return self._seen_at[folder] + stay < runtime().monotonic()
-        return since + stay < (self._site_time or 0)
+        return kept.due(stay) < (self._site_time or 0)
 
-    def _move_aside(self, number: int, reason: str) -> bool:
+    def _move_aside(self, number: int, reason: str, until: int | None) -> bool:
         with self._lock:
             if not self._may_go(number, reason):
                 return False
-            with self._new_folder(number, reason) as folder:
+            with self._new_folder(number, reason, until) as folder:
                 self._disk.detach(number, lambda path: _move(path, folder))
         return True
 
@@ -212,14 +214,15 @@ class Remover:
         return True
 
     @contextlib.contextmanager
-    def _new_folder(self, number: int, reason: str) -> Iterator[Path]:
+    def _new_folder(self, number: int, reason: str, until: int | None = None) -> Iterator[Path]:
         since = int(self._now())
-        folder = self._disk.root / ASIDE / f"{since}-{number}-{reason}-{runtime().random_name(4)}"
+        name = f"{since}-{number}-{reason}-{runtime().random_name(4)}"
+        folder = self._disk.root / ASIDE / (name if until is None else f"{name}-{until}")
         folder.mkdir(parents=True)
         for parent in (folder.parent, self._disk.root):
             sync_folder(parent)
         yield folder
-        kept = self._aside[folder] = KeptAside(number, reason, since, _stored_bytes(folder))
+        kept = self._aside[folder] = KeptAside(number, reason, since, _stored_bytes(folder), until)
         self._seen_at[folder] = runtime().monotonic()
         self._disk.aside_bytes += kept.bytes
         log.warning("volume %d: %d bytes (%s) are kept in %s", number, kept.bytes, reason, folder)
