@@ -20,15 +20,11 @@ def vary_sealing(cubes_from: float) -> Counter[str]:
     made, seals_cubes = Counter[str](), vars(Sealer)["_cubes"].fget
     run: Callable[..., Any] = jobs.run
 
-    async def run_and_count(catalog: Replica, *rest: Any) -> None:
-        *others, job, on_sealed = rest
-        way = _way(catalog, job)
-
-        def count(replaced: dict[int, tuple[str, ...]]) -> None:
-            made[way] += 1
-            on_sealed(replaced)
-
-        await run(catalog, *others, job, count)
+    async def run_and_count(catalog: Replica, *rest: Any) -> Any:
+        way = _way(catalog, rest[-1])
+        replaced = await run(catalog, *rest)
+        made.update([way] if replaced is not None else [])
+        return replaced
 
     vars(plan)["DEEP_STEPS"] = 3 * LAYER_ROWS  # Or a series would merge only long after its end.
     vars(jobs)["run"] = run_and_count

@@ -18,7 +18,8 @@ def work_through(prepare, react=lambda work, started: True):
             await asyncio.sleep(0)
             return react(work, started)
 
-        work = Worklist(job, 1, Background())
+        work = Worklist(1, Background())
+        work.run_with(job)
         prepare(work)
         while len(work):
             assert work.sweeping <= len(work)
@@ -77,7 +78,9 @@ def test_a_job_that_does_not_succeed_is_logged(monkeypatch, caplog, hangs):
         raise Unavailable("no room")
 
     async def main():
-        Worklist(repair, 1, Background()).add([7])
+        work = Worklist(1, Background())
+        work.run_with(repair)
+        work.add([7])
         async with asyncio.timeout(60):
             while not caplog.messages:
                 await asyncio.sleep(0.01)

@@ -279,8 +279,8 @@ def test_dead_bytes_of_a_stripe_that_the_last_janitor_did_not_free_are_freed(
 
     async def expire_unnoticed():
         async with gateway_here(cluster) as gateway:
-            monkeypatch.setattr(gateway._janitor.reclaimer, "add", lambda number: None)
-            monkeypatch.setattr(gateway._janitor.reclaimer.worklist, "add", lambda *_, **__: None)
+            monkeypatch.setattr(gateway._janitor.scheduler, "reclaim", lambda number: None)
+            monkeypatch.setattr(gateway._janitor.scheduler.reclaims, "add", lambda *_, **__: None)
             await gateway.catalog.propose(Expire(gateway.nodes.now() + 7200))
             await gateway.catalog.checkpoint()  # so that no replay shows the expiry
 

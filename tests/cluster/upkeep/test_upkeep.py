@@ -32,7 +32,7 @@ async def mended(gateway):
     calm = 0
     while calm < 8:
         busy = (await gateway.status(ADMIN)).repairs_waiting or gateway.catalog.view.open_volumes
-        calm = 0 if busy or len(gateway._janitor.reclaimer.worklist) else calm + 1
+        calm = 0 if busy or len(gateway._janitor.scheduler.reclaims) else calm + 1
         await asyncio.sleep(gateway.settings.heartbeat / 2)
 
 
@@ -113,7 +113,7 @@ def test_repair_goes_on_after_the_janitor_was_cut_off_from_nodes_and_catalog(
             shutil.rmtree(cluster.data(ONE))
             await asyncio.to_thread(cluster.start, ONE)
             await until(lambda: cut.is_set() and not gateway.nodes.up())
-            await until(lambda: not any(gateway._janitor.repairer.worklist._waiting))
+            await until(lambda: not any(gateway._janitor.scheduler.repairs._waiting))
             nodes_back.set()
             await until(lambda: len(gateway.nodes.up()) == 3)
             catalog_back.set()
@@ -176,7 +176,7 @@ def test_space_that_the_last_janitor_did_not_free_is_freed(make_cluster, monkeyp
             await gateway.ingest.save(body(RUN.steps([4])), Terms(expires="3h"))
             await gateway.ingest.save(body(RUN.steps([5])), Terms(expires="1h", stream="spent"))
             await mended(gateway)
-            monkeypatch.setattr(gateway._janitor.reclaimer, "add", lambda number: None)
+            monkeypatch.setattr(gateway._janitor.scheduler, "reclaim", lambda number: None)
             await gateway.catalog.propose(Expire(gateway.nodes.now() + 7200))
             await gateway.catalog.checkpoint()  # so that no replay shows the expiry
 
@@ -197,7 +197,7 @@ def test_an_abandoned_part_that_the_last_janitor_did_not_free_is_freed(make_clus
             await gateway.ingest.save(body(RUN.steps([0])), Terms(running=True, part=0, of=2))
             await catalog.propose(Close(list(catalog.state.open_volumes)))
             await mended(gateway)
-            monkeypatch.setattr(gateway._janitor.reclaimer, "add", lambda number: None)
+            monkeypatch.setattr(gateway._janitor.scheduler, "reclaim", lambda number: None)
             ((step, staged),) = catalog.state.tables.staged.items()
             await catalog.propose(Abandon(step, staged.begun))
             await catalog.checkpoint()

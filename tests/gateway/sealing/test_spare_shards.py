@@ -31,12 +31,12 @@ class Site(PaperSite):
         for disk, node in self.nodes.all.items():
             node.vitals.held = 0
             node.control = SimpleNamespace(ask=lambda call, *_, disk=disk: self.ask(disk, call))
-        parts = self, self.nodes, Locator(self, self.nodes, None), AsyncMock(), Mock()
-        self.strays = Strays(*parts, Mock())
-        self.strays.worklist = Mock()
         self.building = set()
-        sealer = Mock(is_using=self.building.__contains__, is_building=self.building.__contains__)
-        self.reclaimer = Reclaimer(*parts, self.strays, sealer)
+        sealing = Mock(is_using=self.building.__contains__, is_building=self.building.__contains__)
+        scheduler = Mock(sealing=sealing)
+        parts = self, self.nodes, Locator(self, self.nodes, None), AsyncMock(), scheduler
+        self.strays = Strays(*parts)
+        self.reclaimer = Reclaimer(*parts, self.strays)
 
     async def sync(self):
         return self.view

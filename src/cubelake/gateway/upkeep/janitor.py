@@ -21,6 +21,7 @@ from cubelake.gateway.upkeep.catalog.checkpointing import Checkpointer
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.reclaim import Reclaimer
 from cubelake.gateway.upkeep.repair import Repairer
+from cubelake.gateway.upkeep.scheduler import Scheduler
 from cubelake.gateway.upkeep.sealing import balance
 from cubelake.gateway.upkeep.sealing.sealer import Sealer
 from cubelake.gateway.upkeep.strays import Strays
@@ -63,41 +64,13 @@ class Janitor:
     ) -> None:
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
         self._locator, self._settings, self._background = locator, settings, background
-        self.strays = Strays(
-            catalog,
-            nodes,
-            locator,
-            requests,
-            background,
-            lambda number: self.repairer.worklist.add([number], urgent=True),
-        )
+        self.scheduler = scheduler = Scheduler(catalog, len(section.nodes), background)
+        strays = Strays(catalog, nodes, locator, requests, scheduler)
         self.sealer = Sealer(
-            catalog,
-            nodes,
-            gateways,
-            locator,
-            requests,
-            settings,
-            background,
-            self.strays,
-            lambda number: self.reclaimer.add(number),
-            lambda numbers: self.repairer.worklist.add(numbers),
+            catalog, nodes, gateways, locator, requests, settings, scheduler, strays
         )
-        self.reclaimer: Reclaimer = Reclaimer(
-            catalog, nodes, locator, requests, background, self.strays, self.sealer
-        )
-        self.repairer: Repairer = Repairer(
-            section,
-            catalog,
-            nodes,
-            gateways,
-            locator,
-            reader,
-            background,
-            self.reclaimer,
-            self.strays,
-            self.sealer.review,
-        )
+        self.reclaimer = Reclaimer(catalog, nodes, locator, requests, scheduler, strays)
+        self.repairer = Repairer(catalog, nodes, gateways, locator, reader, scheduler, strays)
         self._view: View | None = None
         self._standings: dict[str, DiskStanding] = {}
         self._unasked: set[str] = set()  # disks whose nodes have not said what they need
@@ -118,13 +91,8 @@ class Janitor:
             self._view = None
             self._unchecked.clear()
             self.sealer.stand_down()
-            self.repairer.stripes.moves.clear()
-            self.repairer.short.clear()
-            self.repairer.losses.clear()
-            self.repairer.survey.clear()
-            self.repairer.worklist.clear()
-            self.reclaimer.worklist.clear()
-            self.strays.worklist.clear()
+            self.repairer.stand_down()
+            self.scheduler.clear()
             return
         view = self._catalog.view if self._catalog.fresh_index else await self._catalog.sync()
         if view is not self._view:
@@ -143,7 +111,7 @@ class Janitor:
     def hurry_sealing(self, before: int) -> SealProgress | None:
         if not (self._on_duty and self._view is self._catalog.view):
             return None
-        progress, reclaims = self.sealer.hurry(before), self.reclaimer.worklist
+        progress, reclaims = self.sealer.hurry(before), self.scheduler.reclaims
         if before > self._seal_order:
             shrunk = self._catalog.view.shrunk_since(self._unseen_entry)
             self._seal_order, self._expired_at_order = before, reclaims.queued().union(shrunk)
@@ -158,7 +126,7 @@ class Janitor:
         """Only while nothing needs repair, and the last round's shards have left their disks."""
         repairer = self.repairer
         is_idle = not (
-            repairer.stripes.moves or len(repairer.worklist) or len(self.strays.worklist)
+            repairer.stripes.moves or len(self.scheduler.repairs) or len(self.scheduler.strays)
         )
         if is_idle:
             repairer.stripes.takers.forget()
@@ -170,7 +138,7 @@ class Janitor:
             for number, giver, taker in balance.moves(self._catalog.view, self._nodes.health()):
                 repairer.stripes.moves[number], self._was_idle = (giver, taker), False
                 self._next_rebalance = 0.0
-            repairer.worklist.add(list(repairer.stripes.moves))
+            self.scheduler.repairs.add(list(repairer.stripes.moves))
 
     async def checkpoint(self) -> None:
         if self._view:
@@ -179,7 +147,7 @@ class Janitor:
     @property
     def repairs_waiting(self) -> int:
         owes_checkpoint = self._view is not None and self._checkpointer.owed > 0
-        return len(self.repairer.worklist) + len(self._asking) + owes_checkpoint
+        return len(self.scheduler.repairs) + len(self._asking) + owes_checkpoint
 
     @property
     def losses(self) -> Losses:
@@ -187,7 +155,7 @@ class Janitor:
 
     @property
     def repairs_sweeping(self) -> int:
-        return self.repairer.worklist.sweeping
+        return self.scheduler.repairs.sweeping
 
     @property
     def unwatched(self) -> list[str]:
@@ -221,16 +189,16 @@ class Janitor:
         self._open = set(view.open_volumes)
         self._background.spawn(self._find_expired(view))
         self.sealer.take_over()
-        self.reclaimer.worklist.add(view.empty_stripes())
+        self.scheduler.reclaims.add(view.empty_stripes())
         for holders, some in view.by_holders.items():
             if holders != self._nodes.copies:
-                self.repairer.worklist.add(some, urgent=True)
+                self.scheduler.repairs.add(some, urgent=True)
 
     async def _find_expired(self, view: View) -> None:
         pacer = Pacer()
         for numbers in view.volumes_with_expired_steps():
             for number in numbers:
-                self.reclaimer.add(number)
+                self.scheduler.reclaim(number)
             await pacer.rest()
 
     def _standing(self, disk: str, health: SiteHealth) -> DiskStanding:
@@ -242,7 +210,7 @@ class Janitor:
         return DiskStanding(session, not health.is_staying(disk), absent, gone_since)
 
     async def _watch_nodes(self, view: View) -> None:
-        nodes, repairs, pacer = self._nodes, self.repairer.worklist, Pacer()
+        nodes, repairs, pacer = self._nodes, self.scheduler.repairs, Pacer()
         if view.lake != self._lake:  # A starting gateway finds it in the checkpoint.
             self._lake = view.lake
             self._checkpointer.owed += 1
@@ -265,7 +233,7 @@ class Janitor:
             has_left |= standing.leaving or standing.absent
             if standing.session:
                 if before:
-                    self.reclaimer.worklist.add(view.volumes_on[disk])
+                    self.scheduler.reclaims.add(view.volumes_on[disk])
                 self._unasked.add(disk)
             await pacer.rest()
         if has_left:
@@ -295,34 +263,34 @@ class Janitor:
         except Unavailable:
             self._unasked.add(disk)
         else:
-            self.repairer.worklist.add(absent, urgent=True)
-            self.repairer.worklist.add(unsettled)  # the newest first, which an old disk would lack
+            self.scheduler.repairs.add(absent, urgent=True)
+            self.scheduler.repairs.add(unsettled)  # the newest first, which an old disk would lack
             volumes = self._catalog.view.volumes
             never_written = [n for n in absent if n in volumes and not volumes[n].fields]
-            self.reclaimer.worklist.add([*never_written, *unsettled])
+            self.scheduler.reclaims.add([*never_written, *unsettled])
         finally:
             self._asking.remove(disk)
 
     async def _watch_volumes(self, view: View) -> None:
         opened = range(self._unseen_volume, view.next_volume)
         stripes = {n for n in opened if n in view.volumes and view.volumes[n].stripe}
-        self.reclaimer.worklist.add(sorted(stripes))  # in case that another janitor began them
+        self.scheduler.reclaims.add(sorted(stripes))  # in case that another janitor began them
         closed = self._open.union(opened) - view.open_volumes - stripes
         shrunk = view.shrunk_since(self._unseen_entry)
         self._unseen_volume, self._unseen_entry = view.next_volume, view.index + 1
         self._open = set(view.open_volumes)
         self._unchecked |= closed
         self.repairer.short |= dict.fromkeys(opened)
-        self.repairer.worklist.add(self.repairer.repaired_while_open - view.open_volumes)
+        self.scheduler.repairs.add(self.repairer.repaired_while_open - view.open_volumes)
         self.repairer.repaired_while_open &= view.open_volumes
         pacer = Pacer()
         for number in sorted(closed.union(shrunk)):
-            self.reclaimer.add(number)
+            self.scheduler.reclaim(number)
             await pacer.rest()
         health = self._nodes.health()
         for number in sorted(stripes):  # Its disks may have been chosen before one began to leave.
             if (layout := self._locator.layout_of(number)) and decisions.is_short(layout, health):
-                self.repairer.worklist.add([number], urgent=True)
+                self.scheduler.repairs.add([number], urgent=True)
         self._check_closed(health)
         self._look_for_room(health)
 
@@ -333,11 +301,11 @@ class Janitor:
         layouts = {number: self._locator.layout_of(number) for number in sorted(self._unchecked)}
         due = [n for n, layout in layouts.items() if not layout or shunned.isdisjoint(layout.disks)]
         self._unchecked.difference_update(due)
-        self.repairer.worklist.sweep(due)
+        self.scheduler.repairs.sweep(due)
 
     def _look_for_room(self, health: SiteHealth) -> None:
         """For a few of the volumes that are short of disks, in turn."""
-        short, repairs = self.repairer.short, self.repairer.worklist
+        short, repairs = self.repairer.short, self.scheduler.repairs
         spare = {disk.name for disk in health.up() if disk.free and not disk.draining}
         for _ in range(min(len(short), SHORT_A_LOOK)):
             number, _ = short.popitem(last=False)

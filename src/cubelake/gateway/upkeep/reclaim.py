@@ -8,16 +8,13 @@ from cubelake.catalog.view import View
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep import decisions
 from cubelake.gateway.upkeep.readers import RunningRequests
-from cubelake.gateway.upkeep.sealing.sealer import Sealer
+from cubelake.gateway.upkeep.scheduler import Scheduler
 from cubelake.gateway.upkeep.strays import Strays
-from cubelake.gateway.upkeep.worklist import Worklist
-from cubelake.host.process import Background
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.slices import COUNT
 from cubelake.node.calls import Delete, Inventory
 
-WORKERS = 64  # most are waiting for readers
 CALL_WAIT = 60.0
 
 
@@ -28,21 +25,15 @@ class Reclaimer:
         nodes: Nodes,
         locator: Locator,
         requests: RunningRequests,
-        background: Background,
+        scheduler: Scheduler,
         strays: Strays,
-        sealer: Sealer,
     ) -> None:
-        self._sealer = sealer
+        self._sealing = scheduler.sealing
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
         self._requests = requests
         self._strays = strays
-        self.worklist = Worklist(self._reclaim, WORKERS, background)
+        scheduler.reclaims.run_with(self._reclaim)
         self._stocktaking = asyncio.Lock()
-
-    def add(self, number: int) -> None:
-        """A volume that is wholly expired goes first: it frees the most, and leaves the catalog."""
-        if volume := self._catalog.view.volumes.get(number):
-            self.worklist.add([number], urgent=self._catalog.view.is_spent(volume))
 
     async def take_stock(self, disk: str, node: NodeLink) -> set[int]:
         """Notes the disk's strays, and returns the volumes that it should hold and does not."""
@@ -71,17 +62,17 @@ class Reclaimer:
         if not (layout and plan):
             return True
         if plan.expired:
-            self._sealer.note_live(
+            self._sealing.note_live(
                 number, int(self._catalog.view.contents(number)[0][:, COUNT].sum())
             )
         await self._requests.outlast(plan.index)
-        if plan.expired and self._sealer.is_using(number):
+        if plan.expired and self._sealing.is_using(number):
             return False
         if plan.record:
             self._strays.note_drop(number, plan.expired)
             if not await self._catalog.propose(plan.record):
                 return True
-            self._sealer.forget(number)
+            self._sealing.forget(number)
         calls = dict.fromkeys(self._strays.disks_with(number), plan.to_strays)
         calls |= dict.fromkeys(layout.disks, plan.to_holders)
         nodes = self._nodes.answering(calls)
@@ -93,19 +84,19 @@ class Reclaimer:
         volume, index = self._catalog.view.volumes[number], self._catalog.view.index
         assert volume.stripe
         if any(volume.stripe.volumes):
-            self._sealer.review(number)
+            self._sealing.review(number)
             return True
-        if self._sealer.is_building(number):
+        if self._sealing.is_building(number):
             return True
         await self._requests.outlast(index)
         disks = [*volume.disks, *self._strays.disks_with(number)]
-        if self._sealer.is_using(number) or not await self._strays.can_do_without(number, disks):
+        if self._sealing.is_using(number) or not await self._strays.can_do_without(number, disks):
             return False
         if self._catalog.view.volumes.get(number) != volume:
             return False
         self._strays.note_drop(number, b"")
         if await self._catalog.propose(Drop(number)):
-            self._sealer.forget(number)
+            self._sealing.forget(number)
             call = Delete([number], self._catalog.view.index, "replaced")
             nodes = self._nodes.answering([*disks, *self._strays.disks_with(number)])
             with self._strays.deleting():

@@ -3,24 +3,20 @@
 import asyncio
 import logging
 from collections import OrderedDict
-from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Place
-from cubelake.config import SiteConfig
 from cubelake.errors import CubelakeError, Unavailable
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.upkeep import decisions
 from cubelake.gateway.upkeep.losses import LossRecord
-from cubelake.gateway.upkeep.reclaim import Reclaimer
+from cubelake.gateway.upkeep.scheduler import Scheduler
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.gateway.upkeep.survey import LossSurvey
-from cubelake.gateway.upkeep.worklist import Worklist
-from cubelake.host.process import Background
 from cubelake.layout import ReplicatedLayout, SealedLayout
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
@@ -29,35 +25,38 @@ from cubelake.node.calls import Fill
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
-WORKERS_A_NODE = 4  # Work falls on nodes at random, so with fewer many would stand idle.
 
 
 class Repairer:
     def __init__(
         self,
-        section: SiteConfig,
         catalog: Replica,
         nodes: Nodes,
         gateways: Gateways,
         locator: Locator,
         reader: FieldReader,
-        background: Background,
-        reclaimer: Reclaimer,
+        scheduler: Scheduler,
         strays: Strays,
-        review: Callable[..., None],
     ) -> None:
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
         self._locator, self._reader = locator, reader
-        self._reclaimer = reclaimer
+        self._scheduler = scheduler
         self._strays = strays
         self.losses = LossRecord()
-        self.stripes = StripeRepairer(catalog, nodes, locator, reader, strays, self.losses, review)
-        workers = WORKERS_A_NODE * len(section.nodes)
-        self.worklist = Worklist(self._repair, workers, background)
-        self.survey = LossSurvey(nodes, locator, background, self._count_lost)
+        self.stripes = StripeRepairer(
+            catalog, nodes, locator, reader, strays, self.losses, scheduler.sealing
+        )
+        scheduler.repairs.run_with(self._repair)
+        self.survey = LossSurvey(nodes, locator, scheduler, self._count_lost)
         self.short: OrderedDict[int, None] = OrderedDict()  # volumes that may want a disk
         # A later commit may name fields that a holder took, and lost, before the repair.
         self.repaired_while_open: set[int] = set()
+
+    def stand_down(self) -> None:
+        self.stripes.moves.clear()
+        self.short.clear()
+        self.losses.clear()
+        self.survey.clear()
 
     async def _repair(self, number: int) -> bool:
         """False to be tried again. What only a change of nodes can help waits for that change."""
@@ -86,7 +85,7 @@ class Repairer:
         elif layout:
             lost = await self._reader.count_lost(number)
             self.losses.note(number, [lost] * len(layout.disks), all_asked=True)
-        self.worklist.add([number])
+        self._scheduler.repairs.add([number])
 
     async def _fill(self, number: int) -> bool:
         layout, health, nodes = (
@@ -117,7 +116,7 @@ class Repairer:
             if not await self._catalog.propose(record):
                 return False
             self._strays.left_behind(number, [d for d in layout.disks if d not in record.disks])
-            self._reclaimer.worklist.add([number])
+            self._scheduler.reclaims.add([number])
         return len(complete) == len(refills)
 
     async def _ask(self, node: NodeLink, call: Fill, sources: list[NodeLink]) -> int | None:

@@ -7,7 +7,7 @@ copies were read and found sound. One that turns out to be needed becomes a hold
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from weakref import WeakValueDictionary
 
 from cubelake.catalog.log.replica import Replica
@@ -15,9 +15,8 @@ from cubelake.catalog.records import Place
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray, spare_copy_deletion
 from cubelake.gateway.upkeep.readers import RunningRequests
+from cubelake.gateway.upkeep.scheduler import Scheduler
 from cubelake.gateway.upkeep.sealing.inspection import inspect, sound_shards
-from cubelake.gateway.upkeep.worklist import Worklist
-from cubelake.host.process import Background
 from cubelake.layout import Layout
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
@@ -26,7 +25,6 @@ from cubelake.node.calls import Delete, Verify
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
-WORKERS = 16
 CALL_WAIT = 60.0
 REMEMBERED_DROPS = 4096
 TRUSTED_FOR = 60.0  # a stripe, after every shard of it was read back
@@ -39,13 +37,12 @@ class Strays:
         nodes: Nodes,
         locator: Locator,
         requests: RunningRequests,
-        background: Background,
-        on_adoption: Callable[[int], None],
+        scheduler: Scheduler,
     ) -> None:
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
         self._requests = requests
-        self._on_adoption = on_adoption
-        self.worklist = Worklist(self._settle, WORKERS, background)
+        self._scheduler = scheduler
+        scheduler.strays.run_with(self._settle)
         self._on_disk: dict[str, set[int]] = {}
         self._expired: dict[int, bytes] = {}  # of volumes dropped lately, for a node that missed it
         self._moved: set[tuple[int, str]] = set()  # shards that were moved to even out the disks
@@ -56,13 +53,13 @@ class Strays:
     def found(self, disk: str, numbers: list[int]) -> None:
         """All that the disk has."""
         self._on_disk[disk] = set(numbers)
-        self.worklist.add(numbers)
+        self._scheduler.strays.add(numbers)
 
     def left_behind(self, number: int, disks: Iterable[str], *, moved: bool = False) -> None:
         for disk in disks:
             (self._moved.add if moved else self._moved.discard)((number, disk))
             self._on_disk.setdefault(disk, set()).add(number)
-        self.worklist.add([number])
+        self._scheduler.strays.add([number])
 
     def disks_with(self, number: int) -> list[str]:
         return [disk for disk, numbers in self._on_disk.items() if number in numbers]
@@ -107,7 +104,7 @@ class Strays:
         return await self._are_sound(sorted(stripes))
 
     async def _are_sound(self, stripes: Iterable[int]) -> bool:
-        """These, or for any that was emptied in its turn, those that followed it."""
+        """Checks each stripe, or its successors if it was emptied."""
         for number in stripes:
             volume = self._catalog.view.volumes.get(number)
             if stripe := volume and volume.stripe:
@@ -140,7 +137,7 @@ class Strays:
             return
         if await self._catalog.propose(Place(number, volume.placed, disks)):
             log.warning("volume %d needs its copies again, since its stripe is damaged", number)
-            self._on_adoption(number)
+            self._scheduler.repairs.add([number], urgent=True)
 
     async def _check_stripe(self, number: int) -> list[bool | None]:
         async with self._rereading.setdefault(number, asyncio.Lock()):
@@ -179,7 +176,7 @@ class Strays:
             if layout and layout.margin(hopeful) < 0:
                 await self.adopt_copies(number)
             elif False in sound:
-                self._on_adoption(volume.sealed_in)
+                self._scheduler.repairs.add([volume.sealed_in], urgent=True)
             return False
         named = b"".join(slices.tobytes() for slices in view.contents(number))
         call = Delete([number], view.index, "replaced", named)
@@ -215,7 +212,7 @@ class Strays:
             is_surplus = holder in proofs and proofs[holder].is_sound(volume.stripe.mark, index)
         view, node = await self._catalog.sync(), self._nodes.by_disk.get(disk)
         if not (is_surplus and node) or view.volumes.get(number) != volume:
-            self._on_adoption(number)
+            self._scheduler.repairs.add([number], urgent=True)
             return False
         call = spare_copy_deletion(view, number, view.index, drained=node.name in view.draining)
         if (number, disk) in self._moved:
@@ -284,5 +281,5 @@ class Strays:
             return False
         log.warning("volume %d needs its copy on %s, which becomes a holder", number, node.name)
         self._on_disk[disk].discard(number)
-        self._on_adoption(number)
+        self._scheduler.repairs.add([number], urgent=True)
         return True

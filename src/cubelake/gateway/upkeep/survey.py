@@ -4,11 +4,8 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable
 
 from cubelake.gateway.locator import Locator
-from cubelake.gateway.upkeep.worklist import Worklist
-from cubelake.host.process import Background
+from cubelake.gateway.upkeep.scheduler import Scheduler
 from cubelake.membership.nodes import Nodes
-
-WORKERS = 4
 
 
 class LossSurvey:
@@ -16,11 +13,12 @@ class LossSurvey:
         self,
         nodes: Nodes,
         locator: Locator,
-        background: Background,
+        scheduler: Scheduler,
         count: Callable[[int], Awaitable[None]],
     ) -> None:
         self._nodes, self._locator, self._count = nodes, locator, count
-        self.worklist = Worklist(self._survey, WORKERS, background)
+        self._surveys = scheduler.surveys
+        self._surveys.run_with(self._survey)
         self._suspects: set[int] = set()
 
     def look(self) -> None:
@@ -37,12 +35,11 @@ class LossSurvey:
             and up.keys() >= set(layout.disks)
             and layout.margin(up.keys() - disks) < 0
         }
-        self.worklist.add(sorted(suspects - self._suspects))
+        self._surveys.add(sorted(suspects - self._suspects))
         self._suspects = suspects
 
     def clear(self) -> None:
         self._suspects.clear()
-        self.worklist.clear()
 
     async def _survey(self, number: int) -> bool:
         if number in self._suspects:

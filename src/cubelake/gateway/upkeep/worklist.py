@@ -37,10 +37,7 @@ class Allowance:
 class Worklist:
     """The job runs again for a volume that is added while it runs, and later for one that fails."""
 
-    def __init__(
-        self, job: Callable[[int], Awaitable[bool]], workers: int, background: Background
-    ) -> None:
-        self._job, self._name = job, job.__name__.strip("_")
+    def __init__(self, workers: int, background: Background) -> None:
         self._workers = workers
         self._background = background
         self._urgent: OrderedDict[int, None] = OrderedDict()
@@ -57,6 +54,10 @@ class Worklist:
         self._begun: dict[int, float] = {}  # when, of those that have not succeeded since
         self._errors: dict[int, str] = {}
         self._reminder: asyncio.TimerHandle | None = None
+
+    def run_with(self, job: Callable[[int], Awaitable[bool]]) -> None:
+        """Sets the job, which returns False to be tried again. Nothing is added before this."""
+        self._job, self._name = job, job.__name__.strip("_")
 
     def __len__(self) -> int:
         return sum(map(len, (*self._waiting, self._sweep, self._running, self._resting)))

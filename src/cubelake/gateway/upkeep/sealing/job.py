@@ -1,7 +1,7 @@
 """Seals some volumes into one stripe. Until its last record, nothing depends on it."""
 
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from cubelake.catalog.log.replica import Replica
@@ -45,12 +45,11 @@ async def run(
     locator: Locator,
     requests: RunningRequests,
     job: SealJob,
-    on_sealed: Callable[[dict[int, tuple[str, ...]]], None],
-) -> None:
-    """`on_sealed` gets each volume's disks, whose copies the stripe has replaced."""
+) -> dict[int, tuple[str, ...]] | None:
+    """Returns the disks of each volume's replaced copies, or None if nothing was sealed."""
     members, has_expired = await _members(catalog, nodes, locator, job)
     if not members:
-        return
+        return None
     taken_at, layout = catalog.view.index, job.layout
     record = BeginStripe(list(layout.disks), layout.data_shards, job.family)
     job.stripe = await catalog.propose(record)
@@ -69,10 +68,11 @@ async def run(
         await requests.outlast(taken_at)
     volumes = catalog.view.volumes
     replaced = {number: volumes[number].disks for number in info.volumes if number in volumes}
-    if await catalog.propose(Seal.of(info)):
-        code = "+".join(map(str, layout.code))
-        log.info("sealed %d volumes as stripe %d (%s)", len(info.volumes), job.stripe, code)
-        on_sealed(replaced)
+    if not await catalog.propose(Seal.of(info)):
+        return None
+    code = "+".join(map(str, layout.code))
+    log.info("sealed %d volumes as stripe %d (%s)", len(info.volumes), job.stripe, code)
+    return replaced
 
 
 def _stripes_of(

@@ -5,7 +5,6 @@ A new holder enters the catalog only once it has its shard, so a move never lowe
 
 import asyncio
 import logging
-from collections.abc import Callable
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Place
@@ -13,6 +12,7 @@ from cubelake.errors import CubelakeError, Unavailable
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.upkeep.losses import LossRecord
+from cubelake.gateway.upkeep.sealing.backlog import Backlog
 from cubelake.gateway.upkeep.sealing.inspection import inspect
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.layout import SealedLayout
@@ -32,13 +32,13 @@ class StripeRepairer:
         reader: FieldReader,
         strays: Strays,
         losses: LossRecord,
-        review: Callable[..., None],
+        backlog: Backlog,
     ) -> None:
         self.moves: dict[int, tuple[str, str]] = {}  # by stripe: from which disk, to which
         self.takers = Takers()
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
         self._reader = reader
-        self._strays, self._losses, self._review = strays, losses, review
+        self._strays, self._losses, self._backlog = strays, losses, backlog
         self._counted: dict[int, object] = {}  # the faults for which lost fields were last counted
 
     async def repair(self, number: int, layout: SealedLayout) -> bool:
@@ -110,7 +110,7 @@ class StripeRepairer:
             number, SealedLayout(disks, layout.data_shards), faults, enough=enough
         )
         unplaced = any(disk is None for disk in plan)
-        self._review(number, broken=enough and (unplaced or any(faults)))
+        self._backlog.review(number, broken=enough and (unplaced or any(faults)))
         return all(count == 0 for count in faults)
 
     def _reports(self, disk: str, number: int) -> bool:

@@ -1,0 +1,116 @@
+"""Gives each sealing job a node that builds it and disks for its shards, if there is room."""
+
+import math
+from collections import Counter
+
+from cubelake.catalog.view import View
+from cubelake.config import Settings
+from cubelake.errors import StorageFull
+from cubelake.flow.disk_queue import SLOW_READ
+from cubelake.gateway.upkeep.sealing import plan, room
+from cubelake.gateway.upkeep.sealing.backlog import Backlog
+from cubelake.gateway.upkeep.sealing.job import SealJob, scratch_bytes
+from cubelake.gateway.upkeep.sealing.plan import Unit
+from cubelake.layout import SealedLayout, SiteHealth
+from cubelake.layout.sealed import StripeCode, choose_shard_disks, next_home, site_code
+from cubelake.membership.nodes import Nodes
+from cubelake.node.calls import SEALING_ROOM
+
+JOBS_A_NODE = 2
+
+
+class Round:
+    """One look at the site: how it stands, and the jobs that were assigned or had to wait."""
+
+    def __init__(
+        self, view: View, nodes: Nodes, backlog: Backlog, settings: Settings, *, cubes: bool
+    ) -> None:
+        self.view, self._nodes, self._backlog = view, nodes, backlog
+        self.cubes = cubes
+        self.health = health = nodes.health()
+        self.code = site_code(health, nodes.copies)
+        self.is_full = room.is_nearly_full(health, nodes.copies)
+        self.most_bytes = health.volume_bytes(settings.volume_bytes)  # of a stripe
+        self.assigned: list[SealJob] = []
+        self.waiting: list[int] = []  # the oldest volume of each job that was not assigned
+        self.obstacle: str | None = None
+        self.alarm: StorageFull | None = None  # if a job lacks room that no other will free
+        self.refused_bytes = math.inf  # the smallest job for which there was no room
+
+    def assign(self, family: int, units: list[Unit], *, is_small: bool = False) -> None:
+        """Adds a job to the backlog's, if it can start now. A family runs one small job at most."""
+        volumes, jobs = sorted(n for unit in units for n in unit.volumes), self._backlog.jobs
+        are_busy = len(jobs) >= JOBS_A_NODE * len(self.health.disks)
+        is_too_large = _bytes_of(units) >= self.refused_bytes
+        waits = is_small and any(job.is_small and job.family == family for job in jobs)
+        if are_busy or waits or is_too_large or not (job := self._job_for(family, units)):
+            self.waiting.append(volumes[0])
+            return
+        job.volumes, job.is_small = volumes, is_small
+        jobs.append(job)
+        self._backlog.busy.update(volumes)
+        self.assigned.append(job)
+
+    def has_room(self, units: list[Unit]) -> bool:
+        """Work that only makes reads quicker is not worth a narrower code, or an alarm."""
+        size, code = _bytes_of(units), self.code_for(units)
+        scratch = scratch_bytes(size, by_copying=self.can_copy(units))
+        roomy = room.for_shards(self.health, room.held_now(self.view, units), {})
+        disks = self._shard_disks(0, code, size, roomy)
+        return bool(code == self.code and room.builders(self.health, scratch, Counter()) and disks)
+
+    def can_copy(self, units: list[Unit]) -> bool:
+        return self.cubes and plan.can_copy(units, self.most_bytes)
+
+    def code_for(self, units: list[Unit]) -> StripeCode:
+        """Room that running jobs have taken comes back, and is no reason for a narrower code."""
+        roomy = room.for_shards(self.health, room.held_now(self.view, units), {})
+        code = site_code(roomy, self._nodes.copies, _bytes_of(units))
+        if self.is_full and all(unit.number in self._backlog.dead_since for unit in units):
+            return room.without_lost_disks(code, self.health, self._nodes.least_copies)
+        return code
+
+    def _job_for(self, family: int, units: list[Unit]) -> SealJob | None:
+        """The node that builds is one that has the most of it already, unless those are busy."""
+        size, by_copying, jobs = _bytes_of(units), self.can_copy(units), self._backlog.jobs
+        held, promised = room.held_now(self.view, units), room.promised_to(jobs)
+        roomy = room.builders(self.health, scratch_bytes(size, by_copying=by_copying), promised)
+        nodes = self._nodes.answering([disk for disk in roomy if disk in held] or roomy)
+        loads = Counter(job.builder for job in jobs)
+        idle = [disk for disk, node in nodes.items() if loads[node] < JOBS_A_NODE]
+        if nodes and not idle:
+            return None
+        code = self.code_for(units)
+        disks = self._shard_disks(family, code, size, room.for_shards(self.health, held, promised))
+        if not (disks and idle):
+            self._note_no_room(code, size)
+            return None
+        builder = min(idle, key=lambda disk: (loads[nodes[disk]], -held[disk]))
+        job = SealJob(family, [], size, SealedLayout(disks, code.data), nodes[builder], builder)
+        job.cubes, job.by_copying = self.cubes, by_copying
+        return job
+
+    def _shard_disks(
+        self, family: int, code: StripeCode, size: int, health: SiteHealth
+    ) -> tuple[str, ...] | None:
+        volumes, stripes = self.view.volumes, sorted(self.view.stripes_of.get(family, ()))
+        earlier = [(volumes[number].disks, volumes[number].bytes) for number in stripes]
+        earlier += [(j.layout.disks, j.bytes) for j in self._backlog.jobs if j.family == family]
+        after = next_home(earlier, turned=self._nodes.usual_disk.seconds_a_read > SLOW_READ)
+        return choose_shard_disks(health, code, size, after, (family, stripes[-1:]))
+
+    def _note_no_room(self, code: StripeCode, size: int) -> None:
+        self.refused_bytes = min(self.refused_bytes, size)
+        self.obstacle = f"fewer than {code.shards} nodes are up and have room"
+        are_up = sum(one.writable and not one.draining for one in self.health.up()) >= code.shards
+        room_is_coming = self._backlog.jobs or self.view.empty_stripes()
+        if are_up and not room_is_coming and not self.alarm:
+            self.alarm = StorageFull(
+                f"sealing has stopped, and needs up to {SEALING_ROOM * size / 1e6:,.1f} MB free on"
+                f" {code.shards} nodes. Nothing is lost: fields stay as they are stored, and long"
+                " series may be slower. Add a node, or let some expire"
+            )
+
+
+def _bytes_of(units: list[Unit]) -> int:
+    return sum(unit.bytes for unit in units)
