@@ -54,6 +54,17 @@ Under `all`, steps had never been checked, and three kinds of real run would hav
 - One sample file has steps 0, 3, 6, 9 and 48, and a test of the lazy view has 0, 6 and 24. A few leads that fill no more than half of any even spacing are
   now no schedule. A range still fills them in.
 
+A forecast that turned from 6-hourly to hourly steps before its fifth run was at first refused for its earlier runs, since only four intervals between *runs* kept an old
+schedule. Intervals between steps now count too, but they keep only the steps. Three wider rules were tried or weighed:
+
+| Rule | Why not |
+| --- | --- |
+| Keep the whole old schedule after two runs | Two runs that crashed at the same step would pass as short ones, and a run that never came as a wider spacing |
+| Treat each upload as if it came run by run | The model in `test_against_sets.py` found absent runs that were no longer missing |
+| Keep any steps that two runs share | The same model found three runs that had lost one step by chance |
+
+So the earlier runs need four intervals between them, and a lone one needs a wider finest spacing too. Two runs of steps 0 and 24 before a denser one are still a gap.
+
 ## The ends are the run's
 
 Holes were first looked for between each series' own first and last live step. A parameter that one job had failed to write in the last month

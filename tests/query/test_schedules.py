@@ -290,11 +290,33 @@ def test_later_output_never_spoils_an_answer(seed):
     assert asked
 
 
-def test_later_runs_with_more_steps_spoil_nothing():
-    early = runs(range(1, 6), [(0, range(0, 25, 6))])
-    lake = Lake().add(variable(RUNS), early + runs([6, 7], [(0, range(49))]), in_turn=True)
-    assert missing(lake, "date=20000101/to/20000107, step=0/to/24") == []
+@pytest.mark.parametrize("in_turn", [False, True])
+@pytest.mark.parametrize("count", [1, 2, 3, 4, 5])
+def test_later_runs_with_more_steps_spoil_nothing(count, in_turn):
+    early = runs(range(1, count + 1), [(0, range(0, 25, 6))])
+    times = early + runs([count + 1, count + 2], [(0, range(49))])
+    lake = Lake().add(variable(RUNS), times, in_turn=in_turn)
+    assert missing(lake, "date=20000101/20000102, step=0/to/24") == []
+    assert missing(lake, f"date=20000101/to/2000010{count + 2}, step=0/to/24") == []
     assert missing(lake, "date=all, step=all") == []
+    for lost in len(early) - 3, len(early) + 7:  # Each run is still held to its own steps.
+        lake = Lake().add(variable(RUNS), times[:lost] + times[lost + 1 :], in_turn=in_turn)
+        found = [entry.key for entry in lake.ask("date=all, step=all")[1].missing]
+        assert {key["date"] for key in found} == {variable(RUNS).key_at(*times[lost])["date"]}
+
+
+@pytest.mark.parametrize("in_turn", [False, True])
+@pytest.mark.parametrize(
+    ("times", "lacking"),
+    [
+        (runs([1, 2], [(0, range(0, 25, 6))]) + runs([3], [(0, range(0, 49, 6))]), 8),
+        (runs([1], [(0, WIDENING[:88] + WIDENING[90:])]) + runs([2], [(0, WIDENING)]), 2),
+        (runs([1, 3], [(0, range(0, 25, 6))]) + runs([5, 6], [(0, range(25))]), 10),
+    ],
+)
+def test_early_runs_that_crashed_or_never_came_are_no_sparser_schedule(times, lacking, in_turn):
+    lake = Lake().add(variable(RUNS), times, in_turn=in_turn)
+    assert sum(count for _, count in counts(lake, "date=all, step=all")) == lacking
 
 
 @pytest.mark.parametrize("seed", range(10))

@@ -3,7 +3,6 @@
 import functools
 from collections import defaultdict
 from collections.abc import Iterable
-from itertools import pairwise
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,10 +12,9 @@ from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints, without
-from cubelake.model.moments import Moment, Moments
+from cubelake.model.moments import Moment
 from cubelake.query import Schedule
 from cubelake.query.schedules.declared import Declarations
-from cubelake.query.schedules.schedule import MOST_EARLIER
 from cubelake.simulations.record import RunName
 from cubelake.simulations.schedules import Order, orders_in
 
@@ -148,11 +146,9 @@ def from_steps(
         for alike in current.alike(n for n in stream.roster.variables.tolist() if n in found):
             every = current.unhidden(alike[0], stream.all_steps())
             moments = stream.moments(steps := current.steps_of(alike[0], every))
-            parts = list(map(Schedule.of, _turns(moments) if in_turn else [moments]))
+            shown = Schedule.in_turn(moments) if in_turn else Schedule.of(moments)
             after = {
-                before: _beside_others(
-                    functools.reduce(Schedule.with_steps, parts, before), stream, every, steps
-                )
+                before: _beside_others(before.with_steps(shown), stream, every, steps)
                 for before in {found[number] for number in alike}
             }
             found |= {number: after[found[number]] for number in alike}
@@ -165,12 +161,3 @@ def _beside_others(schedule: Schedule, stream: Stream, among: Ints, own: Ints) -
         return schedule
     others = stream.moments(skipped)
     return schedule.beside(others.lead[np.isin(others.base, stream.moments(own).base)])
-
-
-def _turns(moments: Moments) -> list[Moments]:
-    """Cuts the moments before each run that narrows the spacing, or that has a new step."""
-    strides = np.gcd.accumulate(np.diff(moments.base, prepend=moments.base[:1]))
-    new_leads = np.unique(moments.lead, return_index=True)[1]
-    turning = np.unique(moments.base[np.append(np.flatnonzero(np.diff(strides)) + 1, new_leads)])
-    cuts = [0, *moments.base.searchsorted(turning[-4 * MOST_EARLIER :]).tolist(), len(moments)]
-    return [moments[start:stop] for start, stop in pairwise(cuts)]

@@ -3,11 +3,12 @@
 The inferred part is the widest even spacing that fits the saved steps. Steps that fit it change
 nothing, so sparser output is a gap however long it lasts. A step that does not fit proves the
 spacing too wide. A narrower one then holds from that upload's first step on, and the old one is
-kept for the time before, if it had lasted.
+kept for the time before, if it had lasted. The same goes for the spacing of a forecast's steps.
 """
 
 from collections.abc import Iterable, Iterator
 from functools import lru_cache, reduce
+from itertools import pairwise
 from math import gcd
 
 import msgspec
@@ -20,7 +21,14 @@ from cubelake.model.moments import DAY, Beat, Moments
 from cubelake.query.parse.spelling import FIRST_DAY, LAST_DAY
 from cubelake.query.schedules.declared import Declarations
 from cubelake.query.schedules.rules import Rule
-from cubelake.query.schedules.steps import REPEATS, inferred_steps, pack_set, unite, unpack_set
+from cubelake.query.schedules.steps import (
+    REPEATS,
+    finest_stride,
+    inferred_steps,
+    pack_set,
+    unite,
+    unpack_set,
+)
 from cubelake.query.selection import first_days, months_of
 from cubelake.query.window import LATEST
 
@@ -48,9 +56,28 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
 
     @classmethod
     def of(cls, moments: Moments) -> "Schedule":
-        """What these ascending moments show."""
+        """What these ascending moments show, if they are saved together."""
         if not len(moments):
             return cls()
+        whole, earlier = cls._fitting(moments), []
+        for cut in _cuts_before(moments, _new_steps(moments)):
+            before, until = cls._fitting(moments[:cut]), int(moments.base[cut])
+            intervals = np.count_nonzero(np.diff(moments.base[:cut]) == 0)
+            if intervals >= REPEATS and before._has_shown_wider_steps(whole, until):
+                earlier.append((until, whole._with_steps_of(before)))
+        return replace(whole, earlier=tuple(earlier[:MOST_EARLIER]))
+
+    @classmethod
+    def in_turn(cls, moments: Moments) -> "Schedule":
+        """What they show if they are saved run by run."""
+        strides = np.gcd.accumulate(np.diff(moments.base, prepend=moments.base[:1]))
+        turns = np.append(np.flatnonzero(np.diff(strides)) + 1, _new_steps(moments))
+        cuts = pairwise([0, *_cuts_before(moments, turns), len(moments)])
+        return reduce(cls.with_steps, (cls.of(moments[start:stop]) for start, stop in cuts))
+
+    @classmethod
+    def _fitting(cls, moments: Moments) -> "Schedule":
+        """The widest spacing that fits all of these ascending moments."""
         bases = distinct(np.asarray(moments.base, np.int64))
         days = distinct(bases // DAY)
         months = months_of(days)
@@ -79,11 +106,7 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
         records = sorted(map(cls.unpack, sorted(packed)), key=lambda one: one.first)
         if len(records) == 1:
             return records[0]
-        whole = cls()
-        for record in records:
-            start = record.first
-            for until, part in (*record.earlier, (LATEST, record)):
-                whole, start = whole.with_steps(part, start), until
+        whole = reduce(cls.with_steps, records, cls())
         by_progress = sorted(records, key=lambda one: one.last)
         declared = reduce(Declarations.merge, (one.declared for one in by_progress), whole.declared)
         return replace(whole, declared=declared)
@@ -128,25 +151,35 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
     def declaring(self, declarations: Declarations) -> "Schedule":
         return replace(self, declared=self.declared.merge(declarations))
 
-    def with_steps(self, new: "Schedule", begins: int | None = None) -> "Schedule":
-        """The schedule once further steps are saved, which show `new` from the base `begins` on."""
-        if new.empty:
-            return self
-        begins = new.first if begins is None else begins
-        earlier, start = [], self.first
+    def with_steps(self, new: "Schedule") -> "Schedule":
+        """The schedule once further steps are saved, which show `new`."""
+        whole, begins = self, new.first
+        for until, part in () if new.empty else (*new.earlier, (LATEST, new)):
+            whole, begins = whole._with_part(part, begins), until
+        return whole
+
+    def _with_part(self, new: "Schedule", begins: int) -> "Schedule":
+        """Narrows it to fit `new` from the base `begins` on, and keeps what had shown itself."""
+        whole, earlier, start = self._fitted_to(new), [], self.first
         for until, part in (*self.earlier, (LATEST, self)):
-            if until > begins and part._has_lasted(start, until):
-                until = until if part._demands == part._fitted_to(new)._demands else begins
-            if until < LATEST and part._has_lasted(start, until):
-                earlier.append((until, replace(part, declared=Declarations(), earlier=())))
-                start = until
-        whole = self._fitted_to(new)
+            if until > begins and part._demands != part._fitted_to(new)._demands:
+                until = begins
+            if not start < until < LATEST:
+                continue
+            if part._has_lasted(start, until):
+                kept = replace(part, declared=Declarations(), earlier=())
+            elif part._has_shown_wider_steps(whole, until):
+                kept = whole._with_steps_of(part)
+            else:
+                continue
+            earlier.append((until, kept))
+            start = until
         return replace(whole, declared=self.declared, earlier=tuple(earlier[:MOST_EARLIER]))
 
     def beside(self, leads: Ints) -> "Schedule":
         """A run's parameters thin out together, so it is due at these leads of the others too."""
         own = inferred_steps(self.packed_leads, False)
-        (first, last), finest = own.bounds, min(stride for *_, stride in own.progressions)
+        (first, last), finest = own.bounds, finest_stride(own)
         shared = leads[(first < leads) & (leads < last) & ((leads - first) % finest == 0)]
         packed = unite(self.packed_leads, pack_set(shared)) if len(shared) else self.packed_leads
         return replace(self, packed_leads=packed)
@@ -241,6 +274,23 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
         is_even = self.day_stride < 2 or self._is_usual(self.day_stride * DAY)
         return 0 < REPEATS * self.stride <= lasted and is_even and not self._is_monthly
 
+    def _has_shown_wider_steps(self, later: "Schedule", until: int) -> bool:
+        """Whether `later` has steps between its own, and it is no chance that it lacks them.
+
+        The runs before `until` must add up to four intervals. A lone one may have lost steps
+        where it widens, so its finest spacing must be the wider too.
+        """
+        own, denser = (inferred_steps(one.packed_leads, False) for one in (self, later))
+        (first, last), leads = own.bounds, denser.listed
+        if self.empty or own.contains(leads[(first < leads) & (leads < last)]).all():
+            return False
+        runs = len(range(self.first, min(self.last + 1, until), self.stride or 1))
+        is_wider = finest_stride(own) > finest_stride(denser)
+        return runs * (own.listed_count - 1) >= REPEATS and (runs > 1 or is_wider)
+
+    def _with_steps_of(self, other: "Schedule") -> "Schedule":
+        return replace(self, packed_leads=other.packed_leads, longest_steps=other.longest_steps)
+
     def _fitted_to(self, other: "Schedule") -> "Schedule":
         """The widest spacing that fits the steps of both."""
         if self.empty:
@@ -262,6 +312,17 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
 
 
 _decode = msgspec.msgpack.Decoder(Schedule).decode
+
+
+def _new_steps(moments: Moments) -> Ints:
+    """Where each lead first occurs."""
+    return np.unique(moments.lead, return_index=True)[1]
+
+
+def _cuts_before(moments: Moments, places: Ints) -> list[int]:
+    """Where the runs of the moments at these places begin, without the first run."""
+    cuts = distinct(moments.base.searchsorted(moments.base[places]))
+    return cuts[cuts > 0][-4 * MOST_EARLIER :].tolist()
 
 
 def _longest(steps: Iterable[tuple[int, int]]) -> tuple[tuple[int, int], ...]:

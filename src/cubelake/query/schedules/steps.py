@@ -57,6 +57,10 @@ def inferred_steps(packed: bytes, cautious: bool) -> Axis:
     return Axis(tuple(zip(firsts.tolist(), lasts.tolist(), strides[opens].tolist(), strict=True)))
 
 
+def finest_stride(steps: Axis) -> int:
+    return min(stride for _, _, stride in steps.progressions)
+
+
 def _distances(packed: bytes) -> tuple[Ints, Ints, Ints]:
     """Each stretch of equally distant leads: where it starts, the distance, and its repeats."""
     counts, firsts, strides = np.frombuffer(packed, "<i8").reshape(-1, 5).T[:3]
