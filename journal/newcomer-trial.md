@@ -22,6 +22,6 @@ It read the three tutorials and eleven reference pages first, so it knew more th
 
 ## Faults of the product
 
-- With one field corrected and then three days withdrawn, the refusal counted four missing fields. It listed the corrected key twice, as superseded and as withdrawn. This is not fixed.
+- With one field corrected and then three days withdrawn, the refusal counted four missing fields. It listed the corrected key twice, as superseded and as withdrawn. A key now gets only the reason of its latest version.
 - The receipts of `--follow` named neither a step's date nor its number, so a job's log did not show how far it had come. They now give the step's time.
 - `cubelake extract --help` did not mention Excel or Parquet. It now does.

@@ -131,6 +131,17 @@ def test_replace_corrects_only_the_fields_that_differ(lake, expver, site):
     assert not lake.ingest(fixed.field(1), site, replace=True).hidden
 
 
+@pytest.mark.parametrize(("expver", "site"), [("a0c1", "orca"), ("a0c2", "lynx")])
+def test_a_corrected_field_that_is_withdrawn_is_missing_once(lake, expver, site):
+    run, fixed = versions(expver)
+    lake.ingest(run.steps(range(5)))
+    lake.ingest(fixed.field(2), site, replace=True)
+    lake.withdraw(run.request([1, 2, 3]), "a slip")
+    with pytest.raises(cubelake.Incomplete, match=r"^3 fields") as refused:
+        lake.download(run.request(range(5), ["2t"]))
+    assert [(one.reason, one.count) for one in refused.value.missing] == [("withdrawn", 3)]
+
+
 def test_a_dry_run_says_what_the_real_one_hides(
     lake, shared_cluster, run_cli, tmp_path, monkeypatch
 ):

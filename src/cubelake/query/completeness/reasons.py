@@ -1,15 +1,21 @@
 """Tells withdrawn and superseded fields from expired ones, which the judge takes them all for."""
 
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 
 import msgspec
 from msgspec.structs import replace
 
 from cubelake.errors import Missing
+from cubelake.model.field import SOFT_KEYS
 from cubelake.model.moments import Moments
 from cubelake.protocol.answer import SiteResult
+from cubelake.query.match.timelines import among, united
 
 MOST_NOTES = 8  # beyond which fields are grouped by their reason alone
+_LATEST_FIRST = ("withdrawn", "expired", "superseded")  # of what befell a key's versions
+Cause = tuple[str, str]  # a reason and its note
+Place = tuple[str, int]  # a site, and a series of its result
 
 
 class Gone(msgspec.Struct, array_like=True):
@@ -30,31 +36,53 @@ def with_reasons(
 
     The results are judged again for each reason, as if nothing else had gone.
     """
-    expired = [entry for entry in missing if entry.reason == "expired"]
-    kinds = sorted({(one.reason, one.note) for own in gone.values() for one in own})
-    if not (expired and kinds):
+    own = [one for site in gone.values() for one in site]
+    if not (own and any(entry.reason == "expired" for entry in missing)):
         return missing
-    if len(kinds) > MOST_NOTES:
-        kinds = sorted({(reason, "") for reason, _ in kinds})
-    named = []
-    for reason, note in dict.fromkeys([*kinds, ("expired", "")]):
-        own = [_only(result, gone.get(result.site, []), reason, note) for result in results]
-        found = (entry for entry in judge(own) if entry.reason == "expired")
-        named += [replace(entry, reason=reason, note=note or None) for entry in found]
-    return [*(named or expired), *(entry for entry in missing if entry.reason != "expired")]
+    has_notes = len({(one.reason, one.note) for one in own}) <= MOST_NOTES
+    named = [
+        replace(entry, reason=reason, note=note or None)
+        for (reason, note), moments in _by_cause(results, gone, has_notes).items()
+        for entry in judge([_with_expired(result, moments) for result in results])
+        if entry.reason == "expired"
+    ]
+    rest = [entry for entry in missing if entry.reason != "expired"]
+    return named + rest if named else missing
 
 
-def _only(result: SiteResult, gone: list[Gone], reason: str, note: str) -> SiteResult:
-    if not gone and reason == "expired":
-        return result
-    kept = [one for one in gone if one.reason == reason and note in ("", one.note)]
+def _by_cause(
+    results: list[SiteResult], gone: Mapping[str, list[Gone]], has_notes: bool
+) -> dict[Cause, dict[Place, Moments]]:
+    """A key whose versions went for different reasons gets only that of the latest version."""
+    found: defaultdict[Cause, dict[Place, Moments]] = defaultdict(dict)
+    named: dict[frozenset[tuple[str, str]], Moments] = {}
+    parts = [(one, own) for own in results for one in gone.get(own.site) or _all_expired(own)]
+    parts.sort(key=lambda part: (_LATEST_FIRST.index(part[0].reason), part[0].note))
+    for one, result in parts:
+        places = found[one.reason, one.note if has_notes else ""]
+        for number, packed in one.series.items():
+            key = result.series[number].variable.key
+            variable = frozenset(pair for pair in key.items() if pair[0] not in SOFT_KEYS)
+            moments, place = Moments.unpack(packed), (result.site, number)
+            if earlier := named.get(variable):
+                moments = moments[~among(moments, earlier)]
+            named[variable] = united([earlier, moments]) if earlier else moments
+            places[place] = united([places[place], moments]) if place in places else moments
+    return found
+
+
+def _all_expired(result: SiteResult) -> list[Gone]:
+    packed = (result.timelines[series.expired] for series in result.series)
+    return [Gone("expired", "", {number: own for number, own in enumerate(packed) if own})]
+
+
+def _with_expired(result: SiteResult, expired: dict[Place, Moments]) -> SiteResult:
+    """The result in which only these moments have gone."""
     places = {packed: place for place, packed in enumerate(result.timelines)}
     timelines, series = list(result.timelines), []
-    for place, each in enumerate(result.series):
-        parts = [one.series[place] for one in kept if place in one.series]
-        packed = b"".join(parts)
-        if len(parts) > 1:
-            packed = Moments.of(sorted(Moments.unpack(packed).pairs())).pack()
+    for number, each in enumerate(result.series):
+        moments = expired.get((result.site, number))
+        packed = moments.pack() if moments else b""
         if places.setdefault(packed, len(timelines)) == len(timelines):
             timelines.append(packed)
         series.append(replace(each, expired=places[packed]))
