@@ -70,3 +70,16 @@ spaced instants, or values with periods of their own, are sent. An answer is use
 A sea-only field therefore still reads its land.
 
 xclim walks `Dataset.indexes`, which fails for an index that has no pandas form, so the index of cells offers a range.
+
+## Calls in which xarray asks no index
+
+Cubic `interp` gave NaN across the seam, and after `assign_coords` a point near the seam or a pole got the wrong cell. Linear `interp` was refused, by a pandas index
+that noticed xarray's search for the nearest columns. The other methods make no such search, and an assigned coordinate never meets the old index.
+
+| Option | Why not, or why |
+| --- | --- |
+| A subclass of Dataset | `view["2t"]` is a plain DataArray |
+| Coordinates whose arithmetic returns a marked variable | It misses `.values` and `xarray.where` |
+| **Wrap `Dataset.interp` and the two `update` methods** | They are public, and every such call ends in one. It changes xarray for the whole process once a view is opened, so an object without a view's index passes through untouched |
+
+`interp` now goes round instead of refusing, and the pandas index is gone.

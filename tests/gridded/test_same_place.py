@@ -309,16 +309,55 @@ def test_a_failed_selection_has_no_say_in_the_next(lake):
     assert kept_alive.tb and band.longitude.max() > 350
 
 
-def test_interp_refuses_longitudes_that_it_would_have_to_take_round(lake):
+@pytest.mark.parametrize("method", ["linear", "cubic", "slinear"])
+def test_interp_goes_round(lake, method):
     view = lake.open_dataset(request("regular"))["2t"].isel(time=0)
-    for own in (view, view + 0, pickle.loads(pickle.dumps(view)), view[20:30, 130:150]):
-        with pytest.raises(BadRequest, match=r"does not go round.*slice\(-79, -69\)"):
-            own.interp(latitude=40.7, longitude=-74)
-    with pytest.raises(BadRequest, match="does not go round"):
-        view.interp(latitude=51.5, longitude=359.9)
-    around = view.sel(longitude=slice(-79, -69))
-    assert around.interp(latitude=40.7, longitude=-74) == pytest.approx(smooth(40.7, -74), abs=0.02)
-    assert around.interp(latitude=40.7, longitude=10).isnull()  # as outside any Dataset
+    across = view.isel(longitude=[*range(6), *range(-6, 0)])
+    for own, east in [
+        *((own, -74) for own in (view, view + 0, pickle.loads(pickle.dumps(view)))),
+        (view[20:30, 130:150], -74),
+        (view.sel(longitude=slice(-85, -65)), 286),
+        (view, 359.9),
+        (across, -0.7),
+        (turned(view), 179.3),
+    ]:
+        found = own.interp(latitude=40.7, longitude=east, method=method)
+        assert found.longitude == east and found == pytest.approx(smooth(40.7, east), abs=0.02)
+    easts = [-74, 359.1, 0.5, 181]
+    for asked in easts, xr.DataArray(easts, dims="station"):
+        found = view.to_dataset().interp({"latitude": 40.7, "longitude": asked}, method)["2t"]
+        assert found.longitude.values.tolist() == easts
+        assert found.values == pytest.approx(smooth(40.7, np.array(easts)), abs=0.02)
+    assert across.interp(latitude=40.7, longitude=100, method=method).isnull()  # as off any Dataset
+
+
+def turned(view):
+    return view.assign_coords(longitude=(view.longitude + 180) % 360 - 180)
+
+
+def set_by_name(view):
+    view = view.copy()
+    for name in "latitude", "longitude":
+        view[name] = view[name].dims, ((view[name].values + 180) % 360 - 180).round(2)
+    return view
+
+
+@pytest.mark.parametrize("name", ["regular", "healpix"])
+@pytest.mark.parametrize("relabel", [turned, set_by_name, lambda v: turned(v).sortby("longitude")])
+def test_assigned_labels_of_the_same_places_give_the_same_cells(lake, name, relabel):
+    view = lake.open_dataset(request(name))
+    north = xr.DataArray([10.2, 10.2, 88.95, -88.95, 40.7], dims="station")
+    east = xr.DataArray([179.7, -0.3, 0.9, 181, 286], dims="station")
+    asked = {"latitude": north, "longitude": east, "method": "nearest"}
+    expected = view["2t"].sel(**asked).values
+    assert (relabel(view)["2t"].sel(**asked).values == expected).all()
+    assert (relabel(view["2t"]).sel(**asked).values == expected).all()
+
+
+def test_labels_of_other_places_are_plain_numbers(lake):
+    view = lake.open_dataset(request("regular"))["2t"]
+    counted = view.assign_coords(longitude=np.arange(view.longitude.size) * 1000)
+    assert counted.sel(longitude=2900, method="nearest").variable.equals(view[..., 3].variable)
 
 
 def test_reindex_gives_no_far_cell(lake):

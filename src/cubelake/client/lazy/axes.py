@@ -4,7 +4,8 @@ xarray's own index takes a longitude for a plain number, so that the nearest to 
 0 to 358 is 0. It also finds a nearest row or column for a place that is far outside the view.
 """
 
-from collections.abc import Hashable, Mapping
+from collections.abc import Callable, Hashable, Mapping
+from functools import partial
 from typing import Any, Self
 
 import numpy as np
@@ -16,7 +17,7 @@ from xarray.indexes import PandasIndex
 from cubelake.client.export.places import EAST
 from cubelake.client.lazy.ground import OutsideView
 from cubelake.client.lazy.pairing import Half
-from cubelake.errors import BadRequest
+from cubelake.client.lazy.wrappers import ViewIndex
 from cubelake.geometry.patches import SAME_PLACE
 from cubelake.geometry.selection import grids
 from cubelake.geometry.sphere import tidy
@@ -24,6 +25,7 @@ from cubelake.model.arrays import Floats, Ints
 from cubelake.model.field import GridSpec
 
 _SINGLE_PRECISION = 3e-5  # degrees
+_OVERLAP = 24  # columns, beyond which a spline no longer feels its end
 
 
 class _AlignsAsPandasIndex(type):
@@ -36,11 +38,12 @@ class _AlignsAsPandasIndex(type):
         return hash(PandasIndex)
 
 
-class AxisIndex(PandasIndex, metaclass=_AlignsAsPandasIndex):
+class AxisIndex(PandasIndex, ViewIndex, metaclass=_AlignsAsPandasIndex):
     """The rows or the columns of a grid. Without a `spec` it is a plain index."""
 
     spec: GridSpec | None = None
     is_longitude = False
+    off = 0.0  # degrees by which assigned labels may differ from the grid's
 
     @classmethod
     def from_variables(
@@ -59,15 +62,55 @@ class AxisIndex(PandasIndex, metaclass=_AlignsAsPandasIndex):
 
     def _replace(self, index: Any, dim: Hashable | None = None, coord_dtype: Any = None) -> Self:
         made = super()._replace(index, dim, coord_dtype)
-        made.spec, made.is_longitude = self.spec, self.is_longitude
+        made.spec, made.is_longitude, made.off = self.spec, self.is_longitude, self.off
         return made
+
+    def relabelled(self, name: Hashable, labels: xr.Variable, off: float) -> Self:
+        made = self._replace(pd.Index(labels.values, name=name), coord_dtype=labels.dtype)
+        made.off += off
+        return made
+
+    def interpolating(self, interp: Callable[..., xr.Dataset]) -> Callable[..., xr.Dataset]:
+        goes_round = self.is_longitude and len(self.index) > 1
+        return partial(self._interpolate, interp) if goes_round else interp
+
+    def _interpolate(
+        self,
+        interp: Callable[..., xr.Dataset],
+        view: xr.Dataset,
+        coords: Mapping[Any, Any] | None = None,
+        *arguments: Any,
+        **options: Any,
+    ) -> xr.Dataset:
+        """Takes the longitudes asked to where the axis has them, and closes a global one's seam."""
+        asked = (coords or options).get(str(self.dim))
+        if asked is None:
+            return interp(view, coords, *arguments, **options)
+        columns, labels = self._laid_out()
+        view = view.isel({self.dim: columns}).drop_indexes([self.dim])
+        view = view.assign_coords({self.dim: (self.dim, labels, view[self.dim].attrs)})
+        west = (labels[0] + labels[-1]) / 2 - 180
+        degrees = np.asarray(asked, float)
+        turned = {str(self.dim): _like(asked, degrees - 360 * np.floor((degrees - west) / 360))}
+        coords, options = ({**coords, **turned}, options) if coords else (None, options | turned)
+        result = interp(view, coords, *arguments, **options)
+        return result.assign_coords({self.dim: result[self.dim].variable.copy(data=degrees)})
+
+    def _laid_out(self) -> tuple[Ints, Floats]:
+        """Its columns from west to east, and their longitudes. A global axis overlaps itself."""
+        columns = self.index.values.argsort()
+        labels, count = self.index.values[columns].astype(float), len(columns)
+        gaps = np.diff(labels, append=labels[0] + 360)
+        if gaps.max() <= 1.5 * np.median(gaps):
+            places = np.arange(-_OVERLAP, count + _OVERLAP)
+        else:  # It begins after its widest gap.
+            places = np.arange(count) + (gaps.argmax() + 1) % count
+        return columns[places % count], labels[places % count] + 360 * (places // count)
 
     def create_variables(self, variables: Mapping[Any, xr.Variable] | None = None) -> Any:
         made: Any = super().create_variables(variables)
         kind = _LongitudeCoordinate if self.is_longitude else _Coordinate
         for name, own in made.items():
-            if self.is_longitude:
-                own._data.array = _Longitudes._simple_new(self.index.values, self.index.name)
             made[name] = kind(own.dims, own._data, own.attrs, own.encoding, fastpath=True)
         return made
 
@@ -100,7 +143,7 @@ class AxisIndex(PandasIndex, metaclass=_AlignsAsPandasIndex):
 
     def indexers(self, name: Hashable, label: Any, centres: Floats, slack: float = 0) -> dict:
         """Selects the rows or columns at these centres, which stand for the label's values."""
-        found = self._within(centres, SAME_PLACE + slack)
+        found = self._within(centres, SAME_PLACE + self.off + slack)
         OutsideView.check(found >= 0, **{str(name): _degrees(label)})
         return {self.dim: _like(label, found.reshape(np.shape(label)))}
 
@@ -159,19 +202,6 @@ class AxisIndex(PandasIndex, metaclass=_AlignsAsPandasIndex):
         return result
 
 
-class _Longitudes(pd.Index):
-    """xarray's `interp` does not go round, and would give NaN for -74 on a grid from 0 to 358.
-
-    It asks no index, but it does ask the coordinate for the columns nearest to its least and its
-    greatest longitude. That is where such a call is refused.
-    """
-
-    def get_indexer(self, target: Any, method: Any = None, *more: Any, **options: Any) -> Any:
-        if method == "nearest" and len(self) > 1 and len(target):
-            _refuse_going_round(np.sort(self.values), np.min(target), np.max(target))
-        return pd.Index(self.values).get_indexer(target, method, *more, **options)
-
-
 class _Coarsened(pd.Index):
     """`coarsen` gives plain indexes, whose nearest row or column may be anywhere."""
 
@@ -214,23 +244,6 @@ class _Coordinate(xr.IndexVariable):
 class _LongitudeCoordinate(_Coordinate):
     __slots__ = ()
     coarsened = _CoarsenedLongitudes
-
-
-def _refuse_going_round(held: Floats, least: float, greatest: float) -> None:
-    """Raises if some longitudes lie among those `held` only when taken round the globe."""
-    west, east = held[0], held[-1]
-    is_closed = west + 360 - east <= np.diff(held).max() + SAME_PLACE
-    if is_closed:
-        goes_round = least < west or greatest > east
-    else:
-        goes_round = any(least + turn <= east and greatest + turn >= west for turn in (-360, 360))
-    if goes_round:
-        raise BadRequest(
-            f"xarray's `interp` does not go round the globe: the view's longitudes run from"
-            f" {west:g} to {east:g}, and it was asked for {least:g} to {greatest:g}. First select"
-            f" around them, as with sel(longitude=slice({least - 5:g}, {greatest + 5:g})), or open"
-            ' the view with a `grid`, or with points and interpolation="linear"'
-        )
 
 
 def _nearest(half: Half) -> dict:

@@ -17,6 +17,7 @@ from xarray.core.indexing import IndexSelResult
 
 from cubelake.client.lazy.ground import HorizontalAxes, OutsideView
 from cubelake.client.lazy.pairing import Half
+from cubelake.client.lazy.wrappers import ViewIndex
 from cubelake.geometry.patches import nearest_within, positions_in
 from cubelake.model.arrays import Floats, Ints
 
@@ -24,7 +25,7 @@ _USAGE = 'give both latitude and longitude with method="nearest", or, along `cel
 
 
 @dataclass(frozen=True, eq=False, repr=False)
-class CellIndex(xr.Index):
+class CellIndex(xr.Index, ViewIndex):
     """Of the latitudes or of the longitudes, which have one each.
 
     It follows selections of cells, so a view can be narrowed step by step.
@@ -56,6 +57,9 @@ class CellIndex(xr.Index):
         renamed = self.coordinate.copy(deep=False)
         renamed.dims = tuple(dims_dict.get(name, name) for name in renamed.dims)
         return replace(self, name=name_dict.get(self.name, self.name), coordinate=renamed)
+
+    def relabelled(self, name: Hashable, labels: xr.Variable, off: float) -> "CellIndex":
+        return replace(self, coordinate=labels.to_base_variable())
 
     def isel(self, indexers: Mapping[Any, Any]) -> "CellIndex | None":
         """None once a dimension is dropped or replaced, as it is by a selection of points."""
