@@ -18,7 +18,7 @@ from tests.lake import Simulation
 
 PROJECT = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]
 PLAIN = """
-import os, psutil, select, sys  # psutil has code of its own for each system
+import os, select, sys
 
 for module, names in ((os, "pread pwrite posix_fallocate"), (select, "poll")):
     for name in names.split():

@@ -1,9 +1,11 @@
 """Memory limits as Slurm, systemd and containers set them, and where an answer then goes."""
 
 import os
+import resource
 import subprocess
 import sys
 
+import psutil
 import pytest
 
 from cubelake.client.resources import scratch
@@ -86,3 +88,10 @@ print(int(values.sum()))
     one_thread = os.environ | {"OPENBLAS_NUM_THREADS": "1"}
     printed = subprocess.check_output([sys.executable, "-c", program], env=one_thread)
     assert int(printed) == 400 << 17
+
+
+def test_the_machines_memory_and_a_limit_on_data_count(process, monkeypatch):
+    monkeypatch.setattr(resource, "getrlimit", lambda _: (resource.RLIM_INFINITY,) * 2)
+    assert scratch.memory_allowed() == psutil.virtual_memory().total
+    monkeypatch.setattr(resource, "getrlimit", lambda _: (64 * MIB, resource.RLIM_INFINITY))
+    assert scratch.memory_allowed() == 64 * MIB

@@ -17,7 +17,7 @@ EXTRAS = {
     "matplotlib": "plot",
 }
 KERNEL = "cubelake.kernel._native"
-_OF_SERVERS = ("aiohttp", "cryptography", "eccodes", "jwt", "OpenSSL", "uvloop", "xxhash")
+_OF_SERVERS = ("aiohttp", "cryptography", "eccodes", "jwt", "OpenSSL", "psutil", "uvloop", "xxhash")
 
 
 class MissingExtra(CubelakeError, ImportError):

@@ -1,8 +1,10 @@
 """How much memory this process may use, and a folder on a disk for what does not fit."""
 
 import contextlib
+import ctypes
 import os
 import re
+import sys
 import tempfile
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -21,11 +23,7 @@ class _Mount(NamedTuple):
 
 def memory_allowed() -> int:
     """Bytes: the least that the machine, any control group above this process, or Slurm gives."""
-    import psutil
-
-    limits = [psutil.virtual_memory().total, *_control_group_limits(), *_slurm_limits(os.environ)]
-    if hasattr(psutil, "RLIMIT_DATA"):
-        limits.append(psutil.Process().rlimit(psutil.RLIMIT_DATA)[0])
+    limits = [*_system_limits(), *_control_group_limits(), *_slurm_limits(os.environ)]
     return min(limit for limit in limits if limit > 0)
 
 
@@ -35,6 +33,20 @@ def scratch_folder() -> str:
     if _in_memory(usual) and not _in_memory(ON_DISK) and os.access(ON_DISK, os.W_OK):
         return ON_DISK
     return usual
+
+
+def _system_limits() -> Iterator[int]:
+    """The machine's memory, and what `ulimit -d` leaves of it."""
+    if sys.platform == "win32":
+        status = (ctypes.c_uint64 * 8)(64)  # a MEMORYSTATUSEX, which begins with its own size
+        ctypes.windll.kernel32.GlobalMemoryStatusEx(status)
+        yield status[1]
+        return
+    yield os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    with contextlib.suppress(ImportError):
+        import resource
+
+        yield resource.getrlimit(resource.RLIMIT_DATA)[0]
 
 
 def _control_group_limits() -> Iterator[int]:
