@@ -21,7 +21,7 @@ Today's check was compared with the one before the commit that weakened it, and 
 | 6, 7: refused subscribers | **Not as strict.** A refused `Follow` counted as served if `may_part` held for any site. That is true of any fault in any site, even one node's, and in these runs one is always near. Now tightened |
 | 9: brief steps | **Not as strict**, though as the audit asked. Once a step is saved twice, its stream is not extended, and its events' `expired` is not judged |
 | 10: untold steps | **Not as strict.** A step that was saved and withdrawn behind a cut may go untold. [Subscriptions](../docs/subscriptions.md#while-a-site-is-silent) says so, and the fourth promise now does too |
-| 11: a lone reachable day | **Not as strict, and not as the audit asked.** Both verdicts still pass where the record cannot tell what the gateway knew |
+| 11: a lone reachable day | **Not as strict, and not as the audit asked.** Both verdicts still pass where the record cannot tell what the gateway knew. [Since mended](restoring-the-checks.md) |
 
 ## Later changes
 
@@ -35,7 +35,7 @@ These are the commits that modify or remove lines of a fault check.
 | 1aa0d10 | Names the variables when it reinstates a day that once had more | **Weaker**, in coverage. No fault now meets a reinstatement that brings back parts of two versions |
 | 5d05104 | 13 s to mark a disk; fields that a full site keeps; a subscriber's cause | **Weaker** in the first two, which df21300 and 8532d86 undid. The third is as strict, since a subscription must wait for each site of its run |
 | 024ba07, 9513cf6 | Excuse fields kept aside, and a winner told as a backfill | **Weaker**, and undone by 8532d86 and 679a756 |
-| 8a49ee3 | `test_later_runs_with_more_steps_spoil_nothing` gets five early runs for two | **Weaker, and it hid a regression.** With two or three, the first assertion fails: a request that the release answered whole is refused. The changelog now says so |
+| 8a49ee3 | `test_later_runs_with_more_steps_spoil_nothing` gets five early runs for two | **Weaker, and it hid a regression.** With two or three, the first assertion fails: a request that the release answered whole is refused. [Since mended](recorded-schedules.md#forecasts), and the test has one to five |
 | 07fc6db | `checks.upgrade` begins at 5957533 | **Weaker.** 8dee7df restored a restart from the first release, but no rolling upgrade |
 | 32f7e87, 4f4f503 | Choose a seed for one planted bug, and enlarge another | **Weaker** as tests of the check, which has an easier bug to find. They excuse nothing in the lake |
 | c385dd5 | Bare calls try each gateway in turn, for 20 s from the first failure | As strict. That is the client's own rule, and the limits on a call are unchanged |

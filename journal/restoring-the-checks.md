@@ -15,7 +15,7 @@ An audit of the history from 5a6c5d5 to 5957533 listed 19 places where a fault c
 | 8 | 7f3f5ae, 271b3e3: simulated sites rested 3 s | 1 s in every seed | 4134d7d | Yes |
 | 9 | ecebaf2: brief steps were not replayed, contradicted or overlapped | All three are back, and a contradiction may be on any grid. A step that is saved anew is owed for its new lifetime. In such a stream, receipts and events must agree on each number's day. Other bytes may be saved only for a step that may have expired | 7752110, 8b0bbf7, b4265e9 | **Nearly.** Once a step has been saved again under a new number, which could not happen before, the workload no longer extends that stream |
 | 10 | c5ca531, 543dccd, 53843b5: a replaced step could go untold, or come late, near any fault | The lake now waits for a silent site before it tells a restart, a withdrawal or a backfill. No fault excuses a late step, and there is one reading of the events. [More](judging-attempts.md#subscribers) | 7a6cfb3, 544e2eb | **Nearly.** A step that a silent site both saved and withdrew with `site=` may go untold, once its replacement has been told |
-| 11 | 4b9e1d0: a lone reachable day could be whole or not | It must be whole if its own stream has another step, or if the entry site had 6 calm seconds to hear of one and no fault since. It must not be if no other step had been sent. For `Extend`, the rules already allowed one verdict, which a test now shows | 028023f, 216d216 | **Nearly.** Both verdicts pass where the record cannot tell whether the gateway had the summary. No answer says which summaries its gateway held |
+| 11 | 4b9e1d0: a lone reachable day could be whole or not | It must be whole if its own stream has another step, or if the entry site had 6 calm seconds to hear of one and no fault since. It must not be if no other step had been sent. For `Extend`, the rules already allowed one verdict, which a test now shows | 028023f, 216d216 | **Yes.** At first both verdicts passed where the faults did not decide whether the gateway had the summary. But a reduction's basis carries those summaries to the client, so the check now records them, and demands the one verdict that they imply |
 | 12 | e1ac473: any `conflict` ended "a step cannot be saved" | Only one for which a rival exists | 4134d7d | Yes |
 | 13 | 929bd8f, db0de0a, fd8c845, c5ca531: narrow exemptions | Nothing, as the audit says | | Unchanged |
 | 14 | 4badc0a: no brake on the clean-up | Half the seeds have the default `cleanup_share`, `keep_aside` and `repair_after`. [How](faults-of-machines.md) | 4134d7d | Yes |

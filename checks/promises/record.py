@@ -185,6 +185,7 @@ class Summary(Read, kw_only=True):
     """A reduction over time, of steps that were all saved before it began and are kept."""
 
     periods: list[Period] = []
+    knew_two_steps: bool = False  # by the sites' results and summaries that the answer carried
 
 
 class Heard(msgspec.Struct, array_like=True):

@@ -227,7 +227,7 @@ def test_a_lone_day_is_whole_if_a_silent_site_was_heard_to_hold_the_next(
     point = {"type": "timeseries", "points": [[10, 20]]}
     cuts = Oracle().digests([m.grib for m in sent[:2]], point)
 
-    def summary(whole):
+    def summary(whole, knew):
         return r.Summary(
             start=30,
             end=31,
@@ -239,10 +239,12 @@ def test_a_lone_day_is_whole_if_a_silent_site_was_heard_to_hold_the_next(
             marked_partial=True,
             missing=[Missing({"date": "20000102", "param": "151/167"}, "unreachable", 2, "lynx")],
             periods=[r.Period(k.param, 0, 1, whole, c) for k, c in zip(KEYS, cuts, strict=True)],
+            knew_two_steps=knew,
         )
 
-    assert not rules(*entries, summary(True))
-    assert (not rules(*entries, summary(False))) == may_be_unknown
+    for knew in False, True:
+        passing = [whole for whole in (False, True) if not rules(*entries, summary(whole, knew))]
+        assert passing == [knew or not may_be_unknown]
 
 
 def test_a_token_works_until_it_is_revoked(rules):

@@ -21,9 +21,7 @@ SUMMARY_LAG = 6.0  # seconds without a fault, in which sites meet again and exch
 def judge_periods(history: History) -> Iterator[Finding]:
     for summary in history.all(Summary):
         if summary.error in (None, "incomplete", "conflict"):
-            readings = _cadence_is_known(history, summary)
-            breaches = ([*_breaches(history, summary, known)] for known in readings)
-            for promise, rule in min(breaches, key=len):
+            for promise, rule in _judge(history, summary):
                 detail = (
                     f"{summary.request}; {summary.error}; missing: "
                     f"{list(map(str, summary.missing))}; got: {summary.periods}"
@@ -31,11 +29,22 @@ def judge_periods(history: History) -> Iterator[Finding]:
                 yield Finding(promise, rule, detail, summary.start)
 
 
-def _cadence_is_known(history: History, summary: Summary) -> list[bool]:
-    """One step alone shows none, so its day is not whole.
+def _judge(history: History, summary: Summary) -> Iterator[tuple[Promise, str]]:
+    """One step alone shows no cadence, so its day is whole only if the gateway knew of a second.
 
-    Both verdicts pass only if the record cannot tell whether the gateway knew of a second step.
+    An answer says whether it did, and must have the one verdict that follows.
     """
+    possible = _may_have_known(history, summary)
+    if summary.error:
+        yield from _breaches(history, summary, has_cadence=all(possible))
+    elif len(possible) == 1:
+        yield from _breaches(history, summary, has_cadence=possible[0])
+    else:
+        yield from _breaches(history, summary, has_cadence=summary.knew_two_steps)
+
+
+def _may_have_known(history: History, summary: Summary) -> list[bool]:
+    """Whether the gateway knew of a second step, as far as the faults and the writes decide it."""
     days = {key.day for key in _reachable(history, summary)}
     if len(summary.selection.days or ()) == 1:
         days = set(summary.selection.days or ())

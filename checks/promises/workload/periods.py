@@ -5,6 +5,8 @@ import random
 from checks.promises.record import Period, Selection, Summary, day_of, digest_values
 from checks.promises.workload.clients import Clients, Progress
 from checks.promises.workload.readers import any_feature, box, spell
+from cubelake.protocol.answer import Basis
+from cubelake.query import Schedule
 
 STATISTICS = ["mean", "sum", "min", "max"]
 
@@ -51,6 +53,7 @@ def _reduce(clients: Clients, dice: random.Random, selection: Selection) -> None
     with clients.calling(call):
         answer = clients.lakes[call.entry].extract(request, call.allow_partial)
         call.marked_partial, call.missing = answer.partial, answer.missing
+        call.knew_two_steps = bool(answer.basis and len(_known_steps(answer.basis)) > 1)
         for series in answer.series():
             assert series.steps is not None and series.whole is not None
             param, starts = int(series.key["param"]), series.times.astype("datetime64[D]")
@@ -59,3 +62,11 @@ def _reduce(clients: Clients, dice: random.Random, selection: Selection) -> None
                 Period(param, day_of(str(start)), int(steps), bool(whole), digest_values(values))
                 for start, steps, whole, values in rows
             ]
+
+
+def _known_steps(basis: Basis) -> set[int]:
+    """The first and last step of each series, by its site's result or a silent site's summary."""
+    records = [packed for result in basis.site_results for packed in result.cadences]
+    records += [sighting.cadence for sighting in basis.sightings]
+    schedules = [own for own in map(Schedule.unpack, records) if not own.empty]
+    return {step for own in schedules for step in (own.first, own.last)}

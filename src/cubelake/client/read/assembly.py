@@ -90,7 +90,9 @@ def assemble(
             ledger.close(frame, expect_rows=reducing is None)
     decoder.finish()
     series = reducing.series(asked or SentQuery()) if reducing else None
-    return Result(ledger, reader.bytes_read, memory_limit, series)
+    result = Result(ledger, reader.bytes_read, memory_limit, series)
+    result.basis = reducing.basis if reducing else None
+    return result
 
 
 def _check_size(values: int, most: int | None) -> None:

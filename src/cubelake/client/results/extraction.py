@@ -9,6 +9,7 @@ import msgspec
 from cubelake.client.results.ledger import Ledger
 from cubelake.client.results.series import Field, Series, merge
 from cubelake.errors import CubelakeError, Missing
+from cubelake.protocol.answer import Basis
 
 if TYPE_CHECKING:
     from cubelake.geometry import Feature, Trajectory
@@ -31,6 +32,7 @@ class Extraction:
         self.whole_bytes = ledger.whole_bytes  # about the size of the same fields as GRIB
         self.site_bytes = ledger.end.site_bytes  # between sites
         self.read_bytes = ledger.end.read_bytes  # by storage nodes
+        self.basis: Basis | None = None  # of a reduction: what the gateway knew of each site
         self.seconds = 0.0
         self.memory_limit = memory_limit
         self.query = b'{"request": {}}'  # the JSON that was sent

@@ -73,7 +73,7 @@ class _Results:
 
 class ReducedAssembly:
     def __init__(self, basis: Basis, cells: dict[str, Cells], budget: Budget) -> None:
-        self._basis, self._cells, self._budget = basis, cells, budget
+        self.basis, self._cells, self._budget = basis, cells, budget
         self._plan = plan_reduction(basis)
         self._reach = {g: (own, s.site) for s in basis.site_results for g, own in s.reach.items()}
         self._results: dict[int, _Results] = {}
@@ -86,7 +86,7 @@ class ReducedAssembly:
 
         Fields that are interpolated before they are reduced count, since they all arrive here.
         """
-        reduction, tracks = self._basis.reduction, self._plan.results
+        reduction, tracks = self.basis.reduction, self._plan.results
         size = len(branches(reduction.stages)) * sum(map(self._values_in, tracks))
         arriving = (track for flow in self._plan.distributed for track in flow.outputs)
         return max(size, sum(map(self._values_in, arriving))) if reduction.blended else size
@@ -116,7 +116,7 @@ class ReducedAssembly:
         if interpolates_last:
             self._interpolate(rows)
         regions: dict[str, Region] = {}
-        if area := self._basis.reduction.area:
+        if area := self.basis.reduction.area:
             for grid, (reach, site) in self._reach.items():
                 assert reach.grid
                 regions[grid] = Region(asked, area, reach.grid, site)
@@ -152,7 +152,7 @@ class ReducedAssembly:
         """Gives the rows of all grids the same columns, and the same measure of cover."""
         shares = self._reach[flow.grid][0].shares
         for own in rows.values():
-            if self._basis.points and flow.inputs[0].parts:
+            if self.basis.points and flow.inputs[0].parts:
                 own.values = in_order(own.values, self._order(flow.grid))
             if shares and flow.over_area:
                 cover = np.ones(own.values.shape[1:]) if own.cover is None else own.cover
@@ -161,9 +161,9 @@ class ReducedAssembly:
 
     def _may_interpolate_last(self, rows: dict[InputSeries, _Rows]) -> bool:
         """Whether that gives the same but for rounding, from fewer cells than there are places."""
-        reduction = self._basis.reduction
+        reduction = self.basis.reduction
         stages = [step.stage for flow in self._plan.local for step in flow.program.steps]
-        if not (reduction.blended and not self._basis.points and all(map(_is_linear, stages))):
+        if not (reduction.blended and not self.basis.points and all(map(_is_linear, stages))):
             return False
         for track, own in rows.items():
             cells, absent = self._cells.get(track.grid), np.isnan(own.values)
@@ -181,7 +181,7 @@ class ReducedAssembly:
                 own.values = self._interpolated(own.values, cells.blend, track)
 
     def _interpolated(self, values: Floats, blend: Blend, track: InputSeries) -> Floats:
-        if blend.method != "nearest" and not self._basis.reduction.blended:
+        if blend.method != "nearest" and not self.basis.reduction.blended:
             raise Unavailable("the gateway must be upgraded to take statistics between cells")
         blender = Blender.of(blend, track.variable, track.meaning.quantity)
         flat = values.reshape(-1, values.shape[2])
@@ -218,7 +218,7 @@ class ReducedAssembly:
         return results.by_track()
 
     def _labelled(self, track: InputSeries, rows: _Rows, region: Region | None) -> list[Series]:
-        reduction, order, share = self._basis.reduction, np.arange(len(track.times)), None
+        reduction, order, share = self.basis.reduction, np.arange(len(track.times)), None
         times = track.times[order]  # A copy, since the plan may serve other answers.
         marked = any(stage.over in ("time", *MEMBER_KEYS) for stage in reduction.stages)
         facts = (times.steps, times.whole) if marked else (None, None)
