@@ -57,7 +57,23 @@ That still let a member's upload join an open run that an outsider had begun at 
 | Record once that no project has the keys | A project can still take them behind a cut that begins before the record has spread |
 | **Record which kinds of writer have saved the run** | Chosen. A kind is a token's set of projects. One that has written the run openly goes on alone, and any other must hear from every site first |
 
-An open run that moves during an outage now stays open too, if its record got there first. A run from before format 3 has no writers recorded, and takes its first on trust.
+### Reserving keys
+
+That left two leaks, with one cause: a site treated keys as open on a fact that the other sites need not know.
+An admin's upload was open at a site that had never heard of any project, though the first one had begun behind the cut.
+And a writer's open run vouched for its later uploads, though a site that lacked that record could give the same keys to its project.
+
+The cut-off site sees the same in a lake without projects as in one whose first project has just begun. So either it keeps every admin's upload private, or that project must not begin.
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep every admin's new run private during an outage | A lake without projects would hide data from its readers, which the release never did |
+| An admin who names no project means open data | It renames the leak, and refuses uploads that the release's manual shows |
+| Reserve the keys in the call that asks for their owner | It saves a round trip. But a run in doubt would reserve its keys as open at a third site, which would then refuse the project's own job for the rest of the outage |
+| **Ask, and if all answer, reserve the keys at all** | Chosen. Keys that are reserved as open pass to a project only if every site answers. All keys count as reserved until every site has heard that the lake has projects |
+
+The kinds of writer are gone: once all sites have agreed, anyone goes on alone. A new open run of a member or an admin costs one more round trip, and one more entry at each site.
+A lake's first project is refused while a site is silent, unless a token had been issued for it before. Runs from before format 3 count as agreed, so that an upgrade stops no job.
 
 ## Reinstating at several sites
 

@@ -6,10 +6,11 @@ import random
 
 import pytest
 
-from cubelake.catalog.records import StagePart
+from cubelake.catalog.records import Learn, StagePart
 from cubelake.catalog.state.indexed import State
 from cubelake.errors import Conflict
-from tests.simulations.paper import Site
+from cubelake.simulations.record import RunName, RunRecord
+from tests.simulations.paper import NAME, RUN, Site
 
 DAYS, MEMBERS = range(1, 9), (0, 1)
 
@@ -91,12 +92,17 @@ def test_a_step_does_not_begin_under_one_name_while_it_waits_under_another():
     assert stage("run 0 0\n?p", 1, "run 0 0")
 
 
-@pytest.mark.parametrize(("projects", "owner"), [(("p",), ""), (("p", "q"), "?p"), ((), "?p")])
-def test_a_doubt_ends_on_news_that_the_same_writer_has_saved_the_run_openly(projects, owner):
-    """Had that news come before the upload, there would have been no doubt."""
-    orca, lynx = Site("orca"), Site("lynx")
-    lynx.save(0, 1, projects=projects)
+@pytest.mark.parametrize(
+    ("news", "owner"),
+    [
+        ([RunRecord(RUN, agreed=True)], ""),
+        ([RunRecord(RUN, frozenset(["lynx"]), reserved=True)], "?p"),
+        ([RunRecord(RunName(NAME, "p"), reserved=True), RunRecord(RUN, agreed=True)], "?p"),
+    ],
+)
+def test_a_doubt_ends_on_news_that_all_sites_keep_the_keys_open_and_on_no_less(news, owner):
+    orca = Site("orca")
     orca.save(1, 2, projects=("p",), owner="?p")
-    assert orca.view.project_by_keys("0001") == "?p"
-    orca.hear(lynx)
-    assert orca.view.project_by_keys("0001") == owner
+    for one in news:
+        orca.apply(Learn(one))
+    assert orca.view.project_by_keys(NAME) == owner

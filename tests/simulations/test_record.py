@@ -39,7 +39,9 @@ def any_facts(dice, record, site, now, ranks):
         return RunRecord(RUN, withdrawals={site: (Withdrawal("withdrawn", site, "", fields),)})
     if kind == "p":
         names = frozenset([f"name{first}"])
-        return RunRecord(RUN, frozenset([site]), names, writers=names)
+        return RunRecord(
+            RUN, frozenset([site]), names, reserved=first % 2 == 0, agreed=first % 5 == 0
+        )
     known = claims_in(record.claims)
     if kind == "o":
         attempt, taken = attempts.following(known, None, now, 7), range(first, DAYS)

@@ -332,6 +332,9 @@ class View(StorageView):
         records = self._tables.runs.get(default_name, {}).values()
         return [r.run.project for r in records if r.sites and not doubt.is_stand_in(r.run.project)]
 
+    def is_surely_open(self, default_name: str) -> bool:
+        return recording.is_surely_open(self._tables, default_name)
+
     @property
     def projects_known(self) -> list[str]:
         """Those that have a simulation here, or whose records have come here."""

@@ -26,6 +26,7 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.site_reads import SiteReads
 from cubelake.gateway.simulations.amending import Amender
 from cubelake.gateway.simulations.comparing import Comparer
+from cubelake.gateway.simulations.owning import Registry
 from cubelake.gateway.simulations.reconciling import Reconciler
 from cubelake.gateway.simulations.reinstating import VersionChooser
 from cubelake.gateway.simulations.schedules import Declarer
@@ -93,6 +94,7 @@ class Gateway:
         asker = Asker(routes, settings)
         self.spreader = spreader = Spreader(catalog, nodes, gateways, asker)
         comparer = Comparer(catalog, gateways, asker, spreader, reader)
+        self.registry = registry = Registry(catalog, gateways, asker, spreader)
         versions = VersionChooser(catalog, asker, reader, nodes.site)
         self.amender = Amender(catalog, nodes, routes, spreader, versions, settings)
         self.declarer = Declarer(catalog, nodes, routes, spreader)
@@ -107,7 +109,7 @@ class Gateway:
             settings,
             uploading,
             background,
-            comparer,
+            registry,
             summaries,
             volumes,
             committer,
@@ -130,7 +132,7 @@ class Gateway:
             SealNow: self._seal_now,
         }
         answering = siblings, reads, self._logs, comparer, spreader, self.amender, self.access
-        for part in *answering, versions, self.declarer, Summarizer(catalog):
+        for part in *answering, registry, versions, self.declarer, Summarizer(catalog):
             routes.handlers |= part.handlers
 
     def start(self) -> None:
@@ -160,7 +162,7 @@ class Gateway:
             lambda: reread_stored_fields(catalog, gateways, self.reader, self._upload_threads), beat
         )
         repeat(lambda: forget_spent_streams(catalog, gateways), 10 * beat)
-        repeat(self._reconciler.settle_doubts, 2 * beat)
+        repeat(self.registry.settle_doubts, 2 * beat)
         repeat(self.spreader.send_changes, 2 * beat)
         repeat(self._reconciler.look_for_rivals, 2 * beat)
         repeat(self._reconciler.recheck_rivals, 10 * beat)

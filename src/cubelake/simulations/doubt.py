@@ -15,11 +15,6 @@ def stand_in(projects: Collection[str] | None) -> str:
     return _PREFIX + ",".join(sorted(projects or ()))
 
 
-def standing(projects: Collection[str] | None) -> str:
-    """Names a writer by its projects alone. It is empty for a writer who has none."""
-    return stand_in(projects) if projects or projects is None else ""
-
-
 def is_stand_in(project: str) -> bool:
     return project.startswith(_PREFIX)
 

@@ -31,6 +31,9 @@ class RunName(NamedTuple):
     project: str = ""  # empty if it is open to all
 
 
+ANY_PROJECT = RunName("", "?")  # Its record says that the lake has projects.
+
+
 class FieldSelection(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """Fields of one stream, by their site's own numbers."""
 
@@ -71,7 +74,8 @@ class RunRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     # The last stamps of facts that may hide fields at other sites. No answer joins what one site
     # holds with what another holds before both have seen them.
     urgent: Versions = {}
-    writers: frozenset[str] = frozenset()  # who have saved steps of it, as by `doubt.standing`
+    reserved: bool = False  # whether a site has asked the others to keep the keys for this owner
+    agreed: bool = False  # whether they all did, and none had the keys for another project
 
     def lacks(self, versions: Versions) -> bool:
         return is_behind(self.seen, versions)
@@ -99,7 +103,8 @@ def merge(one: RunRecord, other: RunRecord) -> RunRecord:
         withdrawals,
         _latest(one.seen, other.seen),
         _latest(one.urgent, other.urgent),
-        one.writers | other.writers,
+        one.reserved or other.reserved,
+        one.agreed or other.agreed,
     )
 
 

@@ -411,3 +411,31 @@ def test_an_upload_that_names_no_project_never_joins_an_outsiders_run_by_mistake
     eventually(lambda: "open to all and of p1" in refusal_of(member, here))
     eventually(lambda: days(member, far) == [1])
     assert [days(outsider, run) for run in (here, far)] == [[2], []]
+
+
+def test_the_first_project_waits_for_a_site_that_would_take_its_run_as_open(make_cluster):
+    cluster, run, plain = make_cluster(sites=["orca", "lynx"]), Simulation(), Simulation("0002")
+    orca, lynx = (cluster.connect(s, timeouts=cubelake.Timeouts(retry=0)) for s in ("orca", "lynx"))
+    outsider = lynx.with_token(lynx.issue_token("bo", "read")["token"])
+    cluster.links.cut("orca", "lynx")
+    lynx.ingest(plain.steps([0]))
+    assert list(outsider.keys(plain.request([0]), partial=True))  # The lake has no projects.
+    with pytest.raises(cubelake.Unavailable, match="first project"):
+        orca.ingest(run.steps([0]), project="p")
+    cluster.links.heal("orca", "lynx")
+    eventually(lambda: cluster.connect("orca").ingest(Simulation("0003").steps([0]), project="q"))
+    cluster.links.cut("orca", "lynx")
+    orca.ingest(run.steps([0]), project="p")
+    lynx.ingest(run.steps([1]))
+    assert not list(outsider.keys(run.request([1]), partial=True))
+
+
+def test_keys_that_a_writer_uses_openly_cannot_pass_to_its_project_behind_a_cut(make_cluster):
+    cluster, run = make_cluster(sites=["orca", "lynx"]), Simulation()
+    orca, lynx = (cluster.connect(s, timeouts=cubelake.Timeouts(retry=0)) for s in ("orca", "lynx"))
+    orca.ingest(Simulation("0002").steps([0]), project="p")
+    lynx.ingest(run.steps([0]))
+    cluster.links.cut("orca", "lynx")  # before the run's record has followed
+    with pytest.raises((cubelake.Unavailable, cubelake.Conflict), match="open"):
+        orca.ingest(run.steps([1]), project="p")
+    lynx.ingest(run.steps([2]))

@@ -25,7 +25,14 @@ from cubelake.model.field import GRID_FILE_KEY, Variable, key_text
 from cubelake.model.moments import Moment, time_key
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import MEMBER_KEY, Attempt, end_of
-from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions, merge
+from cubelake.simulations.record import (
+    ANY_PROJECT,
+    FieldSelection,
+    RunName,
+    RunRecord,
+    Versions,
+    merge,
+)
 
 
 def upgrade(state: State, newer: int) -> None:
@@ -80,14 +87,19 @@ def _number_changes(state: State) -> None:
 
 
 def _make_records(state: State) -> None:
-    """Gives each simulation its record. Every restart becomes an attempt that named no number."""
+    """Gives each simulation its record. Every restart becomes an attempt that named no number.
+
+    Owners are taken as agreed, so that no run has to wait for a site that is silent just now.
+    """
     tables = state.tables
     records = records_of(one.restart for one in tables.restarts)
     for name, streams in sorted(state.by_default_name.items()):
         for simulation in map(tables.simulations.__getitem__, sorted(streams.sources)):
             run, shown = RunName(name, simulation.project), [simulation.name] * simulation.published
-            facts = RunRecord(run, frozenset([tables.site]), frozenset(shown))
+            facts = RunRecord(run, frozenset([tables.site]), frozenset(shown), agreed=True)
             records[run] = merge(records.get(run, facts), facts)
+    if state.by_project:
+        records[ANY_PROJECT] = RunRecord(ANY_PROJECT, agreed=True)
     for run in sorted(records):
         state.put_record(run, records[run])
     heeded: defaultdict[RunName, list[tuple[int, Versions]]] = defaultdict(list)

@@ -5,7 +5,6 @@ from collections.abc import Iterable
 from operator import itemgetter
 
 import numpy as np
-from msgspec.structs import replace
 
 from cubelake.catalog.records import AddFacts
 from cubelake.catalog.rules import scheduling
@@ -40,6 +39,13 @@ def heeded(tables: Tables, run: RunName, as_of: int | None = None) -> Versions:
     steps = tables.heeded.get(run, ())
     count = len(steps) if as_of is None else bisect.bisect_right(steps, as_of, key=itemgetter(0))
     return steps[count - 1][1] if count else {}
+
+
+def is_surely_open(tables: Tables, name: str) -> bool:
+    """Whether no project can have these keys, even at a site that cannot be asked."""
+    others = (one for owner, one in tables.runs.get(name, {}).items() if owner)
+    taken = (one.reserved or one.sites for one in others if not doubt.is_stand_in(one.run.project))
+    return record_of(tables, RunName(name)).agreed and not any(taken)
 
 
 def hidden_by(state: State, facts: RunRecord) -> list[FieldSelection]:
@@ -107,10 +113,9 @@ def _settle_doubts(state: State, name: str) -> None:
     if streams and len(records := tables.runs[name]) > 1:
         here = tables.simulations[streams[0].source].project
         owners = (one.run.project for one in records.values() if one.sites)
-        # A site adds itself to the open record once it has asked all the others. A writer that is
-        # in that record would have saved openly here too, had the record come before its upload.
+        # A site adds itself to the open record once it has asked all the others.
         openly = record_of(tables, RunName(name))
-        is_open = tables.site in openly.sites or here in openly.writers
+        is_open = tables.site in openly.sites or is_surely_open(tables, name)
         project = doubt.settled(here, owners, is_open=is_open)
         if project is not None:
             _join(state, *(record_of(tables, RunName(name, one)) for one in (here, project)))
@@ -123,8 +128,9 @@ def _join(state: State, doubtful: RunRecord, record: RunRecord) -> None:
         news = attempts.chosen(theirs, theirs["site"] == attempts.code_of(site))
         overtaking.hide_overtaken(state, doubtful.run, own, news, site)
     projects.reassign(state, doubtful.run, record)
-    facts = RunRecord(record.run, frozenset([here]), writers=doubtful.writers)
-    facts = replace(facts, schedule=doubtful.schedule, claims=own.tobytes())
+    facts = RunRecord(
+        record.run, frozenset([here]), schedule=doubtful.schedule, claims=own.tobytes()
+    )
     now = max(doubtful.seen.values(), default=0.0)
     _store(state, joined := merge(record, stamped(record, facts, here, now, urgent=True)))
     if joined.schedule:

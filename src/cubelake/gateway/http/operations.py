@@ -143,6 +143,8 @@ async def issue_token(request: web.Request) -> web.Response:
         raise Forbidden(f"{admin.subject!r} may give rights over {admin.site!r} only")
     if foreign := [name for name in order.projects if not tokens.is_member(admin.sees, name)]:
         raise Forbidden(f"{admin.subject!r} is not a member of {foreign[0][:80]!r}")
+    if order.projects:  # Its first run can then begin even while a site is silent.
+        await gateway.registry.announce_projects()
     confined = admin.site or order.site  # so that a site's admin can revoke what it issues
     now = gateway.nodes.now()
     lifetime, secret = parse_expiry(order.lifetime, now) - now, gateway.credentials.secret

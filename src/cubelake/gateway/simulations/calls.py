@@ -53,17 +53,6 @@ class Held(NamedTuple):
     head: Moment | None  # the latest step that is not hidden
 
 
-class Holder(NamedTuple):
-    project: str
-    published: list[str]  # names
-
-
-class FindOwners(Call[dict[str, Holder]]):
-    """Asks for the owner of each of these default names that the site has."""
-
-    names: list[str]
-
-
 class Surveyed(msgspec.Struct):
     held: list[Held]
     restarts: list[Restart]  # Empty. A site of format 2 requires it.

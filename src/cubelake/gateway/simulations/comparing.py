@@ -9,7 +9,7 @@ import numpy as np
 from cachetools import LRUCache
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import AddFacts, NoteWriter, Record
+from cubelake.catalog.records import NoteWriter, Record
 from cubelake.catalog.simulations.numbering import latest_step
 from cubelake.catalog.state.spans import HIDDEN
 from cubelake.catalog.view import View
@@ -20,9 +20,7 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import (
     Compare,
     Compared,
-    FindOwners,
     Held,
-    Holder,
     ListRestarts,
     Place,
     Preview,
@@ -68,12 +66,6 @@ class Elsewhere:
         return moment < self.heads.get(run, moment)
 
 
-@dataclass
-class Holders:
-    found: dict[str, list[Holder]] = field(default_factory=dict)  # by default name
-    silent: bool = False  # whether any site could not be asked
-
-
 def head_of(view: View, run: Run) -> Moment | None:
     first = (-math.inf if run.base is None else run.base, -math.inf)
     return latest_step(view.streams_by_default_name(run.name), first, end_of(run.base))
@@ -95,7 +87,6 @@ class Comparer:
         self.handlers: Handlers = {
             Survey: self._survey,
             Compare: self._compare,
-            FindOwners: self._find_owners,
             Preview: self._preview,
             Tell: self._take_news,
             ListRestarts: self._list_no_restarts,
@@ -118,21 +109,6 @@ class Comparer:
             looks = [self._look_at(name, keys, ahead, places, found) for name in self.others]
             await asyncio.gather(*looks)
         return found
-
-    async def owners_elsewhere(self, names: list[str]) -> Holders:
-        """Returns the owners of these default names, at the sites that can be asked."""
-        asked = self.others if names else []
-        answers = await answers_from(asked, lambda site: self._asker.ask(site, FindOwners(names)))
-        holders = Holders(silent=len(answers) < len(asked))
-        for answer in answers.values():
-            for name, holder in answer.items():
-                holders.found.setdefault(name, []).append(holder)
-        return holders
-
-    async def settle(self, default_name: str, project: str) -> None:
-        """Records that steps which were saved here in doubt are of that project."""
-        facts = RunRecord(RunName(default_name, project), frozenset([self._here]))
-        await self._catalog.propose(AddFacts(facts, self._here, 0.0))
 
     async def preview(self, facts: list[RunRecord], sites: list[str]) -> dict[str, list[Changed]]:
         """Returns what the facts would hide, here and at those of the sites that answer."""
@@ -222,15 +198,6 @@ class Comparer:
 
     async def _propose(self, records: Sequence[Record]) -> None:
         await asyncio.gather(*map(self._catalog.propose, records))
-
-    async def _find_owners(self, call: FindOwners, body: memoryview) -> dict[str, Holder]:
-        view, found = await self._catalog.current(), {}
-        for name in call.names:
-            project = view.project_by_keys(name)
-            if project is not None and not doubt.is_stand_in(project):
-                sources = view.streams_by_default_name(name).sources if project else ()
-                found[name] = Holder(project, sorted(filter(view.narrowed(()).may_see, sources)))
-        return found
 
     async def _survey(self, call: Survey, body: memoryview) -> Surveyed:
         view, names = await self._catalog.current(), sorted({span.run.name for span in call.spans})

@@ -1,4 +1,4 @@
-"""Catches up with what other sites did while they could not be asked: owners, and rival bytes."""
+"""Finds the keys for which another site saved other bytes while it could not be asked."""
 
 import asyncio
 import contextlib
@@ -18,7 +18,6 @@ from cubelake.gateway.simulations.comparing import Comparer, Key
 from cubelake.membership.gateways import Gateways
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moment, Moments
-from cubelake.simulations import doubt
 
 log = logging.getLogger(__name__)
 SPANS_A_CALL = 100
@@ -41,16 +40,6 @@ class Reconciler:
         self._reader = reader
         self._comparer = comparer
         self._compared: dict[str, int] = {}  # by site: the entry here up to which steps have been
-
-    async def settle_doubts(self) -> None:
-        """Finds the project of steps that were saved while a site could not be asked for it."""
-        in_doubt = self._catalog.view.runs_in_doubt() if self._others() else []
-        holders = await self._comparer.owners_elsewhere([run.name for run in in_doubt])
-        for run in in_doubt:
-            owners = [one.project for one in holders.found.get(run.name, ())]
-            project = doubt.settled(run.project, owners, is_open=not holders.silent)
-            if project is not None:
-                await self._comparer.settle(run.name, project)
 
     async def look_for_rivals(self) -> None:
         for name in self._others():

@@ -10,7 +10,7 @@ from cubelake.errors import BadRequest, Forbidden
 from cubelake.flow.threads import Threads
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.simulations.comparing import Comparer
+from cubelake.gateway.simulations.owning import Registry
 from cubelake.gateway.writing import deposits
 from cubelake.gateway.writing.balance import Intake
 from cubelake.gateway.writing.committing.commit import Committer, Order
@@ -53,7 +53,7 @@ class Ingest:
         settings: Settings,
         upload_threads: Threads,
         background: Background,
-        comparer: Comparer,
+        registry: Registry,
         summaries: Summaries,
         volumes: Volumes,
         committer: Committer,
@@ -66,7 +66,7 @@ class Ingest:
             Upload, catalog, nodes, reader, settings, upload_threads, background, volumes
         )
         self._new_parts = partial(Parts, catalog, nodes, reader, committer)
-        self._find_owners = partial(find_owners, catalog, comparer, summaries)
+        self._find_owners = partial(find_owners, catalog, registry, summaries)
 
     def lag(self) -> float:
         return max((runtime().monotonic() - upload.began for upload in self._uploads), default=0.0)

@@ -116,6 +116,7 @@ class Committer:
             raise not_upgraded(others.older)
         view = await catalog.current() if terms.may_replace else catalog.view
         seen, names = view.index, dict.fromkeys(run.of_record for run in runs)
+        names |= dict.fromkeys(RunName(run.name) for run in order.owners.begins)
         records_seen = [(name, view.record_changed(name)) for name in names]
         order.owners.check(view)
         sorting = await sort_out(catalog, self._reader, order.fields, terms)

@@ -9,18 +9,18 @@ from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Forbidden, OverQuota, Unavailable
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.simulations.calls import Run
-from cubelake.gateway.simulations.comparing import Comparer, Holders
+from cubelake.gateway.simulations.owning import Holders, Registry, check_may_begin
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run
-from cubelake.security.tokens import is_member
+from cubelake.security.tokens import Projects, is_member
 from cubelake.simulations import doubt
 from cubelake.simulations.record import RunName
 
 # The same for any bytes, dates and project, so that it tells an outsider no more than it must.
 NOT_YOURS = "this token may not write under that name or those keys: choose others"
 UNSURE = (
-    "was begun here by a writer with other projects, and a site that cannot be asked may have those"
-    " keys for one of yours. Nothing was saved: name the `project`, or wait for that site. To add"
-    " to open data meanwhile, use a token that is in no project"
+    "is open here, but a site that cannot be asked may have those keys for one of your projects."
+    " Nothing was saved: name the `project`, or wait for that site. To add to open data meanwhile,"
+    " use a token that is in no project"
 )
 
 
@@ -28,6 +28,7 @@ UNSURE = (
 class Owners:
     by_name: dict[str, Owner] = field(default_factory=dict)  # of each stream asked for
     by_keys: dict[str, str] = field(default_factory=dict)  # the project of each default name
+    begins: list[RunName] = field(default_factory=list)  # projects' runs that no site has shown
 
     def project_of(self, one: UploadedField) -> str:
         return self.by_name.get(one.stream, OPEN).project
@@ -38,6 +39,8 @@ class Owners:
 
     def check(self, view: View) -> None:
         """Raises Unavailable if another project's writer has begun the simulation meanwhile."""
+        for run in self.begins:
+            check_may_begin(view, run)
         named = ((view.owner_by_name(name), own.project) for name, own in self.by_name.items())
         if any(now and now.project != project for now, project in named) or any(
             view.project_by_keys(name) not in (None, own) for name, own in self.by_keys.items()
@@ -69,7 +72,7 @@ class Owners:
 
 async def find_owners(
     catalog: Replica,
-    comparer: Comparer,
+    registry: Registry,
     summaries: Summaries,
     fields: list[UploadedField],
     terms: Terms,
@@ -79,19 +82,27 @@ async def find_owners(
     samples = list({(one.stream, one.variable): one for one in fields}.values())
     known = all(view.owner_by_name(one.stream) and view.streams_of(one.variable) for one in samples)
     is_all_open = not (terms.project or view.has_projects)
-    if is_all_open and (not comparer.others or (known and _goes_on_openly(view, samples, terms))):
+    if is_all_open and (registry.is_alone or (known and _goes_on_openly(view, samples, terms))):
         return Owners()
     defaults = _default_names(view, samples)
     if not known:
         await catalog.sync()
-    await _settle_doubts(catalog, comparer, defaults, terms)
+    if terms.project and not terms.dry_run:
+        await _settle_doubts(catalog, registry, defaults, terms.project, terms.projects)
     pairs = ((name, one) for name, own in defaults.items() for one in own)
-    asked = {one for name, one in pairs if _must_ask(catalog.view, name, one, terms)}
-    holders = await comparer.owners_elsewhere(sorted(asked))
-    chooser = _Chooser(catalog.view, terms, holders)
-    for name, own in defaults.items():
-        chooser.decide(name, own, summaries.owner_of(name))
-    return chooser.owners
+    asked = sorted({one for name, one in pairs if _must_ask(catalog.view, name, one, terms)})
+    holders = await registry.owners_elsewhere(asked)
+    chooser = _Chooser(catalog.view, terms, holders, summaries)
+    owners = chooser.choose(defaults)
+    if not (holders.silent or terms.dry_run or terms.projects == ()):
+        free = (n for n in asked if not (owners.by_keys[n] or any(holders.projects_of(n))))
+        if not await registry.reserve([*map(RunName, free)]):
+            holders.silent = True
+            owners = chooser.choose(defaults)
+    for run in owners.begins:
+        await registry.prepare(run)
+    owners.check(catalog.view)
+    return owners
 
 
 def _default_names(view: View, samples: list[UploadedField]) -> dict[str, list[str]]:
@@ -104,14 +115,17 @@ def _default_names(view: View, samples: list[UploadedField]) -> dict[str, list[s
 
 
 async def _settle_doubts(
-    catalog: Replica, comparer: Comparer, defaults: dict[str, list[str]], terms: Terms
+    catalog: Replica, registry: Registry, defaults: dict[str, list[str]], named: str, own: Projects
 ) -> None:
     """A writer who names the project of steps that were saved in doubt ends that doubt."""
-    for default in sorted({one for own in defaults.values() for one in own}):
-        here, named = catalog.view.project_by_keys(default) or "", terms.project or ""
-        may_settle = doubt.is_stand_in(here) and is_member(terms.projects, here)
-        if named and may_settle and not terms.dry_run and doubt.may_be(here, named):
-            await comparer.settle(default, named)
+    for default in sorted({one for names in defaults.values() for one in names}):
+        here = catalog.view.project_by_keys(default) or ""
+        if doubt.may_become(here, named) and is_member(own, here):
+            await registry.prepare(run := RunName(default, named))
+            check_may_begin(catalog.view, run)
+            await registry.settle(run)
+            if catalog.view.project_by_keys(default) == here:
+                raise Unavailable("the run's owner was being settled; send it again")
 
 
 def _goes_on_openly(view: View, samples: list[UploadedField], terms: Terms) -> bool:
@@ -131,25 +145,23 @@ def _must_ask(view: View, name: str, default: str, terms: Terms) -> bool:
 
 
 def _is_meant_open(view: View, default: str, terms: Terms) -> bool:
-    """Whether this writer is known to mean open data by these keys. If not, it may mean a project.
-
-    It is known to if it has no project, or if a writer with the same projects saved them openly.
-    """
-    if terms.projects == () or view.format < 3:
-        return True
-    if any(one and is_member(terms.projects, one) for one in view.recorded_owners(default)):
-        return False
-    return doubt.standing(terms.projects) in view.record(RunName(default)).writers
+    """Whether this writer can only mean open data by these keys. If not, it may mean a project."""
+    return terms.projects == () or view.format < 3 or view.is_surely_open(default)
 
 
 class _Chooser:
     """Gives each stream of an upload its owner, from what this site knows and others have said."""
 
-    def __init__(self, view: View, terms: Terms, holders: Holders) -> None:
-        self._view, self._terms, self._holders = view, terms, holders
-        self.owners = Owners()
+    def __init__(self, view: View, terms: Terms, holders: Holders, summaries: Summaries) -> None:
+        self._view, self._terms, self._holders, self._summaries = view, terms, holders, summaries
 
-    def decide(self, name: str, defaults: list[str], heard: Owner | None) -> None:
+    def choose(self, defaults: dict[str, list[str]]) -> Owners:
+        self.owners = Owners()
+        for name, own in defaults.items():
+            self._decide(name, own, self._summaries.owner_of(name))
+        return self.owners
+
+    def _decide(self, name: str, defaults: list[str], heard: Owner | None) -> None:
         """`heard` is the owner of that name in another site's summary."""
         named = self._view.owner_by_name(name)
         here = {
@@ -159,7 +171,9 @@ class _Chooser:
         if heard and not here and not doubt.is_stand_in(heard.project):
             taken.add(heard.project)
         project = _choose(taken, self._terms, name)
-        if defaults and self._may_mean_another(project, name, defaults, is_here=bool(here)):
+        if project and project not in taken and self._view.format >= 3 and not self._terms.dry_run:
+            self.owners.begins.extend(RunName(one, project) for one in defaults)
+        if defaults and self._may_mean_another(project, name, defaults):
             if here:
                 raise Unavailable(f"{name!r} {UNSURE}")
             project = doubt.stand_in(self._terms.projects)
@@ -174,28 +188,24 @@ class _Chooser:
     def _elsewhere(self, default: str) -> set[str]:
         """Returns the projects that have these keys at other sites, as far as they bear on it."""
         here, terms = self._here(default), self._terms
-        theirs = {one.project for one in self._holders.found.get(default, ())}
+        theirs = self._holders.projects_of(default)
         if here is not None:  # Open data here is no part of the run that the writer's project has.
             return set() if here else {one for one in theirs if is_member(terms.projects, one)}
         if not theirs and self._holders.silent:
             theirs = set(self._view.recorded_owners(default))
         return (theirs & {terms.project}) or (theirs - {""}) or theirs
 
-    def _may_mean_another(
-        self, project: str, name: str, defaults: list[str], *, is_here: bool
-    ) -> bool:
+    def _may_mean_another(self, project: str, name: str, defaults: list[str]) -> bool:
         """Whether a silent site may have these keys for one of the writer's other projects."""
         view, projects = self._view, self._terms.projects
         if doubt.is_stand_in(project):
-            return project != doubt.standing(projects)
+            return project != doubt.stand_in(projects)
         if project or not self._holders.silent:
             return False
         stream = view.stream(name)
         keys = [*defaults, *(stream.default_names if stream else ())]
         if any(_is_meant_open(view, one, self._terms) for one in keys):
             return False
-        if is_here and not any(view.record(RunName(one)).writers for one in keys):
-            return False  # It was saved before records were kept.
         return projects is not None or bool(view.projects_known)
 
 

@@ -13,7 +13,7 @@ from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.writing.committing.claiming import RunUpload
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, key_of
 from cubelake.model.moments import Moments
-from cubelake.simulations import attempts, doubt
+from cubelake.simulations import attempts
 from cubelake.simulations.attempts import Attempt, Claims
 from cubelake.simulations.copies import Copies, Keys
 from cubelake.simulations.record import RunRecord, Withdrawal
@@ -94,10 +94,9 @@ class Replacer:
             frozenset([self._site]),
             claims=claims.tobytes(),
             withdrawals={self._site: orders} if orders else {},
-            writers=frozenset([doubt.standing(terms.projects)]),
         )
         known = self._view.record(facts.run)
-        if len(claims) or orders or facts.sites - known.sites or facts.writers - known.writers:
+        if len(claims) or orders or facts.sites - known.sites:
             urgent = reaches_others and bool(len(claims))
             urgent = urgent or any(order.site != self._site for order in orders)
             found.facts.append(AddFacts(facts, self._site, self._now, urgent))

@@ -1,0 +1,158 @@
+"""Asks the other sites whose a run's keys are, and reserves the keys with them.
+
+A site that is cut off may treat keys as open only if no other site can give them to a project
+meanwhile. So keys that are reserved as open pass to a project only once every site has heard of
+that. All keys count as reserved as open until every site has heard that the lake has projects.
+"""
+
+import asyncio
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import AddFacts, Commit, Learn
+from cubelake.catalog.view import View
+from cubelake.errors import Unavailable
+from cubelake.flow.tasks import answers_from
+from cubelake.gateway.other_sites.asking import Asker
+from cubelake.gateway.simulations.spreading import Spreader
+from cubelake.membership.gateways import Gateways
+from cubelake.simulations import doubt
+from cubelake.simulations.record import ANY_PROJECT, RunName, RunRecord, is_news
+from cubelake.transport import Call
+from cubelake.transport.server import Handlers
+
+
+class Holder(NamedTuple):
+    project: str
+    published: list[str]  # names
+
+
+class FindOwners(Call[dict[str, Holder]]):
+    """Asks for the owner of each of these default names that the site has."""
+
+    names: list[str]
+
+
+class Reserve(Call[bool]):
+    """Reserves keys for their owners. Replies whether no other project has any of them there."""
+
+    runs: list[RunName]
+
+    def needs_format(self) -> int:
+        return 3
+
+
+@dataclass
+class Holders:
+    found: dict[str, list[Holder]] = field(default_factory=dict)  # by default name
+    silent: bool = False  # whether any site could not be asked
+
+    def projects_of(self, name: str) -> set[str]:
+        return {one.project for one in self.found.get(name, ())}
+
+
+def may_begin(view: View, run: RunName) -> bool:
+    """Whether the project can take these keys without a site elsewhere treating them as open."""
+    is_free = view.record(ANY_PROJECT).agreed and not view.record(RunName(run.name)).reserved
+    return is_free or view.record(run).agreed or bool(view.record(run).sites)
+
+
+def check_may_begin(view: View, run: RunName) -> None:
+    if not may_begin(view, run):
+        why = "open data was announced under its keys"
+        why = why if view.record(ANY_PROJECT).agreed else "it is the lake's first project"
+        raise Unavailable(
+            f"{run.name!r} can begin in {run.project} only while every site answers, since {why}."
+            " Nothing was saved: try again later"
+        )
+
+
+class Registry:
+    def __init__(
+        self, catalog: Replica, gateways: Gateways, asker: Asker, spreader: Spreader
+    ) -> None:
+        self._catalog, self._gateways, self._here = catalog, gateways, gateways.site
+        self._asker, self._spreader = asker, spreader
+        self.handlers: Handlers = {FindOwners: self._find_owners, Reserve: self._reserve}
+
+    @property
+    def is_alone(self) -> bool:
+        return not self._asker.others
+
+    async def owners_elsewhere(self, names: list[str]) -> Holders:
+        """Returns the owners of these default names, at the sites that can be asked."""
+        asked = self._asker.others if names else []
+        answers = await answers_from(asked, lambda site: self._asker.ask(site, FindOwners(names)))
+        holders = Holders(silent=len(answers) < len(asked))
+        for answer in answers.values():
+            for name, holder in answer.items():
+                holders.found.setdefault(name, []).append(holder)
+        return holders
+
+    async def reserve(self, runs: list[RunName]) -> bool:
+        """Returns whether every site has agreed. Sites of format 2 keep no records, and pass.
+
+        Call it only if all have just answered, since those that agree are bound in any case.
+        """
+        if not runs or self._catalog.format < 3:
+            return True
+        asked = [self._here, *(s for s in self._asker.others if not self._asker.is_older(s))]
+        answers = await answers_from(asked, lambda site: self._asker.ask(site, Reserve(runs)))
+        if is_agreed := sum(answers.values()) == len(asked):
+            await self._learn([RunRecord(run, agreed=True) for run in runs])
+        return is_agreed
+
+    async def announce_projects(self) -> None:
+        """Tells every site that the lake has projects, if all can be told and have not been."""
+        if self._catalog.format < 3 or self._catalog.view.record(ANY_PROJECT).agreed:
+            return
+        is_silent = (await self.owners_elsewhere([ANY_PROJECT.name])).silent
+        if not is_silent and await self.reserve([ANY_PROJECT]):
+            await self._spreader.spread([ANY_PROJECT])
+
+    async def prepare(self, run: RunName) -> None:
+        """Does what it can to let the project take these keys."""
+        await self.announce_projects()
+        if not may_begin(self._catalog.view, run):
+            holders = await self.owners_elsewhere([run.name])
+            await self.reserve([] if holders.silent else [run])
+
+    async def settle(self, run: RunName) -> None:
+        """Records that the steps which were saved here in doubt under these keys are that run's."""
+        facts = AddFacts(RunRecord(run, frozenset([self._here])), self._here, 0.0)
+        openly = RunName(run.name)
+        seen = [(openly, self._catalog.view.record_changed(openly))]
+        await self._catalog.propose(Commit([], [], {}, facts=[facts], records_seen=seen))
+
+    async def settle_doubts(self) -> None:
+        """Finds the project of steps that were saved while a site could not be asked for it."""
+        on_duty = self._catalog.ready and self._gateways.leads()
+        in_doubt = self._catalog.view.runs_in_doubt() if on_duty else []
+        holders = await self.owners_elsewhere([run.name for run in in_doubt])
+        for name, stand_in in in_doubt:
+            owners = holders.projects_of(name)
+            project = doubt.settled(stand_in, owners, is_open=not holders.silent)
+            if project == "" and not any(owners) and not await self.reserve([RunName(name)]):
+                continue
+            if project is not None:
+                await self.settle(RunName(name, project))
+
+    async def _learn(self, records: list[RunRecord]) -> None:
+        news = [one for one in records if is_news(self._catalog.view.record(one.run), one)]
+        await asyncio.gather(*[self._catalog.propose(Learn(one)) for one in news])
+
+    async def _find_owners(self, call: FindOwners, body: memoryview) -> dict[str, Holder]:
+        view, found = await self._catalog.current(), {}
+        for name in call.names:
+            project = view.project_by_keys(name)
+            if project is not None and not doubt.is_stand_in(project):
+                sources = view.streams_by_default_name(name).sources if project else ()
+                found[name] = Holder(project, sorted(filter(view.narrowed(()).may_see, sources)))
+        return found
+
+    async def _reserve(self, call: Reserve, body: memoryview) -> bool:
+        if (await self._catalog.current()).format >= 3:
+            await self._learn([RunRecord(run, reserved=True) for run in call.runs])
+        found = await self._find_owners(FindOwners([run.name for run in call.runs]), body)
+        return all(found[name].project in ("", own) for name, own in call.runs if name in found)
