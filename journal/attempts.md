@@ -82,6 +82,9 @@ Refusing such a call would be shorter, but withdrawing, rerunning elsewhere and 
 Going by time alone would leave out a mirrored copy. So each site asks the others for their versions of its keys, and keeps those with the bytes of the one
 that is readable or was withdrawn last. Digests are read only for keys that two sites have.
 
+A site that had just come back still offered a version that a restart had replaced. It passed for one that was saved again, and the call succeeded and did nothing (seeds 931009, 870103 and 870192).
+Sites that both have a key now exchange the run's record first. If only one of them knows the project, the other counts as silent.
+
 ## Subscribers
 
 The merge of [following](following.md) stays, with less to guess. While a site is silent, only the step that directly follows the last one in the same attempt is told.

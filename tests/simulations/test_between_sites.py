@@ -1,6 +1,7 @@
 """A gateway's calls to other sites, answered by real catalogs with no servers."""
 
 import asyncio
+import contextlib
 from types import SimpleNamespace
 
 from cubelake.config import Settings
@@ -15,6 +16,7 @@ from cubelake.gateway.following.logs import Logs
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.simulations.calls import Compare, Held, Run, Surveyed
 from cubelake.gateway.simulations.comparing import Comparer
+from cubelake.gateway.simulations.reinstating import VersionChooser
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.writing.committing.claiming import RunUpload
 from cubelake.gateway.writing.fields import Terms, UploadedField
@@ -25,6 +27,7 @@ from tests.simulations.paper import NAME, RUN, Site, date
 
 class Catalog:
     format = 3
+    pinned = contextlib.nullcontext
 
     def __init__(self, site):
         self._site, self.view = site, site.view
@@ -39,19 +42,31 @@ class Catalog:
         return self._site.apply(record)
 
 
+class Reader:
+    def __init__(self, site):
+        self._site = site
+
+    async def digests(self, addresses):
+        return [f"{self._site.name} {address}".encode() for address in addresses]
+
+
 class Routes:
     """Nothing spreads the records in the background."""
 
     def __init__(self, sites):
-        self.sites, self._handlers = [site.name for site in sites], {}
+        self.sites, self._handlers, self.choosers = [site.name for site in sites], {}, {}
         for site in sites:
             logs = Logs(site.name, catalog := Catalog(site), Settings())
             self._handlers[site.name] = logs.handlers | Spreader(catalog, *[None] * 3).handlers
+            others = [name for name in self.sites if name != site.name]
+            asker = SimpleNamespace(others=others, ask=self.ask)
+            self.choosers[site.name] = VersionChooser(catalog, asker, Reader(site), site.name)
+            self._handlers[site.name] |= self.choosers[site.name].handlers
 
     def check_site(self, name):
         return name
 
-    async def ask(self, site, call, expected):
+    async def ask(self, site, call, expected=0.0):
         return await self._handlers[site][type(call)](call, memoryview(b""))
 
 
@@ -86,6 +101,16 @@ def test_a_withdrawal_comes_before_its_replacement_however_far_on_it_is_in_its_l
     lynx.save(1, 2.5, attempt=2)
     events = [(kind, site) for kind, day, site in follow(sites, 1) if day == date(1)]
     assert events == [("step", "orca"), ("withdrawn", "orca"), ("step", "lynx")]
+
+
+def test_a_version_that_its_site_has_yet_to_hide_keeps_no_step_from_being_reinstated():
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    lynx.save(1, 1, attempt=1)
+    orca.save(1, 2, attempt=2, restart=True)
+    orca.withdraw([1], 3)
+    (order,) = orca.order("reinstate", [1], 4).facts.withdrawals["orca"]
+    chosen = asyncio.run(Routes(sites).choosers["orca"].unrivalled([*order.fields], ["orca"]))
+    assert chosen == [*order.fields] and not lynx.holds(1)
 
 
 def test_a_restart_opens_an_attempt_though_the_runs_site_answers_only_in_part():

@@ -23,6 +23,7 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import Place, Run
 from cubelake.gateway.simulations.comparing import has_run
 from cubelake.gateway.simulations.selecting import selections_of
+from cubelake.gateway.simulations.spreading import relay
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment, Moments
@@ -45,6 +46,7 @@ class Version(NamedTuple):
     site: str
     digest: bytes  # empty if no node could give it
     place: Place
+    in_doubt: bool  # Just one of the two sites knows the project, so their records differ.
 
 
 class FindVersions(Call[list[Version]]):
@@ -72,7 +74,7 @@ class VersionChooser:
         call = FindVersions([_keys_of(view, one) for one in fields])
         work = sum(len(sequences_in(one.steps)) * len(one.variables or ()) for one in fields) / 1e4
         asked = self._asker.others if fields else []
-        answers = await answers_from(asked, lambda site: self._asker.ask(site, call, work))
+        answers = await answers_from(asked, lambda site: self._versions_at(site, call, work))
         if silent := [site for site in asked if site in sites and site not in answers]:
             raise Unavailable(f"{self._here} cannot compare its fields with {', '.join(silent)}")
         theirs = [
@@ -88,6 +90,18 @@ class VersionChooser:
         meant = (one for one in own if one.place.stream == fields[one.key[0]].stream)
         return [*selections_of(one.place for one in meant if _is_like(one, winners[one.key]))]
 
+    async def _versions_at(self, site: str, call: FindVersions, work: float) -> list[Version]:
+        """A version counts only once both sites have the same records, which may hide it."""
+        if not await self._asker.ask(site, call, work):
+            return []
+        runs = {_run_of(one, keys).of_record for keys in call.keys for one in keys.variables}
+        for source, target in (site, self._here), (self._here, site):
+            await relay(self._asker.ask, sorted(runs), source, target)
+        versions = await self._asker.ask(site, call, work)
+        if any(one.in_doubt for one in versions):
+            raise Unavailable("attempts are compared once both sites know the run's project")
+        return versions
+
     async def _find_versions(self, call: FindVersions, body: memoryview) -> list[Version]:
         versions = []
         with self._catalog.pinned():
@@ -96,10 +110,13 @@ class VersionChooser:
             for which, keys in enumerate(call.keys):
                 for at, number, stream in _streams_with(view, keys):
                     found = await self._versions_in(stream, number, Moments.unpack(keys.moments))
-                    versions += [Version((which, at, moment), *rest) for moment, *rest in found]
+                    differs = (view.owner_by_name(stream.name) or OPEN).project != keys.project
+                    versions += [Version((which, at, one[0]), *one[1:], differs) for one in found]
         return versions
 
-    async def _versions_in(self, stream: Stream, variable: int, moments: Moments) -> list[tuple]:
+    async def _versions_in(
+        self, stream: Stream, variable: int, moments: Moments
+    ) -> list[tuple[Moment, float, str, bytes, Place]]:
         steps = stream.steps_between(*_ends(moments))
         steps = steps[np.isin(stream.moments(steps).sortable(), moments.sortable())]
         steps = stream.without_withdrawals().readable(variable, steps)
@@ -121,6 +138,10 @@ def _keys_of(view: View, fields: FieldSelection) -> Keys:
     return Keys(project, [*map(view.variable, sorted(fields.variables or ()))], moments.pack())
 
 
+def _run_of(variable: Variable, keys: Keys) -> Run:
+    return Run(simulation_name(variable), None, keys.project)
+
+
 def _ends(moments: Moments) -> tuple[Moment, Moment]:
     return moments[:1].pairs()[0], moments[-1:].pairs()[0]
 
@@ -130,7 +151,7 @@ def _streams_with(view: View, keys: Keys) -> Iterator[tuple[int, int, Stream]]:
     ends = _ends(Moments.unpack(keys.moments))
     for at, variable in enumerate(keys.variables):
         number = view.numbers.get(variable.identity)
-        if number is not None and has_run(view, Run(simulation_name(variable), None, keys.project)):
+        if number is not None and has_run(view, _run_of(variable, keys)):
             for stream in view.streams_of(number).reaching(*ends, SUPERSEDED):
                 yield at, number, stream
 
