@@ -158,13 +158,13 @@ def test_a_plan_is_of_the_state_in_which_its_planner_was_made():
     assert (found.slices["g"] == expected.slices["g"]).all()
 
 
-def test_runs_of_a_forecast_share_their_roster_through_a_checkpoint():
+def test_runs_of_a_forecast_share_their_schema_through_a_checkpoint():
     site = Site()
     for run in range(3):
         site.roll()
         site.commit([(run * DAY, [0, 1, 2])], 10, stream=f"run{run}")
     state = State(0, 0, site.state.pack())
-    assert len({stream.roster for stream in state.tables.streams.values()}) == 1
+    assert len({stream.schema for stream in state.tables.streams.values()}) == 1
     assert [len(stream.tracks) for stream in state.streams_of[2]] == [1, 1, 1]
     assert state.locate(2, (DAY, 0)).address == (2, 2, 0)
 

@@ -6,9 +6,9 @@ from cubelake.gateway.upkeep.decisions import names_by_contents
 from cubelake.membership.belonging import (
     CatalogIdentity,
     DiskEvidence,
+    judge_clones,
     judge_contents,
     judge_label,
-    judge_twins,
 )
 from cubelake.membership.register import Claim, Enrolled, assign_disks
 
@@ -70,9 +70,9 @@ def test_the_first_of_these_disks_is_judged_by_its_contents(owner, disks, agrees
     assert bool(judge_contents("n0", named, compared, owner)) == refused
 
 
-def test_of_twins_the_one_that_the_catalog_knows_serves():
-    assert [judge_twins(node, "ab", "b") is None for node in "ab"] == [False, True]
-    assert [judge_twins(node, "ab", "c") is None for node in "ab"] == [True, False]
+def test_of_clones_the_one_that_the_catalog_knows_serves():
+    assert [judge_clones(node, "ab", "b") is None for node in "ab"] == [False, True]
+    assert [judge_clones(node, "ab", "c") is None for node in "ab"] == [True, False]
 
 
 def test_a_disk_without_a_label_takes_the_name_whose_volumes_it_holds():

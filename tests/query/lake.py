@@ -10,7 +10,7 @@ import numpy as np
 from cubelake.model.field import Variable
 from cubelake.model.moments import EPOCH, Moments
 from cubelake.protocol.answer import SeriesRows, SiteResult
-from cubelake.protocol.api import Sighting
+from cubelake.protocol.api import LastKnownVariable
 from cubelake.query import Request, Schedule, VariableIndex, judge, parse_request
 from cubelake.query.completeness import runs
 from cubelake.query.joins import joined
@@ -85,8 +85,8 @@ class Site:
             site_result.contexts = runs.told(request, ends)
         return site_result
 
-    def sightings(self):
-        return [Sighting(variable, cadence) for variable, _, _, cadence in self.held]
+    def last_known(self):
+        return [LastKnownVariable(variable, cadence) for variable, _, _, cadence in self.held]
 
 
 class Lake:
@@ -114,7 +114,7 @@ class Lake:
         site_results = {
             n: site.site_result(request, listing) for n, site in self.sites.items() if n not in down
         }
-        silent = {name: self.sites[name].sightings() if heard else [] for name in down}
+        silent = {name: self.sites[name].last_known() if heard else [] for name in down}
         verdict = judge(request, list(site_results.values()), silent, listing=listing, whole=whole)
         omitted = {(o.site, o.series): o.rows for o in verdict.omitted}
         keys = []

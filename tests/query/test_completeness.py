@@ -159,7 +159,7 @@ def test_a_join_takes_each_time_once_from_the_first_value_that_has_it(first_day,
     raw = f"experiment=hist/ssp, date=20000101/to/20000131{more}"
     assert missing(scenario(first_day), raw)
     keys, verdict = scenario(first_day).ask(f"{raw}, join=experiment")
-    assert (verdict.missing, verdict.twins) == ([], [])
+    assert (verdict.missing, verdict.duplicates) == ([], [])
     assert [key["gridspec"] for key in keys] == ["h64"] * 20 + ["h128"] * 11
 
 

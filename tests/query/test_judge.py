@@ -215,14 +215,14 @@ def test_every_stored_key_asks_for_exactly_its_field():
         assert whole(lake, key) == [key]
 
 
-def test_twins_are_paired_and_delivered_once():
+def test_duplicates_are_paired_and_delivered_once():
     lake = Lake().add(variable(), JANUARY[:20]).add(variable(), JANUARY[:2])
     lake.add(variable(), JANUARY[18:], JANUARY[:18], site="orca")
     keys, verdict = lake.ask(MONTH)
     assert (len(keys), verdict.missing) == (31, [])
-    [twin] = verdict.twins
-    assert (twin.site_a, twin.rows_a.tolist()) == ("kestrel", [18, 19])
-    assert (twin.site_b, twin.rows_b.tolist()) == ("orca", [0, 1])
+    [duplicate] = verdict.duplicates
+    assert (duplicate.site_a, duplicate.rows_a.tolist()) == ("kestrel", [18, 19])
+    assert (duplicate.site_b, duplicate.rows_b.tolist()) == ("orca", [0, 1])
 
 
 def test_a_silent_site_is_excused_only_by_a_request_that_spells_everything(models):
@@ -238,7 +238,7 @@ def test_a_silent_site_is_excused_only_by_a_request_that_spells_everything(model
     assert (entry.reason, entry.key["date"]) == ("unreachable", "20200121/to/20200131/by/1")
 
 
-def test_sightings_make_a_silent_sites_keys_known(models):
+def test_last_known_make_a_silent_sites_keys_known(models):
     keys, verdict = models.ask(f"model=all, {MONTH}", ["lynx"])
     assert (len(keys), reasons(verdict)) == (31, [("unreachable", 0), ("unreachable", 31)])
     _, verdict = models.ask(MONTH, ["lynx"])

@@ -67,6 +67,6 @@ def _reduce(clients: Clients, dice: random.Random, selection: Selection) -> None
 def _known_steps(basis: Basis) -> set[int]:
     """The first and last step of each series, by its site's result or a silent site's summary."""
     records = [packed for result in basis.site_results for packed in result.cadences]
-    records += [sighting.cadence for sighting in basis.sightings]
+    records += [sighting.cadence for sighting in basis.last_known]
     schedules = [own for own in map(Schedule.unpack, records) if not own.empty]
     return {step for own in schedules for step in (own.first, own.last)}

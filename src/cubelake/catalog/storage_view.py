@@ -152,8 +152,8 @@ class StorageView:
         for name, first, last in self._tables.volumes[number].spans:
             stream = self._tables.streams[name]
             extents, tracks = stream.extents_around(first, last)
-            own = np.isin(stream.roster.tracks, tracks[extents[:, IN_VOLUME] == number])
-            lowest += stream.roster.variables[own][:1].tolist()
+            own = np.isin(stream.schema.tracks, tracks[extents[:, IN_VOLUME] == number])
+            lowest += stream.schema.variables[own][:1].tolist()
         return int(min(lowest, default=0))
 
     def last_expiry(self, number: int) -> float:

@@ -140,7 +140,7 @@ class View(StorageView):
         """The stream and sequence in which a recent upload saved a key, even if it has gone."""
         for name, first, last in self._tables.uploads.get(upload, ()):
             stream = self.stream(name)
-            sequence = stream.find(moment) if stream and stream.roster.seat(variable) else None
+            sequence = stream.find(moment) if stream and stream.schema.column_of(variable) else None
             if sequence and first <= sequence <= last:
                 return name, sequence
         return None
@@ -270,8 +270,8 @@ class View(StorageView):
         numbers, knowns = self._state.numbers, self._tables.variables
         names = sorted({simulation_name(variable) for variable in variables})
         kinds = (one for name in names for one in self.streams_by_default_name(name).of_each_kind())
-        rosters = {stream.roster for stream in kinds}
-        held = {number for roster in rosters for number in roster.variables.tolist()}
+        schemas = {stream.schema for stream in kinds}
+        held = {number for schema in schemas for number in schema.variables.tolist()}
         grids = sorted({knowns[number].variable.key["gridspec"] for number in held})
         series = [
             [numbers.get(replace(own, key=own.key | {"gridspec": grid}).identity) for grid in grids]

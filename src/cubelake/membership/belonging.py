@@ -92,9 +92,9 @@ def judge_contents(
     return None
 
 
-def judge_twins(node: str, twins: Collection[str], enrolled_at: str | None) -> str | None:
+def judge_clones(node: str, clones: Collection[str], enrolled_at: str | None) -> str | None:
     """Of the nodes whose disks have one serial, in the config's order, only one may serve."""
-    original = enrolled_at if enrolled_at in twins else next(iter(twins))
+    original = enrolled_at if enrolled_at in clones else next(iter(clones))
     return None if node == original else f"its disk is a copy of that of {original}"
 
 

@@ -120,7 +120,7 @@ class NodeLink(Link):
 
     @property
     def reads_format(self) -> int:
-        """Of one that is down, nothing is known: it may come back as any release."""
+        """Returns the oldest format if the node is down, since it may come back as any release."""
         return self.vitals.reads_format if self.up and self.vitals else OLDEST_FORMAT
 
     @property

@@ -49,22 +49,22 @@ class Recogniser:
             and node.has_accepted(vitals)
             and vitals.lake == self._register.owner().lake != ""
         ):
-            return None  # A twin is noticed by the heartbeat of whichever comes second.
+            return None  # A clone is noticed by the heartbeat of whichever comes second.
         if vitals.lake:
             if not self._register.owner().trusted:
                 await self._hear_all()
             labels = [reported.lake for reported in self._answering().values()]
             refusal = belonging.judge_label(vitals.lake, self._register.owner(), labels)
-            return refusal or self._judge_twins(node, vitals.serial)
+            return refusal or self._judge_clones(node, vitals.serial)
         if node.has_accepted(vitals) or vitals.is_blank:
             return None
         return await self._judge_contents(node, vitals)
 
-    def _judge_twins(self, node: NodeLink, serial: str) -> str | None:
-        twins = [name for name, vitals in self._answering().items() if vitals.serial == serial]
+    def _judge_clones(self, node: NodeLink, serial: str) -> str | None:
+        clones = [name for name, vitals in self._answering().items() if vitals.serial == serial]
         enrolled = self._register.disks().get(serial)
-        for name in twins:
-            if refusal := belonging.judge_twins(name, twins, enrolled.node if enrolled else None):
+        for name in clones:
+            if refusal := belonging.judge_clones(name, clones, enrolled.node if enrolled else None):
                 if name == node.name:
                     return refusal
                 self._nodes[name].refuse(refusal)  # now, so that the disk never counts twice

@@ -17,7 +17,7 @@ from cubelake.errors import Missing, Problem
 from cubelake.model.arrays import Buffer
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.reduction import Reduction
-from cubelake.protocol.api import Sighting
+from cubelake.protocol.api import LastKnownVariable
 from cubelake.protocol.job import JobGround, PartialHead
 
 CONTENT_TYPE = "application/vnd.cubelake.frames.v1"
@@ -94,7 +94,9 @@ class SiteResult(msgspec.Struct, tag="share"):
     cadences: list[bytes] = []  # Schedule.pack()
     # How far its runs are live: see query/completeness/runs.py. Format 2 relays no newer field.
     contexts: list[tuple[bytes, bytes]] = []
-    holes: list[Sighting] = []  # members or levels that are not stored, though siblings are
+    holes: list[
+        LastKnownVariable
+    ] = []  # members or levels that are not stored, though siblings are
     rows: dict[str, int] = {}  # of each grid's matrix, by gridspec
     cells: dict[str, Cells] = {}  # by gridspec; empty unless values follow
     whole_bytes: int = 0  # about the size of these fields as GRIB
@@ -141,7 +143,7 @@ class Messages(msgspec.Struct, tag="messages"):
 
 
 class Omission(msgspec.Struct, array_like=True):
-    """Rows that were announced and are not part of the answer, such as a second site's twins."""
+    """Rows that were announced and are left out of the answer, such as duplicates."""
 
     site: str
     series: int
@@ -155,7 +157,8 @@ class Basis(msgspec.Struct, tag="basis"):
     points: bool  # whether the feature is
     site_results: list[SiteResult] = msgspec.field(name="shares")  # without their cells
     omitted: list[Omission] = []
-    sightings: list[Sighting] = []  # of the sites that are silent
+    # Those of the sites that are silent.
+    last_known: list[LastKnownVariable] = msgspec.field(default_factory=list, name="sightings")
     lacking: bool = False  # some key that was asked for is not delivered
 
 

@@ -257,7 +257,7 @@ class Listing(msgspec.Struct):
     sites: list[SiteListing]
 
 
-class Sighting(msgspec.Struct, array_like=True):
+class LastKnownVariable(msgspec.Struct, array_like=True):
     """A variable that a site held when it last answered."""
 
     variable: Variable

@@ -3,17 +3,17 @@
 from cubelake.query.completeness.verdict import Verdict, judge
 from cubelake.query.match.explain import incomplete
 from cubelake.query.match.index import VariableIndex
-from cubelake.query.match.rows import Twin
+from cubelake.query.match.rows import Duplicate
 from cubelake.query.parse.parser import jsonable, parse_request
 from cubelake.query.parse.spelling import canonical_value, parse_expiry
 from cubelake.query.request import Request, Timing
 from cubelake.query.schedules.schedule import Schedule
 
 __all__ = [
+    "Duplicate",
     "Request",
     "Schedule",
     "Timing",
-    "Twin",
     "VariableIndex",
     "Verdict",
     "canonical_value",

@@ -14,7 +14,7 @@ from cubelake.model.dating import RUN_KEYS
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import TIME_AXES
 from cubelake.protocol.answer import SiteResult
-from cubelake.protocol.api import Sighting
+from cubelake.protocol.api import LastKnownVariable
 from cubelake.query.parse.spelling import bad_value, canonical_key, fold, shorten
 from cubelake.query.request import Request
 
@@ -53,14 +53,16 @@ def joined(request: Request, variable: Variable) -> Joined:
 
 
 def as_joined(
-    request: Request, silent: Mapping[str, list[Sighting]]
-) -> tuple[Request, Mapping[str, list[Sighting]]]:
+    request: Request, silent: Mapping[str, list[LastKnownVariable]]
+) -> tuple[Request, Mapping[str, list[LastKnownVariable]]]:
     """For judging: the joined keys have one value, which every variable has."""
     if not request.join:
         return request, silent
     keys = {name: values for name, values in request.keys.items() if name not in request.join}
     return replace(request, keys=keys), {
-        site: [Sighting(joined(request, seen.variable).variable, seen.cadence) for seen in own]
+        site: [
+            LastKnownVariable(joined(request, seen.variable).variable, seen.cadence) for seen in own
+        ]
         for site, own in silent.items()
     }
 

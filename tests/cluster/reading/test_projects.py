@@ -204,7 +204,7 @@ def test_no_route_at_any_site_shows_an_outsider_anything(make_cluster):
             peer.close()
 
     summary, opened, events = asyncio.run(as_a_gateway_of_the_first_release())
-    pages = b"".join(map(zlib.decompress, summary.sightings.values()))
+    pages = b"".join(map(zlib.decompress, summary.last_known.values()))
     assert EXPVER not in f"{summary}{opened}{pages}" and "0001" in str(pages) and not events.sources
 
     cluster.kill(*cluster.names("orca", "gateway"))

@@ -171,7 +171,7 @@ def _append(state: State, append: r.Append) -> list[int]:
         _introduce(state, stream, newcomers)
     state.spans.note(stream)
     if newcomers or stream.last.bit_length() > append.after.bit_length():
-        state.note_reshaped(stream.roster.variables)
+        state.note_reshaped(stream.schema.variables)
     _note_schedules(state, stream, append)
     return newcomers
 
@@ -190,7 +190,7 @@ def _note_schedules(state: State, stream: Stream, append: r.Append) -> None:
 
 def _introduce(state: State, stream: Stream, newcomers: list[int]) -> None:
     knowns = [state.tables.variables[number] for number in newcomers]
-    if len(newcomers) == len(stream.roster.variables):
+    if len(newcomers) == len(stream.schema.variables):
         stream.key, stream.axes = knowns[0].variable.key, knowns[0].variable.axes
     pairs = zip(newcomers, knowns, strict=True)
     state.searchable.add_all({n: known.variable for n, known in pairs if known.latest is None})

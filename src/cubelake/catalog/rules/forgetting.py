@@ -97,7 +97,7 @@ def _forget_records(state: State, names: set[str]) -> None:
 
 
 def _note_lapsed(tables: Tables, stream: Stream, project: str) -> None:
-    variables = [tables.variables[number].variable for number in stream.roster.variables.tolist()]
+    variables = [tables.variables[number].variable for number in stream.schema.variables.tolist()]
     names = frozenset(name for variable in variables for name in variable.key)
     bases, entries = (stream.begins[0], stream.ends[0]), (stream.born, stream.expired_at)
     for run in (RunName(name, project) for name in stream.default_names):

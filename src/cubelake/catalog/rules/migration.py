@@ -64,11 +64,11 @@ def _number_changes(state: State) -> None:
     """Gives format 1's streams their logs. The steps of side streams become backfills."""
     tables, samples = state.tables, {}
     for stream in sorted(tables.streams.values(), key=lambda one: (len(one.name), one.name)):
-        if stream.roster not in samples:
-            variables = (tables.variables[n].variable for n in stream.roster.variables.tolist())
-            samples[stream.roster] = {simulation_name(one): one for one in variables}.values()
+        if stream.schema not in samples:
+            variables = (tables.variables[n].variable for n in stream.schema.variables.tolist())
+            samples[stream.schema] = {simulation_name(one): one for one in variables}.values()
         numbering.enter(state, stream)
-        numbering.learn_names(state, stream, samples[stream.roster])
+        numbering.learn_names(state, stream, samples[stream.schema])
         simulation = tables.simulations[stream.simulation]
         kind = numbering.ChangeKind.BACKFILL if simulation.last else numbering.ChangeKind.STEP
         place = len(simulation.streams) - 1
@@ -215,7 +215,7 @@ def _restarted_fields(state: State, restart: Restart, until: int | None) -> list
         steps = stream.steps_between(restart.start, end_of(restart.run))
         steps = steps if until is None else steps[steps <= stream.last_at(until - 1)]
         if len(steps) and tables.simulations[stream.source].project == restart.project:
-            numbers = stream.roster.variables.tolist()
+            numbers = stream.schema.variables.tolist()
             among = [n for n in numbers if _is_among(restart, tables.variables[n].variable)]
             selections.append(FieldSelection(stream.name, ranges_of(steps), frozenset(among)))
     return selections

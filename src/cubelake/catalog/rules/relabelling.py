@@ -6,7 +6,7 @@ import numpy as np
 
 from cubelake.catalog.records import Relabelling
 from cubelake.catalog.state.extents import AT, EXTENT, IN_COLUMN, IN_VOLUME, LENGTH, sequences_of
-from cubelake.catalog.state.roster import TRACK, VARIABLE, Roster
+from cubelake.catalog.state.schema import TRACK, VARIABLE, Schema
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import Ints, ramps, stride_starts
 from cubelake.model.slices import table_of
@@ -17,7 +17,7 @@ Fields = np.ndarray  # of FIELD, by sequence
 
 def fields_of(stream: Stream, variable: int) -> Fields:
     """The variable's fields, expired ones too. A dropped volume's are at (0, 0, 0)."""
-    track, column = stream.roster.seat(variable) or (None, 0)
+    track, column = stream.schema.column_of(variable) or (None, 0)
     extents = table_of(b"" if track is None else stream.tracks[track])
     fields = np.zeros(extents[:, LENGTH].sum(), FIELD)
     each = np.repeat(extents, extents[:, LENGTH], axis=0)
@@ -53,8 +53,8 @@ def relabel(stream: Stream, changes: list[Relabelling], last: int) -> dict[int, 
 
 
 def _reseat(stream: Stream, held: dict[int, Fields]) -> None:
-    """Rebuilds the roster: equal extents share a track, and a variable with no field leaves."""
-    seats = stream.roster.table[:, ~np.isin(stream.roster.variables, list(held))].astype(np.int64)
+    """Rebuilds the schema: equal extents share a track, and a variable with no field leaves."""
+    table = stream.schema.table[:, ~np.isin(stream.schema.variables, list(held))].astype(np.int64)
     tracks = list(stream.tracks)
     numbers = {track: number for number, track in enumerate(tracks)}
     added = []
@@ -65,10 +65,10 @@ def _reseat(stream: Stream, held: dict[int, Fields]) -> None:
             if numbers.setdefault(track, len(tracks)) == len(tracks):
                 tracks.append(track)
             added.append((variable, numbers[track], column))
-    seats = np.concatenate([seats, np.array(added, np.int64).reshape(-1, 3).T], axis=1)
-    used, seats[TRACK] = np.unique(seats[TRACK], return_inverse=True)
+    table = np.concatenate([table, np.array(added, np.int64).reshape(-1, 3).T], axis=1)
+    used, table[TRACK] = np.unique(table[TRACK], return_inverse=True)
     stream.tracks = tuple(tracks[number] for number in used.tolist())
-    stream.roster = Roster.of(seats[:, np.argsort(seats[VARIABLE])].astype("<i4").tobytes())
+    stream.schema = Schema.of(table[:, np.argsort(table[VARIABLE])].astype("<i4").tobytes())
 
 
 def _track(fields: Fields, column: int) -> bytes:

@@ -45,16 +45,16 @@ def apply_relabel(state: State, record: Relabel) -> bool:
     else:
         tables.unread[record.stream] = record.next, last
     stream = tables.streams[record.stream]
-    numbers = stream.roster.variables
+    numbers = stream.schema.variables
     read = (numbers >= first) & (record.next is None or numbers < record.next)
     tables.outdated.difference_update(numbers[read].tolist())
     if record.changes:
-        before = stream.roster
+        before = stream.schema
         held = relabel(stream, record.changes, last)
         for number, fields in held.items():
             if len(fields):
-                _hold(state, stream, number, fields["sequence"], before.seat(number) is None)
-            elif before.seat(number):
+                _hold(state, stream, number, fields["sequence"], before.column_of(number) is None)
+            elif before.column_of(number):
                 _let_go(state, stream, number)
         state.note_reshaped(list(held))
         state.note_change(stream)

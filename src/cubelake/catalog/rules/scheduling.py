@@ -49,8 +49,8 @@ def note_steps(state: State, stream: Stream, variables: Iterable[int], sequences
 def learn(state: State, run: RunName, packed: bytes, known: bytes) -> None:
     """Gives a simulation's variables the orders that are new in its record."""
     streams, simulations = state.by_default_name.get(run.name, ()), state.tables.simulations
-    rosters = {s.roster for s in streams if simulations[s.source].project == run.project}
-    numbers = sorted({number for roster in rosters for number in roster.variables.tolist()})
+    schemas = {s.schema for s in streams if simulations[s.source].project == run.project}
+    numbers = sorted({number for schema in schemas for number in schema.variables.tolist()})
     own = [n for n in numbers if simulation_name(state.tables.variables[n].variable) == run.name]
     old = orders_in(known)
     _follow(state, own, [order for order in orders_in(packed) if order not in old])
@@ -143,7 +143,7 @@ def from_steps(
     found = dict.fromkeys(variables, Schedule())
     for stream in sorted(streams, key=lambda stream: stream.begins):
         current = stream.without_withdrawals()
-        for alike in current.alike(n for n in stream.roster.variables.tolist() if n in found):
+        for alike in current.alike(n for n in stream.schema.variables.tolist() if n in found):
             every = current.unhidden(alike[0], stream.all_steps())
             moments = stream.moments(steps := current.steps_of(alike[0], every))
             shown = Schedule.in_turn(moments) if in_turn else Schedule.of(moments)

@@ -66,7 +66,7 @@ def _with_keys(
     state: State, stream: Stream, steps: Ints, keys: Iterable[copies.Keys]
 ) -> Iterator[FieldSelection]:
     knowns, times = state.tables.variables, stream.moments(steps).sortable()
-    numbers = {copies.code_of(knowns[n].variable): n for n in stream.roster.variables.tolist()}
+    numbers = {copies.code_of(knowns[n].variable): n for n in stream.schema.variables.tolist()}
     for codes, moments in keys:
         own = steps[np.isin(times, Moments.unpack(moments).sortable())]
         if len(own) and (held := codes.intersection(numbers)):
@@ -189,7 +189,7 @@ def _by_stream(state: State, selections: Iterable[FieldSelection]) -> ByStream:
 
 def _variables_in(stream: Stream, selection: FieldSelection) -> frozenset[int]:
     if selection.variables is None:
-        return frozenset(stream.roster.variables.tolist())
+        return frozenset(stream.schema.variables.tolist())
     return selection.variables
 
 
@@ -216,7 +216,7 @@ def _hidings(stream: Stream, selections: list[FieldSelection], blank: Hiding) ->
             partial.append(replace(blank, steps=ranges_of(own), variables=chosen))
     steps, after = _steps_in(partial), replace(stream)
     after.hide(tuple(partial))
-    groups = after.alike(after.roster.variables.tolist())
+    groups = after.alike(after.schema.variables.tolist())
     left = np.concatenate([NO_STEPS, *(after.readable(alike[0], steps) for alike in groups)])
     whole = without(steps, left)
     rest = [(without(sequences_in(one.steps), whole), one.variables) for one in partial]
@@ -232,7 +232,7 @@ def _for_good(
     for selection in selections if blank.kind == "superseded" and stream.veils else ():
         asked, chosen = sequences_in(selection.steps), _variables_in(stream, selection)
         groups: list[frozenset[int] | None] = [*map(frozenset, stream.alike(chosen))]
-        for group in groups + [None] * (len(chosen) == len(stream.roster.variables)):
+        for group in groups + [None] * (len(chosen) == len(stream.schema.variables)):
             codes = stream.veil_codes(min(group) if group else None, asked)
             if len(steps := asked[codes % KINDS == WITHDRAWN]):
                 hidings.append(replace(blank, steps=ranges_of(steps), variables=group))

@@ -93,7 +93,7 @@ def _streams_reached(state: State, run: RunName, claims: Claims) -> list[Stream]
 def _members(state: State, stream: Stream, name: str) -> dict[int, frozenset[int]]:
     """Returns the stream's variables of that simulation, by member."""
     found: defaultdict[int, list[int]] = defaultdict(list)
-    for number in stream.roster.variables.tolist():
+    for number in stream.schema.variables.tolist():
         variable = state.tables.variables[number].variable
         is_own = len(stream.default_names) == 1 or simulation_name(variable) == name
         if is_own and GRID_FILE_KEY not in variable.key:

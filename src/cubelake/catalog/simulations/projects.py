@@ -82,7 +82,7 @@ def _change_owner(state: State, simulation: SimulationRow) -> None:
     for stream in streams:
         state.note_change(stream)
     for stream in streams.of_each_kind():
-        state.note_reshaped(stream.roster.variables)
+        state.note_reshaped(stream.schema.variables)
 
 
 def set_quota(tables: Tables, project: str, most: int | None) -> None:
@@ -105,7 +105,7 @@ def variables_behind(state: State, closed: frozenset[str]) -> frozenset[int]:
         if len(state.scoped) >= SCOPES_KEPT:
             state.scoped = {}
         names = {name for project in closed for name in state.unpublished[project]}
-        rosters = {s.roster for name in names for s in state.by_simulation[name].of_each_kind()}
-        numbers = {number for roster in rosters for number in roster.variables.tolist()}
+        schemas = {s.schema for name in names for s in state.by_simulation[name].of_each_kind()}
+        numbers = {number for schema in schemas for number in schema.variables.tolist()}
         state.scoped[closed] = frozenset(state.held_only_by(numbers, names.__contains__))
     return state.scoped[closed]

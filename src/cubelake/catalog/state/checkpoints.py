@@ -10,7 +10,7 @@ from msgspec.structs import force_setattr, replace
 
 from cubelake.catalog.entries import compress, decompress
 from cubelake.catalog.older_formats import as_written_in
-from cubelake.catalog.state.roster import Roster
+from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known, Span, Tables, Volume
 
@@ -23,13 +23,13 @@ class PackedTables(msgspec.Struct, forbid_unknown_fields=True):
     rest: bytes
     variables: list[bytes]
     volumes: list[bytes]
-    streams: list[bytes]  # in which a roster is its place among the rosters
-    rosters: list[bytes]
+    streams: list[bytes]  # in which a schema is its place among the schemas
+    schemas: list[bytes] = msgspec.field(name="rosters")
 
 
 def pack(tables: Tables) -> bytes:
-    rosters: dict[Roster, int] = {}
-    encoder = msgspec.msgpack.Encoder(enc_hook=lambda one: rosters.setdefault(one, len(rosters)))
+    schemas: dict[Schema, int] = {}
+    encoder = msgspec.msgpack.Encoder(enc_hook=lambda one: schemas.setdefault(one, len(schemas)))
 
     def section(value: object) -> bytes:
         return compress(encoder.encode(as_written_in(tables.format, value)), tables.format)
@@ -45,7 +45,7 @@ def pack(tables: Tables) -> bytes:
         variables=cut(tables.variables, 256),
         volumes=cut(tables.volumes.items(), 512),
         streams=cut(tables.streams.values(), 16),
-        rosters=cut((roster.packed for roster in rosters), 16),
+        schemas=cut((schema.packed for schema in schemas), 16),
     )
     return encoder.encode(sections)
 
@@ -53,9 +53,9 @@ def pack(tables: Tables) -> bytes:
 def unpack(packed: bytes) -> Tables:
     """Texts that repeat become one object, which more than halves the memory."""
     sections = msgspec.msgpack.decode(packed, type=PackedTables)
-    rosters = [Roster.of(one) for one in _join(sections.rosters, list[bytes])]
+    schemas = [Schema.of(one) for one in _join(sections.schemas, list[bytes])]
     tables = msgspec.msgpack.decode(decompress(sections.rest), type=Tables)
-    streams = _join(sections.streams, list[Stream], dec_hook=lambda _, place: rosters[place])
+    streams = _join(sections.streams, list[Stream], dec_hook=lambda _, place: schemas[place])
     tables.streams = {stream.name: stream for stream in streams}
     for known in _join(sections.variables, list[Known]):
         tables.variables.append(replace(known, variable=known.variable.with_shared_texts()))

@@ -12,7 +12,7 @@ from cubelake.catalog.records import STAGED_FIELD
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.extents import AT, IN_COLUMN, IN_VOLUME, LENGTH, sequences_of
 from cubelake.catalog.state.ranking import Ranking
-from cubelake.catalog.state.roster import Roster
+from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.spans import HIDDEN, NO_STREAMS, Spans, Streams
 from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.catalog.state.tables import (
@@ -166,8 +166,8 @@ class State:
             for key in keys:
                 if kept := others(index.pop(key)):
                     index[key] = kept
-        rosters = {stream.roster for stream in streams}
-        variables = sorted({number for roster in rosters for number in roster.variables.tolist()})
+        schemas = {stream.schema for stream in streams}
+        variables = sorted({number for schema in schemas for number in schema.variables.tolist()})
         self._regroup(variables, others)
         self.spans.forget(names)
         self._steps_at.clear()
@@ -275,8 +275,8 @@ class State:
             stream = self.tables.streams[name]
             extents, tracks = stream.extents_around(first, last)
             own = extents[:, IN_VOLUME] == number
-            extents = np.repeat(extents[own], stream.roster.sizes[tracks[own]], axis=0)
-            extents[:, IN_COLUMN] += stream.roster.columns_on(tracks[own])
+            extents = np.repeat(extents[own], stream.schema.sizes[tracks[own]], axis=0)
+            extents[:, IN_COLUMN] += stream.schema.columns_on(tracks[own])
             lengths = extents[:, LENGTH]
             places = np.stack(
                 [extents[:, IN_COLUMN].repeat(lengths), aranges(extents[:, AT], lengths)]
@@ -320,14 +320,14 @@ class State:
 
     def index_streams(self) -> None:
         self.streams_of = [NO_STREAMS] * len(self.streams_of)
-        by_roster: defaultdict[Roster, list[Stream]] = defaultdict(list)
+        by_schema: defaultdict[Schema, list[Stream]] = defaultdict(list)
         for stream in self.tables.streams.values():
-            by_roster[stream.roster].append(stream)
+            by_schema[stream.schema].append(stream)
         by_variables: defaultdict[bytes, list[Stream]] = defaultdict(list)
-        for roster, streams in by_roster.items():
-            by_variables[roster.variables.tobytes()] += streams
+        for schema, streams in by_schema.items():
+            by_variables[schema.variables.tobytes()] += streams
         for streams in by_variables.values():
-            self.add_streams(tuple(streams), streams[0].roster.variables.tolist())
+            self.add_streams(tuple(streams), streams[0].schema.variables.tolist())
 
     def _regroup(self, variables: Iterable[int], change: Callable[[Streams], Streams]) -> None:
         """Changes the variables' streams. Those that shared one tuple go on sharing one."""

@@ -51,7 +51,7 @@ class Spans:
         """Takes up a change of the stream."""
         slot, flags = self.slot_of(stream), TERMINATED * stream.terminated
         self.begins[slot], self.ends[slot] = complex(*stream.begins), complex(*stream.ends)
-        self.kinds[slot] = kind = hash(stream.roster.variables.tobytes())
+        self.kinds[slot] = kind = hash(stream.schema.variables.tobytes())
         shape = kind if len(stream.tracks) == 1 else ~slot
         self.shapes[slot], self.changed[slot] = shape, stream.changed
         self.live_bytes[slot] = stream.live_bytes
@@ -119,9 +119,9 @@ class Streams(Sequence[Stream]):
         is_unchanged, begun = spans.changed <= entry, np.ones(len(self), bool)
         for at in np.flatnonzero(~is_unchanged).tolist():
             if spans.flags[at] & HIDDEN:  # The last stream that it buried may be needed.
-                twins = (spans.begins == spans.begins[at]) & (spans.ends == spans.ends[at])
-                twins &= is_unchanged & (spans.shapes == spans.shapes[at])
-                spans.flags[np.flatnonzero(twins)[-1:]] &= ~np.uint8(BURIED)
+                duplicates = (spans.begins == spans.begins[at]) & (spans.ends == spans.ends[at])
+                duplicates &= is_unchanged & (spans.shapes == spans.shapes[at])
+                spans.flags[np.flatnonzero(duplicates)[-1:]] &= ~np.uint8(BURIED)
             streams[at] = then = streams[at].as_of(entry)
             begun[at], spans.ends[at] = then.last > 0, complex(*then.ends)
             spans.flags[at] &= TERMINATED

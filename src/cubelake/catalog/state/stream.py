@@ -25,7 +25,7 @@ from cubelake.catalog.state.extents import (
     sequences_of,
     without_volume,
 )
-from cubelake.catalog.state.roster import NO_TRACK, TRACK, Roster
+from cubelake.catalog.state.schema import NO_TRACK, TRACK, Schema
 from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding, Ranges, Veils
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import Beat, Moment, Moments
@@ -67,7 +67,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     first_kept: int = 1  # every earlier step has expired
     expiries: bytes = b""  # float64 for each step from `first_kept`
     next_expiry: float = math.inf
-    roster: Roster = msgspec.field(default_factory=Roster.of)
+    schema: Schema = msgspec.field(default_factory=Schema.of)
     tracks: tuple[bytes, ...] = ()
     live_fields: int = 0
     live_bytes: int = 0
@@ -150,9 +150,9 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
 
     def steps_of(self, variable: int, among: Ints) -> Ints:
         """Those of the ascending sequences that have the variable."""
-        if not (len(among) and (seat := self.roster.seat(variable))):
+        if not (len(among) and (place := self.schema.column_of(variable))):
             return among[:0]
-        extents = table_of(around(self.tracks[seat.track], int(among[0]), int(among[-1])))
+        extents = table_of(around(self.tracks[place.track], int(among[0]), int(among[-1])))
         return among[np.isin(among, sequences_of(extents))]
 
     def unhidden(self, variable: int | None, sequences: Ints) -> Ints:
@@ -169,8 +169,8 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         """Groups those of the variables that it has, by their tracks and hidings."""
         groups: defaultdict[tuple[int, ...], list[int]] = defaultdict(list)
         for variable in variables:
-            if seat := self.roster.seat(variable):
-                groups[seat.track, *self.veiled_with(variable)].append(variable)
+            if place := self.schema.column_of(variable):
+                groups[place.track, *self.veiled_with(variable)].append(variable)
         return list(groups.values())
 
     def moment(self, sequence: int) -> Moment:
@@ -218,14 +218,14 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         return sequence if sequence <= self.last and self.moment(sequence) == moment else None
 
     def address(self, variable: int, sequence: int) -> Address | None:
-        seat = self.roster.seat(variable)
-        found = begun_by(self.tracks[seat.track], sequence) if seat else 0
-        if not (seat and found):
+        place = self.schema.column_of(variable)
+        found = begun_by(self.tracks[place.track], sequence) if place else 0
+        if not (place and found):
             return None
-        extent = EXTENT.unpack_from(self.tracks[seat.track], (found - 1) * EXTENT.size)
+        extent = EXTENT.unpack_from(self.tracks[place.track], (found - 1) * EXTENT.size)
         first, length, spacing, volume, column, at = extent
         steps, rest = divmod(sequence - first, spacing)
-        return None if rest or steps >= length else (volume, column + seat.column, at + steps)
+        return None if rest or steps >= length else (volume, column + place.column, at + steps)
 
     def extents_around(self, first: int, last: int) -> tuple[Ints, Ints]:
         """All the extents that hold any of these steps, and perhaps more; and the track of each."""
@@ -276,14 +276,14 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         order = np.argsort(variables, kind="stable")
         bounds = np.flatnonzero(np.diff(variables[order], prepend=-1, append=-1))
         extents, distinct = extents[order], variables[order[bounds[:-1]]]
-        seating, seats = self.roster.seating(distinct, extents[bounds[:-1], IN_COLUMN])
-        _, were_on, columns = seating[:, seats]
+        table, places = self.schema.with_variables(distinct, extents[bounds[:-1], IN_COLUMN])
+        _, were_on, columns = table[:, places]
         extents[:, IN_COLUMN] -= np.repeat(columns, np.diff(bounds))
         packed, ends = extents.tobytes(), (bounds * EXTENT.size).tolist()
         alike: defaultdict[tuple[int, bytes], list[int]] = defaultdict(list)
-        for at, (seat, track) in enumerate(zip(seats.tolist(), were_on.tolist(), strict=True)):
-            alike[track, packed[ends[at] : ends[at + 1]]].append(seat)
-        tracks, staying = list(self.tracks), self.roster.sizes.tolist()
+        for at, (place, track) in enumerate(zip(places.tolist(), were_on.tolist(), strict=True)):
+            alike[track, packed[ends[at] : ends[at + 1]]].append(place)
+        tracks, staying = list(self.tracks), self.schema.sizes.tolist()
         for (track, added), members in alike.items():
             if track == NO_TRACK:
                 tracks.append(b"")
@@ -293,11 +293,11 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
             else:
                 members = []
             if members:
-                seating[TRACK, members] = track = len(tracks) - 1
+                table[TRACK, members] = track = len(tracks) - 1
             for extent in EXTENT.iter_unpack(added):
                 tracks[track] = add_extent(tracks[track], extent)
         if len(tracks) > len(self.tracks):
-            self.roster = Roster.of(seating.tobytes())
+            self.schema = Schema.of(table.tobytes())
         self.tracks = tuple(tracks)
         return distinct[were_on == NO_TRACK].tolist()
 
@@ -335,7 +335,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
             self.freed = {step: at for step, at in self.freed.items() if self.expiry(step)}
         extents, tracks = self.extents_around(int(sequences[0]), int(sequences[-1]))
         counts = count_held(extents, sequences)
-        left = self.live_fields - int(counts @ self.roster.sizes[tracks])
+        left = self.live_fields - int(counts @ self.schema.sizes[tracks])
         self.live_fields, self.live_bytes = left, self.live_bytes * left // self.live_fields
         return extents[counts > 0, IN_VOLUME].tolist()
 

@@ -103,7 +103,7 @@ def _readable_fields(stream: Stream) -> int:
     if not stream.hidings:
         return stream.live_fields
     kept = np.arange(stream.first_kept, stream.last + 1)
-    groups = stream.alike(stream.roster.variables.tolist())
+    groups = stream.alike(stream.schema.variables.tolist())
     return sum(len(alike) * len(stream.readable(alike[0], kept)) for alike in groups)
 
 

@@ -35,7 +35,7 @@ def unpack_members(members: bytes) -> Ints:
 
 def is_uniform(stream: Stream, live_steps: int) -> bool:
     """Whether every variable has every step, and the first and last are also the extremes."""
-    is_full = stream.live_fields == live_steps * len(stream.roster.variables)
+    is_full = stream.live_fields == live_steps * len(stream.schema.variables)
     return (
         is_full
         and not stream.hidings
@@ -73,7 +73,7 @@ def _variables_by_steps(stream: Stream, live: Ints) -> dict[bytes | None, Ints]:
     """Groups the variables by the places in `live` of their steps. None stands for all."""
     alike: dict[bytes | None, list[int]] = {}
     if stream.hidings:
-        for numbers in stream.alike(stream.roster.variables.tolist()):
+        for numbers in stream.alike(stream.schema.variables.tolist()):
             places = np.searchsorted(live, stream.readable(numbers[0], live))
             alike.setdefault(places.tobytes(), []).extend(numbers)
         return {places: np.sort(numbers) for places, numbers in alike.items()}
@@ -82,8 +82,8 @@ def _variables_by_steps(stream: Stream, live: Ints) -> dict[bytes | None, Ints]:
         if extents[:, LENGTH].sum() < stream.last:
             held = np.flatnonzero(np.isin(live, sequences_of(extents))).tobytes()
         alike.setdefault(held, []).append(number)
-    roster = stream.roster
-    return {held: roster.variables[np.isin(roster.tracks, own)] for held, own in alike.items()}
+    schema = stream.schema
+    return {held: schema.variables[np.isin(schema.tracks, own)] for held, own in alike.items()}
 
 
 def _corners(moments: Moments) -> tuple[Moment, ...]:

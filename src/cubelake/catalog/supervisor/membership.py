@@ -19,7 +19,7 @@ class _Listed(msgspec.Struct):
     peer_urls: list[str] = msgspec.field(name="peerURLs", default_factory=list)
 
 
-class _Roster(EtcdReply):
+class _Members(EtcdReply):
     member: _Listed | None = None  # the one just added
     members: list[_Listed] = []
 
@@ -75,11 +75,11 @@ class Membership:
             if self._own_peer_url in listed.peer_urls:
                 await self._change(url, "remove", {"ID": listed.id})
         learner = {"peerURLs": [self._own_peer_url], "isLearner": True}
-        roster = await self._change(url, "add", learner)
-        peer_urls = [peer_url for listed in roster.members for peer_url in listed.peer_urls]
-        if roster.member is None or not set(peer_urls) <= set(self._by_peer_url):
+        changed = await self._change(url, "add", learner)
+        peer_urls = [peer_url for listed in changed.members for peer_url in listed.peer_urls]
+        if changed.member is None or not set(peer_urls) <= set(self._by_peer_url):
             raise Unavailable(f"etcd's members {peer_urls} are not those of the config")
-        return roster.member.id, [self._by_peer_url[peer_url] for peer_url in peer_urls]
+        return changed.member.id, [self._by_peer_url[peer_url] for peer_url in peer_urls]
 
     async def promote(self, member_id: int) -> bool:
         """Make the learner a voter if it has caught up."""
@@ -100,5 +100,5 @@ class Membership:
             url, "maintenance/status", {}, _Standing, timeout=PROBE_WAIT
         )
 
-    async def _change(self, url: str, verb: str, body: Json) -> _Roster:
-        return await self.client.call_member(url, f"cluster/member/{verb}", body, _Roster)
+    async def _change(self, url: str, verb: str, body: Json) -> _Members:
+        return await self.client.call_member(url, f"cluster/member/{verb}", body, _Members)

@@ -267,7 +267,9 @@ class Answer:
                 hints = [with_address(hint, self._routes.url) for hint in ruling.hints]
                 raise query.incomplete(ruling.missing, hints)
             if self._order.want in ("values", "messages"):
-                await all_of([self._compare(twin, evidence) for twin in ruling.twins])
+                await all_of(
+                    [self._compare(duplicate, evidence) for duplicate in ruling.duplicates]
+                )
             self._ruling, self._ruled_on = ruling, evidence
 
     async def _rule(self, evidence: Evidence) -> Ruling:
@@ -277,11 +279,11 @@ class Answer:
         more += [one for one in self._uncompared if all(m.site != one.site for m in ruling.missing)]
         return replace(ruling, missing=ruling.missing + more) if more else ruling
 
-    async def _compare(self, twin: query.Twin, evidence: Evidence) -> None:
+    async def _compare(self, duplicate: query.Duplicate, evidence: Evidence) -> None:
         """Two sites must agree on a key that both hold. One that cannot say is withdrawn."""
-        result = next(result for result in evidence.site_results if result.site == twin.site_a)
-        series = result.series[twin.series_a]
-        moments = Moments.unpack(result.timelines[series.timeline])[twin.rows_a]
+        result = next(result for result in evidence.site_results if result.site == duplicate.site_a)
+        series = result.series[duplicate.series_a]
+        moments = Moments.unpack(result.timelines[series.timeline])[duplicate.rows_a]
         stored = series.variable.key | (series.own_keys or {})
         variable = msgspec.structs.replace(series.variable, key=stored)
         marks = self._order.request.as_of or {}
@@ -294,9 +296,9 @@ class Answer:
                 self._withdraw(name, may_be_higher=True)
                 return []
 
-        first, second = await all_of([digests(twin.site_a), digests(twin.site_b)])
-        if first != second and not marks and await self._share_record(variable, twin):
-            first, second = await all_of([digests(twin.site_a), digests(twin.site_b)])
+        first, second = await all_of([digests(duplicate.site_a), digests(duplicate.site_b)])
+        if first != second and not marks and await self._share_record(variable, duplicate):
+            first, second = await all_of([digests(duplicate.site_a), digests(duplicate.site_b)])
         pairs = zip(moments.pairs(), first, second, strict=False)
         differing = {
             moment: both for moment, *both in pairs if both[0] != both[1] and None not in both
@@ -308,14 +310,14 @@ class Answer:
         if not rivals:
             raise Unavailable(f"a copy of {key} expired or was replaced while it was being read")
         if not marks:
-            sites = twin.site_a, twin.site_b
+            sites = duplicate.site_a, duplicate.site_b
             await note_rivals(self._routes, simulation_name(variable), sites, rivals)
         raise Conflict(
-            f"{twin.site_a} and {twin.site_b} hold different bytes for {key}:"
+            f"{duplicate.site_a} and {duplicate.site_b} hold different bytes for {key}:"
             " add `site` to the request, or have a writer withdraw or supersede one of them"
         )
 
-    async def _share_record(self, variable: Variable, twin: query.Twin) -> bool:
+    async def _share_record(self, variable: Variable, duplicate: query.Duplicate) -> bool:
         """Gives both sites the same record of the simulation, if it has had attempts.
 
         Two attempts that save a step at the same instant do not see each other until then.
@@ -325,7 +327,7 @@ class Answer:
         ask = functools.partial(self._routes.ask, expected=1.0)
         with contextlib.suppress(Unavailable):
             for source, target in (
-                itertools.permutations((twin.site_a, twin.site_b)) if runs else ()
+                itertools.permutations((duplicate.site_a, duplicate.site_b)) if runs else ()
             ):
                 await relay(ask, runs, source, target)
         return bool(runs)

@@ -16,7 +16,7 @@ from cubelake.gateway.reading.packing import pack
 from cubelake.gateway.reading.planning.plans import selection_key
 from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.answer import Omission, SiteResult
-from cubelake.protocol.api import Sighting
+from cubelake.protocol.api import LastKnownVariable
 from cubelake.protocol.delivery import deliveries
 from cubelake.query.completeness.gaps import Gap, with_gaps
 from cubelake.query.completeness.reasons import with_reasons
@@ -40,25 +40,27 @@ class Evidence(msgspec.Struct, frozen=True):
 class Ruling:
     missing: list[Missing] = field(default_factory=list)
     omitted: list[Omission] = field(default_factory=list)
-    twins: list[query.Twin] = field(default_factory=list)
+    duplicates: list[query.Duplicate] = field(default_factory=list)
     hints: list[str] = field(default_factory=list)
-    sightings: list[Sighting] = field(default_factory=list)  # of the silent sites
+    last_known: list[LastKnownVariable] = field(default_factory=list)  # of the silent sites
 
 
 WHOLE = Ruling()
 
 
-def rule(evidence: Evidence, sighted: dict[str, list[Sighting]], heard: dict[str, float]) -> Ruling:
-    """A pure function. `sighted` is what each silent site held when it was last `heard`."""
+def rule(
+    evidence: Evidence, by_site: dict[str, list[LastKnownVariable]], heard: dict[str, float]
+) -> Ruling:
+    """A pure function. `by_site` is what each silent site held when it was last `heard`."""
     request, results = evidence.request, evidence.site_results
-    first = query.judge(request, results, sighted, listing=evidence.listing, whole=evidence.whole)
-    verdict = with_gaps(first, results, evidence.gaps, sighted)
+    first = query.judge(request, results, by_site, listing=evidence.listing, whole=evidence.whole)
+    verdict = with_gaps(first, results, evidence.gaps, by_site)
     hints = verdict.hints + _off_grid(verdict, results)
-    sightings = [each for own in sighted.values() for each in own]
+    last_known = [each for own in by_site.values() for each in own]
 
     def again(narrowed: list[SiteResult]) -> list[Missing]:
         return query.judge(
-            request, narrowed, sighted, listing=evidence.listing, whole=evidence.whole
+            request, narrowed, by_site, listing=evidence.listing, whole=evidence.whole
         ).missing
 
     histories = evidence.histories
@@ -70,7 +72,7 @@ def rule(evidence: Evidence, sighted: dict[str, list[Sighting]], heard: dict[str
         for site in evidence.silent:
             if not any(entry.site == site for entry in missing):
                 missing = missing + seams(results, list(histories.values()), site, heard[site])
-    return Ruling(missing, verdict.omitted, first.twins, hints, sightings)
+    return Ruling(missing, verdict.omitted, first.duplicates, hints, last_known)
 
 
 def _off_grid(verdict: query.Verdict, results: list[SiteResult]) -> list[str]:
@@ -109,12 +111,12 @@ class Judge:
         if self._whole.get(key) == whole:
             return WHOLE
         request = evidence.request
-        sighted = {
-            name: await self._summaries.sightings(name, request, evidence.projects)
+        by_site = {
+            name: await self._summaries.last_known(name, request, evidence.projects)
             for name in evidence.silent
         }
         heard = {name: self._summaries.last_heard(name) for name in evidence.silent}
-        ruling = await self._threads.run_mostly_short(rule, evidence, sighted, heard)
+        ruling = await self._threads.run_mostly_short(rule, evidence, by_site, heard)
         if said and ruling == WHOLE and whole.size < KEPT_BYTES // 4:
             self._whole[key] = whole
         return ruling

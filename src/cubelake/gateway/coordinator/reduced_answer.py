@@ -19,7 +19,7 @@ from cubelake.gateway.coordinator.judging import WHOLE, Evidence, Ruling
 from cubelake.gateway.coordinator.site_stream import Outlet
 from cubelake.gateway.coordinator.strays import lacks_fields
 from cubelake.gateway.coordinator.window import FIRST_WINDOW
-from cubelake.gateway.reading.calls import Brief, Guess
+from cubelake.gateway.reading.calls import Guess, ReductionInputs
 from cubelake.gateway.reading.masks import Collector, pack_ranges
 from cubelake.gateway.reading.planning.plans import selection_key
 from cubelake.geometry import is_points
@@ -99,7 +99,7 @@ class ReducedAnswer(Answer):
         packed = await self._threads.run(
             lambda: pack_basis(_basis(request, _decode(results), WHOLE))
         )
-        return Guess(Brief(packed), dict.fromkeys(self._names, FIRST_WINDOW))
+        return Guess(ReductionInputs(packed), dict.fromkeys(self._names, FIRST_WINDOW))
 
     async def _rule(self, evidence: Evidence) -> Ruling:
         request, ruling = self._order.request, await super()._rule(evidence)
@@ -108,7 +108,7 @@ class ReducedAnswer(Answer):
         packed = await self._threads.run(_checked_and_packed, request, basis, settled)
         if self._place and not (settled or ruling.missing or _mask_of(basis.reduction)):
             for stream in self._streams.values():
-                stream.start_early(Brief(packed))
+                stream.start_early(ReductionInputs(packed))
         self._round = await self._threads.run(_plan_round, request, basis, packed)
         return replace(ruling, missing=ruling.missing + self._round.missing)
 
@@ -123,12 +123,12 @@ class ReducedAnswer(Answer):
             await self._settle()
             before = self._ruled_on, failures.total()
             await self._read_masks()
-            brief = Brief(self._round.packed_basis, dict(self._masks))
+            inputs = ReductionInputs(self._round.packed_basis, dict(self._masks))
             with contextlib.suppress(ValueError):  # It is too large to keep.
-                self._admission.guesses[self._key] = Guess(brief, self._round.batches)
+                self._admission.guesses[self._key] = Guess(inputs, self._round.batches)
             for name, stream in self._streams.items():
                 stream.announce(outlet)
-                stream.start_round(brief, self._round.batches[name])
+                stream.start_round(inputs, self._round.batches[name])
             outlet.write([frame_head(self._round.basis)])
             await all_of([draw(name) for name in list(self._streams)])
             if (self._evidence(), failures.total()) == before:
@@ -172,7 +172,7 @@ def _basis(request: query.Request, results: list[SiteResult], ruling: Ruling) ->
     assert request.reduce and request.feature
     bare = [msgspec.structs.replace(untold(own), cells={}, alternatives={}) for own in results]
     points = is_points(request.feature) and not request.interpolation
-    facts = ruling.omitted, ruling.sightings, lacks_fields(ruling.missing)
+    facts = ruling.omitted, ruling.last_known, lacks_fields(ruling.missing)
     return Basis(request.reduce, points, bare, *facts)
 
 

@@ -14,7 +14,6 @@ from cubelake.gateway.coordinator.admission import Admission, Client, Quota
 from cubelake.gateway.coordinator.window import FIRST_WINDOW, WIDEST_WINDOW, LinkWindow
 from cubelake.gateway.other_sites.routes import Route, Routes
 from cubelake.gateway.reading.calls import (
-    Brief,
     Guess,
     HoldResult,
     Opened,
@@ -22,6 +21,7 @@ from cubelake.gateway.reading.calls import (
     ReadBatch,
     ReadCells,
     ReduceBatch,
+    ReductionInputs,
     ShortBatch,
     Want,
 )
@@ -103,7 +103,7 @@ class SiteStream:
         self._announced = False
         self._sent = 0
         self._count = 0  # of batches
-        self._brief = order.guess.brief if order.guess else None
+        self._inputs = order.guess.inputs if order.guess else None
         self._batches: deque[asyncio.Task[Drawn]] = deque()
         self._hold: list[asyncio.Task[Reply[None]]] = []
         self._opened: Reply[Opened]
@@ -152,21 +152,21 @@ class SiteStream:
     def opened(self) -> Opened:
         return self._opened.value
 
-    def start_early(self, brief: Brief) -> None:
+    def start_early(self, inputs: ReductionInputs) -> None:
         """Has another site plan a reduction while this one does."""
         if (
             self._count
-            and brief != self._brief
+            and inputs != self._inputs
             and self.site_result.site != self._route.routes.here
         ):
-            self.start_round(brief, self._count)
+            self.start_round(inputs, self._count)
             self._ask_ahead(FIRST_WINDOW)
 
-    def start_round(self, brief: Brief, batches: int) -> None:
+    def start_round(self, inputs: ReductionInputs, batches: int) -> None:
         """Before each `relay` of a reduction."""
-        if self._sent or brief != self._brief:
+        if self._sent or inputs != self._inputs:
             self._forget_batches()
-        self._brief, self._count, self._sent = brief, batches, 0
+        self._inputs, self._count, self._sent = inputs, batches, 0
 
     def announce(self, outlet: Outlet) -> None:
         """Sends the SiteResult ahead of `relay`."""
@@ -209,7 +209,7 @@ class SiteStream:
             outlet.write(self._counted(read, list(batch.buffers)))
             self._sent += 1
             del batch
-        if not self._brief:  # A reduction may need another round.
+        if not self._inputs:  # A reduction may need another round.
             self.close()
 
     def close(self) -> None:
@@ -262,7 +262,7 @@ class SiteStream:
             not self._batches or self._read_ahead.take(self._order.analyst)
         ):
             place = self._ticket, self._sent + len(self._batches)
-            call = ReduceBatch(*place, self._brief) if self._brief else ReadBatch(*place)
+            call = ReduceBatch(*place, self._inputs) if self._inputs else ReadBatch(*place)
             self._batches.append(asyncio.create_task(self._draw(call)))
 
     async def _draw(self, call: ReadBatch | ReduceBatch) -> Drawn:

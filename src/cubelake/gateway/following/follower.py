@@ -283,7 +283,7 @@ class Follower:
         if any(self._catalog.view.is_written_at(name, site) for name in defaults):
             return True
         if followed.request:
-            return bool(await self._summaries.sightings(site, followed.request, projects))
+            return bool(await self._summaries.last_known(site, followed.request, projects))
         return self._summaries.holds(site, followed.name or "", projects)
 
     async def _unblock(self, simulations: list[list[Log]], unread: list[Log]) -> bool:

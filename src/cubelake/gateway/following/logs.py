@@ -104,7 +104,7 @@ class Logs:
             streams, seen = view.streams_changed_since(seen), max(seen, view.index)
             if any(view.last_change(s.source) != call.lasts.get(s.source, 0) for s in streams):
                 # Matching a selector is the dear part, and only new variables change its outcome.
-                shapes = {(s.name, len(s.roster.variables)) for s in streams}
+                shapes = {(s.name, len(s.schema.variables)) for s in streams}
                 known = any(s.source in call.lasts for s in streams)
                 if known or not shapes <= unrelated:
                     names = names_of(view, call.followed)

@@ -12,7 +12,7 @@ from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.catalog.simulations.changes import Change
 from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.simulations.whole_log import WholeLog
-from cubelake.catalog.state.roster import Roster
+from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.gateway.following.calls import Entry, Followed, SiteSource, epoch_of
@@ -25,8 +25,8 @@ from cubelake.simulations.record import RunName, RunRecord
 
 ORDERS_LOOKED_AT = 32
 Tracks = list[tuple[int, set[Timing]]]  # a selected variable of each track, and the track's timings
-# By catalog, since a roster's numbers name other variables in another one.
-_hashes = weakref.WeakKeyDictionary[View, weakref.WeakKeyDictionary[Roster, bytes]]()
+# By catalog, since a schema's numbers name other variables in another one.
+_hashes = weakref.WeakKeyDictionary[View, weakref.WeakKeyDictionary[Schema, bytes]]()
 
 
 def names_of(view: View, followed: Followed) -> list[str]:
@@ -50,7 +50,7 @@ class SourceReader:
         self._view, self._request, self._in_full = view, followed.request, in_full
         matches = view.match(followed.request) if followed.request else []
         self._selected = {match.number for match in matches}
-        self._tracks: dict[tuple[Roster, frozenset[int] | None], Tracks] = {}
+        self._tracks: dict[tuple[Schema, frozenset[int] | None], Tracks] = {}
         self._keys: dict[str, str] = {}
         if request := followed.request:
             keys = request.selector(request.parts[0]).items()
@@ -157,13 +157,13 @@ class SourceReader:
 
     def _variable_hashes(self, stream: Stream) -> bytes:
         known = _hashes.setdefault(self._view.whole, weakref.WeakKeyDictionary())
-        if stream.roster not in known:
-            variables = map(self._view.variable, stream.roster.variables.tolist())
+        if stream.schema not in known:
+            variables = map(self._view.variable, stream.schema.variables.tolist())
             names = (msgspec.msgpack.encode(one.identity) for one in variables)
-            known[stream.roster] = b"".join(map(xxhash.xxh3_64_digest, names))
-        hashes = np.frombuffer(known[stream.roster], "<u8")
+            known[stream.schema] = b"".join(map(xxhash.xxh3_64_digest, names))
+        hashes = np.frombuffer(known[stream.schema], "<u8")
         if self._request:
-            hashes = hashes[np.isin(stream.roster.variables, list(self._selected))]
+            hashes = hashes[np.isin(stream.schema.variables, list(self._selected))]
         return hashes.tobytes()
 
     def _are_selected(self, changes: list[Change]) -> list[bool]:
@@ -210,14 +210,14 @@ class SourceReader:
 
     def _selected_tracks(self, stream: Stream, among: frozenset[int] | None) -> Tracks:
         assert self._request
-        if (stream.roster, among) not in self._tracks:
+        if (stream.schema, among) not in self._tracks:
             tracks: dict[int, tuple[int, set[Timing]]] = {}
             for number in sorted(self._selected if among is None else self._selected & among):
-                if seat := stream.roster.seat(number):
+                if place := stream.schema.column_of(number):
                     timing = self._request.timing(self._view.variable(number))
-                    tracks.setdefault(seat.track, (number, set()))[1].add(timing)
-            self._tracks[stream.roster, among] = list(tracks.values())
-        return self._tracks[stream.roster, among]
+                    tracks.setdefault(place.track, (number, set()))[1].add(timing)
+            self._tracks[stream.schema, among] = list(tracks.values())
+        return self._tracks[stream.schema, among]
 
     def _are_asked(self, timing: Timing, moments: Moments) -> Flags:
         mask = self._request.mask(timing, moments) if self._request else None

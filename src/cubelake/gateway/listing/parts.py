@@ -7,7 +7,7 @@ from datetime import date
 import numpy as np
 
 from cubelake.catalog.summaries.times import TimeExtent
-from cubelake.gateway.other_sites.summaries import PackedSightings, StreamSummary, unpack_sightings
+from cubelake.gateway.other_sites.summaries import PackedVariables, StreamSummary, unpack_variables
 from cubelake.grib.naming.streams import (
     is_operational_forecast,
     run_name,
@@ -17,7 +17,7 @@ from cubelake.grib.naming.streams import (
 from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import GRID_FILE_KEY, SOFT_KEYS, Variable
 from cubelake.model.moments import Moment, Moments, time_key
-from cubelake.protocol.api import Sighting
+from cubelake.protocol.api import LastKnownVariable
 from cubelake.query import Schedule
 from cubelake.query.parse.spelling import DAY, EPOCH_DAY, parse_step, parse_time
 
@@ -93,7 +93,7 @@ def parts_of(site: str, summary: StreamSummary) -> list[GroupSteps]:
     stream, parts = summary.listing, []
     for extent in summary.extents or [_whole(summary)]:
         corners, breaks = _moments(extent.corners), _moments(extent.breaks)
-        for group in _groups(PackedSightings(extent.members, summary.sightings.pages)):
+        for group in _groups(PackedVariables(extent.members, summary.last_known.pages)):
             base, valid = extent.corners[0][0], group.dating.valid_times(corners)
             around = group.dating.valid_times(breaks).tolist() if extent.breaks else []
             parts.append(
@@ -124,7 +124,7 @@ def _whole(summary: StreamSummary) -> TimeExtent:
     stream = summary.listing
     corners = _moment(stream.first), _moment(stream.last)
     expiries = stream.first_expiry or 0.0, stream.last_expiry or 0.0
-    return TimeExtent(summary.sightings.members, corners, stream.steps, *expiries)
+    return TimeExtent(summary.last_known.members, corners, stream.steps, *expiries)
 
 
 def _moment(key: dict[str, str]) -> Moment:
@@ -134,12 +134,12 @@ def _moment(key: dict[str, str]) -> Moment:
 
 
 @functools.lru_cache(4096)
-def _groups(packed: PackedSightings) -> list[VariableGroup]:
-    alike: dict[tuple[str, bool, Dating, tuple[str, ...]], list[Sighting]] = {}
-    for sighting in unpack_sightings(packed):
-        if GRID_FILE_KEY not in (variable := sighting.variable).key:
+def _groups(packed: PackedVariables) -> list[VariableGroup]:
+    alike: dict[tuple[str, bool, Dating, tuple[str, ...]], list[LastKnownVariable]] = {}
+    for seen in unpack_variables(packed):
+        if GRID_FILE_KEY not in (variable := seen.variable).key:
             kind = simulation_name(variable), is_operational_forecast(variable), dating_of(variable)
-            alike.setdefault((*kind, variable.axes), []).append(sighting)
+            alike.setdefault((*kind, variable.axes), []).append(seen)
     return [
         VariableGroup(
             *kind[:3], tuple(one.variable for one in own), tuple(one.cadence for one in own)

@@ -7,7 +7,7 @@ from cubelake.catalog.records import Owner
 from cubelake.catalog.rules.forgetting import forgotten_names, name_hash
 from cubelake.catalog.summaries.times import TimeExtent
 from cubelake.gateway.other_sites.summarizing import Summarize, Summary
-from cubelake.protocol.api import Sighting, StreamListing
+from cubelake.protocol.api import LastKnownVariable, StreamListing
 from cubelake.query import VariableIndex
 from cubelake.security.tokens import Projects, is_member
 
@@ -21,18 +21,18 @@ class Heard:
     unfinished: bool = False  # it stopped part of the way to the site's head
     streams: dict[str, StreamListing] = field(default_factory=dict)
     members: dict[str, bytes] = field(default_factory=dict)
-    sightings: dict[int, bytes] = field(default_factory=dict)
+    last_known: dict[int, bytes] = field(default_factory=dict)
     extents: dict[str, list[TimeExtent]] = field(default_factory=dict)
     simulation_of: dict[str, str] = field(default_factory=dict)
     wholes: dict[str, StreamListing] = field(default_factory=dict)
     projects: dict[str, Owner] = field(default_factory=dict)
-    searchable: asyncio.Future[tuple[VariableIndex, dict[int, Sighting]]] | None = None
+    searchable: asyncio.Future[tuple[VariableIndex, dict[int, LastKnownVariable]]] | None = None
 
     def take(self, call: Summarize, summary: Summary) -> None:
         if summary.generation not in (self.generation, call.generation):
             # It starts from the beginning, and a rescued catalog may lack what the last one had.
             self.generation, self.index, self.searchable = summary.generation, 0, None
-            self.streams, self.members, self.sightings, self.extents = {}, {}, {}, {}
+            self.streams, self.members, self.last_known, self.extents = {}, {}, {}, {}
             self.forgotten, self.simulation_of, self.wholes, self.projects = 0, {}, {}, {}
         if summary.generation == self.generation and summary.index >= self.index:
             self.index, self.unfinished = summary.index, summary.more
@@ -46,8 +46,8 @@ class Heard:
             self.wholes |= {whole.name: whole for whole in summary.wholes}
             self.members |= summary.members
             self.extents |= {s.name: summary.extents.get(s.name, []) for s in summary.streams}
-            self.sightings |= summary.sightings
-            if summary.sightings:
+            self.last_known |= summary.last_known
+            if summary.last_known:
                 self.searchable = None
 
     def _forget(self, traces: bytes) -> None:

@@ -22,15 +22,15 @@ from cubelake.gateway.other_sites.summarizing import Summarize
 from cubelake.host.process import until_tick
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
-from cubelake.protocol.api import Listing, Sighting, SiteListing, StreamListing
+from cubelake.protocol.api import LastKnownVariable, Listing, SiteListing, StreamListing
 from cubelake.query import Request, VariableIndex
 from cubelake.security.tokens import Projects
 
 REFRESH_PAUSE = 2.0
-_decode_page = msgspec.msgpack.Decoder(dict[int, Sighting]).decode
+_decode_page = msgspec.msgpack.Decoder(dict[int, LastKnownVariable]).decode
 
 
-class PackedSightings(NamedTuple):
+class PackedVariables(NamedTuple):
     """One stream's variables, still packed. Equal for streams of the same variables."""
 
     members: bytes
@@ -39,7 +39,7 @@ class PackedSightings(NamedTuple):
 
 class StreamSummary(NamedTuple):
     listing: StreamListing
-    sightings: PackedSightings
+    last_known: PackedVariables
     extents: list[TimeExtent]  # none where the listing says it all
     source: str  # the name that users know it by
 
@@ -75,21 +75,23 @@ class Summaries:
             sites.append(SiteListing(name, fresh, heard.when, heard.as_users_see(projects)))
         return Listing(sites)
 
-    async def sightings(self, name: str, request: Request, projects: Projects) -> list[Sighting]:
+    async def last_known(
+        self, name: str, request: Request, projects: Projects
+    ) -> list[LastKnownVariable]:
         heard = self._heard.setdefault(name, Heard())
         if heard.searchable is None:  # Built only when a site is lost, as it is large.
-            work = asyncio.to_thread(_search_index, list(heard.sightings.values()))
+            work = asyncio.to_thread(_search_index, list(heard.last_known.values()))
             heard.searchable = asyncio.ensure_future(work)
-        index, sightings = await asyncio.shield(heard.searchable)
-        rosters = {heard.members[stream] for stream in heard.hidden_from(projects)}
-        hidden = {number for members in rosters for number in unpack_members(members).tolist()}
+        index, last_known = await asyncio.shield(heard.searchable)
+        schemas = {heard.members[stream] for stream in heard.hidden_from(projects)}
+        hidden = {number for members in schemas for number in unpack_members(members).tolist()}
         # A variable can come in an earlier reply than the stream that would hide it.
         known = (
             {n for own in set(heard.members.values()) for n in unpack_members(own).tolist()}
             if heard.unfinished
-            else sightings
+            else last_known
         )
-        return [sightings[n] for n in index.match(request) if n in known and n not in hidden]
+        return [last_known[n] for n in index.match(request) if n in known and n not in hidden]
 
     def hidden(self, name: str, projects: Projects) -> set[str]:
         return self._heard[name].hidden_from(projects)
@@ -115,9 +117,9 @@ class Summaries:
         heard = self._heard[name]
 
         @functools.cache
-        def packed(members: bytes) -> PackedSightings:
+        def packed(members: bytes) -> PackedVariables:
             pages = np.unique(unpack_members(members) // VARIABLES_A_PAGE).tolist()
-            return PackedSightings(members, tuple(filter(None, map(heard.sightings.get, pages))))
+            return PackedVariables(members, tuple(filter(None, map(heard.last_known.get, pages))))
 
         return [
             StreamSummary(
@@ -143,17 +145,17 @@ class Summaries:
         return not more
 
 
-def unpack_sightings(packed: PackedSightings) -> list[Sighting]:
+def unpack_variables(packed: PackedVariables) -> list[LastKnownVariable]:
     near = {n: s for page in packed.pages for n, s in _decode_page(zlib.decompress(page)).items()}
     return [near[number] for number in unpack_members(packed.members).tolist() if number in near]
 
 
-def _search_index(pages: list[bytes]) -> tuple[VariableIndex, dict[int, Sighting]]:
+def _search_index(pages: list[bytes]) -> tuple[VariableIndex, dict[int, LastKnownVariable]]:
     index = VariableIndex()
-    sightings = {
-        number: Sighting(sighting.variable.with_shared_texts(), sighting.cadence)
+    last_known = {
+        number: LastKnownVariable(seen.variable.with_shared_texts(), seen.cadence)
         for page in pages
-        for number, sighting in _decode_page(zlib.decompress(page)).items()
+        for number, seen in _decode_page(zlib.decompress(page)).items()
     }
-    index.add_all({number: sighting.variable for number, sighting in sightings.items()})
-    return index, sightings
+    index.add_all({number: seen.variable for number, seen in last_known.items()})
+    return index, last_known

@@ -10,14 +10,14 @@ from cachetools import LRUCache
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Owner
-from cubelake.catalog.state.roster import Roster
+from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.summaries.listing import StreamKeys, Tally, keys_of, list_streams, tally
 from cubelake.catalog.summaries.times import TimeExtent, extents_of, is_uniform, pack_members
 from cubelake.catalog.view import View
 from cubelake.grib.naming.streams import is_operational_forecast
 from cubelake.host.process import Pacer
-from cubelake.protocol.api import Sighting, StreamListing
+from cubelake.protocol.api import LastKnownVariable, StreamListing
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
@@ -40,7 +40,8 @@ class Summary(msgspec.Struct):
     more: bool  # whether the catalog is further on
     streams: list[StreamListing] = []
     members: dict[str, bytes] = {}  # the numbers of each stream's variables
-    sightings: dict[int, bytes] = {}  # compressed, by page of variables
+    # The variables, compressed, by page.
+    last_known: dict[int, bytes] = msgspec.field(default_factory=dict, name="sightings")
     extents: dict[str, list[TimeExtent]] = {}  # by stream, unless it is uniform
     forgotten: bytes = b""  # the end of the catalog's traces, from where the caller had got to
     # Of simulations with side streams: each stream's simulation, and each simulation as one.
@@ -64,7 +65,7 @@ class Summarizer:
     def __init__(self, catalog: Replica) -> None:
         self._catalog = catalog
         self._described: View | None = None
-        self._shapes = weakref.WeakKeyDictionary[Roster, Shaped]()
+        self._shapes = weakref.WeakKeyDictionary[Schema, Shaped]()
         self._pages: dict[tuple[int, frozenset[str]], tuple[int, bytes]] = {}
         self._tallies = LRUCache[str, dict[str, Tally]](SIMULATIONS_TALLIED)
         self.handlers: Handlers = {Summarize: self._summarize}
@@ -106,15 +107,15 @@ class Summarizer:
                 summary.wholes.append(await self._whole(view, name, pacer))
         for index, page in pages:
             if index <= summary.index:
-                summary.sightings[page] = self._page(view, page)
+                summary.last_known[page] = self._page(view, page)
                 await pacer.rest()
         return summary
 
     async def _whole(self, view: View, name: str, pacer: Pacer) -> StreamListing:
         """Lists a simulation's streams as one. It counts again only those that have changed."""
         streams, last = view.streams_in(name), view.last_change(name)
-        rosters = [stream.roster.variables for stream in streams.of_each_kind()]
-        keys = keys_of(view, np.unique(np.concatenate(rosters)).tolist())
+        schemas = [stream.schema.variables for stream in streams.of_each_kind()]
+        keys = keys_of(view, np.unique(np.concatenate(schemas)).tolist())
         kept = self._tallies.setdefault(name, {}) if len(streams) > MANY_STREAMS else {}
         for stream in streams:
             if stream.name not in kept or kept[stream.name].changed != stream.changed:
@@ -123,21 +124,21 @@ class Summarizer:
         return list_streams(name, last, [kept[stream.name] for stream in streams], keys)
 
     def _shape(self, view: View, stream: Stream) -> Shaped:
-        if stream.roster not in self._shapes:
-            numbers = stream.roster.variables
+        if stream.schema not in self._shapes:
+            numbers = stream.schema.variables
             variables = [view.variable(number) for number in numbers.tolist()]
-            self._shapes[stream.roster] = Shaped(
+            self._shapes[stream.schema] = Shaped(
                 keys_of(view, numbers.tolist()),
                 pack_members(numbers),
                 by_run=any(map(is_operational_forecast, variables)),
                 same_axes=len({variable.axes for variable in variables}) == 1,
             )
-        return self._shapes[stream.roster]
+        return self._shapes[stream.schema]
 
     def _page(self, view: View, page: int) -> bytes:
         index, key = view.page_changes[page], (page, view.closed)
         if key not in self._pages or self._pages[key][0] != index:
             knowns = view.page(page).items()
-            sightings = {n: Sighting(one.variable, one.cadence) for n, one in knowns}
-            self._pages[key] = index, zlib.compress(msgspec.msgpack.encode(sightings), 1)
+            last_known = {n: LastKnownVariable(one.variable, one.cadence) for n, one in knowns}
+            self._pages[key] = index, zlib.compress(msgspec.msgpack.encode(last_known), 1)
         return self._pages[key][1]

@@ -104,7 +104,7 @@ class ReadBatch(Call[int | ShortBatch]):
     cuts: dict[str, bytes] = {}  # Unused. Calls from gateways yet to be upgraded name it.
 
 
-class Brief(msgspec.Struct, array_like=True):
+class ReductionInputs(msgspec.Struct, array_like=True):
     """What a site must know of the whole answer, to reduce its result."""
 
     basis: bytes  # from `pack_basis`
@@ -114,20 +114,20 @@ class Brief(msgspec.Struct, array_like=True):
 class Guess(msgspec.Struct):
     """How a reduction is likely to go, from an earlier request with the same keys."""
 
-    brief: Brief
+    inputs: ReductionInputs
     batches: dict[str, int]  # by site
 
     def size(self) -> int:
         """About its bytes of memory."""
-        return 4096 + len(self.brief.basis) + sum(map(len, self.brief.masks.values()))
+        return 4096 + len(self.inputs.basis) + sum(map(len, self.inputs.masks.values()))
 
 
 class ReduceBatch(Call[int | ShortBatch]):
-    """As ReadBatch, for a reduction. With OpenResult, its brief is a guess, and may be refused."""
+    """As ReadBatch, for a reduction. Inputs sent with OpenResult are a guess, and may fail."""
 
     ticket: str
     number: int
-    brief: Brief
+    inputs: ReductionInputs = msgspec.field(name="brief")
 
 
 class Digests(Call[list[bytes | None]]):

@@ -16,7 +16,7 @@ from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of
 from cubelake.flow.threads import Threads
 from cubelake.gateway.reading.batches import Batch, Batches, GridRead, check_work
-from cubelake.gateway.reading.calls import Brief, OpenResult
+from cubelake.gateway.reading.calls import OpenResult, ReductionInputs
 from cubelake.gateway.reading.fetching.fanout import Fetched
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.masks import unpack_ranges
@@ -91,28 +91,28 @@ class Reducer:
         self._plan, self._call, self._reads = plan, call, batches.reads
         self._turns = turns
         self._unsummed = 0  # values that were read since their fields have no block sums
-        self._planned: tuple[Brief, asyncio.Future[_Work]] | None = None
+        self._planned: tuple[ReductionInputs, asyncio.Future[_Work]] | None = None
 
-    async def read(self, brief: Brief, number: int) -> Batch:
-        if self._planned is None or self._planned[0] != brief:
-            self._planned = brief, self._threads.run(self._work, brief)
+    async def read(self, inputs: ReductionInputs, number: int) -> Batch:
+        if self._planned is None or self._planned[0] != inputs:
+            self._planned = inputs, self._threads.run(self._work, inputs)
         work, batch = await asyncio.shield(self._planned[1]), Batch()
         portions = work.batches[number] if number < len(work.batches) else []
         at_once = asyncio.Semaphore(PORTIONS_AT_ONCE)
         await all_of([self._reduce(work.flows[p.flow], p, at_once, batch) for p in portions])
         return batch
 
-    def _work(self, brief: Brief) -> _Work:
-        if not is_among(self._plan.site_result, brief.basis):
+    def _work(self, inputs: ReductionInputs) -> _Work:
+        if not is_among(self._plan.site_result, inputs.basis):
             raise Unavailable("the reduction was planned for other fields")
-        plan, flows = agreed_plan(brief.basis), {}
+        plan, flows = agreed_plan(inputs.basis), {}
         for number, flow in enumerate(plan.distributed):
             if read := self._reads.get(flow.grid):
                 ranges, program = as_ranges(read.call.ranges), flow.program
                 if read.regions:
                     segments = read.regions.segments
-                    if flow.grid in brief.masks:
-                        kept = only_within(segments, unpack_ranges(brief.masks[flow.grid]))
+                    if flow.grid in inputs.masks:
+                        kept = only_within(segments, unpack_ranges(inputs.masks[flow.grid]))
                         # All sites read the same columns, whatever the mask leaves of them.
                         segments = in_columns(np.concatenate([kept, segments]))[1][: len(kept)]
                     else:

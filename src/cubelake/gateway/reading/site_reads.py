@@ -186,7 +186,7 @@ class SiteReads:
         snapshot.begin_reading()
         analyst.set(snapshot.call.analyst)
         assert snapshot.reducer
-        return (await snapshot.reducer.read(call.brief, call.number)).reply()
+        return (await snapshot.reducer.read(call.inputs, call.number)).reply()
 
     async def _snapshot(self, ticket: str) -> Snapshot:
         try:

@@ -94,7 +94,7 @@ class Reconciler:
 
     async def _differing(self, name: str, span: Span, stream: Stream, steps: Ints) -> set[Moment]:
         found = set[Moment]()
-        numbers = stream.roster.variables.tolist()
+        numbers = stream.schema.variables.tolist()
         latest = (await self._comparer.compare(name, span, numbers, [])).latest
         shared = [number for number, last in zip(numbers, latest, strict=True) if last]
         for keys in _in_batches(shared, stream.moments(steps).pairs()):

@@ -97,7 +97,7 @@ class Declarer:
             raise Forbidden("only the writers of its project may change a simulation")
         for one in chosen:
             owner = view.owner_by_name(one.stream.name)
-            for number in one.variables or one.stream.roster.variables.tolist():
+            for number in one.variables or one.stream.schema.variables.tolist():
                 variable, record = view.variable(number), view.cadence(number)
                 run = RunName(simulation_name(variable), owner.project if owner else "")
                 kind = run, variable.key["param"], variable.key.get("levtype"), record

@@ -93,10 +93,10 @@ def is_whole(view: View, chosen: list[Chosen]) -> bool:
     covered: defaultdict[str, set[int]] = defaultdict(set)
     for one in chosen:
         if len(one.readable) == len(one.stream.readable(one.sample, one.stream.all_steps())):
-            covered[one.stream.name].update(one.variables or one.stream.roster.variables.tolist())
+            covered[one.stream.name].update(one.variables or one.stream.schema.variables.tolist())
     sources = sorted({one.stream.source for one in chosen})
     streams = (stream for name in sources for stream in view.streams_in(name).reaching(*ALL_TIME))
-    return all(len(covered[s.name]) == len(s.roster.variables) or not s.expiries for s in streams)
+    return all(len(covered[s.name]) == len(s.schema.variables) or not s.expiries for s in streams)
 
 
 def saved_by(chosen: list[Chosen], mark: Mark) -> list[Chosen]:
@@ -151,7 +151,7 @@ def describe(
 
 def _keys_of(view: View, fields: FieldSelection) -> Keys:
     stream = view.stream_of(fields)
-    numbers = fields.variables or stream.roster.variables.tolist()
+    numbers = fields.variables or stream.schema.variables.tolist()
     return Keys.of(map(view.variable, numbers), stream.moments(sequences_in(fields.steps)))
 
 

@@ -199,7 +199,7 @@ class StripeGroup:
             return await asyncio.to_thread(self._decode, index, ranges, answers)
 
     async def data_shards(self, ranges: Ints) -> list[Got]:
-        """These ranges of each, for the price of rebuilding one."""
+        """Rebuilds these ranges of all data shards from one fetch."""
         answers = await self._gather(None, ranges)
         return await asyncio.to_thread(
             lambda: [self._decode(index, ranges, answers) for index in range(self._needed)]

@@ -62,12 +62,14 @@ def with_gaps(
     for one in verdict.omitted:
         which = slice(None) if one.rows is None else np.frombuffer(one.rows, "<i8")
         omitted_at((one.site, one.series))[which] = True
-    for twin in verdict.twins:
-        a, b = (twin.site_a, twin.series_a), (twin.site_b, twin.series_b)
-        swap = (unread_at(a) & ~omitted_at(a))[twin.rows_a] & ~unread_at(b)[twin.rows_b]
-        omitted_at(a)[twin.rows_a[swap]], omitted_at(b)[twin.rows_b[swap]] = True, False
-        neither = unread_at(a)[twin.rows_a] & unread_at(b)[twin.rows_b]  # Both sites are named.
-        omitted_at(a)[twin.rows_a[neither]] = omitted_at(b)[twin.rows_b[neither]] = False
+    for duplicate in verdict.duplicates:
+        a, b = (duplicate.site_a, duplicate.series_a), (duplicate.site_b, duplicate.series_b)
+        swap = (unread_at(a) & ~omitted_at(a))[duplicate.rows_a] & ~unread_at(b)[duplicate.rows_b]
+        omitted_at(a)[duplicate.rows_a[swap]], omitted_at(b)[duplicate.rows_b[swap]] = True, False
+        neither = (
+            unread_at(a)[duplicate.rows_a] & unread_at(b)[duplicate.rows_b]
+        )  # Both sites are named.
+        omitted_at(a)[duplicate.rows_a[neither]] = omitted_at(b)[duplicate.rows_b[neither]] = False
     missing = []
     for (site, number), reasons in unread.items():
         for reason, rows in sorted(reasons.items()):  # A lost field is listed as that alone.

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.field import SOFT_KEYS, Variable
-from cubelake.protocol.api import Sighting
+from cubelake.protocol.api import LastKnownVariable
 from cubelake.query.match.candidates import RowCodes
 from cubelake.query.match.table import Column, SeriesTable, Stock, combine, encode, like_groups
 from cubelake.query.match.timelines import Timelines
@@ -97,7 +97,7 @@ def inferred_keys(request: Request) -> list[str]:
     return [name for name, values in asked if values and (values.every or values.spans)]
 
 
-def holes(request: Request, table: SeriesTable, timelines: Timelines) -> list[Sighting]:
+def holes(request: Request, table: SeriesTable, timelines: Timelines) -> list[LastKnownVariable]:
     """Variables that nothing stores, though their siblings or a schedule call for them."""
     if not set(inferred_keys(request)).intersection(table.names):
         return []
@@ -123,7 +123,7 @@ def holes(request: Request, table: SeriesTable, timelines: Timelines) -> list[Si
 
 def _holes_in(
     request: Request, table: SeriesTable, rows: Ints, names: list[str], timelines: Timelines
-) -> Iterator[Sighting]:
+) -> Iterator[LastKnownVariable]:
     codes, stocks = table.stocks
     cadences = {at: timelines.schedule((stocks[at].cadence,)) for at in set(codes[rows].tolist())}
     begins = np.zeros(len(stocks), np.int64)
@@ -144,7 +144,9 @@ def _holes_in(
             models = [earliest[name][own] for name, own in given.items()]
             row = models[begins[codes[models]].argmax()]
             variable = table.variables[row]
-            yield Sighting(replace(variable, key=variable.key | given), stocks[codes[row]].cadence)
+            yield LastKnownVariable(
+                replace(variable, key=variable.key | given), stocks[codes[row]].cadence
+            )
 
 
 def with_siblings(request: Request) -> Request | None:
@@ -159,7 +161,7 @@ def with_siblings(request: Request) -> Request | None:
 
 def holes_beside(
     request: Request, asked: list[Variable], siblings: list[Variable], cadences: list[bytes]
-) -> list[Sighting]:
+) -> list[LastKnownVariable]:
     """What a site's `siblings`, which only `with_siblings` matches, call for beside those asked."""
     wider = with_siblings(request)
     assert wider
@@ -172,7 +174,7 @@ def holes_beside(
 
     places = dict(zip(values(siblings), range(len(siblings)), strict=True))
     return [
-        Sighting(replace(siblings[at], key=siblings[at].key | widened), cadences[at])
+        LastKnownVariable(replace(siblings[at], key=siblings[at].key | widened), cadences[at])
         for at in sorted(map(places.__getitem__, places.keys() - values(asked)))
         if widened.keys() <= siblings[at].key.keys()
     ]

@@ -20,7 +20,7 @@ from cubelake.model.arrays import Ints
 from cubelake.model.dating import DATING_KEYS, RUN_KEYS, dating_of
 from cubelake.model.field import SOFT_KEYS
 from cubelake.protocol.answer import Omission, SiteResult
-from cubelake.protocol.api import Sighting
+from cubelake.protocol.api import LastKnownVariable
 from cubelake.query.completeness.advice import MOST_COMMANDS, commands, declaration_for
 from cubelake.query.completeness.compact import key_products, merge_missing
 from cubelake.query.completeness.coverage import Coverage, cover
@@ -41,7 +41,7 @@ from cubelake.query.match.choice import (
     settle_soft_keys,
 )
 from cubelake.query.match.explain import INFERRED, ambiguity, check_keys_known, near_misses
-from cubelake.query.match.rows import RowLedger, Twin
+from cubelake.query.match.rows import Duplicate, RowLedger
 from cubelake.query.match.table import Column, SeriesTable, Stock
 from cubelake.query.match.timelines import Timelines
 from cubelake.query.request import Request, StepPart
@@ -53,14 +53,14 @@ from cubelake.query.selection import ALL, Axis, KeyValues
 class Verdict:
     missing: list[Missing]
     omitted: list[Omission]
-    twins: list[Twin]
+    duplicates: list[Duplicate]
     hints: list[str] = field(default_factory=list)  # for `incomplete`
 
 
 def judge(
     request: Request,
     results: list[SiteResult],
-    unreachable: Mapping[str, list[Sighting]],
+    unreachable: Mapping[str, list[LastKnownVariable]],
     *,
     listing: bool = False,
     whole: bool = False,
@@ -76,12 +76,12 @@ def judge(
     charge(A_SERIES * max(series, combinations) + A_MOMENT * fields + request.effort)
     if not unreachable:
         check_keys_known(request, results)
-    asked, (request, sighted) = request, as_joined(request, {} if listing else unreachable)
+    asked, (request, by_site) = request, as_joined(request, {} if listing else unreachable)
     timelines = Timelines()
     lacking = [] if listing else [hole for result in results for hole in result.holes]
-    table = SeriesTable(results, sighted, lacking)
+    table = SeriesTable(results, by_site, lacking)
     if not listing and (more := holes(request, table, timelines)):
-        table = SeriesTable(results, sighted, lacking + more)
+        table = SeriesTable(results, by_site, lacking + more)
     sorting, ledger = RowCodes(request, table), RowLedger(table, timelines)
     families, runs = Families(request, sorting, timelines), live_spans(table, results)
     missing, inferred = [] if listing else unjoined(asked, results, sorted(unreachable)), False
@@ -103,7 +103,7 @@ def judge(
     absent = any(entry.reason == "absent" for entry in missing)
     hints = near_misses(asked, results) + [INFERRED] * inferred if absent else []
     hints += commands(declarations) if absent else []
-    return Verdict(merge_missing(missing), ledger.omissions(), ledger.twins, hints)
+    return Verdict(merge_missing(missing), ledger.omissions(), ledger.duplicates, hints)
 
 
 class _PartJudge:

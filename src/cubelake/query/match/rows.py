@@ -12,7 +12,7 @@ from cubelake.query.match.timelines import Timelines
 
 
 @dataclass(frozen=True, slots=True, eq=False)
-class Twin:
+class Duplicate:
     """The same keys at two sites, row for row. Those of b are omitted from the answer."""
 
     site_a: str
@@ -32,7 +32,7 @@ class RowLedger:
     """A row is omitted unless it is kept."""
 
     def __init__(self, table: SeriesTable, timelines: Timelines) -> None:
-        self.twins: list[Twin] = []
+        self.duplicates: list[Duplicate] = []
         self._table, self._timelines = table, timelines
         self._whole = np.zeros(table.size, bool)
         self._some: list[tuple[Ints, Ints]] = []  # series, and the rows kept of each of them
@@ -54,8 +54,8 @@ class RowLedger:
             if first.site != second.site:  # within a site, the commit compared the bytes
                 rows_a, rows_b = series_rows(first, rows_a), series_rows(second, rows_b)
                 pairs = self._table.numbers[case[:, [first.place, second.place]]].tolist()
-                self.twins += [
-                    Twin(first.site, i, rows_a, second.site, j, rows_b) for i, j in pairs
+                self.duplicates += [
+                    Duplicate(first.site, i, rows_a, second.site, j, rows_b) for i, j in pairs
                 ]
         whole = []
         for at, holding in enumerate(holdings):

@@ -9,7 +9,7 @@ import numpy as np
 
 from cubelake.model.arrays import Ints, ramps
 from cubelake.protocol.answer import SeriesRows, SiteResult
-from cubelake.protocol.api import Sighting
+from cubelake.protocol.api import LastKnownVariable
 from cubelake.query.parse.spelling import canonical_key
 
 T = TypeVar("T", bound=Hashable)
@@ -42,9 +42,14 @@ class SeriesTable:
     """A row for each series of each result, each variable of a silent site, and each hole."""
 
     def __init__(
-        self, results: list[SiteResult], silent: Mapping[str, list[Sighting]], holes: list[Sighting]
+        self,
+        results: list[SiteResult],
+        silent: Mapping[str, list[LastKnownVariable]],
+        holes: list[LastKnownVariable],
     ) -> None:
-        parts: list[Sequence[SeriesRows | Sighting]] = [result.series for result in results]
+        parts: list[Sequence[SeriesRows | LastKnownVariable]] = [
+            result.series for result in results
+        ]
         parts += [*silent.values(), holes]
         rows = list(chain.from_iterable(parts))
         self.size = len(rows)
@@ -141,7 +146,9 @@ def like_groups(groups: Ints, traits: Ints) -> Iterator[Ints]:
         yield from np.split(lines[by_kind], np.bincount(kinds.codes).cumsum()[:-1])
 
 
-def _stocks(results: list[SiteResult], sighted: list[tuple[str, list[Sighting]]]) -> Column[Stock]:
+def _stocks(
+    results: list[SiteResult], by_site: list[tuple[str, list[LastKnownVariable]]]
+) -> Column[Stock]:
     places: dict[Stock, int] = {}
     parts = [np.zeros(0, np.int64)]
 
@@ -153,8 +160,8 @@ def _stocks(results: list[SiteResult], sighted: list[tuple[str, list[Sighting]]]
         codes = encode(map(_STOCK, result.series)).codes
         some = dict(zip(codes.tolist(), result.series, strict=True))
         add(codes, [stock_of(result, series) for series in some.values()])
-    for site, sightings in sighted:
-        cadences = encode(map(attrgetter("cadence"), sightings))
+    for site, last_known in by_site:
+        cadences = encode(map(attrgetter("cadence"), last_known))
         add(
             cadences.codes,
             [Stock(site, b"", b"", own, silent=bool(site)) for own in cadences.values],

@@ -118,7 +118,7 @@ def known_variables(basis: Basis) -> Iterator[tuple[Variable, Stock]]:
     for result in basis.site_results:
         yield from ((own.variable, stock_of(result, own)) for own in result.series)
     yield from (
-        (seen.variable, Stock("", b"", b"", seen.cadence, silent=True)) for seen in basis.sightings
+        (seen.variable, Stock("", b"", b"", seen.cadence, silent=True)) for seen in basis.last_known
     )
 
 

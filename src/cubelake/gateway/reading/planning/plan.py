@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.catalog.state.extents import AT, IN_COLUMN, IN_VOLUME
-from cubelake.catalog.state.roster import Roster
+from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known
@@ -26,7 +26,7 @@ from cubelake.model.field import UNDATED_KEY
 from cubelake.model.moments import Moment
 from cubelake.model.slices import COLUMN, COUNT, POSITION, ROW, VOLUME, table_of
 from cubelake.protocol.answer import SeriesRows, SiteResult
-from cubelake.protocol.api import Sighting
+from cubelake.protocol.api import LastKnownVariable
 from cubelake.query import Request, Schedule, Timing
 from cubelake.query.completeness import runs
 from cubelake.query.completeness.members import holes_beside, with_siblings
@@ -50,7 +50,7 @@ class Narrowed(NamedTuple):
 
     any_name: str | None
     streams: list[Stream]  # that reach into its times
-    rosters: list[Roster]  # of those
+    schemas: list[Schema]  # of those
 
 
 class Planner:
@@ -123,11 +123,11 @@ class Planner:
             self._plan.slices[grid] = np.concatenate(parts)
 
     def _add_variable(self, number: int, known: Known, narrowed: Narrowed) -> Iterator[None]:
-        result, (any_name, streams, rosters) = self._site_result, narrowed
+        result, (any_name, streams, schemas) = self._site_result, narrowed
         variable, precedence, own_keys = known.variable, 0, None
         if self._request.join:
             variable, precedence, own_keys = joined(self._request, variable)
-        seats = {roster: seat for roster in rosters if (seat := roster.seat(number))}
+        places = {schema: place for schema in schemas if (place := schema.column_of(number))}
         rest = -1 - self._cutter.place_of(packed_ends(self._ends.get(number))), precedence, own_keys
         cadence = self._cadences.setdefault(known.cadence, len(self._cadences))
         grid, announced = variable.key["gridspec"], len(result.series)
@@ -137,8 +137,8 @@ class Planner:
             streams = self._historian.veil(streams, number)
         self._cutter.survey(streams, timing)
         for stream in streams:
-            seat = seats[stream.roster]
-            extents, cut = self._cutter.cut(stream, seat.track, timing)
+            place = places[stream.schema]
+            extents, cut = self._cutter.cut(stream, place.track, timing)
             if cut.rows or cut.expired:
                 row = result.rows.get(grid, 0)
                 result.rows[grid] = row + cut.rows
@@ -151,7 +151,7 @@ class Planner:
                 result.series.append(series)
                 self._fields += cut.rows
                 if cut.rows:
-                    self._takers[grid].append((cut.slices, extents, seat.column, row))
+                    self._takers[grid].append((cut.slices, extents, place.column, row))
                     self._plan.undated = variable.key.get(UNDATED_KEY, self._plan.undated)
             yield
         check_size(self._fields, self._most_fields)
@@ -169,9 +169,9 @@ class Planner:
             request, (low, high) = self._request, self._bounds
             allowed = asked_of(request, streams)
             near = [*map(copy.copy, allowed.reaching((low, -math.inf), (high, math.inf)))]
-            rosters = list(dict.fromkeys(stream.roster for stream in near))
+            schemas = list(dict.fromkeys(stream.schema for stream in near))
             self._candidates[id(streams)] = Narrowed(
-                allowed[0].source if allowed else None, near, rosters
+                allowed[0].source if allowed else None, near, schemas
             )
         return self._candidates[id(streams)]
 
@@ -196,11 +196,11 @@ def _span_their_runs(
     return is_spanned and groups == {streams for streams, _ in spans}
 
 
-def _holes(request: Request, matches: list[Match], others: list[Match]) -> list[Sighting]:
+def _holes(request: Request, matches: list[Match], others: list[Match]) -> list[LastKnownVariable]:
     """Members and levels that were asked for and are absent, though their siblings are stored."""
     asked, siblings = (list(map(attrgetter("known.variable"), own)) for own in (matches, others))
     holes = holes_beside(request, asked, siblings, list(map(attrgetter("known.cadence"), others)))
-    return [Sighting(joined(request, own.variable).variable, own.cadence) for own in holes]
+    return [LastKnownVariable(joined(request, own.variable).variable, own.cadence) for own in holes]
 
 
 def _base_bounds(request: Request, knowns: Iterable[Known]) -> tuple[int, int]:

@@ -47,7 +47,7 @@ async def enrol_disks(
 
 def _is_due(catalog: Replica, gateways: Gateways, node: NodeLink) -> bool:
     enrolled = catalog.view.disks.get(node.serial)
-    if enrolled:  # Only one gateway records a move, or two that see different twins would quarrel.
+    if enrolled:  # Only one gateway records a move, or two that see different clones would quarrel.
         return enrolled.node != node.name and gateways.leads()
     return True
 

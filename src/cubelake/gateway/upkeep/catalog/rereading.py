@@ -90,7 +90,7 @@ class _Rereading:
         await self._record()
 
     def _fields(self) -> Iterator[StoredField]:
-        found, numbers = self._found, self._stream.roster.variables
+        found, numbers = self._found, self._stream.schema.variables
         for number in numbers[numbers >= self._first].tolist():
             if found.fields >= FIELDS_AN_ENTRY or len(found.changing) >= CHANGES_AN_ENTRY:
                 self._next = number

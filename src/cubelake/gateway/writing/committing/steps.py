@@ -70,7 +70,7 @@ def _stream_for(view: View, name: str, first: UploadedField) -> Stream:
     earlier = itertools.islice(streams.ending_before(first.moment), 4 * FEW)
     fitting = None
     for stream in (one for one in earlier if not one.terminated):
-        if stream.roster.seat(first.variable):
+        if stream.schema.column_of(first.variable):
             return stream
         fitting = fitting or stream
     if fitting:

@@ -24,8 +24,8 @@ def past_of(view: View, name: str, variable: Identity) -> LastSaved:
     if number is None or not view.streams_of(number):
         return LastSaved()
     for stream in (view.stream(name), view.streams_of(number)[-1]):
-        if stream and stream.expiries and (seat := stream.roster.seat(number)):
-            last_extent = EXTENT.unpack(stream.tracks[seat.track][-EXTENT.size :])
+        if stream and stream.expiries and (place := stream.schema.column_of(number)):
+            last_extent = EXTENT.unpack(stream.tracks[place.track][-EXTENT.size :])
             return LastSaved(last_extent[IN_VOLUME], stream.live_bytes / len(stream.expiry_array()))
     return LastSaved()
 

@@ -9,22 +9,22 @@ import numpy as np
 
 from cubelake.model.arrays import Ints, aranges
 
-VARIABLE, TRACK, COLUMN = range(3)  # the rows of a roster's table
+VARIABLE, TRACK, COLUMN = range(3)  # the rows of a schema's table
 NO_TRACK = -1
 
 
-class Seat(NamedTuple):
+class VariableColumn(NamedTuple):
     track: int
     column: int
 
 
-class Roster:
+class Schema:
     """Each variable, in ascending order, with its track and its column on that track.
 
     It never changes. Equal ones are one object, so a thousand runs of a forecast pay for one.
     """
 
-    _existing: ClassVar["weakref.WeakValueDictionary[bytes, Roster]"] = (
+    _existing: ClassVar["weakref.WeakValueDictionary[bytes, Schema]"] = (
         weakref.WeakValueDictionary()
     )
 
@@ -36,16 +36,16 @@ class Roster:
         self._rows = [row.data for row in self.table]
 
     @classmethod
-    def of(cls, packed: bytes = b"") -> "Roster":
+    def of(cls, packed: bytes = b"") -> "Schema":
         return cls._existing.get(packed) or cls._existing.setdefault(packed, cls(packed))
 
-    def seat(self, variable: int) -> Seat | None:
+    def column_of(self, variable: int) -> VariableColumn | None:
         variables, tracks, columns = self._rows
         at = bisect.bisect_left(variables, variable)
         found = at < len(variables) and variables[at] == variable
-        return Seat(tracks[at], columns[at]) if found else None
+        return VariableColumn(tracks[at], columns[at]) if found else None
 
-    def seating(self, variables: Ints, columns: Ints) -> tuple[Ints, Ints]:
+    def with_variables(self, variables: Ints, columns: Ints) -> tuple[Ints, Ints]:
         """A copy of the table with any new variables added, and each variable's place in it."""
         table, at = self.table, np.searchsorted(self.variables, variables)
         known = self.variables.take(at, mode="clip") == variables if table.size else at < 0
