@@ -1,14 +1,15 @@
-"""Upgrades a running site from an earlier release, a process at a time, while it is in use.
+"""Upgrades a running site from the first release, a process at a time, while it is in use.
 
     python -m checks.upgrade [--catalog etcd] [--order nodes-first] [--seed 1] [--release DIR]
 
-The earlier release writes the lake and seals it. Then each process is restarted as this release,
-while a writer saves steps, short streams expire, a reader compares what it gets and a subscriber
-counts. That load goes on, and nodes are killed in turn, until every stripe is rewritten as cubes.
-It exits with 1 if any call failed, any answer was wrong, or the upgraded site lacks anything.
+The first release writes the lake. Each process is restarted as the last release, which seals the
+lake, and then as this one. All the while a writer saves steps, short streams expire, a reader
+compares what it gets and a subscriber counts. That load goes on, and nodes are killed in turn,
+until every stripe is rewritten as cubes. It exits with 1 if any call failed, any answer was wrong,
+or the upgraded site lacks anything.
 
-The first release cannot run beside this one. With `--order all-at-once` it writes the lake, the
-whole site is restarted as this release, and the same load then runs on that.
+With `--order all-at-once` the whole site goes from the first release straight to this one, and the
+same load then runs on that. With `--from-release` the last release writes the lake.
 """
 
 import contextlib
@@ -126,6 +127,7 @@ class Load:
 def build_release(folder: Path, commit: str) -> Path:
     """From this repository's history."""
     repository = Path(__file__).parents[1]
+    folder.mkdir()
     subprocess.run(
         ["git", "archive", "-o", folder / "release.tar", commit], cwd=repository, check=True
     )
@@ -136,6 +138,12 @@ def build_release(folder: Path, commit: str) -> Path:
     return folder / "release"
 
 
+def running(checkout: Path | None, commit: str, scratch: Path) -> dict[str, str]:
+    """Returns the environment in which a process runs that release."""
+    source = (checkout or build_release(scratch / commit, commit)).resolve() / "src"
+    return {"PYTHONPATH": str(source)}
+
+
 def settle(cluster: LocalCluster) -> None:
     """As the manual's rolling restart does between machines."""
     command = ["cubelake", "settle", str(cluster.folder), "--timeout", str(SETTLE_WAIT)]
@@ -143,17 +151,31 @@ def settle(cluster: LocalCluster) -> None:
     assert done.returncode == 0, done.stderr
 
 
-def upgrade(cluster: LocalCluster, names: list[str]) -> None:
+def format_of(lake: cubelake.Lake) -> int:
+    return int(lake.status()["catalog"].get("format", 1))
+
+
+def upgrade(cluster: LocalCluster, names: list[str], env: dict[str, str]) -> None:
+    """Restarts each process in turn. The site must keep its format until all have been."""
     with cluster.connect() as lake:
+        before = format_of(lake)
         for name in names:
-            assert lake.status()["catalog"]["format"] < NEWEST_FORMAT or (
-                cluster.config.locate(name)[1] == "catalog"
-            ), "the site took up the new format too soon"
+            assert format_of(lake) == before or cluster.config.locate(name)[1] == "catalog", (
+                "the site took up the new format too soon"
+            )
             cluster.stop(name)
-            cluster.start(name)
+            cluster.start(name, env=env)
             if name != names[-1]:  # The rewriting then begins, and must meet the kills.
                 settle(cluster)
             click.echo(f"upgraded {name}")
+
+
+def seal_as_records(cluster: LocalCluster) -> None:
+    settle(cluster)
+    with cluster.connect() as lake:
+        assert format_of(lake) == 2, "the site is not at the last release's format"
+        lake.seal()
+    assert stripes_of_records(cluster), "the last release sealed nothing"
 
 
 def stripes_of_records(cluster: LocalCluster) -> set[str]:
@@ -203,33 +225,42 @@ def check_afterwards(cluster: LocalCluster, load: Load) -> None:
 @click.option("--seed", default=0)
 @click.option("--streams", default=12, help="That the earlier release writes.")
 @click.option("--steps", default=20, help="Of each. With more, kills meet more of the rewriting.")
-@click.option("--release", type=Path, help="A built checkout.  [default: builds the release]")
+@click.option("--from-release", is_flag=True, help="Begin at the last release.")
+@click.option("--first", type=Path, help="A built checkout.  [default: builds the first release]")
+@click.option("--release", type=Path, help="Likewise, of the last release.")
 def main(
-    catalog: str, order: str, nodes: int, seed: int, streams: int, steps: int, release: Path | None
+    catalog: str,
+    order: str,
+    nodes: int,
+    seed: int,
+    streams: int,
+    steps: int,
+    from_release: bool,
+    first: Path | None,
+    release: Path | None,
 ) -> None:
     with tempfile.TemporaryDirectory() as scratch, LocalCluster(Path(scratch, "lake")) as cluster:
         rolling = order != "all-at-once"
-        commit = RELEASE if rolling else FIRST_RELEASE
-        source = (release or build_release(Path(scratch), commit)).resolve() / "src"
+        last = running(release, RELEASE, Path(scratch)) if rolling or from_release else {}
+        earliest = last if from_release else running(first, FIRST_RELEASE, Path(scratch))
         cluster.configure(sites=["kestrel"], nodes=nodes, catalog=catalog)
         names = [name for role in ORDERS.get(order, [None]) for name in cluster.names(role=role)]
         if order == "shuffled":
             random.Random(seed).shuffle(names)
-        cluster.start(*names, env={"PYTHONPATH": str(source)})
+        cluster.start(*names, env=earliest)
         with cluster.connect() as lake:
-            began_at = lake.status()["catalog"].get("format", 1)
-            assert began_at < NEWEST_FORMAT, f"{source} is not the earlier release"
+            assert format_of(lake) <= 1 + from_release, f"{earliest} is not that release"
         load = Load(cluster, seed, streams, steps)
         load.write_old_streams()
-        if rolling:
-            with cluster.connect() as lake:
-                lake.seal()
-            assert stripes_of_records(cluster), "the earlier release sealed nothing"
-        else:
+        if not rolling:
             cluster.down()
             cluster.up()
         with load:
-            upgrade(cluster, names if rolling else [])
+            if rolling:
+                if not from_release:
+                    upgrade(cluster, names, last)
+                seal_as_records(cluster)
+                upgrade(cluster, names, {})
             kill_nodes_until_rewritten(cluster, random.Random(seed))
             time.sleep(5)
         click.echo(f"{dict(load.done)}; the longest call took {load.longest_wait:.1f} s")

@@ -36,7 +36,7 @@ It must still hear every step. And a null in CoverageJSON, which may be a missin
 | Weakened in | What was done | Commit | As strict? |
 | --- | --- | --- | --- |
 | 5d05104: the third disk had 13 s to be marked | 10 s again. [Below](#the-third-disk) | df21300 | Yes |
-| 07fc6db: `checks.upgrade` began at 5957533 | With `--order all-at-once` the first release writes a lake, which this one must open whole and go on with. The stored lakes of format 1 were always tested | 8dee7df | Not for a rolling upgrade from the first release, which is no longer offered |
+| 07fc6db: `checks.upgrade` began at 5957533 | With `--order all-at-once` the first release writes a lake, which this one must open whole and go on with. The stored lakes of format 1 were always tested. By default the check now begins at the first release again, and rolls under load to 5957533 and then to this one | 8dee7df | Yes. It makes the same demands of two rolling upgrades as it did of one |
 | 544e2eb: any fault in the client's first site excused a lower attempt | The record names the site that answered. That site must be parted from the one with the higher attempt, which the third promise allows | 83eb56a | Stricter. The simulator's seed 850004 then showed a site that delivered a lower attempt while it held a higher one |
 | 58cbaa0, 9d14a62: four tests lost their node after the start | Each starts without the node, or with the foreign disk, again. The site must wait and name it. The test then goes on as before | d51f6a4 | They no longer demand that such a site serves. It must not, since it cannot rule out a snapshot |
 | `MAY_DESTROY` listed `shards/building.py` | Only its call `scratch.truncate` is allowed now | 86f0d08 | Yes. The call frees nameless files that a traceback may keep open. No thread uses them by then, and none is mapped |
