@@ -468,31 +468,23 @@ class View(StorageView):
         groups: dict[int, list[Match]] = {}
         for match in matches:
             groups.setdefault(id(match.streams), []).append(match)
-        narrowed = []
-        for group in groups.values():
-            if not (streams := self._visible(group[0].streams)):
-                continue
-            sees_all = len(streams) == len(group[0].streams)
-            if self.as_of is not None and streams.last_changed > self.as_of:
-                streams = streams.as_of(self.as_of)
-                if sees_all and self.format >= 3:
-                    as_now = [one for one in group if one.known.rescheduled <= self.as_of]
-                    narrowed += [one._replace(streams=streams) for one in as_now]
-                    if not (group := [one for one in group if one.known.rescheduled > self.as_of]):
-                        continue
-            elif sees_all:
-                narrowed += group
-                continue
-            numbers = [match.number for match in group]
-            held = {n for s in streams for own in s.alike(numbers) if _has_any(s, own) for n in own}
-            recorded = {number: known.cadence for number, known, _ in group if number in held}
-            cadences = scheduling.as_it_was(recorded, streams, sees_all)
-            narrowed += [
-                Match(number, replace(known, cadence=cadences[number]), streams)
-                for number, known, _ in group
-                if number in held
-            ]
+        narrowed = [match for group in groups.values() for match in self._narrow_group(group)]
         return sorted(narrowed, key=lambda match: match.number)
+
+    def _narrow_group(self, group: list[Match]) -> list[Match]:
+        """Narrows matches that have the same streams."""
+        if not (streams := self._visible(group[0].streams)):
+            return []
+        sees_all = len(streams) == len(group[0].streams)
+        if self.as_of is None or streams.last_changed <= self.as_of:
+            return group if sees_all else _held_by(streams, group, sees_all)
+        streams = streams.as_of(self.as_of)
+        if not sees_all or self.format < 3:
+            return _held_by(streams, group, sees_all)
+        # Only a schedule that has changed since then must be worked out again.
+        as_now = [m._replace(streams=streams) for m in group if m.known.rescheduled <= self.as_of]
+        changed = [match for match in group if match.known.rescheduled > self.as_of]
+        return as_now + (_held_by(streams, changed, sees_all) if changed else [])
 
 
 def is_asked(request: Request, stream: Stream) -> bool:
@@ -506,6 +498,19 @@ def asked_of(request: Request, streams: Streams) -> Streams:
     if request.streams is None or streams.sources.issubset(request.streams):
         return streams
     return Streams(stream for stream in streams if is_asked(request, stream))
+
+
+def _held_by(streams: Streams, matches: list[Match], sees_all: bool) -> list[Match]:
+    """Returns the matches that these streams have fields of, with the schedules that those give."""
+    numbers = [match.number for match in matches]
+    held = {n for s in streams for own in s.alike(numbers) if _has_any(s, own) for n in own}
+    recorded = {number: known.cadence for number, known, _ in matches if number in held}
+    cadences = scheduling.as_it_was(recorded, streams, sees_all)
+    return [
+        Match(number, replace(known, cadence=cadences[number]), streams)
+        for number, known, _ in matches
+        if number in held
+    ]
 
 
 def _has_any(stream: Stream, alike: list[int]) -> bool:

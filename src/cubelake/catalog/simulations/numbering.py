@@ -177,8 +177,8 @@ def share_expiry(state: State, stream: Stream, sequences: Ints) -> None:
 
 def log_rows(simulation: SimulationRow, first: int, last: int) -> list[list[int]]:
     """The rows of the log, cut to the changes `first` to `last`."""
-    rows = np.frombuffer(simulation.log, "<i4").reshape(-1, ONE_ROW.size // 4)
-    start, stop = np.searchsorted(rows[:, 0], [first, last], "right")
+    rows = np.frombuffer(simulation.log, LOG_ROW)
+    start, stop = np.searchsorted(rows["number"], [first, last], "right")
     cut = []
     for number, count, place, sequence, kind in rows[max(start - 1, 0) : stop].tolist():
         skipped = max(first - number, 0)

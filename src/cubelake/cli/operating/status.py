@@ -140,10 +140,8 @@ def _space_lines(seen: SiteStatus) -> Iterator[str]:
         yield f"sealing: {seen.unsealed_share:.0%} not yet sealed; {code}"
 
 
-def _health_lines(seen: SiteStatus) -> Iterator[str]:
-    waiting = f"{seen.repairs_waiting - seen.repairs_sweeping:,} checks or repairs waiting"
-    routine = f", {seen.repairs_sweeping:,} for a routine check" if seen.repairs_sweeping else ""
-    yield f"copies:  {seen.missing_copies:,} missing, {waiting}{routine}"
+def _alarms(seen: SiteStatus) -> Iterator[str]:
+    """Yields a line for each thing that an operator must see to."""
     if seen.lost_fields:
         streams = ", ".join(seen.lost_streams)
         yield f"LOST:    {counted(seen.lost_fields, 'field')}. Send again: {streams}"
@@ -161,6 +159,13 @@ def _health_lines(seen: SiteStatus) -> Iterator[str]:
     for node in seen.nodes:
         if node.held_volumes:
             yield f"STOPPED: {node.name}: its clean-up is unusually large. See `cubelake cleanup`"
+
+
+def _health_lines(seen: SiteStatus) -> Iterator[str]:
+    waiting = f"{seen.repairs_waiting - seen.repairs_sweeping:,} checks or repairs waiting"
+    routine = f", {seen.repairs_sweeping:,} for a routine check" if seen.repairs_sweeping else ""
+    yield f"copies:  {seen.missing_copies:,} missing, {waiting}{routine}"
+    yield from _alarms(seen)
     if aside := sum(node.aside_bytes for node in seen.nodes if node.up):
         yield f"aside:   {size_text(aside)}, removed and kept for now"
     last = "not seen" if seen.since_last_step is None else f"{seen.since_last_step:,.0f} s ago"

@@ -132,22 +132,30 @@ class Cube:
     def axes_of(self, variable: list[Series]) -> list[KeyAxis]:
         return [axis for axis in self.key_axes if _has(variable, axis.name)]
 
-    def _key_axes(self) -> list[KeyAxis]:
-        names = {name for own in self.variables for name in varying_keys(own)} - {"gridspec"}
+    def _told_by_time(self, names: set[str]) -> list[str]:
+        """Returns those of the keys that need no axis, since their values never share a time."""
         told: list[str] = []
         for key in filter(names.__contains__, DATING_KEYS):
             if not any(self.overlap(own, *told, key) for own in self.variables):
                 told.append(key)
-        names -= set(told)
-        regridded = self.cells.shared and any("gridspec" in varying_keys(v) for v in self.variables)
-        if regridded and any(self.overlap(own, *told, "gridspec") for own in self.variables):
-            names.add("gridspec")
+        return told
+
+    def _refuse_repeated_hindcasts(self) -> None:
         for each in (each for own in self.variables for each in own if "hdate" in each.key):
             if len(distinct(self.time.positions(each))) < len(each):
                 raise BadRequest(
                     f"several values of `date` have a hindcast of {each.key['hdate']}, and a cube "
                     "has one place for it; ask for one date at a time"
                 )
+
+    def _key_axes(self) -> list[KeyAxis]:
+        names = {name for own in self.variables for name in varying_keys(own)} - {"gridspec"}
+        told = self._told_by_time(names)
+        names -= set(told)
+        regridded = self.cells.shared and any("gridspec" in varying_keys(v) for v in self.variables)
+        if regridded and any(self.overlap(own, *told, "gridspec") for own in self.variables):
+            names.add("gridspec")
+        self._refuse_repeated_hindcasts()
         axes: list[KeyAxis] = []
         for name in [
             *filter(names.__contains__, PRINCIPAL_KEYS),

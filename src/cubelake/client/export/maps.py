@@ -141,6 +141,7 @@ def _arcs_of(part: Any) -> Iterator[int]:
 
 def _without_map_edges(line: Floats) -> list[Floats]:
     """Land is cut at the date line and closed along the South Pole, and neither is a coast."""
-    on_edge = (np.abs(line[:, 0]) > 179.99) | (line[:, 1] < -89.9)
+    longitudes, latitudes = line.T
+    on_edge = (np.abs(longitudes) > 179.99) | (latitudes < -89.9)
     pieces = np.split(line, np.flatnonzero(on_edge[1:] & on_edge[:-1]) + 1)
     return [piece for piece in pieces if len(piece) > 1]

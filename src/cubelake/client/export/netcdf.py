@@ -63,15 +63,28 @@ def _with_valid_times(dataset: xr.Dataset) -> xr.Dataset:
     return dataset.assign_coords(added)
 
 
-def _parts(dataset: xr.Dataset, name: str) -> Iterator[Alias]:
-    """None, if CDO can read the variable as it is."""
-    whole = dataset[name]
+def _further_axes(dataset: xr.Dataset, whole: xr.DataArray) -> list[str]:
+    """Returns the axes that CDO cannot read, which are all but time, level and place."""
     plain = {"time", *RUNS_AND_STEPS, *HORIZONTAL}
     plain |= {str(axis) for axis in whole.dims if whole[axis].attrs.get("axis") == "Z"}
     further = [str(axis) for axis in whole.dims if axis not in plain]
-    by_valid_time = VALID in dataset.dims
-    if by_valid_time and dataset.sizes[VALID] < dataset["time"].size:  # the runs overlap
+    if VALID in dataset.dims and dataset.sizes[VALID] < dataset["time"].size:  # The runs overlap.
         further.append(min(RUNS_AND_STEPS, key=dataset.sizes.__getitem__))
+    return further
+
+
+def _part_name(name: str, keys: dict[str, str], taken: set[str]) -> str:
+    words = [axis + text if text[:1].isdigit() else text for axis, text in keys.items()]
+    own = re.sub(r"[^A-Za-z0-9]", "_", "_".join([name, *(words or ["by_time"])]))[:200]
+    while own in taken:
+        own += "_"
+    return own
+
+
+def _parts(dataset: xr.Dataset, name: str) -> Iterator[Alias]:
+    """None, if CDO can read the variable as it is."""
+    whole = dataset[name]
+    further, by_valid_time = _further_axes(dataset, whole), VALID in dataset.dims
     if not further and not by_valid_time:
         return
     taken = set(map(str, dataset.variables))
@@ -83,11 +96,7 @@ def _parts(dataset: xr.Dataset, name: str) -> Iterator[Alias]:
         if f"{name}_present" in part.coords and not part[f"{name}_present"].any():
             continue
         keys = {axis: _label(dataset[axis].values[at]) for axis, at in chosen.items()}
-        words = [axis * text[:1].isdigit() + text for axis, text in keys.items()] or ["by_time"]
-        own = re.sub(r"[^A-Za-z0-9]", "_", "_".join([name, *words]))[:200]
-        while own in taken:
-            own += "_"
-        taken.add(own)
+        taken.add(own := _part_name(name, keys, taken))
         located = [each for each in _PLACE if each in part.coords and each not in part.dims]
         labels = whole.attrs | keys | {"part_of": name, "coordinates": " ".join(located)}
         there: Index = tuple(chosen.get(str(axis), slice(None)) for axis in whole.dims)

@@ -42,8 +42,11 @@ def load_feature(feature: Any, columns: Sequence[str] = (), name: str | None = N
         return _document(feature, "the feature")
     if isinstance(feature, str | os.PathLike):
         return _read_file(os.fspath(feature), columns)
-    if not isinstance(feature, Mapping):
-        return feature
+    return _load_mapping(feature, columns) if isinstance(feature, Mapping) else feature
+
+
+def _load_mapping(feature: Mapping[Any, Any], columns: Sequence[str]) -> Any:
+    """Loads any file, table or geometry that a feature has in place of its coordinates."""
     given = {str(name).lower(): value for name, value in feature.items()}
     if str(given.get("type")).lower() == "shapefile":
         if not isinstance(given.get("file"), str | os.PathLike):

@@ -191,8 +191,9 @@ def _spans(account: _Account, grid: str) -> Ints:
 def _is_covered(account: _Account) -> bool:
     """The usual case, at a cost that follows the spans: they tile each matrix exactly."""
     for grid, count in account.site_result.rows.items():
-        spans = _spans(account, grid)
-        first, length = spans[spans[:, 0].argsort()].T
+        starts, lengths = _spans(account, grid).T
+        order = starts.argsort()
+        first, length = starts[order], lengths[order]
         if [*first.tolist(), count] != [0, *(first + length).tolist()]:
             return False
     return True

@@ -140,10 +140,11 @@ class _Coverages:
         for number, layers, names in self._parts(groups):
             count = layout.cells(layers[0])
             vertices, places = np.arange(count), self._cells(layers[0])
+            _, _, heights = places.T
             if crop.levels:
-                places[:, 2] = np.array(crop.levels, float)
+                heights[:] = np.array(crop.levels, float)
             coordinates = ["t", "x", "y", "z"][: 3 + bool(crop.levels)]
-            own_levels = [places[:, 2] == layer.height for layer in layers]
+            own_levels = [heights == layer.height for layer in layers]
             for run in layout.runs():
                 valid = layout.valid[run]
                 # [time, vertex], each vertex from its own level

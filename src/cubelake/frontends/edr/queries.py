@@ -145,7 +145,8 @@ def _geometry(given: Given, *kinds: str) -> shapely.Geometry:
         raise BadRequest(f"`coords` is not valid WKT: {str(error)[:200]}") from None
     if geometry.is_empty or not np.isfinite(shapely.get_coordinates(geometry)).all():
         raise BadRequest("`coords` must hold finite longitudes and latitudes")
-    if (worst := np.abs(shapely.get_coordinates(geometry)[:, 1]).max()) > 90:
+    _, latitudes = shapely.get_coordinates(geometry).T
+    if (worst := np.abs(latitudes).max()) > 90:
         raise BadRequest(f"`coords` has a latitude of {worst:g}; in WKT the longitude comes first")
     return geometry
 

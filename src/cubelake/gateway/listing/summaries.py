@@ -39,14 +39,18 @@ def names_of(params: dict[str, Variable]) -> dict[str, str]:
     }
 
 
+def _shared_keys(keys: list[dict[str, str]]) -> dict[str, list[str]]:
+    """Returns the values of each name that all of the keys have."""
+    shared = [name for name in keys[0] if all(name in key for key in keys)]
+    return {name: sorted({key[name] for key in keys}) for name in shared}
+
+
 def summarize(
     parts: list[GroupSteps], silent: list[str], search: str = "", *, in_detail: bool = False
 ) -> Simulation:
     groups = list(dict.fromkeys(part.group for part in parts))
-    keys = [key for group in groups for key in group.keys]
-    shared = [name for name in keys[0] if all(name in key for key in keys)]
-    values = {name: sorted({key[name] for key in keys}) for name in shared}
-    fixed = [name for name in shared if len(values[name]) == 1]
+    values = _shared_keys([key for group in groups for key in group.keys])
+    fixed = [name for name, own in values.items() if len(own) == 1]
     names = names_of({id: own for group in groups for id, own in group.params.items()})
     holdings = [_holding(own, silent) for own in grouped(parts, lambda part: part.site).values()]
     return Simulation(

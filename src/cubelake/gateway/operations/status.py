@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Container
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.supervisor.coordinator import statuses, supervisors_of
@@ -20,6 +21,7 @@ from cubelake.protocol.status import (
     CatalogStatus,
     FailingJob,
     LinkStatus,
+    Losses,
     MemberStatus,
     NodeStatus,
     ProjectUse,
@@ -38,6 +40,16 @@ FORECAST_KEPT = 300.0  # seconds, for more steps than that
 def project_use(view: View, project: str) -> ProjectUse:
     simulations = view.count_by_project().get(project, 0)
     return ProjectUse(project, view.use_of(project), view.quotas.get(project), simulations)
+
+
+def _worst_losses(janitors: list[Janitor | Presence]) -> Losses:
+    known = [one.losses for one in janitors if one.losses]
+    return max(known, key=lambda one: (one.fields, one.faulty_copies))
+
+
+def _projects(view: View, only: Container[str] | None) -> list[ProjectUse]:
+    names = sorted(view.count_by_project().keys() | view.quotas.keys())
+    return [project_use(view, name) for name in names if only is None or name in only]
 
 
 class Reporter:
@@ -65,50 +77,21 @@ class Reporter:
         view, now, last_step = self._catalog.view, self._nodes.now(), self._catalog.last_step
         view = view.narrowed(reader.sees)
         manages = reader.role == "admin" and reader.site in (None, self._gateways.site)
-        names = sorted(view.count_by_project().keys() | view.quotas.keys())
         presences = [link.presence for link in self._gateways.siblings if link.up and link.presence]
         janitors: list[Janitor | Presence] = [janitor, *presences]
-        up = {node.name for node in self._nodes.up()}
         disks = {node: disk for disk, node in self._nodes.by_disk.items()}
-        unchecked = len(self._nodes.blank()) + sum(
-            len(up.intersection(k.unwatched)) for k in janitors
-        )
         missing = view.missing_copies({d for n, d in disks.items() if n.up}, self._nodes.copies)
         live, unsealed = view.live_bytes(), self._catalog.view.unsealed_bytes()
-        known = [one.losses for one in janitors if one.losses]
-        losses = max(known, key=lambda one: (one.fields, one.faulty_copies))
+        losses = _worst_losses(janitors)
         return SiteStatus(
             site=self._gateways.site,
             gateway=self._gateways.name,
             time=now,
-            catalog=CatalogStatus(
-                available=available,
-                index=view.index,
-                checkpoint=self._catalog.checkpointed,
-                streams=view.count_streams(),
-                live_steps=view.count_live_steps(),
-                pending_steps=sum(
-                    is_member(reader.sees, project_staged_for(s)) for s in view.staged
-                ),
-                volumes=len(view.volumes),
-                members=members,
-                format=self._catalog.format,
-                lake=view.lake or None,
-                streams_to_reread=len(view.unread),
-                upgrade_waits_for=upgrade_waits_for(self._catalog, self._nodes, self._gateways),
-                trouble=None if available else self._catalog.trouble,
-            ),
+            catalog=self._catalog_status(view, reader, members, available=available),
             nodes=[self._node(node, disks.get(node), now) for node in self._nodes.all.values()],
-            links=[
-                self._link(name, link)
-                for name, links in self._gateways.by_site.items()
-                for link in links
-                if link.serving
-                or name == self._gateways.site
-                or len(self._gateways.partners(name)) < PARTNERS
-            ],
+            links=self._links(),
             missing_copies=missing + losses.faulty_copies,
-            repairs_waiting=sum(one.repairs_waiting for one in janitors) + unchecked,
+            repairs_waiting=self._repairs_waiting(janitors),
             repairs_sweeping=sum(one.repairs_sweeping for one in janitors),
             since_last_step=None if last_step is None else runtime().monotonic() - last_step,
             ingest_lag=ingest_lag,
@@ -116,11 +99,11 @@ class Reporter:
             certificate_end=self._certificate_end,
             clock_jump=note.jump if (note := self._nodes.clock.judged()) else 0.0,
             lost_fields=losses.fields,
-            lost_streams=[
-                name for name in losses.streams if not view.closed or view.simulation(name)
-            ],
+            lost_streams=list(filter(view.simulation, losses.streams))
+            if view.closed
+            else losses.streams,
             failing_jobs=self._failing_jobs(discreet=not manages and bool(view.closed)),
-            projects=[project_use(view, n) for n in names if manages or n in reader.projects],
+            projects=_projects(view, None if manages else reader.projects),
             intake=view.intake(now),
             full_at=self._full_at(now),
             live_bytes=live,
@@ -130,6 +113,41 @@ class Reporter:
             if self._settings.sealing
             else None,
         )
+
+    def _catalog_status(
+        self, view: View, reader: Identity, members: list[MemberStatus], *, available: bool
+    ) -> CatalogStatus:
+        return CatalogStatus(
+            available=available,
+            index=view.index,
+            checkpoint=self._catalog.checkpointed,
+            streams=view.count_streams(),
+            live_steps=view.count_live_steps(),
+            pending_steps=sum(is_member(reader.sees, project_staged_for(s)) for s in view.staged),
+            volumes=len(view.volumes),
+            members=members,
+            format=self._catalog.format,
+            lake=view.lake or None,
+            streams_to_reread=len(view.unread),
+            upgrade_waits_for=upgrade_waits_for(self._catalog, self._nodes, self._gateways),
+            trouble=None if available else self._catalog.trouble,
+        )
+
+    def _repairs_waiting(self, janitors: list[Janitor | Presence]) -> int:
+        """Each node that is up, but that no janitor has looked at yet, counts as one."""
+        up = {node.name for node in self._nodes.up()}
+        unwatched = sum(len(up.intersection(one.unwatched)) for one in janitors)
+        return sum(one.repairs_waiting for one in janitors) + unwatched + len(self._nodes.blank())
+
+    def _links(self) -> list[LinkStatus]:
+        """Leaves out a silent gateway of another site, if that site has enough others."""
+        gateways = self._gateways
+        return [
+            self._link(site, link)
+            for site, links in gateways.by_site.items()
+            for link in links
+            if link.serving or site == gateways.site or len(gateways.partners(site)) < PARTNERS
+        ]
 
     def _full_at(self, now: float) -> float | None:
         """A new byte of GRIB is taken to need as much disk as those held do, on average."""

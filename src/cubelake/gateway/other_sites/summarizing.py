@@ -88,19 +88,7 @@ class Summarizer:
         pacer = Pacer()
         for index, stream in streams:
             if index <= summary.index and view.may_see(stream.source):
-                if (owner := view.owner_by_name(stream.name)) and owner.project:
-                    summary.projects[stream.name] = owner
-                keys, summary.members[stream.name], by_run, same_axes = self._shape(view, stream)
-                listed = list_streams(
-                    stream.name, view.last_change(stream.name), [tally(stream)], keys
-                )
-                summary.streams.append(listed)
-                if len(siblings := view.streams_in(stream.source)) > 1:
-                    summary.simulation_of |= dict.fromkeys(
-                        (siblings[0].name, stream.name), stream.source
-                    )
-                if listed.steps and not (same_axes and is_uniform(stream, listed.steps)):
-                    summary.extents[stream.name] = extents_of(stream, by_run)
+                self._add_stream(summary, view, stream)
                 await pacer.rest()
         for name in dict.fromkeys(summary.simulation_of.values()):
             if view.streams_in(name):  # It may have been forgotten during a pause.
@@ -122,6 +110,18 @@ class Summarizer:
                 kept[stream.name] = tally(stream)
                 await pacer.rest()
         return list_streams(name, last, [kept[stream.name] for stream in streams], keys)
+
+    def _add_stream(self, summary: Summary, view: View, stream: Stream) -> None:
+        name = stream.name
+        if (owner := view.owner_by_name(name)) and owner.project:
+            summary.projects[name] = owner
+        keys, summary.members[name], by_run, same_axes = self._shape(view, stream)
+        listed = list_streams(name, view.last_change(name), [tally(stream)], keys)
+        summary.streams.append(listed)
+        if len(siblings := view.streams_in(stream.source)) > 1:
+            summary.simulation_of |= dict.fromkeys((siblings[0].name, name), stream.source)
+        if listed.steps and not (same_axes and is_uniform(stream, listed.steps)):
+            summary.extents[name] = extents_of(stream, by_run)
 
     def _shape(self, view: View, stream: Stream) -> Shaped:
         if stream.schema not in self._shapes:

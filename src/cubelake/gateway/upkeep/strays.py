@@ -30,6 +30,10 @@ REMEMBERED_DROPS = 4096
 TRUSTED_FOR = 60.0  # a stripe, after every shard of it was read back
 
 
+def _has_stopped_clean_up(node: NodeLink) -> bool:
+    return bool(node.vitals and node.vitals.held)
+
+
 class Strays:
     def __init__(
         self,
@@ -234,33 +238,31 @@ class Strays:
         fate = fate_of_stray(view, number, disk, layout, health)
         if fate in (Stray.LEAVE, Stray.WAIT):
             return fate is Stray.LEAVE
-        node = self._nodes.by_disk[disk]
-        stopped = bool(node.vitals and node.vitals.held)
         if not (volume and layout):
-            expired = self._expired.get(number)
-            if stopped and expired is None:
-                return True  # The node would refuse, so nothing is reread for it.
-            if not await self.can_do_without(number, [disk]):
-                return False
-            call = Delete(
-                [number], index, "unnamed" if expired is None else "expired", expired or b""
-            )
-            await node.control.ask(call, CALL_WAIT)
-        else:
-            kept = view.contents(number)[0].tobytes()
-            drained = health.disks[disk].draining
-            stopped &= not drained
-            check = Verify(number, kept, reread=not stopped)
-            if fate is Stray.ADOPT or not await self._is_complete(layout, check):
-                return await self._adopt(node, Place(number, volume.placed, [*layout.disks, disk]))
-            if stopped:
-                return True
-            view = await self._catalog.sync()
-            now = view.volumes.get(number)
-            if now is None or now.placed != volume.placed:
-                return False
-            call = spare_copy_deletion(view, number, index, drained=drained)
-            await node.control.ask(call, CALL_WAIT)
+            return await self._remove_unnamed(disk, number, index)
+        node, drained = self._nodes.by_disk[disk], health.disks[disk].draining
+        stopped = _has_stopped_clean_up(node) and not drained
+        check = Verify(number, view.contents(number)[0].tobytes(), reread=not stopped)
+        if fate is Stray.ADOPT or not await self._is_complete(layout, check):
+            return await self._adopt(node, Place(number, volume.placed, [*layout.disks, disk]))
+        if stopped:
+            return True
+        view = await self._catalog.sync()
+        if number not in view.volumes or view.volumes[number].placed != volume.placed:
+            return False
+        await node.control.ask(spare_copy_deletion(view, number, index, drained=drained), CALL_WAIT)
+        self._on_disk[disk].discard(number)
+        return True
+
+    async def _remove_unnamed(self, disk: str, number: int, index: int) -> bool:
+        """Removes a copy of a volume that the catalog lacked at that entry."""
+        node, expired = self._nodes.by_disk[disk], self._expired.get(number)
+        if _has_stopped_clean_up(node) and expired is None:
+            return True  # The node would refuse, so nothing is reread for it.
+        if not await self.can_do_without(number, [disk]):
+            return False
+        call = Delete([number], index, "unnamed" if expired is None else "expired", expired or b"")
+        await node.control.ask(call, CALL_WAIT)
         self._on_disk[disk].discard(number)
         return True
 

@@ -1,6 +1,7 @@
 """An upload's fields against what the site has: new, sent before, or in conflict."""
 
 from collections import defaultdict
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from cubelake.catalog.log.replica import Replica
@@ -117,7 +118,14 @@ async def sort_out(
             raise Unavailable("a saved field was lost during the upload; send it again")
         else:
             sorting.replayed.append((one, other))
-    # An upload skips only what it found sound.
+    await _find_lost(reader, sorting, digests)
+    return sorting
+
+
+async def _find_lost(
+    reader: FieldReader, sorting: Sorting, digests: Mapping[Address, bytes | None]
+) -> None:
+    """Rereads the saved fields that were sent again. An upload skips only what it found sound."""
     doubted = [(one.address, saved) for one, saved in sorting.replayed if one.address]
     sound = await reader.digests([saved.address for _, saved in doubted], verify=True)
     for (sent, saved), digest in zip(doubted, sound, strict=True):
@@ -125,7 +133,6 @@ async def sort_out(
             sorting.lost.append((sent, saved))
         elif digest != digests[saved.address]:
             raise Unavailable("another writer has just restored a field; send it again")
-    return sorting
 
 
 def _pair_up(

@@ -112,6 +112,23 @@ def _labels(properties: list[Mapping[Any, Any]]) -> Labels:
     return point_labels([str(own[0])[:100] for own in columns], column)
 
 
+def _properties_of(feature: Mapping, inherited: Mapping) -> Mapping:
+    """Returns a feature's properties, with its id among them."""
+    own = feature["properties"] if isinstance(feature.get("properties"), Mapping) else inherited
+    has_id_apart = feature.get("id") is not None and "id" not in own
+    return {**own, "id": feature["id"]} if has_id_apart else own
+
+
+def _coordinates_of(geometry: Mapping, kind: str) -> Iterator[Any]:
+    """Yields the coordinates of each shape that is not empty."""
+    coordinates = _listed(geometry, "coordinates")
+    for shape in coordinates if kind.startswith("multi") else [coordinates]:
+        if not is_list(shape):
+            raise BadRequest(f"a GeoJSON {geometry['type']} cannot hold {shown(shape)}")
+        if len(shape):
+            yield shape
+
+
 def _shapes(raw: Any, properties: Mapping, nesting: int) -> Iterator[tuple[str, Any, Any]]:
     """Each single shape's kind, coordinates and properties."""
     raw = as_mapping(raw)
@@ -123,12 +140,8 @@ def _shapes(raw: Any, properties: Mapping, nesting: int) -> Iterator[tuple[str, 
         raw = to_wgs84(raw, by_code(stated_system(raw["crs"])), "the GeoJSON")
     kind = str(raw.get("type")).lower()
     if kind == "feature":
-        if isinstance(raw.get("properties"), Mapping):
-            properties = raw["properties"]
-        if raw.get("id") is not None and "id" not in properties:
-            properties = {**properties, "id": raw["id"]}
         if raw.get("geometry") is not None:
-            yield from _shapes(raw["geometry"], properties, nesting + 1)
+            yield from _shapes(raw["geometry"], _properties_of(raw, properties), nesting + 1)
     elif kind in _MEMBERS:
         members = _listed(raw, _MEMBERS[kind])
         found = [shape for each in members for shape in _shapes(each, properties, nesting + 1)]
@@ -137,12 +150,7 @@ def _shapes(raw: Any, properties: Mapping, nesting: int) -> Iterator[tuple[str, 
             found = [shape for shape in found if shape[0] != "linestring"]
         yield from found
     elif (single := kind.removeprefix("multi").replace("linearring", "linestring")) in _SHAPES:
-        coordinates = _listed(raw, "coordinates")
-        for shape in coordinates if kind.startswith("multi") else [coordinates]:
-            if not is_list(shape):
-                raise BadRequest(f"a GeoJSON {raw['type']} cannot hold {shown(shape)}")
-            if len(shape):
-                yield single, shape, properties
+        yield from ((single, shape, properties) for shape in _coordinates_of(raw, kind))
     else:
         raise BadRequest(f"unknown GeoJSON type {shown(raw.get('type'))}")
 

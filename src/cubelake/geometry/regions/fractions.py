@@ -127,17 +127,18 @@ def _charge_redrawing(shapes: Any) -> None:
 
 def _on_sheets(shapes: Any, sheets: list[Box]) -> tuple[Any, Ints, Ints]:
     """Single polygons that each lie on one sheet, with their regions and their sheets."""
-    bounds, found = shapely.bounds(shapes), []
+    south_wests, north_easts = np.hsplit(shapely.bounds(shapes), 2)
+    (wests, _), (easts, _), found = south_wests.T, north_easts.T, []
     for number, (south, north, west, east) in enumerate(sheets):
         laps, owning = [], []
         for turn in 360 * np.arange(-4, 5):
-            near = np.flatnonzero((bounds[:, 0] + turn < east) & (bounds[:, 2] + turn > west))
+            near = np.flatnonzero((wests + turn < east) & (easts + turn > west))
             if not len(near):
                 continue
             moved = shapes[near]
             if turn:
                 moved = shapely.transform(moved, lambda points, by=turn: points + [by, 0])  # noqa: RUF005
-            low, high = bounds[near, :2] + [turn, 0], bounds[near, 2:] + [turn, 0]
+            low, high = south_wests[near] + [turn, 0], north_easts[near] + [turn, 0]
             beyond = ((low < [west, south]) | (high > [east, north])).any(axis=1)
             moved[beyond] = shapely.intersection(
                 moved[beyond], shapely.box(west, south, east, north)

@@ -86,32 +86,49 @@ def _undated(handle: Handle, product: memoryview, own: tuple[int, ...]) -> TimeK
 
 
 def _dated(handle: Handle, steps: Steps, mars: dict[str, str], own: tuple[int, ...]) -> TimeKeys:
-    axes, keys = {axis for axis in TIME_AXES if axis in mars}, {}
+    """`own` is the message's reference time, which MARS may file under another."""
+    yearless, keys = _is_yearless(handle), {}
+    axes = _time_axes(mars, steps, yearless=yearless)
+    has_step = "step" in axes
+    base, lead = base_of(axes, _filed_time(handle, mars, own)), steps.end if has_step else 0
+    if yearless:
+        keys["climdate"] = "".join(f"{part:02}" for part in own[1:3] if 0 < part < 255)
+    by_month = mars.get("stream") in MONTHLY_STREAMS or ("fcmonth" in mars and not has_step)
+    if by_month and handle.integer("edition") == 1 and _starts_at_its_step(steps):
+        steps = Steps(steps.start, steps.end)  # The keys give the month.
+    if steps.length is not None:
+        keys["timespan"] = _timespan(steps, steps.length, has_step)
+    timing = TimeKeys(axes, base, lead, keys, has_step and _starts_at_its_step(steps), None)
+    if yearless or by_month or (reference := valid_timestamp(own)) is None:
+        return timing
+    if set(axes) == {"date", "time", "step"} and "hdate" not in mars:
+        keys |= _start_offset(handle, steps, reference, timing)
+    return timing._replace(keys=keys, stated_end=_stated_end(handle, steps, reference))
+
+
+def _time_axes(mars: dict[str, str], steps: Steps, *, yearless: bool) -> tuple[str, ...]:
+    """Returns the time keys that name the field, in their usual order."""
+    axes = {axis for axis in TIME_AXES if axis in mars}
     if not axes & {"date", "year"}:
         axes |= {"date", "time"}
     if "date" in axes:
         axes -= {"year", "month"}
-    if yearless := _is_yearless(handle):
+    if yearless:
         axes -= {"date", "year", "month"}
-        keys["climdate"] = "".join(f"{part:02}" for part in own[1:3] if 0 < part < 255)
     elif axes == {"date", "time"} and steps.start and "fcmonth" not in mars:
-        axes.add("step")  # MARS expects no step here, so nothing else would tell two apart
-    ordered = tuple(axis for axis in TIME_AXES if axis in axes)
-    base = base_of(ordered, _filed_time(handle, mars, own))
-    lead = steps.end if "step" in axes else 0
-    by_month = mars.get("stream") in MONTHLY_STREAMS or ("fcmonth" in mars and "step" not in axes)
-    if by_month and handle.integer("edition") == 1 and steps.start == steps.end and steps.length:
-        steps = Steps(steps.start, steps.end)  # The keys give the month.
-    if steps.length is not None:
-        keys["timespan"] = _timespan(steps, steps.length, "step" in axes)
-    reference = None if yearless or by_month else valid_timestamp(own)
-    if reference is not None and axes == {"date", "time", "step"} and "hdate" not in mars:
-        # In a product for a local time, the reference time is the valid time.
-        real = reference - lead * bool(handle.integer("is_localtime")) - steps.earlier
-        keys |= {"startoffset": timespan_text(real - base)} if real != base else {}
-    across_runs = "step" in axes and bool(steps.length) and steps.start == steps.end
-    stated_end = None if reference is None else _stated_end(handle, steps, reference)
-    return TimeKeys(ordered, base, lead, keys, across_runs, stated_end)
+        axes.add("step")  # MARS expects no step here, so nothing else would tell two apart.
+    return tuple(axis for axis in TIME_AXES if axis in axes)
+
+
+def _starts_at_its_step(steps: Steps) -> bool:
+    return bool(steps.length) and steps.start == steps.end
+
+
+def _start_offset(handle: Handle, steps: Steps, reference: int, timing: TimeKeys) -> dict[str, str]:
+    """Returns the key `startoffset`, if the run began at another time than it is filed under."""
+    # In a product for a local time, the reference time is the valid time.
+    began = reference - timing.lead * bool(handle.integer("is_localtime")) - steps.earlier
+    return {"startoffset": timespan_text(began - timing.base)} if began != timing.base else {}
 
 
 def end_offset(variable: Variable, timing: TimeKeys) -> dict[str, str]:

@@ -15,6 +15,7 @@ from cubelake.model.arrays import Ints
 from cubelake.node.copies.uncached import read_range
 from cubelake.runtime import runtime
 
+OFFSET, LENGTH = range(2)  # the columns of a table of ranges
 BATCH = 256  # ranges that are read one way
 FEWEST_RANGES = 32  # No more than this are not worth a choice.
 QUICK_RANGE, QUICK_FILE = 2e-4, 2.0  # seconds. At such a pace a field is read in time anyway.
@@ -74,7 +75,7 @@ class ScatteredReader:
             costs = self._costs = Costs(runtime().monotonic(), min(QUICK_RANGE, QUICK_FILE * share))
         out = left = buffers.take(int(lengths.sum()))
         for batch in np.split(ranges, range(BATCH, len(ranges), BATCH)):
-            size, spanned = int(batch[:, 1].sum()), int(_gaps(batch).clip(0, WIDEST_GAP).sum())
+            size, spanned = int(batch[:, LENGTH].sum()), int(_gaps(batch).clip(0, WIDEST_GAP).sum())
             began = runtime().monotonic()
             if costs.favour_through(len(batch), size + spanned, steps):
                 self._read_through(batch, left)
@@ -90,9 +91,11 @@ class ScatteredReader:
 
     def _read_through(self, ranges: Ints, out: memoryview) -> None:
         gaps, done = _gaps(ranges), 0
-        apart = (gaps < 0) | (gaps > WIDEST_GAP) | (np.diff(ranges[:, 0] // THROUGH_BYTES) != 0)
+        apart = (
+            (gaps < 0) | (gaps > WIDEST_GAP) | (np.diff(ranges[:, OFFSET] // THROUGH_BYTES) != 0)
+        )
         for span in np.split(ranges, np.flatnonzero(apart) + 1):
-            first = int(span[0, 0])
+            first = int(span[0, OFFSET])
             data = read_range(self._fd, first, int(span[-1].sum()) - first, direct=self._direct)
             if data is None:
                 raise OSError("the file is cut short or cannot be read")

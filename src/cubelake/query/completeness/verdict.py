@@ -57,6 +57,26 @@ class Verdict:
     hints: list[str] = field(default_factory=list)  # for `incomplete`
 
 
+def _effort(request: Request, results: list[SiteResult], unheard_series: int) -> float:
+    series = sum(len(result.series) for result in results) + unheard_series
+    fields = sum(rows for result in results for rows in result.rows.values())
+    combinations = prod(max(1, len(own.listed)) for own in request.keys.values())
+    return A_SERIES * max(series, combinations) + A_MOMENT * fields + request.effort
+
+
+def _table_with_holes(
+    request: Request,
+    results: list[SiteResult],
+    silent: Mapping[str, list[LastKnownVariable]],
+    timelines: Timelines,
+) -> SeriesTable:
+    """Returns the series, with a row for each member or level that is asked for and not stored."""
+    lacking = [hole for result in results for hole in result.holes]
+    table = SeriesTable(results, silent, lacking)
+    more = holes(request, table, timelines)
+    return SeriesTable(results, silent, lacking + more) if more else table
+
+
 def judge(
     request: Request,
     results: list[SiteResult],
@@ -70,18 +90,15 @@ def judge(
     With `listing`, left-out keys mean `all`, and only a silent site makes anything missing.
     A listing that is to be `whole` must also have no hole in any series.
     """
-    series = sum(len(result.series) for result in results) + sum(map(len, unreachable.values()))
-    fields = sum(rows for result in results for rows in result.rows.values())
-    combinations = prod(max(1, len(own.listed)) for own in request.keys.values())
-    charge(A_SERIES * max(series, combinations) + A_MOMENT * fields + request.effort)
+    charge(_effort(request, results, sum(map(len, unreachable.values()))))
     if not unreachable:
         check_keys_known(request, results)
     asked, (request, by_site) = request, as_joined(request, {} if listing else unreachable)
     timelines = Timelines()
-    lacking = [] if listing else [hole for result in results for hole in result.holes]
-    table = SeriesTable(results, by_site, lacking)
-    if not listing and (more := holes(request, table, timelines)):
-        table = SeriesTable(results, by_site, lacking + more)
+    if listing:
+        table = SeriesTable(results, by_site, [])
+    else:
+        table = _table_with_holes(request, results, by_site, timelines)
     sorting, ledger = RowCodes(request, table), RowLedger(table, timelines)
     families, runs = Families(request, sorting, timelines), live_spans(table, results)
     missing, inferred = [] if listing else unjoined(asked, results, sorted(unreachable)), False

@@ -70,9 +70,7 @@ class RowCodes:
         firsts = first_rows(self.candidates)
         self._terms = [_terms_met(request, name, table, firsts) for name in self.asked]
         varying = [terms for terms in self._terms if len(terms.values) > 1]
-        self.wanted: Flags = np.array([own.fits for own in self._layouts], bool)[shapes]
-        for terms in (own for own in self._terms if not all(own.values)):
-            self.wanted &= np.array(list(map(bool, terms.values)), bool)[terms.codes]
+        self.wanted = self._wanted_rows()
         self.every = [k for k, v in request.keys.items() if v.every and k not in SOFT_KEYS]
         under_all = encode(own.axes_under_all for own in self._layouts).codes[shapes]
         # A slot is one combination of terms and of values under `all`. Ranges divide it further.
@@ -80,6 +78,14 @@ class RowCodes:
         self.ranged = [name for name, values in self.asked.items() if values.spans]
         self.groups = table.alike(self.ranged, self.slots)
         self._traits = table.alike(SOFT_KEYS, table.stocks.codes, shapes)
+
+    def _wanted_rows(self) -> Flags:
+        """Flags the rows that have fitting time axes, and meet a term of every asked key."""
+        wanted: Flags = np.array([own.fits for own in self._layouts], bool)[self.table.shapes.codes]
+        for terms in self._terms:
+            if not all(terms.values):
+                wanted &= np.array(list(map(bool, terms.values)), bool)[terms.codes]
+        return wanted
 
     def cases(self, rows: Ints, *traits: Ints) -> list[Ints]:
         """Matrices of these rows, with a line for each group. Further `traits` set cases apart."""

@@ -59,6 +59,18 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
         streams=_take_names(given, "source"),
     )
     _take_interpolation(given, request)
+    _take_options(given, request, today)
+    _take_variable_keys(given, request)
+    _read_time_keys(given, request, today)
+    _check_size(request)
+    if stages:
+        if request.interpolation and any(stage.over in ("area", "model") for stage in stages):
+            raise BadRequest("reduce: a statistic over an area or models takes no interpolation")
+        request.reduce = reduction_of(stages, request)
+    return request
+
+
+def _take_options(given: dict[str, Any], request: Request, today: date | None) -> None:
     if request.sites:
         request.sites = list(dict.fromkeys(site.lower() for site in request.sites))
     if "valid" in given:
@@ -69,40 +81,46 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
         if str(asked := given.pop("match")).lower() != "exact":
             raise bad_value("match", asked, "it can only be `exact`")
         request.exact = True
-    joined = split_items("join", given.pop("join")) if given.get("join") is not None else []
-    given.pop("join", None)
     if "format" in given:
         request.format = "/".join(split_items("format", given.pop("format"))).lower()
 
-    combinations = 1
+
+def _take_variable_keys(given: dict[str, Any], request: Request) -> None:
+    """Takes `join`, and every key that is left except those of time."""
+    join = given.pop("join", None)
+    joined, combinations = [] if join is None else split_items("join", join), 1
     for key in [key for key in given if key not in TIME_AXES]:
         request.keys[key] = values = read_values(key, given.pop(key))
         combinations *= len(values.terms)
         # Each time, since one key can take a while to spell out.
         check_limit(combinations, limits.MAX_COMBINATIONS, _COMBINATIONS)
     request.join = read_join(joined, request)
+
+
+def _read_time_keys(given: dict[str, Any], request: Request, today: date | None) -> None:
     terms = {key: read_terms(key, value) for key, value in given.items()}
     if terms.get("date"):
-        terms["date"], times, window = read_date_times(terms["date"], today)
-        if window:
-            check_no_runs_are_meant(terms.get("step", []), request.valid)
-            request.valid = window
-            del terms["date"]
-        if times and "time" in terms:
-            raise BadRequest("date holds a time of day, and so does `time`: give it once")
-        if times:
-            terms["time"] = times
+        _move_times_out_of_dates(terms, request, today)
     plain_steps, periods = split_periods(terms.get("step", []))
     if "step" in terms:
         terms["step"] = plain_steps + [end for ends in periods.values() for end in ends]
     request.axes = {k: read_axis(k, terms[k], today) for k in TIME_AXES if k in terms}
     _divide_into_parts(request, plain_steps, periods)
-    _check_size(request)
-    if stages:
-        if request.interpolation and any(stage.over in ("area", "model") for stage in stages):
-            raise BadRequest("reduce: a statistic over an area or models takes no interpolation")
-        request.reduce = reduction_of(stages, request)
-    return request
+
+
+def _move_times_out_of_dates(
+    terms: dict[str, list[Term]], request: Request, today: date | None
+) -> None:
+    """A date with a time of day also gives `time`, and a range of such gives `valid`."""
+    terms["date"], times, window = read_date_times(terms["date"], today)
+    if window:
+        check_no_runs_are_meant(terms.get("step", []), request.valid)
+        request.valid = window
+        del terms["date"]
+    if times and "time" in terms:
+        raise BadRequest("date holds a time of day, and so does `time`: give it once")
+    if times:
+        terms["time"] = times
 
 
 def jsonable(raw: Mapping[str, Any] | str) -> dict[str, Any]:

@@ -238,6 +238,20 @@ def _baseline(raw: Any) -> tuple[int, int]:
     raise BadRequest("reduce: a baseline is a range of years or dates, as in 1991/to/2020")
 
 
+def _check_periods(periods: list[Stage], *, is_followed: bool) -> None:
+    """`is_followed` says that another stage over time comes after the last of these."""
+    followed = periods if is_followed else periods[:-1]
+    if any(stage.period not in ("day", "month", "season", "year") for stage in followed):
+        raise BadRequest("reduce: no stage over time can follow one that joins the years")
+    ranks = [_PERIODS.index(str(stage.period).removeprefix("calendar_")) for stage in periods]
+    if ranks != sorted(ranks):
+        raise BadRequest("reduce: a period cannot be shorter than that of an earlier stage")
+    if any(stage.utc_offset not in (0, periods[0].utc_offset) for stage in periods):
+        raise BadRequest("reduce: give `utc_offset` in the first stage over time")
+    if len({stage.year_starts for stage in periods if stage.period == "year"}) > 1:
+        raise BadRequest("reduce: all stages over years need the same `year_starts`")
+
+
 def _chained(stages: tuple[Stage, ...]) -> tuple[Stage, ...]:
     """Later periods keep the first one's local time."""
     overs = [stage.over for stage in stages]
@@ -248,17 +262,8 @@ def _chained(stages: tuple[Stage, ...]) -> tuple[Stage, ...]:
         raise BadRequest("reduce: `derive` must be the first stage")
     timed = [stage for stage in stages if stage.over == "time"]
     periods = [stage for stage in timed if joins_steps(stage)]
-    if any(stage.period not in ("day", "month", "season", "year") for stage in periods[:-1]) or (
-        periods and periods[-1].period not in _PERIODS[:4] and timed[-1] is not periods[-1]
-    ):
-        raise BadRequest("reduce: no stage over time can follow one that joins the years")
-    ranks = [_PERIODS.index(str(stage.period).removeprefix("calendar_")) for stage in periods]
-    if ranks != sorted(ranks):
-        raise BadRequest("reduce: a period cannot be shorter than that of an earlier stage")
-    if any(stage.utc_offset not in (0, periods[0].utc_offset) for stage in periods):
-        raise BadRequest("reduce: give `utc_offset` in the first stage over time")
-    if len({stage.year_starts for stage in periods if stage.period == "year"}) > 1:
-        raise BadRequest("reduce: all stages over years need the same `year_starts`")
+    if periods:
+        _check_periods(periods, is_followed=timed[-1] is not periods[-1])
     offset = periods[0].utc_offset if periods else 0
     return tuple(
         msgspec.structs.replace(stage, utc_offset=offset) if joins_steps(stage) else stage

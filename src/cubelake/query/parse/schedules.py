@@ -88,6 +88,13 @@ def _pairs(raw: Any) -> dict[str, Any]:
     return {canonical_key(str(name)): value for name, value in pairs}
 
 
+def _listed(name: str, value: Any) -> tuple[str, ...]:
+    values = read_values(name, value)
+    if values.spans or values.every:
+        raise bad_value(name, value, "list the values, or give `by`")
+    return values.listed
+
+
 def _declared(given: dict[str, Any]) -> SchedulePart:
     if unknown := [name for name in given if name not in _KEYS]:
         raise BadRequest(f"{shorten(unknown[0])} is none of the keys {', '.join(_KEYS)}")
@@ -97,11 +104,7 @@ def _declared(given: dict[str, Any]) -> SchedulePart:
         raise BadRequest("give `every` or several times, not both")
     if irregular and axes.keys() & {"time", "step"}:
         raise BadRequest("irregular output has no `time` or `step` that is due")
-    values = {name: read_values(name, given[name]) for name in SIBLING_KEYS if name in given}
-    for name, own in values.items():
-        if own.spans or own.every:
-            raise bad_value(name, given[name], "list the values, or give `by`")
-    listed = tuple((name, own.listed) for name, own in values.items())
+    listed = tuple((name, _listed(name, given[name])) for name in SIBLING_KEYS if name in given)
     date, time, step = map(axes.get, _AXES)
     output = Output(date, time, step, seconds, months, listed, irregular)
     if not (output.gives_bases or output.step or listed):

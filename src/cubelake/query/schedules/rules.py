@@ -116,7 +116,7 @@ def axis_of(values: Ints) -> Axis:
     values = distinct(values)
     rows = np.frombuffer(Moments(values, np.zeros_like(values)).pack(), "<i8").reshape(-1, 5)
     ranges: list[tuple[int, int, int]] = []
-    for count, first, stride in rows[:, :3].tolist():
+    for count, first, stride, _, _ in rows.tolist():
         last = first + (count - 1) * stride
         ranges += [(first, last, stride)] if count > 2 else [(v, v, 1) for v in {first: 0, last: 0}]
     return Axis(tuple(ranges))

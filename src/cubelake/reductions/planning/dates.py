@@ -29,35 +29,50 @@ def for_days_wanted(request: Request, basis: Basis) -> Request | None:
     stage = basis.reduction.first_period
     if stage is None or basis.reduction.spans or not _names_days(request):
         return None
-    shift, series = stage.utc_offset, (own for at in basis.site_results for own in at.series)
-    if not (shift or any("step" in own.variable.axes for own in series)):
+    shift = stage.utc_offset
+    if not (shift or _has_steps(basis)):
         return None
     stored = stored_tracks(basis, over_time=True)
     tracks = list({(track.times, track.meaning): track for track in stored}.values())
     dates_pick_runs = bool(request.valid) or any(_is_a_forecast(own, shift) for own in tracks)
     if dates_pick_runs and not (request.by_calendar or request.valid):
         return None
-    cut, before, ends = bool(shift and tracks), False, False
-    for track in tracks:
-        rows = successive(track, DAYS, shift, ())
-        by_start = track.times.are_instants or track.meaning.dating.dated_by_start
-        cut |= _cuts_days(rows.times) or (request.by_valid_time and not by_start)
-        ends |= not by_start
-        before |= by_start or _runs_over_midnight(track, rows, shift)
-    if not cut or not (spans := _spans_asked(request, tracks, shift, dates_pick_runs)):
+    days = [(track, successive(track, DAYS, shift, ())) for track in tracks]
+    if not any(shift or _needs_other_fields(request, track, rows) for track, rows in days):
         return None
-    # A total is dated by its end, and a running one needs the one before it.
-    valid = [
-        (
-            EARLIEST if start <= EARLIEST + DAY else start + (not before),
-            LATEST if stop >= LATEST - DAY else stop - (not ends),
-        )
-        for start, stop in spans
-    ]
+    if not (spans := _spans_asked(request, tracks, shift, dates_pick_runs)):
+        return None
     kept = ("time", "step", "date") if dates_pick_runs else ("time", "step")
     axes = {name: axis for name, axis in request.axes.items() if name in kept}
     reduction = msgspec.structs.replace(basis.reduction, spans=spans)
-    return msgspec.structs.replace(request, axes=axes, valid=Window(tuple(valid)), reduce=reduction)
+    valid = _valid_times(spans, days, shift)
+    return msgspec.structs.replace(request, axes=axes, valid=valid, reduce=reduction)
+
+
+def _has_steps(basis: Basis) -> bool:
+    return any("step" in own.variable.axes for site in basis.site_results for own in site.series)
+
+
+def _is_dated_by_start(track: InputSeries) -> bool:
+    return track.times.are_instants or track.meaning.dating.dated_by_start
+
+
+def _needs_other_fields(request: Request, track: InputSeries, rows: Grouping) -> bool:
+    """Whether the fields asked for begin or end in the middle of a day."""
+    return _cuts_days(rows.times) or (request.by_valid_time and not _is_dated_by_start(track))
+
+
+def _valid_times(spans: Spans, days: list[tuple[InputSeries, Grouping]], shift: int) -> Window:
+    """A total is dated by its end, and a running one needs the one before it."""
+    with_end = not all(_is_dated_by_start(track) for track, _ in days)
+    with_start = any(
+        _is_dated_by_start(track) or _runs_over_midnight(track, rows, shift) for track, rows in days
+    )
+    valid = []
+    for start, stop in spans:
+        first = EARLIEST if start <= EARLIEST + DAY else start + (not with_start)
+        valid.append((first, LATEST if stop >= LATEST - DAY else stop - (not with_end)))
+    return Window(tuple(valid))
 
 
 def _names_days(request: Request) -> bool:

@@ -17,6 +17,7 @@ from cubelake.model.moments import DAY
 from cubelake.model.reduction import (
     DIFFERENCE,
     MEMBER_KEYS,
+    Reduction,
     Stage,
     branches,
     joins_steps,
@@ -87,21 +88,30 @@ class _Level(NamedTuple):
     factors: Factors
 
 
-def make_plan(basis: Basis) -> ReductionPlan:
-    reduction = basis.reduction
-    tracks = stored_tracks(basis, over_time=reduction.first_period is not None)
+def _refuse_meaningless(reduction: Reduction, tracks: list[InputSeries]) -> None:
+    """Raises for a statistic that would mean nothing for one of the parameters."""
     for track in {(t.meaning, t.variable.key["param"]): t for t in tracks}.values():
         for way in branches(reduction.stages):
-            measure_of(track.variable, track.meaning, way)  # It refuses what would mean nothing.
-    planner = _Planner(basis, tracks)
-    several_grids = len({track.grid for track in tracks}) > 1
-    cuts = [
+            measure_of(track.variable, track.meaning, way)
+
+
+def _phase_starts(reduction: Reduction, *, several_grids: bool) -> list[int]:
+    """Returns the stages that can start only once all earlier results are together."""
+    return [
         at
         for at, stage in enumerate(reduction.stages)
         if stage.baseline
         or (stage.over == "model" and several_grids)
         or (reduction.blended and at == 0)
     ]
+
+
+def make_plan(basis: Basis) -> ReductionPlan:
+    reduction = basis.reduction
+    tracks = stored_tracks(basis, over_time=reduction.first_period is not None)
+    _refuse_meaningless(reduction, tracks)
+    planner = _Planner(basis, tracks)
+    cuts = _phase_starts(reduction, several_grids=len({track.grid for track in tracks}) > 1)
     phases: list[list[Flow]] = []
     for start, stop in zip([0, *cuts], [*cuts, len(reduction.stages)], strict=True):
         earlier, stages = reduction.stages[:start], reduction.stages[start:stop]

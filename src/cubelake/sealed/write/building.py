@@ -70,11 +70,11 @@ def build(
     headers, status = sheets.read_headers(fields)
     if (status == kernel.DAMAGED).any():
         raise Unsealable(np.flatnonzero(status == kernel.DAMAGED))
-    opaque = status == kernel.OPAQUE
-    restated = restate(Stored(fields, digests), addresses[:, 0], opaque, scratch, cubes=cubes)
+    opaque, (columns, _) = status == kernel.OPAQUE, addresses.T
+    restated = restate(Stored(fields, digests), columns, opaque, scratch, cubes=cubes)
     if opaque.any():
         headers = sheets.read_headers(restated[0].fields)[0]
-    columns, end = addresses[:, 0], scratch.tell()
+    end = scratch.tell()
     as_records = np.full(len(columns), not cubes)
     while True:
         cubing = Cubing(~as_records, lambda at: _tiles_of(fields, at, int(headers["cells"][at])))

@@ -42,6 +42,19 @@ def _holds(stream: Stream, variable: int) -> bool:
     return len(stream.readable(variable, stream.all_steps())) > 0
 
 
+def _ranges_of_days(request: Request, day: tuple[int, int] | None) -> list[list[tuple[int, int]]]:
+    """Returns those of `date` and of `valid`. `day` counts as one if its date is asked for."""
+    limits = []
+    if (dates := request.axes.get("date")) and not dates.every:
+        ranges = [*dates.spans, *((low, high) for low, high, _ in dates.progressions if low < high)]
+        if day and dates.contains(np.array(day[:1]))[0]:
+            ranges.append(day)
+        limits.append(ranges)
+    if request.valid:
+        limits.append([(a // DAY, b // DAY) for a, b in request.valid.spans if a < b])
+    return limits
+
+
 def _crosses(request: Request, stated: str) -> bool:
     """Whether a range holds that YYYYMMDD. A 30 February lies just after the month's last day."""
     year, month, day = int(stated[:4]), int(stated[4:6]), int(stated[6:])
@@ -56,13 +69,5 @@ def _crosses(request: Request, stated: str) -> bool:
     for name, axis in request.axes.items():
         if name in ("year", "month") and not axis.contains(day_column(name, np.array([before])))[0]:
             return False
-    limits = []
-    if (dates := request.axes.get("date")) and not dates.every:
-        limits.append(
-            [*dates.spans, *((low, high) for low, high, _ in dates.progressions if low < high)]
-        )
-        if in_periods and dates.contains(np.array([before]))[0]:
-            limits[0].append((before, after))
-    if request.valid:
-        limits.append([(a // DAY, b // DAY) for a, b in request.valid.spans if a < b])
+    limits = _ranges_of_days(request, (before, after) if in_periods else None)
     return all(any(a <= before and after <= b for a, b in ranges) for ranges in limits)

@@ -8,6 +8,7 @@ import logging
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Place
+from cubelake.catalog.state.tables import Stripe
 from cubelake.errors import CubelakeError, Unavailable
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.reader import FieldReader
@@ -15,12 +16,53 @@ from cubelake.gateway.upkeep.losses import LossRecord
 from cubelake.gateway.upkeep.sealing.backlog import Backlog
 from cubelake.gateway.upkeep.sealing.inspection import inspect
 from cubelake.gateway.upkeep.strays import Strays
-from cubelake.layout import SealedLayout
+from cubelake.layout import SealedLayout, SiteHealth
 from cubelake.layout.sealed import Takers
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import FillShard, ShardReport
 
 log = logging.getLogger(__name__)
+
+Plan = list[str | None]  # the disk that is to have each shard, if any can take it
+Lacking = list[int | None]  # the blocks that each such disk lacks, or None if it has no shard
+
+
+class _Shards:
+    """What the disks say that they have of a stripe."""
+
+    def __init__(
+        self, reports: dict[str, ShardReport], stripe: Stripe, layout: SealedLayout
+    ) -> None:
+        self._reports = reports
+        # A disk with a shard of another history is in nobody's way but its own.
+        self.found = {disk: one.shard(stripe.mark) for disk, one in reports.items() if one.info}
+        self.sources = [self._best_source(index) for index in range(len(layout.disks))]
+        self.are_enough = sum(disk is not None for disk in self.sources) >= layout.data_shards
+
+    def _best_source(self, index: int) -> str | None:
+        having = [disk for disk, own in self.found.items() if own == index]
+        return min(having, key=lambda disk: self._reports[disk].damaged, default=None)
+
+    def is_sound(self, disk: str, index: int) -> bool:
+        return self.found.get(disk) == index and not self._reports[disk].damaged
+
+    def holders(self, plan: Plan, lacking: Lacking) -> Plan:
+        """Keeps each disk whose shard is whole, or is damaged but has no better copy."""
+        return [
+            disk if count == 0 or (count and source in (None, disk)) else None
+            for disk, count, source in zip(plan, lacking, self.sources, strict=True)
+        ]
+
+    def faults(
+        self, plan: Plan, lacking: Lacking, disks: tuple[str, ...], health: SiteHealth
+    ) -> Lacking:
+        """Returns what the disks that are up still lack."""
+        faults = [n for disk, n in zip(plan, lacking, strict=True) if disk and health.is_up(disk)]
+        # A shard that no disk can take now, not even its own, is lacking until one can.
+        for index, disk in enumerate(disks):
+            if not plan[index] and health.is_up(disk) and self.found.get(disk) != index:
+                faults.append(None)
+        return faults
 
 
 class StripeRepairer:
@@ -57,61 +99,62 @@ class StripeRepairer:
             self._counted.pop(number, None)
             self._losses.note(number, [], all_asked=True)
             return True
-        asked = self._nodes.answering([*layout.disks, *self._strays.disks_with(number)])
-        reports = await inspect(self._nodes, number, asked)
-        if silent := asked.keys() - reports.keys():
-            raise Unavailable(f"{min(silent)} does not say which shard it has")
+
+        # 1. Learn which shards exist, and choose a disk for each.
+        shards = await self._find_shards(number, stripe, layout)
         health = self._nodes.health().for_repair_of(layout)
-        # A disk with a shard of another history is in nobody's way but its own.
-        found = {disk: one.shard(stripe.mark) for disk, one in reports.items() if one.info}
-        plan = self.takers.plan(layout, health, found, stripe.shard_bytes)
-        giver, taker = self.moves.get(number, ("", ""))
-        is_move = giver in plan and tuple(plan) == layout.disks and taker not in found
-        if is_move and layout.may_move(health, giver, taker):
-            plan[plan.index(giver)] = taker
-        sources = [_best_source(at, found, reports) for at in range(len(plan))]
-        call = FillShard(
-            number,
-            self._catalog.view.index,
-            0,
-            stripe.mark,
-            self._locator.holders_of([number], sources),
-        )
-        enough = len(sources) - sources.count(None) >= layout.data_shards
+        plan = self.takers.plan(layout, health, shards.found, stripe.shard_bytes)
+        is_move = self._add_move(plan, number, layout, health, shards)
 
-        async def fill(index: int, disk: str | None) -> int | None:
-            """The blocks that the disk still lacks, if it has the shard at all."""
-            if disk is None or not health.is_up(disk):
-                return None
-            if found.get(disk) == index and not (
-                reports[disk].damaged or self._reports(disk, number)
-            ):
-                return 0
-            return await self._fill(disk, call, index) if enough or sources[index] else None
+        # 2. Have each of those disks make its shard whole.
+        lacking = await self._fill_all(number, stripe, plan, health, shards)
 
-        lacking = await asyncio.gather(*map(fill, range(len(plan)), plan))
-        holders = [
-            disk if count == 0 or (count and sources[at] in (None, disk)) else None
-            for at, (disk, count) in enumerate(zip(plan, lacking, strict=True))
-        ]
-        if (disks := layout.placed(holders)) != layout.disks:
+        # 3. Record the disks that now have theirs.
+        if (disks := layout.placed(shards.holders(plan, lacking))) != layout.disks:
             if not await self._catalog.propose(Place(number, volume.placed, list(disks))):
                 return False
             left = [disk for disk in layout.disks if disk not in disks]
             self._strays.left_behind(number, left, moved=is_move)
-        faults = [n for disk, n in zip(plan, lacking, strict=True) if disk and health.is_up(disk)]
-        # A shard that no disk can take now, not even its own, is lacking until one can.
-        faults += [
-            None
-            for at, disk in enumerate(disks)
-            if not plan[at] and health.is_up(disk) and found.get(disk) != at
-        ]
-        await self._note_faults(
-            number, SealedLayout(disks, layout.data_shards), faults, enough=enough
-        )
-        unplaced = any(disk is None for disk in plan)
-        self._backlog.review(number, broken=enough and (unplaced or any(faults)))
+
+        # 4. Note what is still wrong, for the status and for sealing it again.
+        faults = shards.faults(plan, lacking, disks, health)
+        placed = SealedLayout(disks, layout.data_shards)
+        await self._note_faults(number, placed, faults, enough=shards.are_enough)
+        self._backlog.review(number, broken=shards.are_enough and (None in plan or any(faults)))
         return all(count == 0 for count in faults)
+
+    async def _find_shards(self, number: int, stripe: Stripe, layout: SealedLayout) -> _Shards:
+        asked = self._nodes.answering([*layout.disks, *self._strays.disks_with(number)])
+        reports = await inspect(self._nodes, number, asked)
+        if silent := asked.keys() - reports.keys():
+            raise Unavailable(f"{min(silent)} does not say which shard it has")
+        return _Shards(reports, stripe, layout)
+
+    def _add_move(
+        self, plan: Plan, number: int, layout: SealedLayout, health: SiteHealth, shards: _Shards
+    ) -> bool:
+        """Adds the move that would even out the disks, if nothing else is to change."""
+        giver, taker = self.moves.get(number, ("", ""))
+        is_move = giver in plan and tuple(plan) == layout.disks and taker not in shards.found
+        if is_move and layout.may_move(health, giver, taker):
+            plan[plan.index(giver)] = taker
+        return is_move
+
+    async def _fill_all(
+        self, number: int, stripe: Stripe, plan: Plan, health: SiteHealth, shards: _Shards
+    ) -> Lacking:
+        sources = self._locator.holders_of([number], shards.sources)
+        call = FillShard(number, self._catalog.view.index, 0, stripe.mark, sources)
+
+        async def fill(index: int, disk: str | None) -> int | None:
+            if disk is None or not health.is_up(disk):
+                return None
+            if shards.is_sound(disk, index) and not self._reports(disk, number):
+                return 0
+            can_be_made = shards.are_enough or shards.sources[index]
+            return await self._fill(disk, call, index) if can_be_made else None
+
+        return await asyncio.gather(*map(fill, range(len(plan)), plan))
 
     def _reports(self, disk: str, number: int) -> bool:
         """Its heartbeat still names the stripe as damaged."""
@@ -157,8 +200,3 @@ class StripeRepairer:
     def _members(self, number: int) -> list[int]:
         volume = self._catalog.view.volumes.get(number)
         return [n for n in (volume.stripe.volumes if volume and volume.stripe else ()) if n]
-
-
-def _best_source(index: int, found: dict[str, int], reports: dict[str, ShardReport]) -> str | None:
-    having = [disk for disk, own in found.items() if own == index]
-    return min(having, key=lambda disk: reports[disk].damaged, default=None)
