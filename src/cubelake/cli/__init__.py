@@ -21,6 +21,7 @@ COMMANDS = {
     "download": "data.extract:download",
     "subscribe": "data.subscribe:subscribe",
     "extend": "data.ingest:extend",
+    "copy": "data.copy:copy",
     "withdraw": "data.withdraw:withdraw",
     "reinstate": "data.withdraw:reinstate",
     "declare": "data.declare:declare",

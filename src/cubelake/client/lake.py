@@ -23,12 +23,15 @@ from cubelake.client.resources.files import drafting
 from cubelake.client.result import Result
 from cubelake.client.results.regions import SentQuery
 from cubelake.client.write.affinity import Affinity
+from cubelake.client.write.copying import copy
 from cubelake.client.write.options import Expiry, WriteOptions, as_texts, expiry_text
 from cubelake.client.write.sealing import seal_sites
 from cubelake.client.write.step import Step
 from cubelake.errors import BadRequest
 from cubelake.host.extras import naming_extras
 from cubelake.protocol.api import (
+    Copied,
+    CopyOrder,
     Cost,
     Declaration,
     Declared,
@@ -333,6 +336,23 @@ class Lake:
         extension = Extension(steps, expiry_text(expires), first, last)
         path = target("/v1/expiry", site=site)
         return self._gateways.json(Extended, "POST", path, extension, site or self.site)
+
+    def copy(
+        self,
+        selector: Mapping[str, Any] | str,
+        to: str,
+        expires: Expiry | None = None,
+        *,
+        progress: Progress | bool | None = None,
+    ) -> Copied:
+        """Keep a run, given by its name or a selector, at the site `to` as well.
+
+        That site draws it from the others. If this is stopped, call it again, and it goes on.
+        """
+        site, named = self._gateways.site_named(to), self._as_name(selector) or jsonable(selector)
+        order = CopyOrder(named, None if expires is None else expiry_text(expires))
+        with reporting(progress, "copying") as report:
+            return copy(self._gateways, site, order, report)
 
     def withdraw(
         self,

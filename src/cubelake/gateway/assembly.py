@@ -32,6 +32,8 @@ from cubelake.gateway.simulations.reinstating import VersionChooser
 from cubelake.gateway.simulations.schedules import Declarer
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.storage import open_storage
+from cubelake.gateway.transfer.source import CopySource
+from cubelake.gateway.transfer.target import Copier
 from cubelake.gateway.upkeep.catalog.enrolment import enrol_disks
 from cubelake.gateway.upkeep.catalog.forgetting import forget_spent_streams
 from cubelake.gateway.upkeep.catalog.rereading import reread_stored_fields
@@ -114,6 +116,7 @@ class Gateway:
             volumes,
             committer,
         )
+        self.copier = Copier(catalog, routes, reader, spreader, self.ingest)
         self._reconciler = Reconciler(catalog, gateways, routes, reader, comparer)
 
         # Upkeep and operators.
@@ -132,7 +135,8 @@ class Gateway:
             SealNow: self._seal_now,
         }
         answering = siblings, reads, self._logs, comparer, spreader, self.amender, self.access
-        for part in *answering, registry, versions, self.declarer, Summarizer(catalog):
+        source = CopySource(site, catalog, reader)
+        for part in *answering, registry, versions, self.declarer, Summarizer(catalog), source:
             routes.handlers |= part.handlers
 
     def start(self) -> None:

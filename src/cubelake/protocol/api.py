@@ -6,9 +6,10 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from cubelake.errors import Missing
+from cubelake.errors import Missing, Problem
 from cubelake.model.field import Variable
 
+JSON_LINES = "application/x-ndjson"
 IDEMPOTENCY_KEY = "Idempotency-Key"  # a header that is the same in every try at an upload
 JOB = "Cubelake-Job"  # a header that is the same in all of one job's uploads
 DECLARE_COMMAND = "cubelake declare"
@@ -160,6 +161,41 @@ class Reinstated(msgspec.Struct):
     sites: list[str]
     shown: list[Changed]
     snapshot: str
+
+
+class CopyPosition(msgspec.Struct, forbid_unknown_fields=True):
+    """The last step that a copy has saved, and the sites that it draws on."""
+
+    sites: list[str]
+    simulation: str
+    base: Annotated[int, msgspec.Meta(ge=-(2**53), le=2**53)]
+    lead: Annotated[int, msgspec.Meta(ge=-(2**53), le=2**53)]
+
+
+class CopyOrder(msgspec.Struct, forbid_unknown_fields=True):
+    """Copy a run to this site, from the others that hold it.
+
+    The reply has a line each second, until one is `finished` or has an `error`. To go on after
+    that, give the last line's `after`. Without it, the steps that are here are compared first.
+    """
+
+    selector: dict[str, Any] | str  # or a simulation's name
+    expires: str | None = None
+    after: CopyPosition | None = None
+
+
+class Copied(msgspec.Struct):
+    site: str
+    simulations: list[str] = []
+    sources: list[str] = []  # sites
+    steps: int = 0
+    fields: int = 0
+    bytes: int = 0
+    present: int = 0  # fields that the site had already
+    left: int = 0  # fields. One that two sources hold counts twice.
+    after: CopyPosition | None = None
+    finished: bool = False
+    error: Problem | None = None
 
 
 class Declaration(msgspec.Struct, forbid_unknown_fields=True):

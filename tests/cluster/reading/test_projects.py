@@ -113,6 +113,9 @@ def probes(collection, job):
         ("POST", "/v1/reinstatements"): bodies(
             "/v1/reinstatements", [{"selector": one} for one in (NAME, *selectors[:3])]
         ),
+        ("POST", "/v1/copies"): bodies(
+            "/v1/copies", [{"selector": one} for one in (NAME, *selectors[:3])]
+        ),
         ("POST", "/v1/schedules"): bodies(
             "/v1/schedules", [{"simulation": one, "schedule": "1d"} for one in (NAME, *selectors)]
         ),

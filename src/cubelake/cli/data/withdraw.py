@@ -33,7 +33,9 @@ def withdraw(
     SELECTOR is a simulation's name, or such as expver=0002,date=20300107/to/20301231.
     """
     with open_lake(lake) as connected:
-        done = connected.withdraw(_read(selector), reason, site=site, free=free, dry_run=dry_run)
+        done = connected.withdraw(
+            read_selector(selector), reason, site=site, free=free, dry_run=dry_run
+        )
     where = f"{', '.join(done.simulations)} at {', '.join(done.sites)}"
     lines = [f"{counted(done.steps, 'step')} {'to be ' * dry_run}withdrawn from {where}"]
     lines += describe_changes("Would hide" if dry_run else "Hid", done.hidden)
@@ -54,7 +56,7 @@ def reinstate(lake: str, selector: str, dry_run: bool, site: str | None) -> None
     SELECTOR is as for `withdraw`.
     """
     with open_lake(lake) as connected:
-        done = connected.reinstate(_read(selector), site=site, dry_run=dry_run)
+        done = connected.reinstate(read_selector(selector), site=site, dry_run=dry_run)
     lines = describe_changes("Would reinstate" if dry_run else "Reinstated", done.shown)
     lines = lines or ["None of those fields is withdrawn, or they have been replaced since."]
     click.echo(printable("\n".join(lines + [DRY_RUN] * dry_run)))
@@ -68,5 +70,5 @@ def describe_changes(verb: str, changes: list[Changed]) -> list[str]:
     ]
 
 
-def _read(selector: str) -> str:
+def read_selector(selector: str) -> str:
     return read_request(selector) if selector == "-" or os.path.isfile(selector) else selector

@@ -2,7 +2,7 @@
 
 import contextlib
 import ssl
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -96,6 +96,15 @@ class Exchange:
             return msgspec.json.decode(self.read_rest(), type=kind)
         except msgspec.MsgspecError as error:
             raise CubelakeError(f"{self._endpoint.url} is no cubelake gateway: {error}") from error
+
+    def read_lines(self) -> Iterator[bytes]:
+        """Yields each whole line of the reply as it comes."""
+        self.await_reply()
+        try:
+            while (line := self._reply.readline()).endswith(b"\n"):
+                yield line
+        except NETWORK_ERRORS as error:
+            raise self._lost(error) from error
 
     def readinto(self, buffer: memoryview) -> int:
         try:

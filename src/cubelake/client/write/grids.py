@@ -11,8 +11,6 @@ from cubelake.geometry import needs_coordinates
 from cubelake.grib.grids import gridfields
 from cubelake.model.arrays import Buffer
 
-FOR_GOOD = "9999-01-01T00:00:00Z"
-
 
 class GridStore(Protocol):
     """What this needs of a `Lake`."""
@@ -52,4 +50,4 @@ def add_grid(
 
 def _save(lake: GridStore, site: str, name: str, messages: list[bytes], version: int) -> None:
     marks = gridfields.MARK | {"step": str(version)}
-    lake.ingest(messages, site, FOR_GOOD, gridfields.stream_of(name), marks)
+    lake.ingest(messages, site, gridfields.FOR_GOOD, gridfields.stream_of(name), marks)

@@ -86,6 +86,7 @@ class SiteSource(msgspec.Struct):
     standing: dict[str, bytes] = {}  # by shape of stream: moments heard, and not withdrawn
     withdrawing: bytes = b""  # the moments of unheard withdrawals
     variables: dict[str, bytes] = {}  # by shape: a hash of each
+    readable: list[bytes] = []  # the moments of its live steps, if other sites have had steps too
 
 
 class Looked(msgspec.Struct):

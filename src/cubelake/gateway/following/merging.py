@@ -61,6 +61,10 @@ class Log:
         hashes = self.source.variables.items()
         return {name: frozenset(np.frombuffer(own, "<u8").tolist()) for name, own in hashes}
 
+    @functools.cached_property
+    def readable(self) -> set[Moment]:
+        return {moment for own in self.source.readable for moment in Moments.unpack(own).pairs()}
+
     def bring_forward(self, moment: Moment | None) -> bool:
         """Puts the next change of that step first. Returns False if the site has not sent it."""
         if change := next((one for one in self.entries if one.moment == moment), None):
@@ -180,6 +184,8 @@ def merge(
             return
         if told and told.others_with(log) and not agreed:
             return  # What looks like a copy may be another attempt's, and either may have to go.
+        if entry.expired and any(entry.moment in other.readable for other in logs):
+            entry.expired = False  # A copy has outlasted it.
         yield _tell(log, told, position, simulation)
 
 

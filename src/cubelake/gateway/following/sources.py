@@ -13,6 +13,7 @@ from cubelake.catalog.simulations.changes import Change
 from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.simulations.whole_log import WholeLog
 from cubelake.catalog.state.schema import Schema
+from cubelake.catalog.state.spans import ALL_TIME, BURIED
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.gateway.following.calls import Entry, Followed, SiteSource, epoch_of
@@ -70,6 +71,7 @@ class SourceReader:
         if log:
             self._add_past(source, log, unheard)
             self._place_entries(source, changes, log)
+            source.readable = self._readable(name) if source.written_at[1:] else []
         return source
 
     def _describe(self, name: str, heard: Bookmark) -> SiteSource:
@@ -139,6 +141,13 @@ class SourceReader:
             moments = log.moments(numbers)
             selected = self._selected_steps(stream, log["sequence"][numbers], moments)
             source.standing[self._shape_of(source, stream)] = moments[selected].pack()
+
+    def _readable(self, name: str) -> list[bytes]:
+        found = []
+        for stream in self._view.streams_in(name).reaching(*ALL_TIME, BURIED):
+            moments = stream.moments(steps := stream.readable(None, stream.all_steps()))
+            found.append(moments[self._selected_steps(stream, steps, moments)].pack())
+        return found
 
     def _place_entries(self, source: SiteSource, changes: list[Change], log: WholeLog) -> None:
         """Adds what the merge needs to order the entries among those of other logs."""

@@ -132,7 +132,7 @@ async def declare(request: web.Request) -> web.Response:
     writer = authorize(request, "write")
     permit = functools.partial(tokens.require, writer, "write")
     order = await read_body(request, Declaration)
-    steps, schedule = _named(order.simulation, writer), order.schedule
+    steps, schedule = steps_named(order.simulation, writer), order.schedule
     text = schedule if isinstance(schedule, str) else msgspec.json.encode(schedule).decode()
     return reply(await request.app[GATEWAY].declarer.declare(steps, text, permit))
 
@@ -151,7 +151,7 @@ def _permit(writer: tokens.Identity) -> Callable[[str], None]:
 
 
 def _target(request: web.Request, given: dict[str, Any] | str, writer: tokens.Identity) -> Target:
-    return Target(_named(given, writer), read_query(request, AtSite).site, _permit(writer))
+    return Target(steps_named(given, writer), read_query(request, AtSite).site, _permit(writer))
 
 
 def _hashed(writer: tokens.Identity, key: str | None) -> int:
@@ -181,7 +181,7 @@ def _terms(request: web.Request, query: IngestQuery, writer: tokens.Identity) ->
     )
 
 
-def _named(given: dict[str, Any] | str, writer: tokens.Identity) -> StepQuery:
+def steps_named(given: dict[str, Any] | str, writer: tokens.Identity) -> StepQuery:
     if isinstance(given, str):
         return StepQuery(given, projects=writer.sees)
     return _selected(given, writer)

@@ -75,7 +75,7 @@ class Amender:
         for name in found:
             target.permit(name)
         if not (found or silent):
-            raise NotFound(f"{target.site or 'the lake'} has no {_described(steps)}")
+            raise NotFound(f"{target.site or 'the lake'} has no {described(steps)}")
         firsts = [one.first_expiry for one in found.values() if one.first_expiry]
         if firsts and min(firsts) > expires and not silent:
             raise Conflict(
@@ -154,8 +154,8 @@ class Amender:
             found = {name: one for name, one in found.items() if one.meant}
         if not found:
             live = "" if purpose == "publish" else "live "
-            raise NotFound(f"{target.site or 'the lake'} has no {live}{_described(target.steps)}")
-        _check_one_is_meant(target.steps, found.values())
+            raise NotFound(f"{target.site or 'the lake'} has no {live}{described(target.steps)}")
+        check_one_is_meant(target.steps, found.values())
         for name in found if purpose != "publish" else ():
             target.permit(name)
         return found
@@ -265,7 +265,7 @@ def _snapshot(found: Found) -> str:
     return snapshot_text({site: one.mark for site, one in found.items()})
 
 
-def _described(steps: StepQuery) -> str:
+def described(steps: StepQuery) -> str:
     if steps.name:
         return f"stream named {shorten(steps.name, 200)!r}"
     return "step that the selector names"
@@ -278,7 +278,7 @@ def _names_times(steps: StepQuery) -> bool:
     return steps.first > 1 or steps.last is not None
 
 
-def _check_one_is_meant(steps: StepQuery, found: Iterable[StepCounts]) -> None:
+def check_one_is_meant(steps: StepQuery, found: Iterable[StepCounts]) -> None:
     """Several may be changed at once only by giving every key in which they differ."""
     simulations = {name: keys for one in found for name, keys in one.keys.items()}
     if len(simulations) < 2 or not steps.request or steps.request.streams:

@@ -61,6 +61,7 @@ class Elsewhere:
     # Only if asked for: where each site has each key, and its catalog's mark.
     places: dict[tuple[Key, str], Place] = field(default_factory=dict)
     marks: dict[str, str] = field(default_factory=dict)
+    seen: dict[tuple[Run, str], Versions] = field(default_factory=dict)  # of each site's record
 
     def is_ahead(self, run: Run, moment: Moment) -> bool:
         return moment < self.heads.get(run, moment)
@@ -165,7 +166,7 @@ class Comparer:
         compared = await self.compare(name, span, numbers, keys, places)
         if await self._agree_on(span.run.of_record, name, compared.seen):
             compared = await self.compare(name, span, numbers, keys, places)
-        found.marks[name] = compared.mark
+        found.marks[name], found.seen[span.run, name] = compared.mark, compared.seen or {}
         found.in_doubt.update([name] * compared.in_doubt)
         for at, digest in compared.digests.items():
             found.digests.setdefault(keys[at], {})[name] = digest

@@ -1,6 +1,6 @@
 """Saves an upload at this site."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
 
 from cubelake import grib
@@ -16,6 +16,7 @@ from cubelake.gateway.writing.balance import Intake
 from cubelake.gateway.writing.committing.commit import Committer, Order
 from cubelake.gateway.writing.committing.declaring import declare, schedules_of
 from cubelake.gateway.writing.committing.grid_files import accept_grid_files, admit_grid_files
+from cubelake.gateway.writing.committing.originals import Original
 from cubelake.gateway.writing.committing.owners import find_owners
 from cubelake.gateway.writing.committing.parts import Parts
 from cubelake.gateway.writing.fields import Terms, UploadedField, key_of
@@ -74,6 +75,16 @@ class Ingest:
     async def save(
         self, chunks: AsyncIterator[bytes], terms: Terms, schedule: str | None = None
     ) -> Receipt:
+        return await self.take(lambda new: new.receive(self._counted(chunks)), terms, schedule)
+
+    async def take(
+        self,
+        receive: Callable[[Upload], Awaitable[list[UploadedField]]],
+        terms: Terms,
+        schedule: str | None = None,
+        originals: Sequence[Original] = (),
+    ) -> Receipt:
+        """A copy gives the original of each field that `receive` returns."""
         self._check(terms)
         receipt, declared = None, [] if schedule is None else read_schedule(schedule)
         await self._require_format(terms, declared)
@@ -81,7 +92,7 @@ class Ingest:
         self._uploads.add(upload)
         brought = self.intake.total
         try:
-            fields = await upload.receive(self._counted(chunks))
+            fields = await receive(upload)
             if terms.running:
                 self._check_one_step(fields)
             if not terms.dry_run:
@@ -89,6 +100,7 @@ class Ingest:
             owners = await self._find_owners(fields, terms)
             with self._catalog.pinned():
                 order = Order(fields, terms, owners, self.expiry(terms.expires))
+                order.originals = dict(zip(fields, originals, strict=False))
                 if terms.dry_run:
                     return await self.committer.rehearse(order)
                 if terms.part is None:

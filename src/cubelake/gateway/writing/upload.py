@@ -49,6 +49,7 @@ class Prepared:
     record: list[Buffer]  # the message and its index, unless a node has them
 
 
+Named = tuple[Buffer, FieldHeader]
 Append = AppendFields | AppendDeposit
 Appends = dict[asyncio.Task[None], tuple[NodeLink, Append]]
 Preparing = asyncio.Future[list[Prepared]]
@@ -79,6 +80,10 @@ def prepare_one(message: Buffer, header: FieldHeader, site_format: int) -> Prepa
 
 def prepare(messages: list[Buffer], overrides: dict[str, str], site_format: int) -> list[Prepared]:
     return [prepare_one(one, grib.describe(one, overrides), site_format) for one in messages]
+
+
+def prepare_named(fields: list[Named], site_format: int) -> list[Prepared]:
+    return [prepare_one(message, header, site_format) for message, header in fields]
 
 
 def _time_limit(size: int) -> float:
@@ -130,6 +135,29 @@ class Upload:
         async for chunk in chunks:
             await self._take(splitter.feed(chunk))
         splitter.finish()
+        return await self._finish_receiving()
+
+    async def receive_named(self, fields: AsyncIterator[Named]) -> list[UploadedField]:
+        """As `receive`, for fields that keep the keys which another site gave them."""
+        group: list[Named] = []
+
+        def prepare_group() -> None:
+            work = prepare_named, group.copy(), self._catalog.view.format
+            self._preparing.append(self._upload_threads.run(*work))
+            group.clear()
+
+        async for message, header in fields:
+            group.append((message, header))
+            self._batch_bytes += len(message)
+            if self._batch_bytes >= BATCH_BYTES:
+                prepare_group()
+                self._start_batch()
+                await self._await_room()
+        if group:
+            prepare_group()
+        return await self._finish_receiving()
+
+    async def _finish_receiving(self) -> list[UploadedField]:
         if self._batch_bytes:
             self._start_batch()
         await asyncio.gather(*[task for task, _ in self._batches])

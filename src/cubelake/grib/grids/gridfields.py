@@ -18,6 +18,7 @@ from cubelake.model.field import GRID_FILE_KEY, GRID_STREAM_PREFIX
 Column = NDArray[np.float64]
 
 MARK = {GRID_FILE_KEY: "coordinates"}
+FOR_GOOD = "9999-01-01T00:00:00Z"  # its expiry
 # In category 191 of GRIB2's code table 4.2. There is none for an area, so it takes a local one.
 _LATITUDE, _LONGITUDE, _AREA = 1, 2, 200
 _NUMBER_OCTET = 10

@@ -17,7 +17,7 @@ from cubelake.grib.naming.times import base_of
 from cubelake.grib.values.packing import read_packing
 from cubelake.model.arrays import Buffer
 from cubelake.model.dating import dating_of
-from cubelake.model.field import FieldHeader, GridSpec, Variable
+from cubelake.model.field import FieldHeader, GridSpec, Packing, Variable
 
 Value = TypeVar("Value")
 Pairs = tuple[tuple[str, str], ...]  # overrides
@@ -202,6 +202,10 @@ def _header(field: Sections, named: _Named) -> FieldHeader:
     series, stream, base, lead = named
     packing = read_packing(field, series.grid.size)
     return FieldHeader(series.variable, base, lead, stream, series.grid, packing)
+
+
+def packing_of(message: Buffer, cells: int) -> Packing:
+    return read_packing(only_field(message), cells)
 
 
 def _shape(field: Sections) -> Hashable:

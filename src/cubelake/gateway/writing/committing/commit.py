@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts, Commit
@@ -12,6 +12,7 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import not_upgraded
 from cubelake.gateway.simulations.comparing import Comparer, Elsewhere, Key
 from cubelake.gateway.simulations.spreading import Spreader
+from cubelake.gateway.writing.committing.originals import Original, still_stand
 from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.committing.replacing import Replacement, Replacer
 from cubelake.gateway.writing.committing.restoring import Restorer
@@ -47,6 +48,7 @@ class Order:
     owners: Owners
     expires: float
     completes: Sequence[tuple[str, float]] = ()  # the staged steps that the fields are from
+    originals: dict[UploadedField, Original] = field(default_factory=dict)  # of a copy
 
     def still_waits(self, view: View) -> bool:
         """Whether nobody else has completed, abandoned or begun again any of those steps."""
@@ -64,6 +66,7 @@ class Decision:
     others: Elsewhere
     replacement: Replacement
     behind: bool  # whether another site has later steps
+    is_confirmed: bool  # by the sites that it is a copy of
 
 
 class Committer:
@@ -91,7 +94,7 @@ class Committer:
             for sent, lost in decision.sorting.lost:
                 await self._restorer.restore(sent, lost.address)
                 restored.add((lost.stream.name, lost.sequence))
-            if self._is_outdated(order, decision):
+            if self._is_outdated(order, decision) or not decision.is_confirmed:
                 continue
             if not order.still_waits(self._catalog.view):
                 return None
@@ -111,7 +114,9 @@ class Committer:
         terms, catalog = order.terms, self._catalog
         runs = order.owners.by_run(catalog.view, order.fields)
         keys = {run: [one.key for one in own] for run, own in runs.items()}
-        others = await self._comparer.look_elsewhere(keys, terms.supersede, terms.replace)
+        others = await self._comparer.look_elsewhere(
+            keys, terms.supersede, terms.replace or bool(order.originals)
+        )
         if terms.may_replace and others.older:
             raise not_upgraded(others.older)
         view = await catalog.current() if terms.may_replace else catalog.view
@@ -119,6 +124,7 @@ class Committer:
         names |= dict.fromkeys(RunName(run.name) for run in order.owners.begins)
         records_seen = [(name, view.record_changed(name)) for name in names]
         order.owners.check(view)
+        confirmed = not order.originals or still_stand(view, runs, order.originals, others)
         sorting = await sort_out(catalog, self._reader, order.fields, terms)
         rivals = await self._rivals(order.fields, others)
         site, now = self._nodes.site, self._nodes.now()
@@ -126,7 +132,7 @@ class Committer:
         replacement = replacer.decide(runs if catalog.format >= 3 else {})
         sorting.save_again(replacement.keys)
         behind = any(others.is_ahead(run, min(at for _, at in own)) for run, own in keys.items())
-        return Decision(seen, records_seen, sorting, others, replacement, behind)
+        return Decision(seen, records_seen, sorting, others, replacement, behind, confirmed)
 
     async def _rivals(self, fields: list[UploadedField], others: Elsewhere) -> dict[Key, list[str]]:
         """Returns the other sites that hold other bytes for each key."""
@@ -219,4 +225,5 @@ class Committer:
         )
         if view.format >= 3:
             record.facts, record.records_seen = decision.replacement.facts, decision.records_seen
+            record.copied = bool(order.originals)
         return record

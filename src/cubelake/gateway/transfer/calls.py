@@ -1,0 +1,64 @@
+"""What the target of a copy asks of a site that holds the run."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from cubelake.gateway.simulations.calls import Place, StepCounts, StepQuery
+from cubelake.model.field import GridSpec, Variable
+from cubelake.model.moments import Moment
+from cubelake.transport import Call
+
+CHUNK_BYTES = 512 << 10
+
+
+class Offered(NamedTuple):
+    """Steps of one stream that all have these variables, by the site's own numbers."""
+
+    stream: str
+    variables: list[int]
+    sequences: list[int]
+    moments: bytes
+
+
+class Offer(msgspec.Struct):
+    """The next readable steps, of the first simulation that has any. They are whole."""
+
+    simulation: str
+    project: str
+    steps: list[Offered]
+    until: Moment | None  # None if the simulation has no later ones
+    left: int  # fields, with those of later steps and simulations
+    field_bytes: int  # about the most that one has
+    variables: dict[int, Variable]
+    schedules: dict[int, bytes]
+    grids: dict[str, GridSpec]
+    grid_files: list[str]  # the names of those that its fields are placed by
+    counts: StepCounts
+
+
+class ListSteps(Call[Offer | None]):
+    steps: StepQuery
+    after: tuple[str, Moment] | None  # a simulation, and its last step that is done
+
+    def needs_format(self) -> int:
+        return 3
+
+
+class ReadMessages(Call[list[int]]):
+    """Has the gateway read these fields and keep them ready. Replies with their lengths."""
+
+    ticket: str
+    places: list[Place]
+    analyst: str
+
+
+class ReadChunk(Call[None]):
+    """The body is a part of those messages, laid end to end."""
+
+    ticket: str
+    start: int
+
+
+class Echo(Call[None]):
+    """Shows how long an analyst's call would wait on the link."""

@@ -1,0 +1,104 @@
+"""Draws a copy's messages over the link from one site, and gives way to whoever else uses it."""
+
+import asyncio
+import itertools
+import math
+
+import numpy as np
+
+from cubelake.flow.tasks import abandon
+from cubelake.gateway.other_sites.routes import Route, Routes
+from cubelake.gateway.simulations.calls import Place
+from cubelake.gateway.transfer.calls import CHUNK_BYTES, Echo, ReadChunk, ReadMessages
+from cubelake.runtime import runtime
+
+ECHO_PAUSE = 0.05
+BEARABLE_QUEUE = 0.015  # seconds that a copy may add to a round trip
+FIRST_WIDTH, WIDEST = 4, 128  # chunks on their way
+WIDEN, NARROW = 1.25, 0.8
+PATIENCE = 2.0  # seconds for which a silent gateway is waited for, if its site has another
+
+
+class Pace:
+    """How many chunks may be on their way. It falls while calls queue on the link.
+
+    That is so whoever fills the link, and whichever gateways they use.
+    """
+
+    def __init__(self) -> None:
+        self.width, self._shortest, self._last = float(FIRST_WIDTH), math.inf, 0.0
+
+    def note_round_trip(self, seconds: float, *, is_used_up: bool) -> None:
+        """One slow round trip alone is taken for a lost packet."""
+        self._shortest = min(self._shortest, seconds)
+        if min(seconds, self._last) > self._shortest + BEARABLE_QUEUE:
+            self.width = max(1.0, self.width * NARROW)
+        elif is_used_up and seconds <= self._shortest + BEARABLE_QUEUE:
+            self.width = min(WIDEST, self.width * WIDEN)
+        self._last = seconds
+
+
+class Link:
+    """To one gateway of the site. If that fails, so does the round, and the next picks another."""
+
+    def __init__(self, route: Route, analyst: str) -> None:
+        self._route, self._analyst, self._pace = route, analyst, Pace()
+        self._name, self._numbers = runtime().random_name(8), itertools.count()
+        self._on_their_way, self._has_room = 0, asyncio.Event()
+        self._turn = asyncio.Lock()  # to ask for chunks, so that they come in order
+        self._watching = asyncio.create_task(self._watch())
+
+    @classmethod
+    async def to(cls, routes: Routes, site: str, analyst: str) -> "Link":
+        async def answering(route: Route) -> Route:
+            await route.call(Echo())
+            return route
+
+        return cls(await routes.through_any(site, answering), analyst)
+
+    def close(self) -> None:
+        abandon([self._watching])
+
+    async def read(self, places: list[Place]) -> list[memoryview]:
+        reading = asyncio.create_task(self._read(places))
+        try:
+            await self._route.wait_for(reading, PATIENCE)
+            return reading.result()
+        finally:
+            abandon([reading])
+
+    async def _read(self, places: list[Place]) -> list[memoryview]:
+        ticket = f"{self._name} {next(self._numbers)}"
+        lengths = (await self._route.call(ReadMessages(ticket, places, self._analyst))).value
+        whole, draws = np.empty(sum(lengths), np.uint8).data, []
+        try:
+            async with self._turn:
+                for start in range(0, len(whole), CHUNK_BYTES):
+                    while self._on_their_way >= round(self._pace.width):
+                        self._has_room.clear()
+                        await self._has_room.wait()
+                    self._on_their_way += 1
+                    draws.append(asyncio.create_task(self._draw(ticket, start, whole)))
+            await asyncio.gather(*draws)
+        finally:
+            abandon(draws)
+        ends = itertools.accumulate(lengths)
+        return [whole[end - length : end] for length, end in zip(lengths, ends, strict=True)]
+
+    async def _draw(self, ticket: str, start: int, whole: memoryview) -> None:
+        try:
+            chunk = await self._route.call(ReadChunk(ticket, start), bulk=True)
+            whole[start : start + CHUNK_BYTES] = chunk.body
+        finally:
+            self._on_their_way -= 1
+            self._has_room.set()
+
+    async def _watch(self) -> None:
+        while True:
+            began = runtime().monotonic()
+            await self._route.call(Echo())
+            self._pace.note_round_trip(
+                runtime().monotonic() - began, is_used_up=self._turn.locked()
+            )
+            self._has_room.set()
+            await asyncio.sleep(began + ECHO_PAUSE - runtime().monotonic())

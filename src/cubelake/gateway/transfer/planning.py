@@ -1,0 +1,66 @@
+"""Puts the sites' offers together, and cuts them into commits of whole steps. No I/O."""
+
+import bisect
+from collections import defaultdict
+from typing import NamedTuple
+
+from cubelake.gateway.simulations.calls import Place
+from cubelake.gateway.transfer.calls import Offer
+from cubelake.model.field import GridSpec, Identity, Variable
+from cubelake.model.moments import Moment, Moments
+from cubelake.query import Schedule
+
+COMMIT_BYTES, COMMIT_FIELDS = 128 << 20, 5000  # unless one step has more
+READ_BYTES = 32 << 20  # unless one field has more
+
+
+class Wanted(NamedTuple):
+    """A field, and where it is taken from."""
+
+    moment: Moment
+    variable: Variable
+    identity: Identity
+    grid: GridSpec
+    site: str
+    place: Place
+
+
+def commits_of(offers: dict[str, Offer]) -> list[list[Wanted]]:
+    """Takes offers of one simulation. A field that several sites have comes from the first."""
+    until = min((offer.until for offer in offers.values() if offer.until), default=None)
+    steps: defaultdict[Moment, dict[Identity, Wanted]] = defaultdict(dict)
+    for site, offer in offers.items():
+        known = {
+            n: (v, v.identity, offer.grids[v.key["gridspec"]]) for n, v in offer.variables.items()
+        }
+        for stream, numbers, sequences, moments in offer.steps:
+            for sequence, moment in zip(sequences, Moments.unpack(moments).pairs(), strict=True):
+                for number in numbers if until is None or moment <= until else ():
+                    one = Wanted(moment, *known[number], site, Place(stream, sequence, number))
+                    steps[moment].setdefault(one.identity, one)
+    most = min(COMMIT_FIELDS, COMMIT_BYTES // field_bytes(offers))
+    changes, commits, period = _changes_of_spacing(offers), list[list[Wanted]](), None
+    for moment, step in sorted(steps.items()):
+        before, period = period, bisect.bisect_right(changes, moment[0])
+        if period != before or len(commits[-1]) + len(step) > most:
+            commits.append([])
+        commits[-1] += step.values()
+    return commits
+
+
+def field_bytes(offers: dict[str, Offer]) -> int:
+    return max(offer.field_bytes for offer in offers.values())
+
+
+def reads_of(fields: list[Wanted], size: int) -> list[list[Wanted]]:
+    """Keeps a variable's steps together, since sealed neighbours are read for the price of one."""
+    by_site, most = defaultdict(list), max(1, READ_BYTES // size)
+    for one in sorted(fields, key=lambda one: one.place.variable):
+        by_site[one.site].append(one)
+    return [own[at : at + most] for own in by_site.values() for at in range(0, len(own), most)]
+
+
+def _changes_of_spacing(offers: dict[str, Offer]) -> list[int]:
+    """A commit that spanned one would make the denser spacing hold from its first step."""
+    packed = {one for offer in offers.values() for one in offer.schedules.values()}
+    return sorted({until for one in packed for until, _ in Schedule.unpack(one).earlier})

@@ -1,0 +1,191 @@
+"""This site's side of a copy to another. It only reads, and holds no snapshot between calls."""
+
+import asyncio
+from collections import defaultdict
+from dataclasses import dataclass
+
+import numpy as np
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import OPEN
+from cubelake.catalog.view import View
+from cubelake.errors import Forbidden, Unavailable
+from cubelake.gateway.reading.batches import A_MESSAGE_BYTE
+from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.simulations import selecting
+from cubelake.gateway.simulations.calls import Place
+from cubelake.gateway.simulations.selecting import Chosen
+from cubelake.gateway.transfer.calls import (
+    CHUNK_BYTES,
+    Echo,
+    ListSteps,
+    Offer,
+    Offered,
+    ReadChunk,
+    ReadMessages,
+)
+from cubelake.grib.grids import gridfields
+from cubelake.model.arrays import Buffer
+from cubelake.model.moments import Moment
+from cubelake.model.slices import Address, rows_of, slices_at
+from cubelake.node.calls import Read
+from cubelake.security.tokens import is_member
+from cubelake.simulations import doubt
+from cubelake.transport import Reply
+from cubelake.transport.server import Handlers
+
+FIELDS_AN_OFFER = 50_000
+READY_WAIT = 30.0  # seconds after a copy's last call, until what was read for it is dropped
+
+
+@dataclass
+class Ready:
+    messages: list[Buffer]
+    ends: np.ndarray
+    unsent: int  # bytes
+
+
+class CopySource:
+    def __init__(self, site: str, catalog: Replica, reader: FieldReader) -> None:
+        self._site, self._catalog, self._reader = site, catalog, reader
+        self._ready: dict[str, Ready] = {}  # by ticket
+        self._lapses: dict[str, asyncio.TimerHandle] = {}  # by the copy's part of a ticket
+        self.handlers: Handlers = {
+            ListSteps: self._list,
+            ReadMessages: self._read,
+            ReadChunk: self._send,
+            Echo: self._echo,
+        }
+
+    async def _list(self, call: ListSteps, body: memoryview) -> Offer | None:
+        await self._catalog.current()
+        await self._catalog.require_format(3, f"to be copied from, {self._site}")
+        return offer_of(self._catalog.view.narrowed(call.steps.projects), call)
+
+    async def _read(self, call: ReadMessages, body: memoryview) -> list[int]:
+        with self._catalog.pinned():
+            view = await self._catalog.current()
+            addresses = [self._address_of(view, place) for place in call.places]
+            cells = view.grids[view.variable(call.places[0].variable).key["gridspec"]].size
+            read = Read("messages", b"", grid_cells=cells, analyst=call.analyst)
+            cost = 2 * cells * A_MESSAGE_BYTE
+            fetched = await self._reader.read(read, slices_at(addresses), cost, bulk=True)
+        messages: list[Buffer] = [b""] * len(addresses)
+        for reply in fetched.insist().replies:
+            tiles = reply.value.tiles
+            rows = rows_of(b"".join(tile.spans for tile in tiles)).tolist()
+            lengths = np.frombuffer(b"".join(tile.lengths for tile in tiles), "<i8")
+            for row, length, end in zip(rows, lengths, lengths.cumsum(), strict=True):
+                messages[row] = reply.body[end - length : end]
+        sizes = list(map(len, messages))
+        self._ready[call.ticket] = Ready(messages, np.cumsum(sizes), sum(sizes))
+        self._keep(call.ticket)
+        return sizes
+
+    def _address_of(self, view: View, place: Place) -> Address:
+        stream = view.stream(place.stream)
+        is_readable = stream and len(stream.readable(place.variable, np.array([place.sequence])))
+        if stream and is_readable and (address := stream.address(place.variable, place.sequence)):
+            return address
+        raise Unavailable(f"a field expired or was hidden at {self._site} during the copy")
+
+    async def _send(self, call: ReadChunk, body: memoryview) -> Reply[None]:
+        if not (ready := self._ready.get(call.ticket)):
+            raise Unavailable(f"{self._site} no longer has the fields ready")
+        self._keep(call.ticket)
+        start, stop, parts = call.start, call.start + CHUNK_BYTES, []
+        first, last = ready.ends.searchsorted([start + 1, stop])
+        for message, end in zip(ready.messages[first : last + 1], ready.ends[first:], strict=False):
+            begins = end - len(message)
+            parts.append(message[max(0, start - begins) : stop - begins])
+        ready.unsent -= sum(map(len, parts))
+        if ready.unsent <= 0:
+            del self._ready[call.ticket]
+        return Reply(None, parts)
+
+    def _keep(self, ticket: str) -> None:
+        """Fields may wait long for a narrow link, so any call of their copy keeps them."""
+        copy = ticket.partition(" ")[0]
+        if lapse := self._lapses.get(copy):
+            lapse.cancel()
+        self._lapses[copy] = asyncio.get_running_loop().call_later(READY_WAIT, self._drop, copy)
+
+    def _drop(self, copy: str) -> None:
+        del self._lapses[copy]
+        self._ready = {t: own for t, own in self._ready.items() if not t.startswith(copy + " ")}
+
+    async def _echo(self, call: Echo, body: memoryview) -> None:
+        return None
+
+
+def offer_of(view: View, call: ListSteps) -> Offer | None:
+    chosen, by_simulation = selecting.select(view, call.steps), defaultdict(list)
+    for one in chosen:
+        for own in _readable_after(one, call.after):
+            by_simulation[own.stream.source].append(own)
+    if not by_simulation:
+        return None
+    owners = {name: (view.owner_by_name(name) or OPEN).project for name in by_simulation}
+    if not all(is_member(call.steps.projects, project) for project in owners.values()):
+        raise Forbidden("only the writers of its project may copy a simulation")
+    groups = by_simulation[name := min(by_simulation)]
+    if doubt.is_stand_in(owners[name]) or any(one.stream.name in view.unread for one in groups):
+        raise Unavailable(f"the project or the keys of {name!r} are not settled yet")
+    until = _end_of_offer(groups)
+    numbers = sorted({number for one in groups for number in one.variables or ()})
+    variables = {number: view.variable(number) for number in numbers}
+    grids = {one.key["gridspec"]: view.grids[one.key["gridspec"]] for one in variables.values()}
+    sizes = [one.stream.live_bytes // max(1, one.stream.live_fields) for one in groups]
+    return Offer(
+        name,
+        owners[name],
+        [_offered(one, until) for one in groups],
+        until,
+        sum(_count(one) for own in by_simulation.values() for one in own),
+        max(1, *sizes, *(2 * grid.size for grid in grids.values())),
+        variables,
+        {number: view.cadence(number) for number in numbers},
+        grids,
+        [file for file in map(gridfields.stream_of, grids) if _is_used(view, file, owners[name])],
+        selecting.count(view, chosen),
+    )
+
+
+def _readable_after(one: Chosen, after: tuple[str, Moment] | None) -> list[Chosen]:
+    stream, steps = one.stream, one.steps
+    if after and stream.source <= after[0]:
+        is_later = stream.moments(steps).sortable() > complex(*after[1])
+        steps = steps[is_later & (stream.source == after[0])]
+    groups = stream.alike(sorted(one.variables or stream.schema.variables.tolist()))
+    found = (Chosen(stream, frozenset(own), stream.readable(own[0], steps)) for own in groups)
+    return [own for own in found if len(own.steps)]
+
+
+def _count(one: Chosen) -> int:
+    return len(one.steps) * len(one.variables or ())
+
+
+def _end_of_offer(groups: list[Chosen]) -> Moment | None:
+    times = np.concatenate([one.stream.moments(one.steps).sortable() for one in groups])
+    fields = np.concatenate([np.full(len(one.steps), len(one.variables or ())) for one in groups])
+    order = np.argsort(times)
+    place = fields[order].cumsum().searchsorted(FIELDS_AN_OFFER)
+    if place >= len(order):
+        return None
+    return int(times[order[place]].real), int(times[order[place]].imag)
+
+
+def _offered(one: Chosen, until: Moment | None) -> Offered:
+    steps = one.steps
+    if until:
+        steps = steps[one.stream.moments(steps).sortable() <= complex(*until)]
+    moments = one.stream.moments(steps).pack()
+    return Offered(one.stream.name, sorted(one.variables or ()), steps.tolist(), moments)
+
+
+def _is_used(view: View, grid_file: str, project: str) -> bool:
+    """Whether the site has that file, and places the project's fields by it."""
+    if not (stream := view.stream(grid_file)):
+        return False
+    accepting = view.projects_accepting(gridfields.version_name(grid_file, stream.ends[1]))
+    return not project or accepting is None or project in accepting

@@ -1,0 +1,51 @@
+"""Whether a copy may be committed: its originals must still stand. No I/O.
+
+The fields were listed at their site, and this site has since learnt all that the record said there.
+If they still stand when that site knows all that this one does, no attempt or order that is known
+here has touched them. A later one hides them here too (see simulations/copies.py).
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from cubelake.catalog.view import View
+from cubelake.errors import Conflict, Unavailable
+from cubelake.gateway.simulations.calls import Place, Run
+from cubelake.gateway.simulations.comparing import Elsewhere
+from cubelake.gateway.writing.fields import UploadedField, key_of
+from cubelake.simulations.record import is_behind
+
+
+class Original(NamedTuple):
+    site: str
+    place: Place
+
+
+def still_stand(
+    view: View,
+    runs: dict[Run, list[UploadedField]],
+    originals: dict[UploadedField, Original],
+    others: Elsewhere,
+) -> bool:
+    """Returns False if this site has learnt more since it asked. Raises if any field is gone."""
+    for run, fields in runs.items():
+        for one in fields:
+            site, place = originals[one]
+            if site in others.silent:
+                raise Unavailable(f"{site} cannot be reached")
+            digest = others.digests.get(one.key, {}).get(site)
+            if not digest or others.places.get((one.key, site)) != place:
+                raise Unavailable(f"{key_of(view, one)} went from {site} during the copy")
+            if digest != one.digest:
+                raise Conflict(
+                    f"{site} holds other bytes for {key_of(view, one)} than this site: withdraw"
+                    " one of the two, with `site`"
+                )
+        known = view.record(run.of_record).seen
+        if any(is_behind(others.seen[run, site], known) for site in _sites(fields, originals)):
+            return False
+    return True
+
+
+def _sites(fields: Sequence[UploadedField], originals: dict[UploadedField, Original]) -> set[str]:
+    return {originals[one].site for one in fields}

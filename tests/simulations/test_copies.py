@@ -1,0 +1,113 @@
+"""A copy races with an order or an attempt, in every order of their steps, on real catalogs."""
+
+import itertools
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+
+from cubelake.catalog import records
+from cubelake.errors import Unavailable
+from cubelake.gateway.simulations import selecting
+from cubelake.gateway.simulations.amending import Amender
+from cubelake.gateway.simulations.calls import Place, StepQuery
+from cubelake.gateway.simulations.comparing import Elsewhere
+from cubelake.gateway.transfer.link import FIRST_WIDTH, WIDEST, Pace
+from cubelake.gateway.writing.committing.originals import Original, still_stand
+from cubelake.gateway.writing.committing.steps import appends_for, number_steps
+from cubelake.gateway.writing.fields import Terms, UploadedField, by_run
+from cubelake.model.moments import DAY
+from cubelake.simulations.record import Withdrawal
+from tests.simulations.paper import NAME, RUN, Site
+
+KEY = 0, (DAY, 0)
+
+
+def place_at(site):
+    saved = site.holds(1)
+    return saved and Place(saved.stream.name, saved.sequence, 0)
+
+
+def copying(orca, lynx):
+    """Yields wherever a real copy waits."""
+    listed = place_at(orca)
+    yield
+    lynx.hear(orca)
+    yield
+    volume = lynx.apply(records.Open(["n"], "g", 0))
+    one = UploadedField(0, NAME, KEY[1], (volume, 0, 0), 1, b"digest")
+    runs, others = by_run(lynx.view, [one]), Elsewhere()
+    others.seen = {(run, "orca"): orca.record.seen for run in runs}
+    if now := place_at(orca):
+        others.digests, others.places = {KEY: {"orca": b"digest"}}, {(KEY, "orca"): now}
+    yield
+    try:
+        stands = still_stand(lynx.view, runs, {one: Original("orca", listed)}, others)
+    except Unavailable:
+        return
+    seen = [(RUN, lynx.view.record_changed(RUN))]
+    yield
+    if stands:
+        appends = appends_for(number_steps(lynx.view, [one], Terms(), ()), 1e9)
+        lynx.apply(records.Commit(appends, [], {volume: 1}, at=5, records_seen=seen, copied=True))
+
+
+def withdrawing(orca, lynx, kestrel):
+    found = {}
+    for site in lynx, orca:
+        chosen, mark = selecting.select(site.view, StepQuery(NAME)), site.view.mark()
+        if fields := selecting.fields_for(site.view, chosen, "withdraw", mark):
+            found[site.name] = selecting.describe(site.view, chosen, fields, "withdraw", mark, "")
+    yield
+    amender = Amender(None, SimpleNamespace(site="kestrel"), *[None] * 4)
+    blank = Withdrawal("withdrawn", "", "", (), "wrong")
+    for facts in amender._orders(found, blank, ("orca", "lynx", "kestrel")):
+        kestrel.apply(records.AddFacts(facts, "kestrel", 3.0))
+    yield
+
+
+def correcting(orca, lynx, kestrel):
+    orca.save(1, 3, replace=True)
+    kestrel.hear(orca)
+    yield
+
+
+def restarting(orca, lynx, kestrel):
+    kestrel.save(1, 3, attempt=2)
+    yield
+
+
+def hearing(rival, sites, kestrel):
+    yield from rival
+    for site in sites:
+        site.hear(kestrel)
+        yield
+
+
+@pytest.mark.parametrize("rival", [withdrawing, correcting, restarting])
+@pytest.mark.parametrize("turn", [1, -1])
+def test_no_order_of_events_leaves_a_hidden_field_at_the_target(rival, turn):
+    outcomes = Counter()
+    for own_turns in itertools.combinations(range(9), 5):
+        sites = orca, lynx, kestrel = Site("orca"), Site("lynx"), Site("kestrel")
+        orca.save(1, 1, attempt=1)
+        kestrel.hear(orca)
+        old, copy = place_at(orca), copying(orca, lynx)
+        next(copy)
+        other = hearing(rival(*sites), sites[:2][::turn], kestrel)
+        for at in range(9):
+            next(copy if at in own_turns else other, None)
+        assert place_at(orca) != old and not lynx.holds(1), own_turns
+        outcomes[bool(lynx.view.stream(NAME))] += 1
+    assert outcomes[True] and outcomes[False]  # Some copies were hidden, and some never saved.
+
+
+def test_a_copy_narrows_while_calls_queue_but_not_for_a_lost_packet():
+    pace = Pace()
+    for seconds in 0.06, 0.3, 0.06:
+        pace.note_round_trip(seconds, is_used_up=False)
+    assert pace.width == FIRST_WIDTH
+    for seconds, width in (0.065, WIDEST), (0.09, 1), (0.06, WIDEST):
+        for _ in range(30):
+            pace.note_round_trip(seconds, is_used_up=True)
+        assert pace.width == width
