@@ -63,6 +63,7 @@ Where a later decision replaced all or part of one, its row says so in bold.
 | [Lost fields](lost-fields.md) | Loss is found by reading, and a disk is hung when its reader uses no processor |
 | [Tail latency](tail-latency.md) | The release's p99 under load, and long answers that give way on a full link |
 | [Tokens](tokens.md) | Signed tokens that a site can check while it is cut off, and that no storage machine can make |
+| [Sign-in](sign-in.md) | The provider's tokens are checked with its saved keys, and a revoked subject stays out although it can renew |
 | [Front ends](front-ends.md) | Other formats are written by worker processes that are ordinary clients |
 | [Valid times](valid-times.md) | A request key, judged like any other, in place of EDR's own judge |
 | [Simulation listing](simulation-listing.md) | Summaries gain extents only where a stream is uneven |

@@ -1,4 +1,4 @@
-// The parts of OpenLayers and uPlot that the page uses. Nothing else is shipped.
+// The parts of OpenLayers, uPlot and oauth4webapi that the page uses. Nothing else is shipped.
 
 import "ol/ol.css";
 import "uplot/dist/uPlot.min.css";
@@ -15,3 +15,13 @@ export { default as VectorSource } from "ol/source/Vector.js";
 export { Fill, Stroke, Text } from "ol/style.js";
 export { default as View } from "ol/View.js";
 export { default as uPlot } from "uplot";
+export {
+  allowInsecureRequests,
+  authorizationCodeGrantRequest,
+  calculatePKCECodeChallenge,
+  generateRandomCodeVerifier,
+  generateRandomState,
+  None,
+  refreshTokenGrantRequest,
+  validateAuthResponse,
+} from "oauth4webapi";

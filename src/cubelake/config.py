@@ -96,6 +96,27 @@ class TlsConfig(Section):
     folder: str
 
 
+class Grant(Section):
+    """What someone may do whose token has `value` in its `claim`."""
+
+    value: str
+    claim: str = "groups"
+    role: Literal["read", "write", "admin"] = "read"
+    site: str | None = None  # the one site that they may change
+    projects: list[str] = []
+
+
+class SignInConfig(Section):
+    """The centre's OIDC provider, whose tokens are accepted beside the lake's own."""
+
+    issuer: str
+    client_id: str  # of a public client, which `cubelake login` and the web page act as
+    grants: list[Grant]
+    audience: str | None = None  # that a token must name; the client's id if unset
+    scope: str = "openid offline_access"  # that the client asks for
+    subject_claim: str = "sub"
+
+
 class Settings(Section):
     """Times are in seconds."""
 
@@ -150,6 +171,7 @@ class LakeConfig(Section):
     settings: Settings = msgspec.field(default_factory=Settings)
     # "SITE>GATEWAY": "host:port", where that site's gateways reach that gateway by a detour.
     routes: dict[str, str] = {}
+    sign_in: SignInConfig | None = None
 
     def url(self, gateway: GatewayConfig) -> str:
         return f"{'https' if self.tls else 'http'}://{gateway.host}:{gateway.port}"
@@ -162,8 +184,9 @@ class LakeConfig(Section):
         return [process for site in self.sites.values() for process in site.processes()]
 
     def fingerprint(self) -> int:
-        """Equal for configs that list the same sites and processes."""
-        return zlib.crc32(msgspec.json.encode(self.sites))
+        """Equal for configs that list the same sites and processes, and have the same sign-in."""
+        sign_in = msgspec.json.encode(self.sign_in) if self.sign_in else b""
+        return zlib.crc32(msgspec.json.encode(self.sites) + sign_in)
 
     def secret(self) -> bytes:
         return Path(self.secret_file).read_bytes().strip()

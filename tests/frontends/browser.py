@@ -24,16 +24,20 @@ def browser():
 
 
 @contextlib.contextmanager
-def visiting(browser, url, device=DESKTOP):
+def visiting(browser, url, device=DESKTOP, provider=None):
     """Fails on any script error, breach of the page's policy, or call to another host."""
     faults, host = [], url.partition("/#")[0]
+
+    def is_known(address):
+        return host in address or (provider and address.startswith(provider))
+
     with browser.new_context(**device) as context:
         context.grant_permissions(["clipboard-read", "clipboard-write"])
         page = context.new_page()
         page.on("pageerror", faults.append)
         page.on("dialog", faults.append)
         page.on("console", lambda said: "Policy" in said.text and faults.append(said.text))
-        page.on("request", lambda call: host in call.url or faults.append(call.url))
+        page.on("request", lambda call: is_known(call.url) or faults.append(call.url))
         page.goto(url)
         yield page
     assert not faults

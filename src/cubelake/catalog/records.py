@@ -13,6 +13,7 @@ from cubelake.membership.clocks import ClockNote
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
 from cubelake.node.calls import ShardInfo
+from cubelake.security.tokens import Identity
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord
 
 # Rows of `StagePart.fields` and of `Append.extents`. See state/extents.py.
@@ -364,6 +365,13 @@ class Revoke(Record):
     tokens: dict[str, float]
 
 
+class NoteToken(Record):
+    """A token was issued here. Those that have expired by `now` are forgotten."""
+
+    token: Identity
+    now: float
+
+
 AnyRecord = (
     Upgrade
     | BeginEra
@@ -401,4 +409,5 @@ AnyRecord = (
     | DropCursor
     | Drain
     | Revoke
+    | NoteToken
 )

@@ -32,6 +32,7 @@ from cubelake.model.arrays import Ints
 from cubelake.model.field import GRID_STREAM_PREFIX, GridSpec, Identity, Variable
 from cubelake.model.moments import Moment, Moments
 from cubelake.query import Request
+from cubelake.security import tokens
 from cubelake.security.tokens import Projects, is_member
 from cubelake.simulations import doubt
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
@@ -75,6 +76,10 @@ class View(StorageView):
     @property
     def revoked(self) -> Mapping[str, float]:
         return self._tables.revoked
+
+    @property
+    def issued_tokens(self) -> list[tokens.Identity]:
+        return list(self._tables.tokens.values())
 
     @property
     def unread(self) -> Mapping[str, tuple[int, int]]:

@@ -15,6 +15,8 @@ COMMANDS = {
     "down": "trying.cluster:down",
     "status": "operating.status:status",
     "link": "trying.link:link",
+    "login": "login:login",
+    "logout": "login:logout",
     "ingest": "data.ingest:ingest",
     "ls": "data.ls:ls",
     "extract": "data.extract:extract",

@@ -1,14 +1,17 @@
 """Finds a lake's gateways, by a URL or by a local cluster's folder."""
 
+import contextlib
 import os
 from pathlib import Path
 
 from cubelake.client.lake import Lake, PathLike
 from cubelake.client.net.connection import Timeouts
 from cubelake.client.net.gateways import Endpoints
+from cubelake.client.net.login import Login, login_path
 from cubelake.client.net.tokens import given_or_set
 from cubelake.config import load_config
 from cubelake.errors import BadRequest
+from cubelake.protocol.access import SignIn
 
 
 def connect(
@@ -22,6 +25,7 @@ def connect(
 ) -> Lake:
     """Open a lake by a gateway's URL, or by the folder of a local cluster.
 
+    A URL is opened with `token`, or else CUBELAKE_TOKEN, or else what `cubelake login` saved.
     `site` is the site to enter by. An answer of more than `memory_limit` bytes (a
     quarter of the machine's memory by default) is backed by a temporary file.
     """
@@ -30,7 +34,11 @@ def connect(
     if "://" in address:
         if not authority and (named := os.environ.get("CUBELAKE_CA")):
             authority = Path(named)
-        gateways = Endpoints(given_or_set(token), authority, timeouts)
+        has_token = token or os.environ.get("CUBELAKE_TOKEN")
+        if not has_token and (login := Login.find(login_path(address))):
+            gateways = Endpoints(login, authority or login.saved.authority, timeouts)
+        else:
+            gateways = Endpoints(given_or_set(token), authority, timeouts)
         gateways.entry = gateways.discover(address.rstrip("/"))
     else:
         folder = Path(address).expanduser()
@@ -47,3 +55,10 @@ def connect(
         gateways.entry = next(iter(config.sites))
     gateways.entry, gateways.address = gateways.site_named(site), address
     return Lake(gateways, memory_limit)
+
+
+def how_to_sign_in(url: str, authority: str | None) -> SignIn:
+    gateways = Endpoints("", authority, Timeouts(retry=0))
+    gateways.adopt({gateways.entry: [url.rstrip("/")]})
+    with contextlib.closing(gateways):
+        return gateways.json(SignIn, "GET", "/v1/sign-in")

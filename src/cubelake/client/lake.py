@@ -458,9 +458,17 @@ class Lake:
         return self.call("POST", "/v1/admin/tokens", order, self.site)
 
     def revoke(self, id: str | None = None, subject: str | None = None) -> dict[str, Any]:
-        """Refuse one token, or every token issued to a subject so far."""
+        """Refuse one token, or a subject: its tokens so far, and its sign-ins until `readmit`."""
         order = {name: value for name, value in (("id", id), ("subject", subject)) if value}
         return self.call("POST", "/v1/admin/revocations", order, self.site)
+
+    def readmit(self, subject: str) -> dict[str, Any]:
+        """Let a revoked subject sign in again. Its earlier tokens stay revoked."""
+        return self.call("POST", "/v1/admin/readmissions", {"subject": subject}, self.site)
+
+    def tokens(self) -> dict[str, Any]:
+        """The unexpired `tokens` and sign-ins, as an admin, and what was `unreached`."""
+        return self.call("GET", "/v1/admin/tokens", site=self.site)
 
     def subscribe(
         self,

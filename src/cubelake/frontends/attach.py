@@ -2,6 +2,7 @@
 
 from aiohttp import web
 
+from cubelake.frontends import sign_in
 from cubelake.frontends.conversion.converter import CONVERTER, Converter
 from cubelake.frontends.edr import routes as edr
 from cubelake.frontends.edr.collections import Collections
@@ -22,8 +23,8 @@ def attach_frontends(app: web.Application) -> None:
     app[polytope.JOBS] = Jobs(gateway.settings, gateway.background, converter)
     app[edr.COLLECTIONS] = Collections(gateway)
     app[EXTRACT] = extract_as_json
-    app.middlewares.extend([answer_in_format, edr.refuse_as_ogc])
-    for module in (polytope, edr, openapi, page, places):
+    app.middlewares.extend([sign_in.await_new_keys, answer_in_format, edr.refuse_as_ogc])
+    for module in (polytope, edr, openapi, page, places, sign_in):
         app.add_routes(module.routes)
 
     async def close(_: web.Application) -> None:

@@ -20,16 +20,16 @@ MOST_HEADER_BYTES = 4000
 
 def caller(request: web.Request) -> tuple[str, str]:
     """The subject and token. Any role may read."""
-    token = _token_in(request.headers.get("Authorization", ""))
+    token = token_in(request.headers.get("Authorization", ""))
     return identify(request, token).subject, token or ""
 
 
 def projects_of(request: web.Request) -> Projects:
     """Those that the caller may see."""
-    return identify(request, _token_in(request.headers.get("Authorization", ""))).sees
+    return identify(request, token_in(request.headers.get("Authorization", ""))).sees
 
 
-def _token_in(header: str) -> str | None:
+def token_in(header: str) -> str | None:
     """Each client has its own way to send one."""
     for credential in map(str.strip, header.split(",")):
         scheme, _, token = credential.partition(" ")

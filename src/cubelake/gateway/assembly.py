@@ -18,6 +18,7 @@ from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.access import Access
 from cubelake.gateway.operations.metrics import Metrics
 from cubelake.gateway.operations.status import Reporter
+from cubelake.gateway.operations.token_list import TokenLister
 from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.other_sites.summaries import Summaries
@@ -125,6 +126,7 @@ class Gateway:
             section, catalog, nodes, gateways, locator, reader, requests, settings, background
         )
         self.access = Access(catalog, nodes, gateways, routes, credentials)
+        self.token_lister = TokenLister(catalog, nodes, gateways, routes, self.access)
         self._reporter = Reporter(
             section, catalog, nodes, gateways, settings, credentials, background
         )
@@ -133,6 +135,7 @@ class Gateway:
             Greet: self._greet,
             Recollect: catalog.recollect,
             SealNow: self._seal_now,
+            **self.token_lister.handlers,
         }
         answering = siblings, reads, self._logs, comparer, spreader, self.amender, self.access
         source = CopySource(site, catalog, reader)
@@ -181,11 +184,12 @@ class Gateway:
         return await self._reporter.status(self._janitor, self.ingest.lag(), reader)
 
     def reload(self) -> None:
-        """Take up changed nodes, gateways, sites and routes. Settings need a restart."""
+        """Take up changed nodes, gateways, sites, routes and sign-in. Settings need a restart."""
         config, name = load_config(self._config_path), self.gateways.name
         entry = config.locate(name)
         if (entry.site, entry.role) != (self.site_name, "gateway"):
             raise BadRequest(f"the config no longer has {name} as a gateway of {self.site_name}")
+        self.access.configure(config, self.background)
         self.nodes.configure(config.sites[self.site_name])
         self.gateways.configure(config)
 

@@ -53,6 +53,7 @@ def lay_out(folder: Path, shape: Shape, before: LakeConfig | None) -> LakeConfig
         tls=TlsConfig(folder=str(folder / "tls")) if shape.tls else None,
         settings=_settings(before.settings if before else Settings(), shape.settings),
         routes=before.routes if before else {},
+        sign_in=before.sign_in if before else None,
     )
 
 

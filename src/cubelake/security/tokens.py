@@ -17,7 +17,9 @@ from cubelake.simulations import doubt
 Role = Literal["read", "write", "admin"]
 ROLES: tuple[Role, ...] = get_args(Role)  # each may do all that the earlier ones may
 ALGORITHM = "HS256"
+OWN_PREFIX = "eyJhbGciOiJIUzI1NiIsInR5cCI6IkpXVCJ9."  # the encoded header that names ALGORITHM
 LONGEST_SUBJECT = 200
+KNOWN_TOKENS = 10_000  # whose signatures a gateway remembers having checked
 MOST_PROJECTS = 50  # of a token, which has to fit in a header
 Projects = tuple[str, ...] | None  # whose simulations a caller may see. None for all
 _PROJECT = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
@@ -33,6 +35,7 @@ class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
     expires: float = msgspec.field(name="exp")
     issued: float = msgspec.field(name="iat", default=0.0)
     projects: tuple[str, ...] = ()
+    signed_in: bool = False  # The token is the OIDC provider's, and not the lake's own.
 
     @property
     def sees(self) -> Projects:
@@ -53,6 +56,10 @@ def check_project(name: str) -> str:
             f"a project's name is 1 to 64 letters, digits and . _ -, which {name[:80]!r} is not"
         )
     return name
+
+
+def is_subject(name: str) -> bool:
+    return 0 < len(name) <= LONGEST_SUBJECT and name.isprintable()
 
 
 def new_secret() -> bytes:
@@ -76,7 +83,7 @@ def issue(
     """
     if role not in ROLES:
         raise BadRequest(f"unknown role {role!r}: choose from {', '.join(ROLES)}")
-    if not 0 < len(subject) <= LONGEST_SUBJECT or not subject.isprintable():
+    if not is_subject(subject):
         raise BadRequest(f"a token's subject is 1 to {LONGEST_SUBJECT} printable characters")
     if role == "write" and site is None:
         raise BadRequest("a write token needs the site that it may write to")
@@ -103,9 +110,13 @@ def verify(secret: bytes, token: str, now: float) -> Identity:
         identity = msgspec.convert(claims, Identity)
     except (jwt.InvalidTokenError, msgspec.ValidationError, UnicodeError):
         raise Unauthorized("the token is malformed, or not from this federation") from None
+    require_unexpired(identity, now)
+    return identity
+
+
+def require_unexpired(identity: Identity, now: float) -> None:
     if now >= identity.expires:
         raise Unauthorized(f"the token of {identity.subject!r} has expired")
-    return identity
 
 
 def require(identity: Identity, role: Role, site: str | None = None) -> None:

@@ -102,6 +102,9 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.Revoke():
             for name, when in record.tokens.items():
                 tables.revoked[name] = max(tables.revoked.get(name, 0.0), when)
+        case r.NoteToken():
+            known = (*tables.tokens.values(), record.token)
+            tables.tokens = {token.id: token for token in known if token.expires > record.now}
         case r.ListGateways():
             added = state.index if tables.gateways else 0
             since = {one: tables.gateways.get(one, added) for one in record.identities}

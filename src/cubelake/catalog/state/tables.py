@@ -18,6 +18,7 @@ from cubelake.membership.register import Enrolled
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
 from cubelake.protocol.formats import FIRST_FORMAT
+from cubelake.security.tokens import Identity
 from cubelake.simulations.record import RunName, RunRecord, Versions
 
 Writer = tuple[str, int]  # gateway and incarnation
@@ -150,6 +151,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     staged_by_older: set[str] = set()
     draining: set[str] = set()  # nodes
     revoked: dict[str, float] = {}
+    tokens: dict[str, Identity] = {}  # that were issued here, by id
     runs: dict[str, dict[str, RunRecord]] = {}  # by default name and project. Each is replaced.
     runs_changed: dict[RunName, int] = {}  # the entry that last changed each record, oldest first
     # The projects that accept each version of a grid file. All accept one that is not listed.

@@ -1,11 +1,17 @@
 """`federation` and `token`: setting up real machines, and letting people in."""
 
+import contextlib
+import json
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Any
 
 import click
 
-from cubelake.cli.access import access_options, open_lake
+from cubelake.cli.access import access_options, lake_options, open_lake
+from cubelake.cli.display import print_table, time_text
+from cubelake.cli.options import json_option
+from cubelake.errors import Unauthorized
 
 
 @click.group()
@@ -49,7 +55,7 @@ def init(hosts: Path, folder: Path) -> None:
 
 @click.group()
 def token() -> None:
-    """Issue and revoke tokens. Needs an admin's."""
+    """Issue, list and revoke tokens, as an admin, or print your own."""
 
 
 @token.command()
@@ -74,7 +80,7 @@ def issue(
 @token.command()
 @click.argument("lake")
 @click.option("--id", "token_id", help="One token, by the id that `issue` printed.")
-@click.option("--subject", help="Every token issued so far to this subject.")
+@click.option("--subject", help="Every token issued so far to this subject, and its sign-ins.")
 @click.option("--site", help="Enter by this site's gateways.")
 @access_options
 def revoke(lake: str, token_id: str | None, subject: str | None, site: str | None) -> None:
@@ -86,3 +92,58 @@ def revoke(lake: str, token_id: str | None, subject: str | None, site: str | Non
     click.echo("Revoked.")
     for name in unreached:
         click.echo(f"{name} cannot be reached, and accepts the token until it is back.", err=True)
+
+
+@token.command()
+@click.argument("lake")
+@click.argument("subject")
+@click.option("--site", help="Enter by this site's gateways.")
+@access_options
+def readmit(lake: str, subject: str, site: str | None) -> None:
+    """Let a revoked SUBJECT sign in again."""
+    with open_lake(lake, site) as admin:
+        unreached = admin.readmit(subject)["unreached"]
+    click.echo("Readmitted.")
+    for name in unreached:
+        click.echo(f"{name} cannot be reached, and is told when it is back.", err=True)
+
+
+@token.command("list")
+@lake_options
+@json_option
+def list_tokens(lake: str, site: str | None, as_json: bool) -> None:
+    """List the unexpired tokens, and who is signed in."""
+    with open_lake(lake, site) as admin:
+        listing = admin.tokens()
+    if as_json:
+        click.echo(json.dumps(listing, indent=2))
+    else:
+        headers = ["subject", "id", "from", "role", "site", "projects", "expires"]
+        print_table(headers, map(_row, listing["tokens"]))
+    for name in listing["unreached"]:
+        click.echo(f"{name} cannot be reached, so the list may lack some tokens.", err=True)
+
+
+def _row(token: dict[str, Any]) -> list[str]:
+    return [
+        token["subject"],
+        token["id"],
+        "sign-in" if token["signed_in"] else "lake",
+        token["role"],
+        token["site"] or "",
+        ", ".join(token["projects"]),
+        "revoked" if token["revoked"] else time_text(token["expires"]),
+    ]
+
+
+@token.command("print")
+@click.argument("url")
+def print_token(url: str) -> None:
+    """Print a fresh token from your sign-in, for curl or a Polytope client."""
+    from cubelake.client.net.login import Login, login_path
+
+    if (login := Login.find(login_path(url))) is None:
+        raise Unauthorized(f"you are not signed in: run `cubelake login {url}`")
+    with contextlib.suppress(Unauthorized):  # While the provider is down, the old one may do.
+        login.renew(login.saved.token)
+    click.echo(login.token())

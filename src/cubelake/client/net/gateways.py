@@ -20,7 +20,8 @@ import msgspec
 from cubelake.client.net.connection import Endpoint, Timeouts
 from cubelake.client.net.exchange import Exchange, GatewayLate, GatewayLost
 from cubelake.client.net.lateness import Lateness
-from cubelake.errors import BadRequest, CubelakeError, Incomplete, Unavailable
+from cubelake.client.net.login import Login
+from cubelake.errors import BadRequest, CubelakeError, Incomplete, Unauthorized, Unavailable
 from cubelake.flow.hedging import HedgeBudget
 from cubelake.protocol.api import IDEMPOTENCY_KEY, JOB, Sites, with_address
 from cubelake.protocol.messages import BULK_PROTOCOL
@@ -116,14 +117,15 @@ class Recipe(NamedTuple):
     timeouts: Timeouts
     sites: tuple[tuple[str, tuple[str, ...]], ...]
     entry: str
+    login: Path | None = None  # A process that can read this file renews the token.
 
 
 class Endpoints:
-    def __init__(self, token: str, ca: Path | str | None, timeouts: Timeouts) -> None:
+    def __init__(self, token: str | Login, ca: Path | str | None, timeouts: Timeouts) -> None:
         """`ca` is a PEM file, or its text."""
         self._ca = ca
         self._job = uuid.uuid4().hex  # One connection counts as one job.
-        self._authorization = {"Authorization": f"Bearer {token}"}
+        self._credential = token
         self._tls = functools.cache(lambda: _trusting(ca))
         self.node_tls = functools.cache(lambda: _offering_bulk(_trusting(ca)))
         self.rests_from_nodes = defaultdict[str, Rest](Rest)  # by site
@@ -142,21 +144,22 @@ class Endpoints:
         self.address = ""  # the folder or URL that the user opened the lake by
 
     def recipe(self) -> Recipe:
-        token = self._authorization["Authorization"].removeprefix("Bearer ")
+        login = self._credential.path if isinstance(self._credential, Login) else None
         sites = tuple((name, tuple(each.url for each in own)) for name, own in self.sites.items())
         authority = self._ca.read_text() if isinstance(self._ca, Path) else self._ca
-        return Recipe(token, authority, self._timeouts, sites, self.entry)
+        return Recipe(self._token(), authority, self._timeouts, sites, self.entry, login)
 
     @classmethod
     def from_recipe(cls, recipe: Recipe) -> "Endpoints":
-        gateways = cls(recipe.token, recipe.authority, recipe.timeouts)
+        login = recipe.login and Login.find(recipe.login)
+        gateways = cls(login or recipe.token, recipe.authority, recipe.timeouts)
         gateways.adopt({name: list(urls) for name, urls in recipe.sites})
         gateways.entry = recipe.entry
         return gateways
 
     def with_token(self, token: str) -> "Endpoints":
         other = copy.copy(self)
-        other._authorization = {"Authorization": f"Bearer {token}"}
+        other._credential = token
         other._job = uuid.uuid4().hex
         return other
 
@@ -165,7 +168,7 @@ class Endpoints:
 
     def discover(self, url: str) -> str:
         """Learn every gateway from one, and return that one's site."""
-        found = self._ask_for_sites(self._endpoint(url))
+        found = self._renewing(self._ask_for_sites, self._endpoint(url))
         # The URL may be a tunnel or a load balancer, and the only way in.
         own = list(dict.fromkeys([*found.sites.get(found.site, []), url]))
         self.adopt(found.sites | {found.site: own})
@@ -190,7 +193,7 @@ class Endpoints:
         kind: str = "application/json",
         lateness: Lateness | None = None,
     ) -> Exchange:
-        headers = self._authorization | {"Content-Type": kind}
+        headers = self._authorization() | {"Content-Type": kind}
         return Exchange(endpoint, method, path, headers, body, lateness)
 
     def watch(self, endpoint: Endpoint) -> Lateness | None:
@@ -207,7 +210,7 @@ class Endpoints:
         """Its body follows in chunks. Every try at one upload gives the same `key`."""
         headers = {"Content-Type": "application/octet-stream", IDEMPOTENCY_KEY: key}
         headers[JOB] = self._job
-        return Exchange(endpoint, "POST", path, self._authorization | headers, None, lateness)
+        return Exchange(endpoint, "POST", path, self._authorization() | headers, None, lateness)
 
     def json(
         self, kind: type[T], method: str, path: str, body: Any = None, site: str | None = None
@@ -266,7 +269,7 @@ class Endpoints:
             order = self._in_order(site, turn)
             for endpoint in suspects.put_last(self._refusers.put_last(order) if site else order):
                 try:
-                    outcome = attempt(endpoint)
+                    outcome = self._renewing(attempt, endpoint)
                 except Unavailable as error:
                     failure = error
                     if site and not relayed:
@@ -296,6 +299,27 @@ class Endpoints:
     def close(self) -> None:
         for endpoint in list(self._endpoints.values()):
             endpoint.close()
+
+    def _token(self) -> str:
+        credential = self._credential
+        return credential.token() if isinstance(credential, Login) else credential
+
+    def _authorization(self) -> dict[str, str]:
+        return {"Authorization": f"Bearer {self._token()}"}
+
+    def _renewing(self, attempt: Callable[[Endpoint], T], endpoint: Endpoint) -> T:
+        """A sign-in's token that is refused, as after a change of keys, is renewed once."""
+        if not isinstance(login := self._credential, Login):
+            return attempt(endpoint)
+        token = login.token()
+        try:
+            return attempt(endpoint)
+        except Unauthorized as refusal:
+            try:
+                login.renew(token)
+            except Unauthorized as failure:
+                raise Unauthorized(f"{refusal}, and {failure}") from refusal
+        return attempt(endpoint)
 
     def _in_order(self, site: str | None, turn: int) -> list[Endpoint]:
         sites = self.sites

@@ -14,7 +14,7 @@ REFUSALS = {
     400: "The request is malformed or ambiguous, or the bytes are not whole GRIB",
     401: "No valid token",
     403: "The token's role or site does not allow this",
-    404: "No such stream or node",
+    404: "No such stream, node or provider",
     409: "Keys are missing, or the bytes conflict with those saved",
     413: "Past a limit that the message states",
     429: "Come back after Retry-After seconds",
@@ -65,7 +65,7 @@ def _describe(operation: Operation, schemas: _Schemas) -> Json:
     content: Json = {kind: {} for kind in operation.media}
     if operation.reply:
         content["application/json"] = {"schema": schemas.of(operation.reply)}
-    refusals = REFUSALS if operation.role else [503]
+    refusals = REFUSALS if operation.role else operation.open_refusals
     described: Json = {
         "operationId": operation.id,
         "summary": operation.summary,

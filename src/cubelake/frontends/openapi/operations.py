@@ -10,6 +10,7 @@ from cubelake.gateway.http.events import CursorQuery, EventsQuery
 from cubelake.gateway.http.operations import (
     DrainOrder,
     QuotaOrder,
+    Readmission,
     Revocation,
     SealOrder,
     TokenOrder,
@@ -18,6 +19,7 @@ from cubelake.gateway.http.reads import KeysQuery
 from cubelake.gateway.http.simulations import SimulationsQuery
 from cubelake.gateway.http.writes import AtSite, IngestQuery, PermitQuery
 from cubelake.protocol import api
+from cubelake.protocol.access import SignIn, TokenList
 from cubelake.protocol.answer import CONTENT_TYPE
 from cubelake.protocol.deposits import Permit
 from cubelake.protocol.simulations import Simulations
@@ -65,6 +67,7 @@ class Operation:
     media: tuple[str, ...] = ()  # of replies that are not JSON
     example: Any = None  # of the body
     formats: tuple[str, ...] = ()  # that `?format=` takes besides frames
+    open_refusals: tuple[int, ...] = (503,)  # the statuses of a route that needs no token
 
 
 def _reading(id: str, summary: str, request: dict[str, Any], query: Any = None) -> Operation:
@@ -121,6 +124,9 @@ OPERATIONS = [
               "Get this gateway's and its site's metrics, for Prometheus", media=("text/plain",)),
     Operation("health", "GET", "/v1/health", None,
               "Tell whether this gateway can serve", Health),
+    Operation("signIn", "GET", "/v1/sign-in", None,
+              "Tell where to sign in, if the lake has an OIDC provider", SignIn,
+              open_refusals=(404, 503)),
     Operation("description", "GET", "/openapi.json", None,
               "Get this description", dict[str, Any]),
     Operation("ingest", "POST", "/v1/ingest", "write",
@@ -151,6 +157,11 @@ OPERATIONS = [
     Operation("revoke", "POST", "/v1/admin/revocations", "admin",
               "Revoke one token, or all of a subject's so far", Revoked, Revocation,
               example={"subject": "ana"}),
+    Operation("readmit", "POST", "/v1/admin/readmissions", "admin",
+              "Let a revoked subject sign in again", Revoked, Readmission,
+              example={"subject": "ana"}),
+    Operation("listTokens", "GET", "/v1/admin/tokens", "admin",
+              "List the unexpired tokens and sign-ins", TokenList),
     Operation("drain", "POST", "/v1/admin/drain", "admin",
               "Move a node's copies elsewhere", DrainOrder, DrainOrder),
     Operation("acceptClocks", "POST", "/v1/admin/accept-clocks", "admin",
@@ -158,6 +169,6 @@ OPERATIONS = [
     Operation("seal", "POST", "/v1/admin/seal", "admin",
               "Seal now whatever can be. Repeat it until nothing waits", SealProgress, SealOrder),
     Operation("reload", "POST", "/v1/admin/reload", "admin",
-              "Reread nodes, sites and routes from the config", Reloaded),
+              "Reread nodes, sites, routes and sign-in from the config", Reloaded),
 ]
 # fmt: on

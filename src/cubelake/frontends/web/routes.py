@@ -1,4 +1,4 @@
-"""The page's files. It may load and call nothing but this gateway."""
+"""The page's files. It may load and call nothing but this gateway, and its OIDC provider."""
 
 import functools
 import gzip
@@ -7,11 +7,13 @@ from importlib import resources
 from importlib.resources.abc import Traversable
 from pathlib import PurePath
 from typing import NamedTuple
+from urllib.parse import urlsplit
 
 from aiohttp import web
 
 from cubelake.errors import NotFound
 from cubelake.gateway.http.common import GATEWAY
+from cubelake.security.provider import Provider
 
 TYPES = {
     ".html": "text/html; charset=utf-8",
@@ -21,10 +23,12 @@ TYPES = {
     ".txt": "text/plain; charset=utf-8",
     ".svg": "image/svg+xml",
 }
+POLICY = (
+    "default-src 'none'; script-src 'self'; style-src 'self'; "
+    "img-src 'self'; connect-src {callable}; base-uri 'none'; form-action 'none'; "
+    "frame-ancestors 'none'; require-trusted-types-for 'script'"
+)
 HEADERS = {
-    "Content-Security-Policy": "default-src 'none'; script-src 'self'; style-src 'self'; "
-    "img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; "
-    "frame-ancestors 'none'; require-trusted-types-for 'script'",
     "X-Content-Type-Options": "nosniff",
     "Referrer-Policy": "no-referrer",
     "Cache-Control": "no-cache",
@@ -59,6 +63,13 @@ def _load(file: Traversable) -> File:
     return File(body, gzipped, f'W/"{zlib.crc32(body):x}"')
 
 
+def _policy(provider: Provider | None) -> str:
+    if provider is None:
+        return POLICY.format(callable="'self'")
+    address = urlsplit(provider.token_endpoint or provider.config.issuer)
+    return POLICY.format(callable=f"'self' {address.scheme}://{address.netloc}")
+
+
 @routes.get("/")
 @routes.get("/static/{name:.+}")
 async def page(request: web.Request) -> web.Response:
@@ -66,6 +77,7 @@ async def page(request: web.Request) -> web.Response:
     if (file := (await request.app[GATEWAY].threads.run(_files)).get(name)) is None:
         raise NotFound("the page has no such file")
     headers = HEADERS | {"ETag": file.tag, "Vary": "Accept-Encoding"}
+    headers["Content-Security-Policy"] = _policy(request.app[GATEWAY].access.provider)
     if request.headers.get("If-None-Match") == file.tag:
         return web.Response(status=304, headers=headers)
     headers["Content-Type"] = TYPES[PurePath(name).suffix]

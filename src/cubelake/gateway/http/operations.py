@@ -50,6 +50,10 @@ class Revocation(msgspec.Struct, forbid_unknown_fields=True):
     subject: Name | None = None
 
 
+class Readmission(msgspec.Struct, forbid_unknown_fields=True):
+    subject: Name
+
+
 @routes.get("/v1/health")
 async def health(request: web.Request) -> web.Response:
     gateway = request.app[GATEWAY]
@@ -159,9 +163,23 @@ async def issue_token(request: web.Request) -> web.Response:
         projects=order.projects,
     )
     identity = tokens.verify(secret, token, 0.0)
+    await gateway.access.note_token(identity)
     note(issued=identity.id, to=identity.subject, role=identity.role, site=identity.site)
     note(projects=identity.projects)
     return reply({"token": token, "id": identity.id, "expires": identity.expires})
+
+
+@routes.get("/v1/admin/tokens")
+async def list_tokens(request: web.Request) -> web.Response:
+    return reply(await request.app[GATEWAY].token_lister.list_for(authorize(request, "admin")))
+
+
+@routes.post("/v1/admin/readmissions")
+async def readmit(request: web.Request) -> web.Response:
+    admin = authorize(request, "admin")
+    name = revocation_name(admin.site, None, (await read_body(request, Readmission)).subject)
+    note(readmitted=name)
+    return reply({"unreached": await request.app[GATEWAY].access.readmit(name)})
 
 
 @routes.post("/v1/admin/revocations")

@@ -1,22 +1,25 @@
 """Who a token names, and revocations, which spread from site to site."""
 
+import asyncio
 import functools
 import math
 from collections.abc import Collection
+from pathlib import Path
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import Revoke
+from cubelake.catalog.records import NoteToken, Revoke
+from cubelake.config import LakeConfig
 from cubelake.errors import Unauthorized, Unavailable
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.routes import Routes
+from cubelake.host.process import Background
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.security import tokens
-from cubelake.security.tokens import Identity
+from cubelake.security.provider import Provider, check_config
+from cubelake.security.tokens import KNOWN_TOKENS, Identity
 from cubelake.transport import Call, Credentials
 from cubelake.transport.server import Handlers
-
-KNOWN_TOKENS = 10_000
 
 
 class MergeRevocations(Call[None]):
@@ -37,6 +40,11 @@ def last_issue_name(subject: str) -> str:
     return f"issued:{subject}"
 
 
+def readmission_name(revocation: str) -> str:
+    """Under this name, they hold when a revoked subject was allowed to sign in again."""
+    return f"readmitted:{revocation}"
+
+
 class Access:
     def __init__(
         self,
@@ -48,25 +56,57 @@ class Access:
     ) -> None:
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
         self._routes = routes
-        verify = functools.partial(tokens.verify, credentials.secret)
-        self._verify = verify
-        self._signed = functools.lru_cache(KNOWN_TOKENS)(lambda token: verify(token, 0.0))
+        verify = functools.partial(tokens.verify, credentials.secret, now=0.0)
+        self._signed = functools.lru_cache(KNOWN_TOKENS)(verify)
+        self.provider: Provider | None = None
+        self._fetching: asyncio.Task[None] | None = None
+        self.signed_in: dict[str, Identity] = {}  # the token that each subject last showed here
         self.handlers: Handlers = {MergeRevocations: self._merge}
 
+    def configure(self, config: LakeConfig, background: Background) -> None:
+        """Takes up a new or changed sign-in."""
+        if config.sign_in == (self.provider and self.provider.config):
+            return
+        if config.sign_in:
+            check_config(config.sign_in, list(config.sites))
+        if self._fetching:
+            self._fetching.cancel()
+        self.provider, self.signed_in = None, {}
+        if config.sign_in:
+            site, _, section = config.locate(self._gateways.name)
+            self.provider = Provider(config.sign_in, site, Path(section.data))
+            self._fetching = background.repeat(self.provider.keep_fresh, 0)
+
+    def provider_of(self, token: str) -> Provider | None:
+        """None for a token that looks like the lake's own."""
+        return None if token.startswith(tokens.OWN_PREFIX) else self.provider
+
     def identify(self, token: str) -> Identity:
-        identity: Identity = self._signed(token)
+        provider = self.provider_of(token)
+        identity = provider.identify(token) if provider else self._signed(token)
         if (now := self._nodes.now()) >= identity.expires:
             if (self._nodes.clock.passed_by_most() or 0) < identity.expires:  # A clock is wrong.
                 raise Unavailable("too few nodes answer to tell whether the token has expired")
-            self._verify(token, now)
+            tokens.require_unexpired(identity, now)
         if not self._catalog.ready:
             raise Unavailable(f"the site's catalog is not available: {self._catalog.trouble}")
+        if identity.signed_in:
+            self.signed_in[identity.subject] = identity
+        if self.is_revoked(identity):
+            raise Unauthorized(f"the token of {identity.subject!r} was revoked")
+        return identity
+
+    def is_revoked(self, identity: Identity) -> bool:
         revoked = self._catalog.view.revoked
         for scope in {None, identity.site}:
-            since = revoked.get(revocation_name(scope, None, identity.subject), -1.0)
+            name = revocation_name(scope, None, identity.subject)
+            since = revoked.get(name, -1.0)
             if identity.issued <= since or revocation_name(scope, identity.id, None) in revoked:
-                raise Unauthorized(f"the token of {identity.subject!r} was revoked")
-        return identity
+                return True
+            # The provider goes on giving new tokens, so these are refused whenever it gave them.
+            if identity.signed_in and since > revoked.get(readmission_name(name), 0.0):
+                return True
+        return False
 
     def fingerprint(self) -> tuple[int, float]:
         revoked = self._catalog.view.revoked
@@ -79,6 +119,11 @@ class Access:
         await self._catalog.propose(Revoke({last_issue_name(subject): when}))
         return when
 
+    async def note_token(self, identity: Identity) -> None:
+        """Keeps what a new token says, for `token list`."""
+        if self._catalog.format >= 3:
+            await self._catalog.propose(NoteToken(identity, self._nodes.now()))
+
     async def revoke(self, name: str, subject: str | None) -> list[str]:
         """Returns the sites that could not be told yet. They are told when they return."""
         nodes = self._nodes
@@ -86,7 +131,15 @@ class Access:
         latest = nodes.now() + max((node.round_trip for node in nodes.up()), default=0.0)
         # The clocks may have been ahead when one of the subject's tokens was issued.
         earlier = [name] if subject is None else [name, last_issue_name(subject)]
-        when = await self._after_revocations(earlier, latest)
+        earlier.append(readmission_name(name))
+        return await self._announce(name, await self._after_revocations(earlier, latest))
+
+    async def readmit(self, name: str) -> list[str]:
+        """Lets a revoked subject sign in again. Returns the sites that could not be told yet."""
+        when = await self._after_revocations([name], self._nodes.now())
+        return await self._announce(readmission_name(name), when)
+
+    async def _announce(self, name: str, when: float) -> list[str]:
         await self._catalog.propose(Revoke({name: when}))
         sites = list(self._routes.sites)
         told = await self._tell(sites, {name: when})

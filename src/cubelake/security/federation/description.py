@@ -6,7 +6,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-from cubelake.config import Section, Settings
+from cubelake.config import Section, Settings, SignInConfig
 from cubelake.errors import BadRequest
 
 # These end up in file names and systemd units, so nothing that needs quoting is let in.
@@ -44,6 +44,7 @@ class Description(Section):
     user: Word = "cubelake"
     first_port: Annotated[int, Meta(ge=1, le=60000)] = 7400
     settings: Settings = msgspec.field(default_factory=Settings)
+    sign_in: SignInConfig | None = None
 
 
 def read_description(path: Path) -> Description:

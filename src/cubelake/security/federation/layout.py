@@ -16,6 +16,7 @@ from cubelake.config import (
 )
 from cubelake.errors import BadRequest
 from cubelake.security.federation.description import Description, Host, SiteHosts
+from cubelake.security.provider import check_config
 
 Process = GatewayConfig | NodeConfig | MemberConfig
 ETCD_MEMBERS = 3
@@ -36,7 +37,10 @@ def lay_out(description: Description, earlier: LakeConfig | None) -> LakeConfig:
         secret_file=f"{description.config}/secret",
         tls=TlsConfig(folder=f"{description.config}/tls"),
         settings=description.settings,
+        sign_in=description.sign_in,
     )
+    if config.sign_in:
+        check_config(config.sign_in, list(config.sites))
     for name, count in Counter(process.name for process in config.processes()).items():
         if count > 1:
             raise BadRequest(f"{count} processes are named {name!r}")

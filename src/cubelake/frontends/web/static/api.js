@@ -1,6 +1,7 @@
-// Calls to the gateway that served this page. The token lives only as long as the tab.
+// Calls to the gateway that served this page.
 
-const TOKEN = "cubelake-token";
+import * as session from "./session.js";
+
 const LISTING_PATIENCE = 20_000;
 
 export class Refusal extends Error {
@@ -10,22 +11,20 @@ export class Refusal extends Error {
   }
 }
 
-export const session = {
-  get token() {
-    return sessionStorage.getItem(TOKEN);
-  },
-  open: (token) => sessionStorage.setItem(TOKEN, token),
-  close: () => sessionStorage.removeItem(TOKEN),
-};
-
-async function call(path, options = {}) {
-  if (!/^[!-~]+$/.test(session.token ?? "")) {
+function send(path, options) {
+  if (!/^[!-~]+$/.test(session.token() ?? "")) {
     throw new Refusal({ error: "unauthorized", message: "that is not a token" });
   }
-  const headers = { Authorization: `Bearer ${session.token}` };
-  const response = await fetch(path, { ...options, headers }).catch(({ message }) => {
+  const headers = { Authorization: `Bearer ${session.token()}` };
+  return fetch(path, { ...options, headers }).catch(({ message }) => {
     throw new Refusal({ error: "unavailable", message: `no answer came from the gateway (${message})` });
   });
+}
+
+async function call(path, options = {}) {
+  session.renewIfDue();
+  let response = await send(path, options);
+  if (response.status === 401 && (await session.renew())) response = await send(path, options);
   if (response.ok) return response;
   const otherwise = { error: "unavailable", message: `the gateway answered ${response.status}` };
   throw new Refusal(await response.json().catch(() => otherwise));

@@ -1,5 +1,6 @@
 // Signs in, keeps the listing fresh, and asks again whenever the request or its data changes.
 
+import * as session from "./session.js"; // first, since it puts back the address that state.js reads
 import * as answer from "./answer.js";
 import * as api from "./api.js";
 import * as catalog from "./catalog.js";
@@ -16,7 +17,7 @@ const FAREWELL = "cubelake-farewell";
 
 let timer;
 let polls = 0;
-let isTokenNew = false; // It was just typed, and nothing has been seen with it.
+let isTokenNew = false; // It was just typed or fetched, and nothing has been seen with it.
 
 function update() {
   const { chosen, lost } = catalog.current();
@@ -34,15 +35,30 @@ function showPage(isIn) {
 }
 
 function showSignIn(message) {
-  api.session.close();
+  session.close();
   $("sign-in-error").textContent = message;
   showPage(false);
   $("token").focus();
+  offerProvider().catch(showTrouble);
+}
+
+async function offerProvider() {
+  const provider = await session.provider();
+  $("use-provider").hidden = !provider;
+  if (!provider) return;
+  $("use-provider").textContent = `Continue with ${new URL(provider.issuer).hostname}`;
+  $("use-provider").onclick = () => session.leaveToSignIn(provider).catch(showTrouble);
+  $("sign-in").querySelector("button[type=submit]").classList.remove("primary");
+  $("use-provider").focus();
+}
+
+function showTrouble({ message }) {
+  $("sign-in-error").textContent ||= `Cannot sign in: ${message}.`;
 }
 
 /** Loads the page afresh at its bare address, so that the next user finds nothing of this one's. */
 function signOut(message) {
-  api.session.close();
+  session.close();
   sessionStorage.setItem(FAREWELL, message);
   document.querySelector("main").hidden = true;
   history.replaceState(null, "", location.pathname);
@@ -55,7 +71,7 @@ async function poll() {
   try {
     if (document.hidden && !$("sign-out").hidden) return;
     const listing = await catalog.read();
-    if (own !== polls || !api.session.token) return;
+    if (own !== polls || !session.token()) return;
     isTokenNew = false;
     showPage(true);
     sites.show(listing.sites);
@@ -63,11 +79,11 @@ async function poll() {
     update();
   } catch (error) {
     if (own !== polls) return;
-    if (error.code === "unauthorized") return (isTokenNew ? showSignIn : signOut)(`Not signed in: ${error.message}.`);
+    if (["unauthorized", "forbidden"].includes(error.code)) return (isTokenNew ? showSignIn : signOut)(`Not signed in: ${error.message}.`);
     sites.showUnknown(error.message);
     if (!(error instanceof api.Refusal)) reportError(error);
   } finally { // A large listing is asked for less often.
-    if (own === polls && api.session.token) timer = setTimeout(poll, POLL_EVERY + 2 * (performance.now() - began));
+    if (own === polls && session.token()) timer = setTimeout(poll, POLL_EVERY + 2 * (performance.now() - began));
   }
 }
 
@@ -82,7 +98,7 @@ $("filter").addEventListener("input", () => {
 });
 $("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
-  api.session.open($("token").value.trim());
+  session.open($("token").value.trim());
   $("token").value = "";
   isTokenNew = true;
   poll();
@@ -92,6 +108,12 @@ $("sign-out").addEventListener("click", () => signOut(""));
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 
 $("catalog").open = innerWidth > 860; // as in style.css
-if (api.session.token) poll();
-else showSignIn(sessionStorage.getItem(FAREWELL) ?? "");
+let farewell = sessionStorage.getItem(FAREWELL) ?? "";
 sessionStorage.removeItem(FAREWELL);
+try {
+  isTokenNew = await session.finishSignIn();
+} catch (error) {
+  farewell = `Not signed in: ${error.error_description ?? error.error ?? error.message}.`;
+}
+if (session.token()) poll();
+else showSignIn(farewell);

@@ -15,7 +15,7 @@ export function snippet(kind, { request, partial }, fileName) {
   if (kind === "shell") {
     const options = [file && `--feature ${forShell(file)}`, partial && "--partial", "-o series.nc"];
     return [
-      "# with your token in CUBELAKE_TOKEN",
+      "# after cubelake login, or with your token in CUBELAKE_TOKEN",
       `cubelake extract ${forShell(url)} ${options.filter(Boolean).join(" ")} \\`,
       `  ${forShell(JSON.stringify(spelled))}`,
     ].join("\n");
@@ -24,7 +24,7 @@ export function snippet(kind, { request, partial }, fileName) {
   return [
     "import cubelake",
     "",
-    `lake = cubelake.connect(${forPython(url)})  # with your token in CUBELAKE_TOKEN`,
+    `lake = cubelake.connect(${forPython(url)})  # after cubelake login, or with your token in CUBELAKE_TOKEN`,
     "request = {",
     ...Object.entries(spelled).map(([name, value]) => `    ${forPython(name)}: ${forPython(value)},`),
     "}",

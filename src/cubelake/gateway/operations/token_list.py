@@ -1,0 +1,75 @@
+"""The tokens that the sites have issued, and those with which people have signed in."""
+
+import msgspec
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.flow.tasks import answers_from
+from cubelake.gateway.operations.access import Access
+from cubelake.gateway.other_sites.routes import Routes
+from cubelake.membership.gateways import Gateways
+from cubelake.membership.nodes import Nodes
+from cubelake.protocol.access import ListedToken, TokenList
+from cubelake.security.tokens import Identity, is_member
+from cubelake.transport import Call
+from cubelake.transport.server import Handlers
+
+SIBLING_WAIT = 1.0
+
+
+class SiteTokens(msgspec.Struct):
+    tokens: list[Identity]
+    unreached: list[str]  # gateways
+
+
+class ListSiteTokens(Call[SiteTokens]):
+    pass
+
+
+class ListSignIns(Call[list[Identity]]):
+    """Only a gateway's memory has these, so that a sign-in writes nothing to the catalog."""
+
+
+class TokenLister:
+    def __init__(
+        self, catalog: Replica, nodes: Nodes, gateways: Gateways, routes: Routes, access: Access
+    ) -> None:
+        self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
+        self._routes, self._access = routes, access
+        self.handlers: Handlers = {ListSiteTokens: self._of_site, ListSignIns: self._sign_ins}
+
+    async def list_for(self, admin: Identity) -> TokenList:
+        """The unexpired tokens that this admin could revoke."""
+        sites = list(self._routes.sites)
+        answers = await answers_from(sites, lambda s: self._routes.ask(s, ListSiteTokens(), 2.0))
+        unreached = [site for site in sites if site not in answers]
+        unreached += [name for answer in answers.values() for name in answer.unreached]
+        known = [token for answer in answers.values() for token in answer.tokens]
+        now, latest = self._nodes.now(), dict[tuple[str, str | None], Identity]()
+        for token in sorted(known, key=lambda token: (token.subject, token.expires)):
+            if token.expires > now and admin.site in (None, token.site):
+                # A sign-in has one row, however often it has been renewed.
+                latest[(token.subject, token.site) if token.signed_in else (token.id, "")] = token
+        return TokenList([self._listed(token, admin) for token in latest.values()], unreached)
+
+    def _listed(self, token: Identity, admin: Identity) -> ListedToken:
+        projects = [name for name in token.projects if is_member(admin.sees, name)]
+        return ListedToken(
+            token.subject,
+            token.id,
+            token.role,
+            token.site,
+            projects,
+            token.expires,
+            token.signed_in,
+            self._access.is_revoked(token),
+        )
+
+    async def _of_site(self, call: ListSiteTokens, body: memoryview) -> SiteTokens:
+        siblings = self._gateways.siblings
+        seen = await answers_from(siblings, lambda to: to.small.ask(ListSignIns(), SIBLING_WAIT))
+        tokens = [*(await self._catalog.sync()).issued_tokens, *self._access.signed_in.values()]
+        tokens += [token for theirs in seen.values() for token in theirs]
+        return SiteTokens(tokens, [link.name for link in siblings if link not in seen])
+
+    async def _sign_ins(self, call: ListSignIns, body: memoryview) -> list[Identity]:
+        return list(self._access.signed_in.values())

@@ -1,0 +1,105 @@
+"""Checks a token of the centre's OIDC provider, and maps its claims to a role and projects."""
+
+import hashlib
+from collections.abc import Sequence
+from typing import Any
+
+import jwt
+
+from cubelake.config import Grant, SignInConfig
+from cubelake.errors import Forbidden, Unauthorized
+from cubelake.security.tokens import ROLES, Identity, is_subject
+
+# Public keys only: with a shared one, anyone who can check a token could also make one.
+ALGORITHMS = [kind + bits for kind in ("RS", "PS", "ES") for bits in ("256", "384", "512")]
+ALGORITHMS += ["EdDSA"]
+CLOCK_LEEWAY = 60.0  # for `nbf`
+Claims = dict[str, Any]
+
+
+class UnknownKey(Unauthorized):
+    """The token names the provider, but none of the provider's known keys signed it."""
+
+
+def verify(config: SignInConfig, keys: Sequence[jwt.PyJWK], site: str, token: str) -> Identity:
+    """The bearer's identity at a gateway of `site`. The caller judges whether it has expired."""
+    claims = _signed_claims(config, keys, token)
+    subject = _claim(claims, config.subject_claim)
+    if not isinstance(subject, str) or not is_subject(subject):
+        raise Unauthorized(f"the token has no name in its claim {config.subject_claim!r}")
+    grants = [grant for grant in config.grants if _earns(claims, grant)]
+    if not grants:
+        raise Forbidden(f"{subject!r} has signed in, but has no role in this lake")
+    best = max(grants, key=lambda grant: _worth(grant, site))
+    projects = sorted({name for grant in grants for name in grant.projects})
+    # The signature is left out, since one token can have several valid ones.
+    token_id = hashlib.sha256(token.rpartition(".")[0].encode()).hexdigest()[:16]
+    expires, issued = claims["exp"], claims["iat"]
+    return Identity(
+        subject, best.role, best.site, token_id, expires, issued, (*projects,), signed_in=True
+    )
+
+
+def _signed_claims(config: SignInConfig, keys: Sequence[jwt.PyJWK], token: str) -> Claims:
+    audience = config.audience or config.client_id
+    try:
+        claims = _decode(token, keys, config.issuer, audience)
+    except jwt.InvalidAudienceError:
+        raise Unauthorized(f"the token's audience is not {audience!r}") from None
+    except jwt.MissingRequiredClaimError as error:
+        raise Unauthorized(f"the token lacks the claim {error.claim!r}") from None
+    except jwt.ImmatureSignatureError:
+        raise Unauthorized("the token is not valid yet") from None
+    except jwt.InvalidIssuerError:
+        raise Unauthorized(f"the token is not from {config.issuer}") from None
+    except (jwt.PyJWTError, UnicodeError):  # Its message may quote the token.
+        raise Unauthorized("the token is malformed, or not signed with a public key") from None
+    if not all(isinstance(claims[name], int | float) for name in ("exp", "iat")):
+        raise Unauthorized("the token's times are not numbers")
+    return claims
+
+
+def _decode(token: str, keys: Sequence[jwt.PyJWK], issuer: str, audience: str) -> Claims:
+    # What can be refused without a key comes first, so that it does not have the keys fetched.
+    unchecked = jwt.decode_complete(token, options={"verify_signature": False})
+    header = unchecked["header"]
+    if unchecked["payload"].get("iss") != issuer:
+        raise jwt.InvalidIssuerError
+    if header.get("alg") not in ALGORITHMS:
+        raise jwt.InvalidAlgorithmError
+    for key in keys:
+        if header.get("kid") not in (None, key.key_id):
+            continue
+        try:
+            return jwt.decode(
+                token,
+                key,
+                ALGORITHMS,
+                options={"verify_exp": False, "verify_iat": False, "require": ["exp", "iat"]},
+                audience=audience,
+                leeway=CLOCK_LEEWAY,
+            )
+        except (jwt.InvalidSignatureError, jwt.InvalidAlgorithmError):
+            continue
+    raise UnknownKey("the token is not signed by any of the provider's keys")
+
+
+def _claim(claims: Claims, name: str) -> object:
+    """A name such as `realm_access.roles` reaches into nested claims."""
+    if name in claims:
+        return claims[name]
+    outer, _, inner = name.partition(".")
+    return _claim(claims[outer], inner) if isinstance(claims.get(outer), dict) else None
+
+
+def _earns(claims: Claims, grant: Grant) -> bool:
+    held = _claim(claims, grant.claim)
+    if grant.claim in ("scope", "scp") and isinstance(held, str):
+        held = held.split()
+    return grant.value in held if isinstance(held, list) else grant.value == held
+
+
+def _worth(grant: Grant, site: str) -> tuple[bool, int, bool]:
+    """What holds here comes first, so a writer of two sites can write through each's gateways."""
+    changes_this_site = grant.role != "read" and grant.site in (None, site)
+    return changes_this_site, ROLES.index(grant.role), grant.site is None
