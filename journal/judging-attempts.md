@@ -22,7 +22,7 @@ Three attempts write each run, in parts or whole, and start in any order. Some d
 No fault excuses a late step now, and the search for a reading of the events that fits is gone. One allowance is left.
 A silent site saves a step and withdraws it with `site=`, and the run then saves that step at another site, where it directly follows the last one told.
 No gateway on that side can know of the first. To wait for it would stop every subscription at every cut, so the subscriber never hears of that step or its withdrawal.
-[A later entry](order-near-faults.md) narrows this, and goes through the allowances that were added below.
+[A later entry](order-near-faults.md#waiting-for-every-silent-site) removes this, and goes through the allowances that were added below.
 
 ## What it found
 

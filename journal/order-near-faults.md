@@ -34,16 +34,36 @@ The readings of 830058, 830066 and 850004 come from their records. Each has a te
 
 Version 0.2 told the next step whoever was silent, so that subscribers followed a job to another site at once. That cannot be right: the silent site may have
 taken back the last step, and nobody on this side can know. The promise says "possibly late", so they now wait. The price is real, since a run often moves because its site is down.
-A selector that names the other sites goes on. Waiting for every site that holds any part would be simpler, but would stop a running job's subscribers for a site that it left months ago.
+A selector that names the other sites goes on.
 
 That also made a rule needless which left out a silent site's withdrawn step once later withdrawals had been heard. Such a step is now told.
+
+## Waiting for every silent site
+
+One exception was left: a step was told if it directly followed the last one at the run's usual spacing, and the site of that last one answered.
+Seed 867211 showed its cost again. A run went behind a cut, saved step 109, withdrew it, came back and saved it again. Subscribers never heard the first version or its withdrawal.
+On their side that history is the same as a job that never left, so no rule there can tell them apart.
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep the exception, and say so in the promise | The promise then depends on a guess at the spacing, and the judge needs an allowance |
+| Tell the other version afterwards | Its withdrawal would take back a step that stands, or the step would come three times |
+| Refuse a withdrawal behind a cut | Wrong data must be withdrawn at once, whoever is silent |
+| Wait only for sites that hold the run | A run's first move is the case that fails |
+| **Wait for every silent site, unless the subscriber names a `site`** | Chosen. "Possibly late" allows it, and it is one rule |
+
+The price is that a subscriber who names no site is late for as long as any whole site is down. Version 0.2 went on. The loss of one machine is no such outage.
+Gone with the exception are the spacing and the last step in a position, the numbers of changes in a withdrawal, and the judge's allowance.
+
+The exception had also saved a look. A change may be told only once all other sites have answered since it was made, which would have doubled every subscriber's calls.
+So a subscriber now asks the site that woke it first and the others afterwards, and does not read a site's changes again while it asks the others.
 
 ## The judge's allowances
 
 | Allowance | Verdict |
 | --- | --- |
 | A simultaneous winner may come as a backfill | It hid the first two faults. Removed |
-| A step that was saved and withdrawn at a silent site goes untold | Narrowed to a run that went behind a cut, did that, and came back. On this side, that history is the same as a job that never left. To tell them apart, every subscriber in the lake would have to stop at every outage. Telling it afterwards would withdraw a step that stands. The step itself is told once and in order |
+| A step that was saved and withdrawn at a silent site goes untold | First narrowed, and then [removed](#waiting-for-every-silent-site) |
 | A subscriber may wait for any site | Kept. Any silent site may hold the next step, so this is the price of order. Each wait still needs a fault that parts it from a site |
 | A join may name the site of an attempt that is under way | Kept. That attempt may have hidden the step, so its site is the one to name, and the answer is marked |
 | A site that missed a publication keeps new steps private, in a marked answer | Kept. Data stays private while its project is in doubt |

@@ -10,7 +10,7 @@ import pytest
 from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.errors import Conflict
 from cubelake.gateway.following.calls import Followed
-from cubelake.gateway.following.merging import Doubt, Log, merge
+from cubelake.gateway.following.merging import Log, Silence, merge
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.following.sources import SourceReader
 from cubelake.model.moments import DAY
@@ -40,9 +40,7 @@ class Subscriber:
         logs = [
             s.log(position, limit) for s in sites if s not in silent and s.view.last_change(NAME)
         ]
-        for event in filter(
-            None, merge(logs, position, Doubt(bool(silent), holder)) if logs else ()
-        ):
+        for event in filter(None, merge(logs, position, Silence(silent, holder)) if logs else ()):
             self.events.append(event)
             if not (most := most - 1):
                 break
@@ -174,7 +172,7 @@ def of_day(events, day):
 
 
 @pytest.mark.parametrize("seed", range(40))
-def test_every_subscriber_ends_with_the_run_and_one_that_sees_all_hears_it_in_order(seed):
+def test_every_subscriber_hears_every_change_in_order_whichever_sites_are_silent(seed):
     writer, (seeing, hindered, late) = story(seed)
     for events in seeing, hindered, late:
         assert picture(events) == {date(day): site.name for day, site in writer.live.items()}
@@ -184,9 +182,8 @@ def test_every_subscriber_ends_with_the_run_and_one_that_sees_all_hears_it_in_or
             told = [kind for kind, own, _ in events if own == date(day)][-1]
             assert told in ("step", made)
     for day in {day for _, day, _ in writer.events}:
-        assert of_day(late, day) == of_day(seeing, day) == of_day(writer.events, day)
-        made = iter(of_day(writer.events, day))
-        assert all(event in made for event in of_day(hindered, day))
+        for events in seeing, hindered, late:
+            assert of_day(events, day) == of_day(writer.events, day)
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -292,21 +289,24 @@ def test_a_second_site_does_not_begin_the_run_again_while_a_third_is_silent():
     lynx.save(4, 10)
     position = Position.parse(subscriber.position)
     logs = [site.log(position, 9) for site in (orca, lynx)]
-    assert not list(merge(logs, position, Doubt(silent=True, lacked_until=5.0)))
+    assert not list(merge(logs, position, Silence(["kestrel"], lacked_until=5.0)))
 
 
-@pytest.mark.parametrize(("start", "restart", "heard"), [(4, False, 4), (4, True, 3), (3, True, 3)])
-def test_only_the_next_step_of_the_same_attempt_does_not_wait_for_a_lost_site(
-    start, restart, heard
-):
+def test_a_step_that_was_saved_and_withdrawn_behind_a_cut_is_told_in_its_place():
     sites = orca, lynx = Site("orca"), Site("lynx")
-    for day, site in enumerate([orca, orca, lynx], 1):
-        site.save(day, day)
+    for day in 1, 2, 3:
+        orca.save(day, day)
     subscriber = Subscriber()
-    subscriber.catch_up(sites)
-    lynx.save(start, 10, restart=restart)
-    subscriber.poll(sites, [orca])
-    assert len(subscriber.events) == heard
+    subscriber.catch_up([orca])
+    lynx.save(4, 4)
+    lynx.withdraw([4], 5)
+    orca.save(4, 6)
+    subscriber.poll(sites, [lynx])
+    assert [(kind, site) for kind, _, site in subscriber.catch_up(sites)[3:]] == [
+        ("step", "lynx"),
+        ("withdrawn", "lynx"),
+        ("step", "orca"),
+    ]
 
 
 def test_a_run_that_leaves_a_silent_site_waits_for_what_was_last_done_there():

@@ -13,6 +13,7 @@ from cubelake.gateway.coordinator.site_stream import SiteOrder
 from cubelake.gateway.following.calls import Followed
 from cubelake.gateway.following.follower import Follower
 from cubelake.gateway.following.logs import Logs
+from cubelake.gateway.following.lookout import Lookout
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.simulations.calls import Compare, Held, Run, Surveyed
 from cubelake.gateway.simulations.comparing import Comparer
@@ -74,8 +75,8 @@ def follow(sites, most):
     """Returns all events, from one call after another that does not wait."""
     position, events, reader = Position(), [], SimpleNamespace(subject="ana", sees=None)
     while True:
-        follower = Follower(None, Routes(sites), Settings(), None, Followed(NAME), reader, None)
-        batch = asyncio.run(follower.poll(position, None, 0.0, most))
+        lookout = Lookout(None, Routes(sites), Settings(), None, Followed(NAME), reader, None)
+        batch = asyncio.run(Follower(lookout).poll(position, None, 0.0, most))
         if not batch.events:
             return [(one.kind, one.key["date"], one.site) for one in events]
         position, events = Position.parse(batch.position), events + batch.events

@@ -11,6 +11,7 @@ from cubelake.errors import Overloaded
 from cubelake.gateway.following.calls import AwaitChange, Followed, Look
 from cubelake.gateway.following.crowd import BYTES_A_PLACE, PLACES_EACH, Crowd
 from cubelake.gateway.following.follower import Follower
+from cubelake.gateway.following.lookout import Lookout
 from cubelake.gateway.following.position import Position
 from tests.simulations.paper import NAME, Site, date
 from tests.simulations.test_between_sites import Routes
@@ -33,9 +34,9 @@ class Lake:
 
     def poll(self, subject, after=None, wait=0.0, sees=None):
         reader, turn = SimpleNamespace(subject=subject, sees=sees), self.crowd.looking
-        follower = Follower(None, self.routes, Settings(), None, Followed(NAME), reader, None, turn)
+        lookout = Lookout(None, self.routes, Settings(), None, Followed(NAME), reader, None, turn)
         position = Position.parse(after) if after else Position()
-        return asyncio.create_task(self.crowd.poll(follower, position, None, wait, 1000))
+        return asyncio.create_task(self.crowd.poll(Follower(lookout), position, None, wait, 1000))
 
 
 def dates(batch):

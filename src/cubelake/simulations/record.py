@@ -57,7 +57,6 @@ class Withdrawal(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
     reason: str = ""
     free_at: float = 0.0  # when steps that are left with no field expire. 0 keeps their expiry
     stamp: float = 0.0
-    lasts: tuple[tuple[str, int], ...] = ()  # each simulation's last change there, before this one
     copies: Copies | None = None  # that are hidden too, wherever they were on their way to
 
 

@@ -125,7 +125,7 @@ def test_what_matches_nothing_says_so_and_is_still_waited_for(shared_cluster):
         heard(lake, {"expver": "f005"}, after=position[:-3])
 
 
-def test_a_silent_site_holds_back_only_what_it_could_precede(make_cluster):
+def test_a_silent_site_is_waited_for_unless_the_subscriber_names_others(make_cluster):
     cluster, run = make_cluster(sites=("orca", "lynx")), Simulation()
     lake = cluster.connect("lynx")
     name = lake.ingest(run.steps(range(2)), site="orca").steps[0].stream
@@ -136,34 +136,18 @@ def test_a_silent_site_holds_back_only_what_it_could_precede(make_cluster):
     cluster.kill(gateway)
     lake.ingest(run.steps([3, 4, 6, 7]))
     events = lake.subscribe(name, after=position, timeout=0.5)
-    assert short([next(events), next(events)]) == steps([3, 4])
     late = [lake.subscribe(name, after=after, timeout=0) for after in (0, 2, before_move)]
     for waiting in events, *late:
-        with pytest.raises(cubelake.Unavailable):
+        with pytest.raises(cubelake.Unavailable, match=r"orca cannot.*selector's `site`"):
             next(waiting)
     without_orca = lake.subscribe(
         {"expver": run.expver, "site": "lynx"}, None, before_move, None, 0
     )
     assert short(without_orca) == steps([2, 3, 4, 6, 7])
     lake.ingest(Simulation("0002").steps([0]), stream="local")
+    with pytest.raises(cubelake.Unavailable, match=r"orca cannot.*`site=`"):
+        heard(lake, "local")
     assert heard(lake, "local", site="lynx") == steps([0])
     cluster.start(gateway)
     eventually(lambda: all(link["up"] for link in lake.status()["links"]))
-    assert short(events) == steps([5, 6, 7])
-
-
-def test_a_step_waits_for_a_silent_site_that_is_known_to_have_withdrawn_one(make_cluster):
-    cluster, run = make_cluster(sites=("orca", "lynx")), Simulation()
-    lake = cluster.connect("lynx")
-    name = lake.ingest(run.steps(range(3))).steps[0].stream
-    position = list(lake.subscribe(name, timeout=0))[-1].position
-    lake.ingest(run.steps([3]), site="orca")
-    lake.withdraw(run.request([3]), "wrong")
-    cluster.kill(gateway := cluster.names("orca", "gateway")[0])
-    lake.ingest(run.steps([3]))
-    events = lake.subscribe(name, after=position, timeout=0.5)
-    with pytest.raises(cubelake.Unavailable):
-        next(events)
-    cluster.start(gateway)
-    eventually(lambda: all(link["up"] for link in lake.status()["links"]))
-    assert short(events) == [("step", 3), ("withdrawn", 3), ("step", 3)]
+    assert short(events) == steps([3, 4, 5, 6, 7])

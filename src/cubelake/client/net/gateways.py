@@ -266,12 +266,14 @@ class Endpoints:
         turn = next(self._turns) if affinity is None else affinity
         deadline, pause = None, 0.05
         while True:
-            order = self._in_order(site, turn)
+            order, said = self._in_order(site, turn), {}
             for endpoint in suspects.put_last(self._refusers.put_last(order) if site else order):
                 try:
                     outcome = self._renewing(attempt, endpoint)
                 except Unavailable as error:
                     failure = error
+                    if relayed and not isinstance(error, GatewayLost):
+                        said[order.index(endpoint)] = error  # It names the site that is silent.
                     if site and not relayed:
                         self.suspect(endpoint, error)
                     else:
@@ -286,7 +288,7 @@ class Endpoints:
             if isinstance(failure, GatewayLate):  # It has not failed, and another one answers.
                 continue
             if time.monotonic() + pause > deadline:
-                raise failure
+                raise said[min(said)] if said else failure
             time.sleep(pause * random.uniform(0.5, 1))
             if pause < LONGEST_PAUSE <= 2 * pause:
                 self._relearn(suspects)

@@ -4,7 +4,6 @@ import msgspec
 import xxhash
 
 from cubelake.catalog.simulations.bookmarks import Bookmark
-from cubelake.gateway.following.position import LatestStep
 from cubelake.model.moments import Moment
 from cubelake.protocol.api import Cursor, EventKind
 from cubelake.query import Request
@@ -79,8 +78,6 @@ class SiteSource(msgspec.Struct):
     heeded: dict[str, Versions] = {}  # by default name: the urgent facts that the site has applied
     seen: list[tuple[RunName, Versions]] = []  # how far its copy of each record goes
     written_at: list[str] = []  # sites
-    changed_after: dict[str, dict[str, int]] = {}  # by site and source, from the latest orders
-    latest: LatestStep | None = None  # if the last two changes that were heard are plain steps
     began: float | None = None
     # Only if asked for in full. Moments are packed.
     standing: dict[str, bytes] = {}  # by shape of stream: moments heard, and not withdrawn

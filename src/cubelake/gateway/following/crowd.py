@@ -71,7 +71,7 @@ class Crowd:
             if not poll or poll.task.done():
                 task = loop.create_task(follower.poll(after, cursor, left, most))
                 poll = self._polls[key] = _Poll(follower, ends, task)
-            is_fresh = not poll.follower.has_looked
+            is_fresh = not poll.follower.lookout.has_looked
             ends_later = wait >= LONG_WAIT and poll.ends > ends + SAME_END
             with self._sharing(key, poll):
                 await asyncio.wait([poll.task], timeout=left if ends_later else None)

@@ -2,40 +2,39 @@
 
 The invariant: a subscriber has been told of a step, and not of its withdrawal, just when the
 changes that its position has heard leave that step standing in some log. That holds in whatever
-order the logs are read, so a wrong clock or a silent site can cost only order. A step that can be
+order the logs are read, so a wrong clock can cost only order. A step that can be
 read is left untold only as the copy of one that stands, and that no log is about to withdraw.
 """
 
 import functools
+import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
 from msgspec.structs import replace
 
 from cubelake.gateway.following.calls import Entry, Epoch, SiteSource
-from cubelake.gateway.following.position import LatestStep, Position
+from cubelake.gateway.following.position import Position
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Event, EventKind
 from cubelake.simulations.record import RunName, Versions
 
-UNEVEN = 1.15  # Months differ in length by less.
 Variables = frozenset[int]
 
 
 @dataclass(frozen=True)
-class Doubt:
-    """What is not known about the sites that did not answer."""
+class Silence:
+    """The sites that did not answer, and that the subscriber waits for."""
 
-    silent: bool = False  # a site that the subscriber waits for did not answer
-    holder: bool = False  # such a site is known to hold what is followed
+    sites: Sequence[str] = ()
+    holder: bool = False  # whether any is known to hold what is followed
     lacked_until: float = 0.0  # when they were all last heard to hold none of it
-    unheard: bool = False  # such a site is known to have changes that the subscriber has not heard
 
     def spares(self, saved_at: float | None) -> bool:
-        """Whether the silent sites are known to have nothing from before that time."""
-        return not self.holder and saved_at is not None and saved_at < self.lacked_until
+        """Whether they are known to have nothing from before that time."""
+        return not self.sites or (not self.holder and (saved_at or math.inf) < self.lacked_until)
 
 
 class Log:
@@ -164,29 +163,26 @@ def _covers(holders: dict[Log, Variables], variables: Variables) -> bool:
 
 
 def merge(
-    logs: list[Log], position: Position, doubt: Doubt, *, exchanged: bool = False
+    logs: list[Log], position: Position, silence: Silence, *, exchanged: bool = False
 ) -> Iterator[Event | None]:
     """Moves `position` over the changes of one simulation that can be told now, one at a time.
 
     It yields None for one that is not told. `exchanged` says that the sites have given each other
     their records since the settled changes were made.
     """
-    simulation = logs[0].source.simulation
     if _differing(pair for log in logs for pair in log.source.heeded.items()):
         return  # One site has applied an attempt that may still hide steps at another.
     told = Told(logs) if any(log.source.variables for log in logs) else None
     agreed = exchanged or not differing_records(logs)
-    if len(logs) == 1 and simulation not in position.heads:
-        position.set_head(simulation, logs[0].source.latest)
     while log := _next_log(logs, told):
-        entry, head = log.entries[0], position.heads.get(simulation)
-        if entry.selected and not _is_due(log, len(logs) == 1, _sure(head, told, doubt), doubt):
-            return
+        entry = log.entries[0]
+        if entry.selected and not (log.is_settled and silence.spares(entry.saved_at)):
+            return  # A site that has not answered since may have a change that belongs before it.
         if told and told.others_with(log) and not agreed:
             return  # What looks like a copy may be another attempt's, and either may have to go.
         if entry.expired and any(entry.moment in other.readable for other in logs):
             entry.expired = False  # A copy has outlasted it.
-        yield _tell(log, told, position, simulation)
+        yield _tell(log, told, position)
 
 
 def differing_records(logs: list[Log]) -> list[RunName]:
@@ -201,20 +197,13 @@ def _differing(pairs: Iterable[tuple[str, Versions]]) -> set[str]:
     return {name for name, versions in pairs if first.setdefault(name, versions) != versions}
 
 
-def _tell(log: Log, told: Told | None, position: Position, simulation: str) -> Event | None:
+def _tell(log: Log, told: Told | None, position: Position) -> Event | None:
     """Moves the position over the log's next change. Returns its event, if it has one."""
-    entry, head = log.entries[0], position.heads.get(simulation)
+    entry = log.entries[0]
     moment = entry.moment if entry.selected else None
     kind: EventKind | None = entry.kind
     if moment and told:
         kind = told.take(log, entry, moment)
-    elif moment and head and kind == "step" and moment <= head.moment:
-        kind = "backfill"
-    if moment and kind == "step":
-        position.set_head(simulation, _moved(head, entry, moment))
-    elif moment and head and kind == "withdrawn" and not entry.partial:
-        last = told.head if told else head.moment if moment < head.moment else None
-        position.set_head(simulation, last and head._replace(moment=last))
     log.hear(entry, with_withdrawal=bool(moment and told and not told.has(log, moment)))
     position.bookmarks.setdefault(log.site, {})[log.source.name] = log.heard
     position.marks[log.site] = log.mark
@@ -264,39 +253,6 @@ def _turn(entry: Entry) -> tuple[Epoch, bool]:
 def _is_plain_step(entry: Entry) -> bool:
     """Plain steps are told in the order of their moments, whenever they were saved."""
     return entry.kind == "step" and not (entry.behind or entry.is_undone)
-
-
-def _sure(head: LatestStep | None, told: Told | None, doubt: Doubt) -> LatestStep | None:
-    """Returns the last step told, unless a silent site has it and may have taken it back."""
-    return head if not doubt.silent or (told and head and told.head == head.moment) else None
-
-
-def _is_due(log: Log, alone: bool, head: LatestStep | None, doubt: Doubt) -> bool:
-    """Whether the log's next change can be told, as none that belongs before it is unseen.
-
-    Unless every site has answered since it was made, that is sure only of the step that directly
-    follows the last one told, in the same attempt. All else waits.
-    """
-    entry, settled = log.entries[0], log.is_settled
-    if settled and (not doubt.silent or doubt.spares(entry.saved_at)):
-        return True
-    if doubt.unheard or not (entry.kind == "step" and entry.moment and head and head.spacing):
-        return False
-    if entry.is_undone or sum(entry.epoch) != head.attempt or entry.moment <= head.moment:
-        return False
-    gap = zip(_gap(head.moment, entry.moment), head.spacing, strict=True)
-    return (settled or alone) and all(own <= UNEVEN * usual for own, usual in gap)
-
-
-def _gap(earlier: Moment, later: Moment) -> Moment:
-    return later[0] - earlier[0], later[1] - earlier[1]
-
-
-def _moved(head: LatestStep | None, entry: Entry, moment: Moment) -> LatestStep:
-    spacing = head and _gap(head.moment, moment)
-    if head and head.spacing and spacing and sum(entry.epoch) == head.attempt:
-        spacing = min(spacing, head.spacing)
-    return LatestStep(moment, spacing, sum(entry.epoch))
 
 
 def _event(log: Log, entry: Entry, kind: EventKind, sequence: int) -> Event:

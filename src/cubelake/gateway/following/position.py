@@ -2,39 +2,20 @@
 
 import base64
 import zlib
-from typing import NamedTuple
 
 import msgspec
 
 from cubelake.catalog.simulations.bookmarks import Bookmark, Count
 from cubelake.errors import BadRequest
-from cubelake.model.moments import Moment
 
-HEADS_KEPT = 16  # Without its head, a simulation only waits longer for a silent site.
 PLAIN, COMPRESSED = "p", "z"
 MOST_PLAIN_BYTES, MOST_BYTES = 300, 8 << 20
-
-
-class LatestStep(NamedTuple):
-    """A simulation's latest step that was told."""
-
-    moment: Moment
-    spacing: Moment | None  # of its steps
-    attempt: float  # the sum of its epoch, which only tells it from others
 
 
 class Position(msgspec.Struct, array_like=True):
     sequence: Count = 0
     bookmarks: dict[str, dict[str, Bookmark]] = {}  # by site and source
     marks: dict[str, str] = {}  # by site, once it has answered. It shows a restore
-    heads: dict[str, LatestStep] = {}  # by simulation, the latest last
-
-    def set_head(self, simulation: str, head: LatestStep | None) -> None:
-        self.heads.pop(simulation, None)
-        if head:
-            self.heads[simulation] = head
-        if len(self.heads) > HEADS_KEPT:
-            del self.heads[next(iter(self.heads))]
 
     def text(self) -> str:
         form, packed = PLAIN, msgspec.msgpack.encode(self)

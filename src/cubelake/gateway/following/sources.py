@@ -17,14 +17,12 @@ from cubelake.catalog.state.spans import ALL_TIME, BURIED
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.gateway.following.calls import Entry, Followed, SiteSource, epoch_of
-from cubelake.gateway.following.position import LatestStep
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import TIME_AXES, Moments
 from cubelake.query import Timing
 from cubelake.simulations import doubt
-from cubelake.simulations.record import RunName, RunRecord
+from cubelake.simulations.record import RunName
 
-ORDERS_LOOKED_AT = 32
 Tracks = list[tuple[int, set[Timing]]]  # a selected variable of each track, and the track's timings
 # By catalog, since a schema's numbers name other variables in another one.
 _hashes = weakref.WeakKeyDictionary[View, weakref.WeakKeyDictionary[Schema, bytes]]()
@@ -34,16 +32,6 @@ def names_of(view: View, followed: Followed) -> list[str]:
     if followed.request:
         return view.select(followed.request)
     return [followed.name] if followed.name and view.last_change(followed.name) else []
-
-
-def _changed_after(records: list[RunRecord]) -> dict[str, dict[str, int]]:
-    """Returns numbers past which the records show that each site's logs have changes."""
-    found: defaultdict[str, dict[str, int]] = defaultdict(dict)
-    for orders in (own for record in records for own in record.withdrawals.values()):
-        for order in orders[-ORDERS_LOOKED_AT:]:
-            for source, last in order.lasts:
-                found[order.site][source] = max(last, found[order.site].get(source, 0))
-    return dict(found)
 
 
 class SourceReader:
@@ -93,20 +81,8 @@ class SourceReader:
             heeded={run.name: view.heeded(run) for run in runs},
             seen=[(run, view.record(run).seen) for run in runs if view.format >= 3],
             written_at=sorted({site for run in runs for site in view.record(run).sites}),
-            changed_after=_changed_after([*map(view.record, runs)]),
-            latest=self._latest_heard(name, heard),
             began=view.stamps(name).first,
         )
-
-    def _latest_heard(self, name: str, heard: Bookmark) -> LatestStep | None:
-        """Returns where a subscriber stands whose position does not say, as a cursor does not."""
-        if heard.after < 2 or heard.ahead or self._request:
-            return None
-        before, last = self._view.changes(name, np.array([heard.after - 1, heard.after]))
-        if not (before.moment and last.moment and before.kind == last.kind == "step"):
-            return None
-        spacing = last.moment[0] - before.moment[0], last.moment[1] - before.moment[1]
-        return LatestStep(last.moment, spacing, sum(epoch_of(last.epoch)))
 
     def _entry(self, change: Change, selected: bool, stamps: Stamps) -> Entry:
         saved_at, behind = stamps.of(change.number)

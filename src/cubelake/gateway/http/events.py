@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from cubelake.errors import BadRequest, CubelakeError, Unavailable
 from cubelake.gateway.following.calls import Followed
 from cubelake.gateway.following.follower import EVENTS_A_CALL, RETRY_PAUSE, Follower
+from cubelake.gateway.following.lookout import Lookout
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.http.bodies import decode_json
 from cubelake.gateway.http.common import (
@@ -155,7 +156,7 @@ async def forget_cursor(request: web.Request) -> web.Response:
 
 def _follower(request: web.Request, followed: Followed, site: str | None) -> Follower:
     gateway = request.app[GATEWAY]
-    return Follower(
+    lookout = Lookout(
         gateway.catalog,
         gateway.routes,
         gateway.settings,
@@ -165,6 +166,7 @@ def _follower(request: web.Request, followed: Followed, site: str | None) -> Fol
         site,
         gateway.crowd.looking,
     )
+    return Follower(lookout)
 
 
 async def _read_followed(request: web.Request, query: Following) -> tuple[Followed, Packed]:

@@ -186,7 +186,7 @@ class Amender:
         for site, one in found.items():
             for (run, fields), keys in zip(one.fields, one.keys_meant, strict=True):
                 blank = replace(blank, copies=Copies(keys, marks, sites) if sites[1:] else None)
-                order = replace(blank, site=site, mark=one.mark, fields=fields, lasts=one.lasts)
+                order = replace(blank, site=site, mark=one.mark, fields=fields)
                 orders[run].append(order)
         here = self._nodes.site
         return [RunRecord(run, withdrawals={here: tuple(own)}) for run, own in orders.items()]

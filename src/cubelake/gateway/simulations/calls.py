@@ -147,7 +147,6 @@ class StepCounts(msgspec.Struct):
     fields: list[tuple[RunName, tuple[FieldSelection, ...]]] = []  # to name in an order
     keys_meant: list[tuple[Keys, ...]] = []  # of each of those
     changes: list[Changed] = []  # that such an order would make
-    lasts: tuple[tuple[str, int], ...] = ()  # as in a Withdrawal
     private: list[tuple[RunName, str]] = []  # projects' simulations, by record and name
 
 

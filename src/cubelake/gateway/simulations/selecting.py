@@ -143,7 +143,6 @@ def describe(
         by_record[record_for(view, view.stream_of(selection))].append(selection)
     found.fields = [(run, tuple(own)) for run, own in by_record.items()]
     found.keys_meant = [tuple(_keys_of(view, one) for one in own) for own in by_record.values()]
-    found.lasts = tuple((source, view.last_change(source)) for source in found.sources)
     changed = view.readable_among(fields) if purpose == "free" else fields
     found.changes = summarize(view, site, changed)
     return found

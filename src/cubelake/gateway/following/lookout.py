@@ -1,0 +1,193 @@
+"""Reads every site's logs for one call of a subscriber, and knows which must be waited for."""
+
+import asyncio
+import contextlib
+import functools
+import itertools
+from collections import defaultdict
+from collections.abc import Callable, Collection
+from contextlib import AbstractAsyncContextManager
+from typing import TypeVar
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.config import Settings
+from cubelake.errors import Unavailable
+from cubelake.flow.tasks import abandon, all_of
+from cubelake.gateway.following.calls import AwaitChange, Followed, Look, Looked
+from cubelake.gateway.following.merging import Log, Silence, differing_records
+from cubelake.gateway.following.position import Position
+from cubelake.gateway.other_sites.routes import Routes
+from cubelake.gateway.other_sites.summaries import Summaries
+from cubelake.gateway.simulations.spreading import relay
+from cubelake.security.tokens import Identity
+from cubelake.transport import Call
+
+R = TypeVar("R")
+FURTHER = 8  # times as many changes are asked for, if the next event is not among them
+SILENT_WAIT = 2.0  # Then the client tries another gateway, which may be beyond the cut.
+GONE_KEPT = 64  # sources in a position that their site no longer has
+Simulations = list[list[Log]]
+
+
+class Lookout:
+    def __init__(
+        self,
+        catalog: Replica,
+        routes: Routes,
+        settings: Settings,
+        summaries: Summaries,
+        followed: Followed,
+        reader: Identity,
+        named_site: str | None,
+        turn: Callable[[str], AbstractAsyncContextManager[object]] = contextlib.nullcontext,
+    ) -> None:
+        """Each look at the sites is made in a `turn` of the subject's."""
+        self._catalog, self._settings, self._summaries = catalog, settings, summaries
+        self.routes, self.followed, self.reader, self._turn = routes, followed, reader, turn
+        self.named_site = named_site and routes.check_site(named_site)
+        asked = followed.request and followed.request.sites
+        names = dict.fromkeys(map(routes.check_site, asked or routes.sites))
+        self.sites = sorted(names, key=lambda name: name != named_site)
+        self.has_looked = False
+        self.looks: dict[str, Looked] = {}  # the latest of each site that answered
+        self.silence = Silence()
+        self.limit = 1  # of the changes that each site sends
+        self._in_full = False
+        # By site: how far all logs were known to go when it was last asked.
+        self._known: dict[str, dict[tuple[str, str], int]] = {}
+
+    async def look(
+        self, position: Position, cursor: str | None, only: Collection[str] = ()
+    ) -> Simulations:
+        """Returns each simulation's logs, from the position on.
+
+        With `only`, the last replies of the other sites are used again. The position must not have
+        moved since then.
+        """
+        asked = [site for site in self.sites if site in only or not only]
+        known = {(site, s.name): s.last for site, own in self.looks.items() for s in own.sources}
+        self._known |= dict.fromkeys(asked, known)
+        async with self._turn(self.reader.subject):
+            self.has_looked = True
+            replies = await all_of([self._look_at(site, position, cursor) for site in asked])
+        latest = self.looks | dict(zip(asked, replies, strict=True))
+        self.looks = {site: looked for site in self.sites if (looked := latest.get(site))}
+        await self._weigh_silence(position)
+        simulations = self._group()
+        if not self._in_full and self._needs_whole_logs(simulations):
+            self._in_full = True
+            return await self.look(position, cursor)
+        self._take_bookmarks(position)
+        return simulations
+
+    def look_further(self, logs: list[Log]) -> bool:
+        """Has the next look bring more changes, if one that must go first has not been sent."""
+        if is_short := any(k.is_short and self.limit < len(logs) * k.source.last for k in logs):
+            self.limit *= FURTHER
+        return is_short
+
+    async def exchange_records(self, simulations: Simulations) -> bool:
+        """Has sites that differ on a simulation tell each other. Returns whether they did."""
+        ask = functools.partial(self.routes.ask, expected=1.0)
+        relays = [
+            relay(ask, runs, source, target)
+            for logs in simulations
+            if (runs := differing_records(logs))
+            for source, target in itertools.permutations(
+                sorted({log.site for log in logs if log.source.seen}), 2
+            )
+        ]
+        with contextlib.suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(self._settings.site_deadline):
+                return bool(await all_of(relays))
+        return False
+
+    async def wait(self, seconds: float) -> list[str]:
+        """Waits until any site that answered has news, or fails. Returns those that have."""
+        waits = {site: asyncio.create_task(self._await_news(site, seconds)) for site in self.looks}
+        pause = seconds if len(waits) == len(self.sites) else min(seconds, SILENT_WAIT)
+        tasks = [*waits.values(), asyncio.create_task(asyncio.sleep(pause))]
+        try:
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            return [site for site, task in waits.items() if task.done() and not tasks[-1].done()]
+        finally:
+            abandon(tasks)
+
+    async def may_hold(self, site: str) -> bool:
+        """Whether a silent site is known to have had any of what is followed."""
+        followed, projects = self.followed, self.reader.sees
+        sources = [source for looked in self.looks.values() for source in looked.sources]
+        if site == self.named_site or any(site in source.written_at for source in sources):
+            return True
+        defaults = {name for source in sources for name in source.default_names}
+        if any(self._catalog.view.is_written_at(name, site) for name in defaults):
+            return True
+        if followed.request:
+            return bool(await self._summaries.last_known(site, followed.request, projects))
+        return self._summaries.holds(site, followed.name or "", projects)
+
+    async def _look_at(self, site: str, position: Position, cursor: str | None) -> Looked | None:
+        heard, mark = position.bookmarks.get(site, {}), position.marks.get(site)
+        call = Look(self.followed, self.reader.sees, heard, mark or "", self.limit, self._in_full)
+        if cursor and mark is None:
+            call.cursor = self.reader.subject, self.followed.cursor_name(cursor)
+        return await self._ask(site, call, 0.0)
+
+    async def _await_news(self, site: str, seconds: float) -> None:
+        looked = self.looks[site]
+        lasts = {source.name: source.last for source in looked.sources}
+        call = AwaitChange(self.followed, self.reader.sees, looked.index, lasts, seconds)
+        await self._ask(site, call, seconds)
+
+    async def _ask(self, site: str, call: Call[R], wait: float) -> R | None:
+        """Returns the site's reply, or None if it is silent."""
+        with contextlib.suppress(Unavailable, TimeoutError):
+            async with asyncio.timeout(wait + self._settings.site_deadline):
+                return await self.routes.ask(site, call, wait + 0.2)
+        return None
+
+    async def _weigh_silence(self, position: Position) -> None:
+        silent = [site for site in self.sites if site not in self.looks]
+        holders = [s for s in silent if s in position.bookmarks or await self.may_hold(s)]
+        unknown = [] if self.named_site else silent
+        heard = min((self._summaries.last_heard(site) for site in unknown), default=0.0)
+        self.silence = Silence(sorted({*holders, *unknown}), bool(holders), heard)
+
+    def _needs_whole_logs(self, simulations: Simulations) -> bool:
+        """Whether a change's kind may depend on steps that its own log does not show with it."""
+        if any(log.entries for logs in simulations if len(logs) > 1 for log in logs):
+            return True
+        # A backfill may be the latest step that the selector has.
+        entries = (entry for logs in simulations for log in logs for entry in log.entries)
+        return bool(self.followed.request) and any(
+            entry.kind == "backfill" and entry.selected for entry in entries
+        )
+
+    def _take_bookmarks(self, position: Position) -> None:
+        """Starts the position where the sites say that it is, which a named cursor moves."""
+        for site, looked in self.looks.items():
+            marked = position.bookmarks.pop(site, {})
+            if len(marked) > len(looked.sources) + GONE_KEPT:
+                marked = {}
+            if marked := marked | {s.name: s.heard for s in looked.sources if s.heard.furthest}:
+                position.bookmarks[site] = marked
+            position.marks.setdefault(site, looked.mark if marked else "")
+
+    def _group(self) -> Simulations:
+        named = self.looks.get(self.named_site or "")
+        at_named_site = named.sources if named else []
+        defaults = {name for source in at_named_site for name in source.default_names}
+        known = [source.simulation for looked in self.looks.values() for source in looked.sources]
+        simulations: defaultdict[str, list[Log]] = defaultdict(list)
+        for site, looked in self.looks.items():
+            if self.followed.name and at_named_site and site != self.named_site:
+                # A namesake with other keys is no part of the run that was asked for.
+                looked.sources = [s for s in looked.sources if defaults & set(s.default_names)]
+            others = [own for other, own in self._known.items() if other != site]
+            for source in looked.sources:
+                lasts = (own.get((site, source.name), 0) for own in others)
+                owned = (one for one in known if one.startswith(f"{source.simulation} of "))
+                name = next(owned, source.simulation) if source.in_doubt else source.simulation
+                log = Log(site, source, looked.mark, min(lasts, default=source.last))
+                simulations[name].append(log)
+        return sorted(simulations.values(), key=lambda own: min(k.source.began or 0 for k in own))
