@@ -2,10 +2,9 @@
 
 import pytest
 
-from checks.promises.judge import History
 from checks.promises.judge.simulations.events import judge_subscriber
 from checks.promises.judge.simulations.timeline import Timeline
-from checks.promises.record import Change, Fault, Follow, Run, Send, Simulation, Told
+from checks.promises.record import Change, Follow, Send, Simulation, Told
 
 CHANGES = [
     ("step", "kestrel", 1),
@@ -16,7 +15,7 @@ CHANGES = [
 RIGHT = "step 1 kestrel, step 2 orca, backfill 0 orca, withdrawn 2 orca, step 2 kestrel"
 
 
-def rules_broken_by(heard, *faults, changes=CHANGES):
+def rules_broken_by(heard, changes=CHANGES):
     own = {"expver": "q001", "generation": 1, "realization": 1, "name": None, "project": None}
     timeline = Timeline(Simulation(id=0, moves=True, restarts=True, roams=False, **own))
     for number, (kind, site, day) in enumerate(changes):
@@ -31,10 +30,7 @@ def rules_broken_by(heard, *faults, changes=CHANGES):
     ]
     who = {"simulation": 0, "subscriber": "one", "entry": "lynx", "name": None, "after": None}
     life = Follow(start=9.0, end=11.0, final=True, events=events, **who)
-    run = Run(
-        seed=0, expver="test", sites=["kestrel", "orca", "lynx"], start=0, seconds=60, wall_offset=0
-    )
-    return [finding.rule for finding in judge_subscriber(History([run, *faults]), timeline, [life])]
+    return [finding.rule for finding in judge_subscriber(timeline, [life])]
 
 
 def test_each_change_once_and_in_order_passes():
@@ -56,33 +52,23 @@ def test_a_breach_is_found(right, wrong, rule):
     assert rules_broken_by(RIGHT.replace(right, wrong)) == [rule]
 
 
-CUT = Fault(kind="cut-link", targets=["orca", "lynx"], start=0.0, end=9.0)
-
-
-def test_no_fault_excuses_a_step_that_a_restart_replaced():
+def test_a_step_that_a_restart_replaced_may_not_go_untold():
     heard = "step 1 kestrel, step 2 kestrel, backfill 0 orca"
-    assert rules_broken_by(heard, CUT) == ["a step is announced at the wrong site"]
+    assert rules_broken_by(heard) == ["a step is announced at the wrong site"]
 
 
-def test_no_fault_excuses_a_step_that_comes_late():
+def test_a_step_may_not_come_late():
     changes = [("step", "kestrel", 1), ("restart", "orca", 1), ("step", "kestrel", 2)]
     heard = "step 1 kestrel, withdrawn 1 kestrel, step 2 kestrel, backfill 1 orca"
-    broken = rules_broken_by(heard, CUT, changes=changes)
+    broken = rules_broken_by(heard, changes=changes)
     assert broken == ["a simulation's steps are announced out of order"]
 
 
-def test_only_a_step_that_a_silent_site_saved_and_withdrew_is_left_out():
+def test_a_step_that_was_saved_and_withdrawn_may_not_go_untold():
     changes = [("step", "kestrel", 1), ("step", "orca", 2), ("withdrawal", "orca", 2)]
     changes.append(("step", "kestrel", 2))
     heard = "step 1 kestrel, step 2 kestrel"
-    alone = Fault(kind="cut-link", targets=["orca", "kestrel", "lynx"], start=0.0, end=9.0)
-    assert not rules_broken_by(heard, alone, changes=changes)
-    assert rules_broken_by("step 1 kestrel", alone, changes=changes)
-    for site in "kestrel", "lynx":  # The run's site, or the subscriber's, could have known.
-        cut = Fault(kind="cut-link", targets=["orca", site], start=0.0, end=9.0)
-        assert rules_broken_by(heard, cut, changes=changes)
-    changes[0] = "step", "orca", 1
-    assert rules_broken_by("step 1 orca, step 2 kestrel", alone, changes=changes)
+    assert rules_broken_by(heard, changes=changes) == ["a step is announced at the wrong site"]
 
 
 def test_a_reinstated_step_is_announced_again():

@@ -23,7 +23,7 @@ def judge_simulations(history: History) -> Iterator[Finding]:
     for life in history.all(Follow):
         subscribers[life.subscriber].append(life)
     for lives in subscribers.values():
-        yield from judge_subscriber(history, timelines[lives[0].simulation], lives)
+        yield from judge_subscriber(timelines[lives[0].simulation], lives)
     for send in history.all(Send):
         if send.conflicts and (send.final or history.is_undisturbed(send, AFTERSHOCK)):
             detail = f"{send}; {timelines[send.simulation]}"

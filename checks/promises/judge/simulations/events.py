@@ -4,19 +4,16 @@ from collections import defaultdict, deque
 from collections.abc import Iterator
 
 from checks.promises.judge.findings import Finding, Promise
-from checks.promises.judge.history import AFTERSHOCK, History
 from checks.promises.judge.simulations.timeline import Timeline
-from checks.promises.record import Call, Change, Follow, Told
+from checks.promises.record import Change, Follow, Told
 
 OUT_OF_ORDER = "backfill", "reinstatement"  # The writer itself makes these after later steps.
 
 
-def judge_subscriber(
-    history: History, timeline: Timeline, lives: list[Follow]
-) -> Iterator[Finding]:
+def judge_subscriber(timeline: Timeline, lives: list[Follow]) -> Iterator[Finding]:
     """Only its first breach, from which others would follow."""
     heard: list[Told] = []
-    for rule, at in _breaches(history, timeline, lives, heard):
+    for rule, at in _breaches(timeline, lives, heard):
         events = ", ".join(f"{event.kind} {event.day} {event.site}" for event in heard)
         detail = f"{lives[0].subscriber} of {lives[0].name} heard {events}; {timeline}"
         yield Finding(Promise.EXACTLY_ONCE, rule, detail, at)
@@ -24,7 +21,7 @@ def judge_subscriber(
 
 
 def _breaches(
-    history: History, timeline: Timeline, lives: list[Follow], heard: list[Told]
+    timeline: Timeline, lives: list[Follow], heard: list[Told]
 ) -> Iterator[tuple[str, float]]:
     due, standing = _due(timeline), set[int]()
     for life in lives:
@@ -34,9 +31,6 @@ def _breaches(
             heard.append(event)
             if event.sequence != len(heard):
                 yield "a simulation's events are not counted from 1", event.at
-            while _was_undone_unseen(history, timeline, life, event, due[event.day]):
-                due[event.day].popleft()
-                due[event.day].popleft()
             if not due[event.day] or event.at < due[event.day][0][0].at:
                 yield "a change is announced again, or before it is made", event.at
             change, hides = due[event.day].popleft()
@@ -63,33 +57,6 @@ def _due(timeline: Timeline) -> dict[int, deque[tuple[Change, bool]]]:
         if change.messages:
             due[change.days[0]].append((change, False))
     return due
-
-
-def _was_undone_unseen(
-    history: History, timeline: Timeline, life: Follow, event: Told, due: deque[tuple[Change, bool]]
-) -> bool:
-    """The run went behind a cut, saved this step there, withdrew it, and came back.
-
-    On this side that looks like a run that never left. The step itself is still told once.
-    """
-    if len(due) < 3 or event.kind != "step":
-        return False
-    (saved, _), (undone, hides) = due[0], due[1]
-
-    def is_parted(call: Call, site: str) -> bool:
-        return any(f.may_part(site, saved.site) for f in history.faults_near(call, AFTERSHOCK))
-
-    earlier = (v for v in timeline.versions if v.day == event.day - 1 and v.change.at < event.at)
-    return (
-        hides
-        and undone.kind == "withdrawal"
-        and undone.only_at_site
-        and undone.at < event.at
-        and saved.site != event.site
-        and any(version.change.site != saved.site for version in earlier)
-        and any(is_parted(send, event.site) for send in timeline.sends[undone.number])
-        and is_parted(life, life.entry)
-    )
 
 
 def _wrong(timeline: Timeline, event: Told, change: Change, hides: bool) -> str | None:
