@@ -171,6 +171,11 @@ def test_a_hang_just_after_two_other_disks_were_lost_excuses_only_prompt_refusal
     for end, outage, excused in (38, True, True), (36, True, False), (38, False, False):
         pause = r.Fault(kind="pause", targets=[site], start=33, end=end, outage=outage)
         assert (rule not in rules(*ended, pause, late)) == excused
+    for kind, excused in ("power-cut-site", True), ("kill-site", False):
+        brief = r.Fault(kind=kind, targets=[site], start=33, end=33.3, outage=True)
+        assert (rule not in rules(*ended, brief, late)) == excused
+    served_by_waiting = msgspec.structs.replace(slow, end=33, refused_at=[*range(21, 25)])
+    assert rule in rules(*ended, served_by_waiting)
     never_refused = msgspec.structs.replace(late, refused_at=[39])
     for kind in "hung-disk", "pause":
         later = r.Fault(kind=kind, targets=[site], start=33, end=50, outage=kind == "pause")

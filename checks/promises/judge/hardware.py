@@ -14,6 +14,7 @@ LOSSES = ("empty-two-disks", "spoil-shards", "foreign-disk")  # which may strike
 REPAIR_WITHIN = 20.0
 MARKED_WITHIN = 10.0  # seconds from when a disk hangs
 AT_ONCE = 2.0  # seconds, of which the client may pause for one before it tries again
+FOUND_DEAD = 12.0  # seconds from a power cut until a keepalive probe has ended each connection
 
 
 def judge_hardware(history: History) -> Iterator[Finding]:
@@ -73,12 +74,16 @@ def _is_prompt(history: History, fault: Fault, call: Call, served: bool) -> bool
     """
     refusals = call.refused_at if isinstance(call, Write) else []
     tries = list(pairwise([call.start, *refusals, call.end]))
-    if served and (last := tries.pop())[1] - last[0] > DISK_DEADLINE:
-        return False
+    if served:  # The last try may take longer, but must not wait for the disk to come back.
+        start, end = tries.pop()
+        waited = min(end, fault.end) - max(start, fault.start + MARKED_WITHIN)
+        if end - start > DISK_DEADLINE or waited > AT_ONCE:
+            return False
     own = [f for f in history.all(Fault) if f.may_be_inside(fault.targets[0])]
     excused = [(f.start, f.start + MARKED_WITHIN) for f in own if f.kind == fault.kind]
     stops = [f for f in own if f.outage and f.start > fault.end and f.kind != "hung-third-disk"]
     excused += [(f.start, f.end + AT_ONCE) for f in stops]
+    excused += [(f.start, f.start + FOUND_DEAD) for f in stops if f.kind.startswith("power-cut")]
     return all(
         end <= start + AT_ONCE
         or (
