@@ -168,8 +168,13 @@ class Clients:
     def pick_entry(self, dice: random.Random) -> str:
         return dice.choice(list(self.lakes))
 
-    def at_any_gateway(self, dice: random.Random, entry: str, attempt: Callable[[str], T]) -> T:
-        """Of the entry site, in turn, for as long as the Python client would try them."""
+    def at_any_gateway(
+        self, dice: random.Random, entry: str, attempt: Callable[[str], T], *, writes: bool = False
+    ) -> T:
+        """Of the entry site, in turn, for as long as the Python client would try them.
+
+        The run's end stops all but `writes`. One gateway may refuse those, but its site may not.
+        """
         urls, deadline = self.lakes[entry].sites[entry], 0.0
         turns = itertools.cycle(dice.sample(urls, len(urls)))
         while True:
@@ -177,8 +182,12 @@ class Clients:
                 return attempt(next(turns))
             except cubelake.Unavailable:
                 deadline = deadline or time.monotonic() + cubelake.Timeouts().retry
-                if time.monotonic() > deadline or not self.rest(dice, 0.3):
+                if time.monotonic() > deadline:
                     raise
+                if not self.rest(dice, 0.3):
+                    if not writes:
+                        raise
+                    time.sleep(0.3)
 
     def rest(self, dice: random.Random, mean: float) -> bool:
         """False once it is time to stop."""
