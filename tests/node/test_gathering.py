@@ -2,6 +2,7 @@ import asyncio
 
 import msgspec
 import numpy as np
+import pytest
 
 from cubelake.node.calls import Holders, ReadShards, ShardInfo, SourceNode
 from cubelake.node.shards import gathering
@@ -69,3 +70,23 @@ def test_a_call_allows_for_a_busy_hard_disk_that_reads_through_its_gaps(monkeypa
     call = ReadShards(0, ranges.tobytes(), False)
     reply = asyncio.run(peers.read(SourceNode("other", "", 0), call, ranges))
     assert reply.value > 30 * starts[-1] / 150e6  # It may be one of 30 such reads.
+
+
+@pytest.mark.parametrize(("sound", "calls"), [(b"\0", 2), (b"\1", 4)])
+def test_shards_that_were_checked_and_fall_short_are_not_asked_again(sound, calls):
+    """Bytes that their node calls sound may have been damaged on the way, so those are."""
+    asked = []
+
+    async def read_own(call):
+        asked.append(call.verify)
+        return Reply(sound, [bytes(10)])
+
+    def steps():
+        for failures in range(4):
+            yield Wanted(np.array([[1, 0, 10, failures]]), {1: INFO})
+
+    async def scene():
+        await drive(steps(), None, Gatherer(Peers(None, "own", read_own), HOLDERS, bulk=False))
+
+    asyncio.run(scene())
+    assert asked == [False, True, True, True][:calls]

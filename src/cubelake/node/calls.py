@@ -112,6 +112,7 @@ class Tiles(msgspec.Struct, array_like=True):
     lacking: bytes = b""  # slices that another copy must serve
     read_bytes: int = 0
     unsure: bool = False  # Another node did not answer, so what is lacking need not be lost.
+    short: list[int] = []  # stripes whose shards that are up were all checked, and fell short
 
 
 class Read(Call[Tiles]):

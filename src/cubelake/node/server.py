@@ -256,7 +256,7 @@ class Node:
             steps = (Reducing if call.reduce else Reading)(self.disk, call).steps()
             gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)
             reply = await drive(self._cpu.count_steps(steps), pool, gatherer, self._layers.collect)
-        reply.value.unsure = gatherer.unreached
+        reply.value.unsure, reply.value.short = gatherer.unreached, sorted(gatherer.short)
         self.disk.counters["reads"] += 1
         if reply.value.lacking:
             fields = int(table_of(reply.value.lacking)[:, COUNT].sum())

@@ -8,7 +8,8 @@ import pytest
 
 import cubelake
 from cubelake.catalog.records import Expire
-from cubelake.node.calls import FillShard, InspectShard, Inventory
+from cubelake.flow.hedging import HedgeBudget
+from cubelake.node.calls import FillShard, InspectShard, Inventory, Read
 from cubelake.transport import Peer
 from tests.cluster.failures.test_disk_identity import nodes_of, put_in, rename_nodes, rotate
 from tests.cluster.failures.test_loss import reasons
@@ -311,3 +312,31 @@ def test_a_take_over_looks_at_no_settled_stripe(make_cluster, monkeypatch):
 
     asyncio.run(main())
     assert not [c for c in asked if isinstance(c, InspectShard | FillShard) or c == Inventory()]
+
+
+def test_fields_that_are_out_of_reach_are_read_only_once_before_the_refusal(
+    make_cluster, monkeypatch
+):
+    cluster = make_cluster(nodes=5, settings=ON_DEMAND)
+    seal(cluster, RUN)
+    monkeypatch.setattr(HedgeBudget, "spend", lambda _: False)
+    call, reads = Peer.call, []
+
+    def count(peer, message, *arguments, **options):
+        reads.extend([peer.name] if isinstance(message, Read) else [])
+        return call(peer, message, *arguments, **options)
+
+    async def scene():
+        async with gateway_here(cluster) as gateway:
+            volumes = gateway.catalog.view.volumes
+            (number,) = (number for number, one in volumes.items() if one.sealed_in)
+            stripe = volumes[volumes[number].sealed_in]
+            assert (stripe.stripe.data_shards, len(stripe.disks)) == (3, 5)
+            await asyncio.to_thread(cluster.kill, ONE, TWO, THREE)
+            await until(lambda: len(gateway.nodes.up()) == 2)
+            monkeypatch.setattr(Peer, "call", count)
+            with pytest.raises(cubelake.Unavailable, match="unreachable"):
+                await gateway.reader.digests([(number, 0, 0)], verify=True)
+
+    asyncio.run(scene())
+    assert len(reads) == 1

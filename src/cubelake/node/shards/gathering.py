@@ -309,6 +309,8 @@ class Gatherer:
         self._is_window, self._unreached = is_window, False
         self._groups: dict[tuple[int, int, bool], StripeGroup] = {}
         self._turn: Turn | None = None
+        self.short: set[int] = set()  # stripes whose shards were checked, and fell short
+        self._in_vain: dict[bytes, Buffer] = {}  # what came of that, by the ranges
 
     @property
     def unreached(self) -> bool:
@@ -328,18 +330,33 @@ class Gatherer:
 
     async def get(self, wanted: Wanted) -> Buffer:
         await self.take_turn(int(wanted.ranges[:, LENGTH].sum()))
-        if not wanted.shared or wanted.ranges[:, FAILURES].any():
-            return await self._gather(wanted)
+        if wanted.ranges[:, FAILURES].any():
+            return await self._gather_again(wanted)
+        if not wanted.shared:
+            return (await self._gather(wanted))[0]
 
         async def gather() -> dict[int, Buffer]:
-            return {0: await self._gather(wanted)}
+            return {0: (await self._gather(wanted))[0]}
 
         mark = wanted.stripes[int(wanted.ranges[0, STRIPE])].mark
         key = xxhash.xxh3_128_digest(wanted.ranges.tobytes(), mark)
         return (await self._peers.shared.get(key, None, (0,), gather))[0]
 
-    async def _gather(self, wanted: Wanted) -> Buffer:
-        """One call for each shard, however many stripes."""
+    async def _gather_again(self, wanted: Wanted) -> Buffer:
+        """If every node that is up has checked its shard, and they fall short, they are not asked
+        a third time. That would only delay the refusal.
+        """
+        key = wanted.ranges[:, :FAILURES].tobytes()
+        if key in self._in_vain:
+            return self._in_vain[key]
+        data, is_whole = await self._gather(wanted)
+        if not (is_whole or self.unreached):
+            self._in_vain[key] = data
+            self.short.update(wanted.ranges[:, STRIPE].tolist())
+        return data
+
+    async def _gather(self, wanted: Wanted) -> tuple[Buffer, bool]:
+        """One call for each shard, however many stripes. Says whether all the ranges were had."""
         ranges, keys = self._by_shard(wanted)
         edges = [0, *(np.flatnonzero(np.diff(keys)) + 1).tolist(), len(keys)]
         order, sizes = keys[edges[:-1]].tolist(), np.add.reduceat(ranges[:, LENGTH], edges[:-1])
@@ -348,14 +365,15 @@ class Gatherer:
         got = await all_of(
             [groups[g].get(at, ranges[keys == key]) for key, (g, at) in asked.items()]
         )
+        is_whole = all(one.sound.all() for one in got)
         if len(got) == 1:
-            return got[0].data
+            return got[0].data, is_whole
         left = {key: memoryview(one.data) for key, one in zip(asked, got, strict=True)}
         parts = []
         for key, size in zip(order, sizes.tolist(), strict=True):
             parts.append(left[key][:size])
             left[key] = left[key][size:]
-        return buffers.joined(parts)
+        return buffers.joined(parts), is_whole
 
     def close(self) -> None:
         if self._turn:

@@ -182,6 +182,19 @@ class Fanout:
                 raise
             return short[0]
 
+    def _waits_for_a_node(self, tiles: Tiles) -> bool:
+        """Whether all that is lacking needs a shard whose node is down.
+
+        Another node would only gather the same shards again, and so delay the refusal.
+        """
+        volumes = self._catalog.view.volumes
+        return all(
+            number in tiles.short
+            and number in volumes
+            and not all(node.up for node in self._nodes.holding(volumes[number].disks))
+            for number in set(table_of(tiles.lacking)[:, VOLUME].tolist())
+        )
+
     def _spanned(self, stripe_bytes: int, shards: int) -> float:
         """The bytes of one shard among which the cells lie. A hard disk reads through them all."""
         cells, grid_cells = count_cells(as_ranges(self._call.ranges)), self._call.grid_cells
@@ -208,6 +221,8 @@ class Fanout:
         if reply.value.lacking:
             if not reply.value.unsure:
                 asked = asked._replace(lacking=asked.lacking | {node})
+            if self._waits_for_a_node(reply.value):
+                asked = asked._replace(tried=frozenset(self._nodes.all.values()))
             fetched += await self.read(table_of(reply.value.lacking), asked)
         return fetched
 

@@ -65,9 +65,13 @@ class FieldReader:
 
     async def _read_pinned(self, fanout: Fanout, slices: Ints) -> Fetched:
         """Copies that were sealed and freed unknown to this gateway must not pass for lost."""
+        places = self._locator.locate(slices).volumes
         fetched = await fanout.read(slices)
         if not fetched.gaps:
             return fetched
         with self._catalog.pinned():
             await self._catalog.sync()
+            is_lost = any(reason == LOST for reason, _ in fetched.gaps)
+            if not is_lost and self._locator.locate(slices).volumes == places:
+                return fetched  # The caller is refused, and should hear so at once.
             return await fanout.read(slices)
