@@ -193,6 +193,7 @@ class Copied(msgspec.Struct):
     bytes: int = 0
     present: int = 0  # fields that the site had already
     left: int = 0  # fields. One that two sources hold counts twice.
+    arrived: int = 0  # of those, and waiting for their commit
     after: CopyPosition | None = None
     finished: bool = False
     error: Problem | None = None

@@ -176,13 +176,14 @@ def test_it_ends_with_the_same_bytes_despite_a_cut_dead_gateways_and_a_withdrawa
     parts = range(50, 60, 2), range(60, 84)
     for days in parts:
         name = lake.ingest(run.steps(days)).steps[0].stream
+    at_lynx = cluster.connect("lynx")
     days, told = [day for own in parts for day in own], []
     cluster.links.set("orca", "lynx", rate=2e6)
     events = lake.subscribe(name)
     heard = [next(events).key["date"] for _ in days]
     with ThreadPoolExecutor() as threads:
         copying = threads.submit(lake.copy, name, "lynx", progress=lambda n, _: told.append(n))
-        eventually(lambda: any(told))
+        eventually(lambda: held(at_lynx, run, "lynx"))
         cluster.links.cut("orca", "lynx")
         cluster.kill(cluster.names("lynx", "gateway")[0], cluster.names("orca", "gateway")[0])
         lake.withdraw(run.request([83]), "wrong", site="orca")

@@ -27,7 +27,8 @@ def copy(gateways: Endpoints, site: str, order: CopyOrder, progress: Progress | 
                 if done.after != order.after:
                     order.after, moved = done.after, time.monotonic()
                 if progress and (done.left or done.finished):
-                    progress(count := total.fields + total.present, count + total.left)
+                    saved = total.fields + total.present
+                    progress(saved + total.arrived, saved + total.left)
                 if done.error:
                     raise CubelakeError.from_problem(done.error)
         if not total.finished:

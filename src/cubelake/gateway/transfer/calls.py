@@ -10,6 +10,7 @@ from cubelake.model.moments import Moment
 from cubelake.transport import Call
 
 CHUNK_BYTES = 512 << 10
+FIELDS_AN_OFFER = 50_000
 
 
 class Offered(NamedTuple):
@@ -30,6 +31,7 @@ class Offer(msgspec.Struct):
     until: Moment | None  # None if the simulation has no later ones
     left: int  # fields, with those of later steps and simulations
     field_bytes: int  # about the most that one has
+    is_sealed: bool  # whether its first steps are
     variables: dict[int, Variable]
     schedules: dict[int, bytes]
     grids: dict[str, GridSpec]
@@ -46,7 +48,10 @@ class ListSteps(Call[Offer | None]):
 
 
 class ReadMessages(Call[list[int]]):
-    """Has the gateway read these fields and keep them ready. Replies with their lengths."""
+    """Has the gateway read these fields and keep them ready. Replies with their lengths.
+
+    It raises NotFound for one that has gone since it was listed.
+    """
 
     ticket: str
     places: list[Place]

@@ -1,15 +1,16 @@
 """Draws a copy's messages over the link from one site, and gives way to whoever else uses it."""
 
 import asyncio
+import contextlib
 import itertools
 import math
 
-import numpy as np
-
+from cubelake.errors import NotFound, Unavailable
 from cubelake.flow.tasks import abandon
 from cubelake.gateway.other_sites.routes import Route, Routes
 from cubelake.gateway.simulations.calls import Place
 from cubelake.gateway.transfer.calls import CHUNK_BYTES, Echo, ReadChunk, ReadMessages
+from cubelake.host import buffers
 from cubelake.runtime import runtime
 
 ECHO_PAUSE = 0.05
@@ -17,6 +18,7 @@ BEARABLE_QUEUE = 0.015  # seconds that a copy may add to a round trip
 FIRST_WIDTH, WIDEST = 4, 128  # chunks on their way
 WIDEN, NARROW = 1.25, 0.8
 PATIENCE = 2.0  # seconds for which a silent gateway is waited for, if its site has another
+LONGEST_CUT, RETRY_PAUSE = 600.0, 1.0
 
 
 class Pace:
@@ -39,38 +41,55 @@ class Pace:
 
 
 class Link:
-    """To one gateway of the site. If that fails, so does the round, and the next picks another."""
+    """It outlasts a cut, since the commit that waits for its fields may be hours of work."""
 
-    def __init__(self, route: Route, analyst: str) -> None:
-        self._route, self._analyst, self._pace = route, analyst, Pace()
+    def __init__(self, routes: Routes, site: str, analyst: str) -> None:
+        self._routes, self._site, self._analyst, self._pace = routes, site, analyst, Pace()
         self._name, self._numbers = runtime().random_name(8), itertools.count()
         self._on_their_way, self._has_room = 0, asyncio.Event()
         self._turn = asyncio.Lock()  # to ask for chunks, so that they come in order
         self._watching = asyncio.create_task(self._watch())
 
-    @classmethod
-    async def to(cls, routes: Routes, site: str, analyst: str) -> "Link":
-        async def answering(route: Route) -> Route:
-            await route.call(Echo())
-            return route
-
-        return cls(await routes.through_any(site, answering), analyst)
-
     def close(self) -> None:
         abandon([self._watching])
 
     async def read(self, places: list[Place]) -> list[memoryview]:
-        reading = asyncio.create_task(self._read(places))
+        gives_up = None
+        while True:
+            try:
+                return await self._read_through(await self._route(), places)
+            except NotFound as error:  # The next round lists what is left.
+                raise Unavailable(str(error)) from error
+            except Unavailable:
+                gives_up = gives_up or runtime().monotonic() + LONGEST_CUT
+                if runtime().monotonic() > gives_up:
+                    raise
+                await asyncio.sleep(RETRY_PAUSE)
+
+    async def _route(self) -> Route:
+        async def answering(route: Route) -> Route:
+            await route.call(Echo())
+            return route
+
+        return await self._routes.through_any(self._site, answering)
+
+    async def _read_through(self, route: Route, places: list[Place]) -> list[memoryview]:
+        reading = asyncio.create_task(self._read(route, places))
         try:
-            await self._route.wait_for(reading, PATIENCE)
+            await route.wait_for(reading, PATIENCE)
             return reading.result()
         finally:
             abandon([reading])
 
-    async def _read(self, places: list[Place]) -> list[memoryview]:
+    async def _read(self, route: Route, places: list[Place]) -> list[memoryview]:
         ticket = f"{self._name} {next(self._numbers)}"
-        lengths = (await self._route.call(ReadMessages(ticket, places, self._analyst))).value
-        whole, draws = np.empty(sum(lengths), np.uint8).data, []
+        lengths = (await route.call(ReadMessages(ticket, places, self._analyst))).value
+        whole, draws = buffers.take(sum(lengths)), []
+
+        async def draw(start: int) -> None:
+            chunk = await route.call(ReadChunk(ticket, start), bulk=True)
+            whole[start : start + CHUNK_BYTES] = chunk.body
+
         try:
             async with self._turn:
                 for start in range(0, len(whole), CHUNK_BYTES):
@@ -78,27 +97,24 @@ class Link:
                         self._has_room.clear()
                         await self._has_room.wait()
                     self._on_their_way += 1
-                    draws.append(asyncio.create_task(self._draw(ticket, start, whole)))
+                    draws.append(asyncio.create_task(draw(start)))
+                    draws[-1].add_done_callback(self._make_room)
             await asyncio.gather(*draws)
         finally:
             abandon(draws)
         ends = itertools.accumulate(lengths)
         return [whole[end - length : end] for length, end in zip(lengths, ends, strict=True)]
 
-    async def _draw(self, ticket: str, start: int, whole: memoryview) -> None:
-        try:
-            chunk = await self._route.call(ReadChunk(ticket, start), bulk=True)
-            whole[start : start + CHUNK_BYTES] = chunk.body
-        finally:
-            self._on_their_way -= 1
-            self._has_room.set()
+    def _make_room(self, _: object) -> None:
+        self._on_their_way -= 1
+        self._has_room.set()
 
     async def _watch(self) -> None:
         while True:
             began = runtime().monotonic()
-            await self._route.call(Echo())
-            self._pace.note_round_trip(
-                runtime().monotonic() - began, is_used_up=self._turn.locked()
-            )
-            self._has_room.set()
+            with contextlib.suppress(Unavailable):
+                await self._route()
+                took = runtime().monotonic() - began
+                self._pace.note_round_trip(took, is_used_up=self._turn.locked())
+                self._has_room.set()
             await asyncio.sleep(began + ECHO_PAUSE - runtime().monotonic())

@@ -5,12 +5,13 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from cubelake.gateway.simulations.calls import Place
-from cubelake.gateway.transfer.calls import Offer
+from cubelake.gateway.transfer.calls import FIELDS_AN_OFFER, Offer
+from cubelake.kernel.layers import LAYER_ROWS
 from cubelake.model.field import GridSpec, Identity, Variable
 from cubelake.model.moments import Moment, Moments
 from cubelake.query import Schedule
 
-COMMIT_BYTES, COMMIT_FIELDS = 128 << 20, 5000  # unless one step has more
+COMMIT_BYTES, COMMIT_FIELDS = 128 << 20, 5000  # unless one step, or one sealed layer, has more
 READ_BYTES = 32 << 20  # unless one field has more
 
 
@@ -26,7 +27,10 @@ class Wanted(NamedTuple):
 
 
 def commits_of(offers: dict[str, Offer]) -> list[list[Wanted]]:
-    """Takes offers of one simulation. A field that several sites have comes from the first."""
+    """Takes offers of one simulation. A field that several sites have comes from the first.
+
+    A commit is in the order of its steps, as a job would send it, if it fits in memory.
+    """
     until = min((offer.until for offer in offers.values() if offer.until), default=None)
     steps: defaultdict[Moment, dict[Identity, Wanted]] = defaultdict(dict)
     for site, offer in offers.items():
@@ -42,10 +46,24 @@ def commits_of(offers: dict[str, Offer]) -> list[list[Wanted]]:
     changes, commits, period = _changes_of_spacing(offers), list[list[Wanted]](), None
     for moment, step in sorted(steps.items()):
         before, period = period, bisect.bisect_right(changes, moment[0])
-        if period != before or len(commits[-1]) + len(step) > most:
+        own = [*step.values()]
+        if period != before or _is_full(commits[-1], own, most, offers[own[0].site].is_sealed):
             commits.append([])
-        commits[-1] += step.values()
-    return commits
+        commits[-1] += own
+    return [own if len(own) <= most else _by_variable(own) for own in commits]
+
+
+def _is_full(commit: list[Wanted], step: list[Wanted], most: int, is_sealed: bool) -> bool:
+    """One sealed field costs as much to read as its whole layer, so a commit ends with a layer."""
+    layers = {
+        (one.place.stream, (one.place.sequence - 1) // LAYER_ROWS) for one in (commit[-1], step[0])
+    }
+    count = len(commit) + len(step)
+    return count > most and (not is_sealed or len(layers) > 1 or count > FIELDS_AN_OFFER)
+
+
+def _by_variable(fields: list[Wanted]) -> list[Wanted]:
+    return sorted(fields, key=lambda one: (one.site, one.place.variable))
 
 
 def field_bytes(offers: dict[str, Offer]) -> int:
@@ -55,7 +73,7 @@ def field_bytes(offers: dict[str, Offer]) -> int:
 def reads_of(fields: list[Wanted], size: int) -> list[list[Wanted]]:
     """Keeps a variable's steps together, since sealed neighbours are read for the price of one."""
     by_site, most = defaultdict(list), max(1, READ_BYTES // size)
-    for one in sorted(fields, key=lambda one: one.place.variable):
+    for one in _by_variable(fields):
         by_site[one.site].append(one)
     return [own[at : at + most] for own in by_site.values() for at in range(0, len(own), most)]
 

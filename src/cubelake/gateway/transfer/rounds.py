@@ -120,7 +120,6 @@ class Round:
         return fields + [one for _, one in batch.present]
 
     async def _messages(self, batch: Batch) -> AsyncIterator[Named]:
-        """Yields them step by step, as a running job would send them, so that they lie alike."""
         arrived, reads = dict[tuple[str, Place], memoryview](), iter(batch.reads)
         for one in batch.new:
             while (one.site, one.place) not in arrived:
@@ -131,6 +130,7 @@ class Round:
                 self._reads.remove(read)
                 self._room.release()
             message = arrived.pop((one.site, one.place))
+            self._done.arrived += 1
             packing = grib.packing_of(message, one.grid.size)
             yield (
                 message,
@@ -142,5 +142,6 @@ class Round:
         done.steps += len({one.moment for one in batch.new})
         done.fields, done.present = done.fields + len(batch.new), done.present + len(batch.present)
         done.bytes, done.left = done.bytes + size, max(0, done.left - len(batch.fields))
+        done.arrived -= len(batch.new)
         last = max(one.moment for one in batch.fields)
         done.after = CopyPosition(done.sources, self._simulation, *last)

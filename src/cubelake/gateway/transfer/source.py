@@ -9,7 +9,7 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN
 from cubelake.catalog.view import View
-from cubelake.errors import Forbidden, Unavailable
+from cubelake.errors import Forbidden, Incomplete, NotFound, Unavailable
 from cubelake.gateway.reading.batches import A_MESSAGE_BYTE
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations import selecting
@@ -17,6 +17,7 @@ from cubelake.gateway.simulations.calls import Place
 from cubelake.gateway.simulations.selecting import Chosen
 from cubelake.gateway.transfer.calls import (
     CHUNK_BYTES,
+    FIELDS_AN_OFFER,
     Echo,
     ListSteps,
     Offer,
@@ -26,15 +27,16 @@ from cubelake.gateway.transfer.calls import (
 )
 from cubelake.grib.grids import gridfields
 from cubelake.model.arrays import Buffer
+from cubelake.model.field import key_text
 from cubelake.model.moments import Moment
-from cubelake.model.slices import Address, rows_of, slices_at
+from cubelake.model.slices import ROW, VOLUME, Address, rows_of, slices_at
 from cubelake.node.calls import Read
+from cubelake.query.completeness.gaps import LOST
 from cubelake.security.tokens import is_member
 from cubelake.simulations import doubt
 from cubelake.transport import Reply
 from cubelake.transport.server import Handlers
 
-FIELDS_AN_OFFER = 50_000
 READY_WAIT = 30.0  # seconds after a copy's last call, until what was read for it is dropped
 
 
@@ -70,8 +72,11 @@ class CopySource:
             read = Read("messages", b"", grid_cells=cells, analyst=call.analyst)
             cost = 2 * cells * A_MESSAGE_BYTE
             fetched = await self._reader.read(read, slices_at(addresses), cost, bulk=True)
+        if lost := fetched.insist(LOST).gaps:
+            place = call.places[int(lost[0][1][0, ROW])]
+            raise Incomplete(f"{self._site} has lost {_key_of(view, place)}: withdraw it there")
         messages: list[Buffer] = [b""] * len(addresses)
-        for reply in fetched.insist().replies:
+        for reply in fetched.replies:
             tiles = reply.value.tiles
             rows = rows_of(b"".join(tile.spans for tile in tiles)).tolist()
             lengths = np.frombuffer(b"".join(tile.lengths for tile in tiles), "<i8")
@@ -87,7 +92,7 @@ class CopySource:
         is_readable = stream and len(stream.readable(place.variable, np.array([place.sequence])))
         if stream and is_readable and (address := stream.address(place.variable, place.sequence)):
             return address
-        raise Unavailable(f"a field expired or was hidden at {self._site} during the copy")
+        raise NotFound(f"a field expired or was hidden at {self._site} during the copy")
 
     async def _send(self, call: ReadChunk, body: memoryview) -> Reply[None]:
         if not (ready := self._ready.get(call.ticket)):
@@ -118,6 +123,12 @@ class CopySource:
         return None
 
 
+def _key_of(view: View, place: Place) -> str:
+    stream = view.stream(place.stream)
+    assert stream
+    return key_text(view.variable(place.variable).key_at(*stream.moment(place.sequence)))
+
+
 def offer_of(view: View, call: ListSteps) -> Offer | None:
     chosen, by_simulation = selecting.select(view, call.steps), defaultdict(list)
     for one in chosen:
@@ -143,6 +154,7 @@ def offer_of(view: View, call: ListSteps) -> Offer | None:
         until,
         sum(_count(one) for own in by_simulation.values() for one in own),
         max(1, *sizes, *(2 * grid.size for grid in grids.values())),
+        any(_begins_sealed(view, one) for one in groups),
         variables,
         {number: view.cadence(number) for number in numbers},
         grids,
@@ -159,6 +171,11 @@ def _readable_after(one: Chosen, after: tuple[str, Moment] | None) -> list[Chose
     groups = stream.alike(sorted(one.variables or stream.schema.variables.tolist()))
     found = (Chosen(stream, frozenset(own), stream.readable(own[0], steps)) for own in groups)
     return [own for own in found if len(own.steps)]
+
+
+def _begins_sealed(view: View, one: Chosen) -> bool:
+    address = one.stream.address(one.sample or 0, int(one.steps[0]))
+    return bool(address and view.are_sealed(np.array([address[VOLUME]]))[0])
 
 
 def _count(one: Chosen) -> int:

@@ -87,10 +87,9 @@ class Copier:
         self, offers: dict[str, Offer], terms: Terms, analyst: str, done: Copied
     ) -> None:
         with contextlib.ExitStack() as stack:
-            links = {}
-            for site in offers:
-                links[site] = await Link.to(self._routes, site, analyst)
-                stack.callback(links[site].close)
+            links = {site: Link(self._routes, site, analyst) for site in offers}
+            for link in links.values():
+                stack.callback(link.close)
             await Round(self._catalog, self._reader, self._ingest, links, offers, terms, done).run()
 
     async def _prepare(self, offers: dict[str, Offer], analyst: str) -> None:
