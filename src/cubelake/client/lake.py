@@ -53,6 +53,8 @@ from cubelake.query import jsonable
 if TYPE_CHECKING:
     import xarray
 
+    from cubelake.geometry import Points
+
 
 Done = TypeVar("Done", Withdrawn, Reinstated)
 PathLike = str | os.PathLike[str]
@@ -127,6 +129,7 @@ class Lake:
         query = encode_query(
             request, partial, feature, reduce, as_of, join, grid=grid, interpolation=interpolation
         )
+        sent, moved = self.with_valid_cells(query)
         with reporting(progress, "extracting") as report:
             read = functools.partial(
                 assemble,
@@ -135,10 +138,23 @@ class Lake:
                 most_values=most_values,
                 asked=SentQuery(query, self.download),
             )
-            result = self._gateways.read_frames("/v1/extract", query, read)
+            result = self._gateways.read_frames("/v1/extract", sent, read)
         result.query = query
+        if moved:
+            from cubelake.client.read.valid_cells import check_moved
+
+            check_moved(result, moved)
         result.seconds = time.perf_counter() - began
         return result
+
+    def with_valid_cells(self, query: bytes) -> "tuple[bytes, Points | None]":
+        """For `nearest: valid`, the query with its cells found, and its points. Else as it is."""
+        if b'"nearest":' not in query.lower():
+            return query, None
+        with naming_extras("geo"):
+            from cubelake.client.read.valid_cells import with_valid_cells
+
+            return with_valid_cells(self, query)
 
     @naming_extras("xarray")
     def open_dataset(

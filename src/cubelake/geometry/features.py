@@ -18,10 +18,20 @@ class Points(msgspec.Struct, frozen=True, omit_defaults=True, tag="points"):
     packed: bytes
     names: list[str] | None = None
     ids: list[str] | None = None  # the user's own keys, where the points have names as well
+    takes_valid: bool = False  # whether it is to be the nearest cell that has values
+    moved: dict[str, bytes] | None = None  # by grid: those cells' centres, once they are found
 
     @property
     def coordinates(self) -> Floats:
         return np.frombuffer(self.packed).reshape(-1, 2)
+
+    @property
+    def awaits_valid_cells(self) -> bool:
+        return self.takes_valid and self.moved is None
+
+    def on(self, grid: str) -> "Points":
+        """The places whose cells are taken from that grid."""
+        return msgspec.structs.replace(self, packed=(self.moved or {}).get(grid, self.packed))
 
     def labels(self, number: int) -> dict[str, str]:
         """What tells a user which point this is. They count from 1."""

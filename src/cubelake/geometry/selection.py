@@ -84,7 +84,9 @@ def select(
     """
     placed = grids.get(grid, coordinates)
     if isinstance(feature, Points):
-        return _at_points(placed, grid.name, feature, partial)
+        return _at_points(
+            placed, grid.name, feature.on(grid.name) if feature.moved else feature, partial
+        )
     cells = cells_under(placed, feature)
     if not len(cells.index):
         raise nothing_inside(placed, grid.name, feature)

@@ -5,6 +5,7 @@ import numpy as np
 from cubelake.model.arrays import Floats
 
 EARTH_RADIUS = 6_371_229.0  # metres: the sphere that GRIB2 usually assumes
+KILOMETRES_PER_DEGREE = float(np.radians(EARTH_RADIUS / 1000))
 _HALF_RADIAN = np.pi / 360
 
 
@@ -17,6 +18,11 @@ def separation(lat_a: Floats, lon_a: Floats, lat_b: Floats, lon_b: Floats) -> Fl
     """The haversine of the great-circle distance, which grows with the distance."""
     narrowing = np.cos(np.radians(lat_a)) * np.cos(np.radians(lat_b))
     return haversine(lat_a - lat_b) + narrowing * haversine(lon_a - lon_b)
+
+
+def degrees_apart(lat_a: Floats, lon_a: Floats, lat_b: Floats, lon_b: Floats) -> Floats:
+    """Along the great circle."""
+    return np.degrees(2 * np.arcsin(np.sqrt(separation(lat_a, lon_a, lat_b, lon_b).clip(0, 1))))
 
 
 def to_vectors(latitude: Floats, longitude: Floats) -> Floats:

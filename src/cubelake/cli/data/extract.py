@@ -4,7 +4,7 @@ import shutil
 import sys
 import tempfile
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 import click
 
@@ -53,6 +53,12 @@ class OutputPath(click.Path):
     metavar="FILE",
     help="GeoJSON, GeoPackage, shapefile, or points in CSV, .xlsx or .parquet.",
 )
+@click.option("--name", metavar="COLUMN", help="The column of --feature that names its points.")
+@click.option(
+    "--nearest",
+    type=click.Choice(["any", "valid"]),
+    help="With valid, each point of --feature takes the nearest cell that has values.",
+)
 @click.option("--reduce", metavar="HOW", help="Such as area-mean, or area-mean/monthly-sum.")
 @click.option("--cost", is_flag=True, help="Only say what the request would take.")
 @click.option("--plot", type=OutputPath(".png", ".svg", ".pdf"), help="Draw a series or a map.")
@@ -63,7 +69,9 @@ def extract(
     lake: str,
     request: str,
     output: Path | None,
-    feature: str | None,
+    feature: Any,
+    name: str | None,
+    nearest: str | None,
     reduce: str | None,
     cost: bool,
     plot: Path | None,
@@ -77,6 +85,10 @@ def extract(
     REQUEST is MARS or JSON text, a file that holds it, or - for standard input. Without
     --output or --plot, a terminal gets a summary and a pipe gets CSV.
     """
+    if name or nearest:
+        if not feature:
+            raise click.UsageError("--name and --nearest go with points in --feature")
+        feature = {"type": "timeseries", "points": feature, "name": name, "nearest": nearest}
     progress = sys.stderr.isatty()
     with open_lake(lake, site) as connected:
         if cost:

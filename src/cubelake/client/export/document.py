@@ -17,7 +17,9 @@ from cubelake.client.results.series import Series
 def write_document(result: Extraction, path: Path, progress: Progress | None) -> None:
     tally = Tally(result, progress)
     series = (
-        _labels(each) | {"values": Chained(block for _, block in tally.blocks(each))}
+        _labels(each)
+        | ({"distance_km": result.distance_km(each)} if result.takes_valid_cells else {})
+        | {"values": Chained(block for _, block in tally.blocks(each))}
         for each in result.series()
     )
     head: dict[str, Any] = {

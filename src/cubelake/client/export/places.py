@@ -25,6 +25,7 @@ HORIZONTAL = ("point", "cell", "region", "latitude", "longitude", "rlat", "rlon"
 NORTH = {"standard_name": "latitude", "units": "degrees_north"}
 EAST = {"standard_name": "longitude", "units": "degrees_east"}
 INDEX = {"long_name": "the cell's place in the whole field"}
+DISTANCE = {"long_name": "distance from the point to its cell", "units": "km"}
 AREA = {"standard_name": "cell_area", "long_name": "area of the cell", "units": "m2"}
 _BATCH = 1 << 18
 
@@ -93,6 +94,10 @@ def _points(result: Extraction, cells: CellAxis) -> Places:
             own = np.array([getattr(each, name) for each in every])
             coordinates[f"cell_{name}"] = (("grid", "point"), own, about)
     coordinates |= {"latitude": ("point", latitude, NORTH), "longitude": ("point", longitude, EAST)}
+    if result.takes_valid_cells:
+        apart = np.array([result.distance_km(each) for each in every])
+        along = (("grid", "point"), apart) if len(every) > 1 else ("point", apart[0])
+        coordinates["distance_km"] = (*along, DISTANCE)
     for name, labels in place_labels(result).items():
         coordinates[name] = ("point", np.array(labels, object), {"long_name": name})
     return Places({"point": cells.size}, coordinates)

@@ -57,7 +57,10 @@ class RowTable:
             each.share is not None and (each.share < 1).any() for each in series
         ):
             columns["share"] = "float"
-        columns |= {"latitude": "float", "longitude": "float", "value": "float", "units": "text"}
+        columns |= {"latitude": "float", "longitude": "float"}
+        if result.takes_valid_cells:
+            columns["distance_km"] = "float"
+        columns |= {"value": "float", "units": "text"}
         if any(each.interpolation for each in series):
             columns["interpolation"] = "text"
         same = [name for name in always if name in shared_keys(series)]
@@ -75,6 +78,8 @@ class RowTable:
             same |= {"interpolation": series.interpolation} if series.interpolation else {}
             by_time = {name: own for name, own in _by_time(series).items() if name in self.columns}
             by_place = self._names | {"latitude": series.latitude, "longitude": series.longitude}
+            if "distance_km" in self.columns:
+                by_place["distance_km"] = self._result.distance_km(series)
             for rows, values in tally.blocks(series):
                 by_value = {"value": values}
                 if "share" in self.columns and series.share is not None:

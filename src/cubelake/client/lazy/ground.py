@@ -177,7 +177,7 @@ class FeatureAxes(HorizontalAxes):
     as_points: dict[str, str] | None  # what points need besides, unless they are cells of a grid
     spots: Ints  # the place of each column
     patch: Patch | None  # unless the places are points
-    has_strays: bool  # whether some point is off a grid
+    is_read_whole: bool  # as it is if some point is off a grid, or takes another cell than its own
 
     @classmethod
     def of(cls, keys: dict[str, Any], result: Extraction, places: Places) -> "FeatureAxes":
@@ -191,9 +191,9 @@ class FeatureAxes(HorizontalAxes):
         spots = np.arange(len(first.index)) if places.spots is None else places.spots
         columns = np.full(places.size, -1)
         columns[spots] = np.arange(len(spots))
-        has_strays = any("point" in entry.key for entry in result.missing)
+        is_read_whole = result.takes_valid_cells or any("point" in e.key for e in result.missing)
         shape = tuple(places.sizes.values())
-        return cls(keys, shape, columns, cells, as_points, spots, patch, has_strays)
+        return cls(keys, shape, columns, cells, as_points, spots, patch, is_read_whole)
 
     @property
     def spec(self) -> GridSpec | None:
@@ -208,7 +208,8 @@ class FeatureAxes(HorizontalAxes):
         columns = self.columns[places[inside]]
         cells = self.cells.take(columns)
         pick = _padded(partial(_by_index, cells.index), inside)
-        if 0 < len(columns) <= min(MOST_POINTS, len(self.cells.index) // 2) and not self.has_strays:
+        are_few = 0 < len(columns) <= min(MOST_POINTS, len(self.cells.index) // 2)
+        if are_few and not self.is_read_whole:
             if self.as_points is None:
                 yield Way(_points(cells), pick)
             else:

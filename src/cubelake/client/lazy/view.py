@@ -39,7 +39,7 @@ class LazyView:
         if isinstance(selector, str) and not any(mark in selector for mark in "={:"):
             selector = _selector_of(lake, selector)
         self._query = encode_query(selector, partial, feature, as_of=as_of)
-        asked = msgspec.json.decode(self._query)["request"]
+        asked = msgspec.json.decode(lake.with_valid_cells(self._query)[0])["request"]
         if "reduce" in asked:
             raise BadRequest("a lazy view has stored fields; `extract` takes `reduce`")
         self._cut = {name: asked.pop(name) for name in _OF_THE_GROUND if name in asked}

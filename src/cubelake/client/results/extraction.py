@@ -5,10 +5,12 @@ from functools import cached_property
 from typing import TYPE_CHECKING, Any
 
 import msgspec
+import numpy as np
 
 from cubelake.client.results.ledger import Ledger
 from cubelake.client.results.series import Field, Series, merge
-from cubelake.errors import CubelakeError, Missing
+from cubelake.errors import BadRequest, CubelakeError, Missing
+from cubelake.model.arrays import Floats
 from cubelake.protocol.answer import Basis
 
 if TYPE_CHECKING:
@@ -69,6 +71,22 @@ class Extraction:
     def ids(self) -> list[str] | None:
         """The points' ids in the order asked, if they have those as well as names."""
         return getattr(self.feature, "ids", None)
+
+    @property
+    def takes_valid_cells(self) -> bool:
+        """Whether it was asked with `nearest: valid`."""
+        return getattr(self.feature, "takes_valid", False)
+
+    def distance_km(self, series: Series) -> Floats:
+        """How far each point that was asked for is from the centre of its cell in that series."""
+        from cubelake.geometry import is_points
+        from cubelake.geometry.sphere import KILOMETRES_PER_DEGREE, degrees_apart
+
+        if self.feature is None or not is_points(self.feature):
+            raise BadRequest("only points have a distance from their cells")
+        apart = degrees_apart(series.latitude, series.longitude, *self.feature.coordinates.T)
+        is_off_grid = (series.index < 0) & (not series.interpolation)
+        return np.where(is_off_grid, np.nan, (apart * KILOMETRES_PER_DEGREE).round(3))
 
     @property
     def regions(self) -> list[str] | None:

@@ -47,6 +47,8 @@ class Arrangement:
         self.keys = {k: v for k, v in shared_keys(series).items() if k not in ("param", *OWN_AXES)}
         self.numbers = sorted({each.key.get("number", "") for each in series}, key=natural)
         self.grids = {each.key["gridspec"]: each for each in series}
+        apart = self.grids.items() if result.takes_valid_cells else ()
+        self._distances = {grid: result.distance_km(each) for grid, each in apart}
         self.layers = sorted(set(map(_layer, series)), key=lambda at: (at.grid, natural(at.level)))
         self.variables = self._name_variables(series)
         self._members: dict[tuple[str, str, GridLevel], list[tuple[Series, Ints]]] = {}
@@ -83,9 +85,12 @@ class Arrangement:
     def cells(self, layer: GridLevel) -> int:
         return len(self.grids[layer.grid].latitude)
 
-    def labels(self, point: int) -> dict[str, str]:
-        """The name and the id of a point or region, as far as it has them."""
-        return {name: own[point] for name, own in self._labels.items()}
+    def labels(self, grid: str, point: int) -> dict[str, str | float]:
+        """The name and the id of a point or region, as far as it has them, and any distance."""
+        labels: dict[str, str | float] = {name: own[point] for name, own in self._labels.items()}
+        if grid in self._distances:
+            labels["distance_km"] = self._distances[grid].item(point)
+        return labels
 
     def holds(self, name: str, number: str, layer: GridLevel) -> bool:
         return (name, number, layer) in self._members

@@ -83,7 +83,8 @@ class _Coverages:
                     for point in range(layout.cells(layer)):
                         axes = self._place(layer.grid, point, [layer.height]) | {"t": t}
                         values = {name: block[:, point] for name, block in blocks.items()}
-                        yield self._coverage(number, about | layout.labels(point), axes, values)
+                        labels = layout.labels(layer.grid, point)
+                        yield self._coverage(number, about | labels, axes, values)
 
     def profiles(self) -> Iterator[Json]:
         """Every grid gets all levels, since twins must have the same."""
@@ -98,7 +99,7 @@ class _Coverages:
                 for point in range(points):
                     values = {name: row[point::points] for name, row in rows.items()}
                     axes = self._place(grid, point, levels) | t
-                    yield self._coverage(number, about | layout.labels(point), axes, values)
+                    yield self._coverage(number, about | layout.labels(grid, point), axes, values)
 
     def areas(self) -> Iterator[Json]:
         layout = self.layout

@@ -216,7 +216,10 @@ class _Coverages:
 
     def _points(self, layer: GridLevel) -> Iterator[tuple[Json, Json]]:
         for point, (x, y, _) in enumerate(self._cells(layer).tolist()):
-            yield self.layout.labels(point), {"x": {"values": [x]}, "y": {"values": [y]}}
+            yield (
+                self.layout.labels(layer.grid, point),
+                {"x": {"values": [x]}, "y": {"values": [y]}},
+            )
 
 
 def _z(layers: list[GridLevel]) -> Json:

@@ -115,6 +115,8 @@ async def _read_order(request: web.Request, reader: Identity, want: Want) -> Sit
             "this client is too old to read the answer to `reduce`: upgrade it with pip, and the"
             " same program will work. Other programs can ask for format=json, csv or netcdf"
         )
+    if want == "values" and getattr(parsed.feature, "awaits_valid_cells", False):
+        raise BadRequest("`nearest: valid` needs a newer client, or format=json, csv or netcdf")
     partial = partial or want == "cost"
     whole = want == "keys" and read_query(request, KeysQuery).whole
     tiles = _newest_tiles(request)

@@ -1,7 +1,6 @@
 """A request's `feature`, in Polytope's vocabulary or as GeoJSON."""
 
 import difflib
-import math
 from collections.abc import Callable, Mapping
 from typing import Any
 
@@ -33,13 +32,11 @@ from cubelake.geometry.parsing.coordinates import (
 )
 from cubelake.geometry.parsing.geojson import as_mapping, is_geojson, read_geojson
 from cubelake.geometry.parsing.seam import across_seam, either_way
-from cubelake.geometry.sphere import EARTH_RADIUS
+from cubelake.geometry.sphere import KILOMETRES_PER_DEGREE
 from cubelake.model.arrays import Floats
 
 Raw = Mapping[str, Any]
 Parsed = tuple[Feature, dict[str, str]]
-
-KILOMETRES_PER_DEGREE = math.radians(EARTH_RADIUS / 1000)
 
 
 def parse_feature(raw: Any) -> Parsed:
@@ -135,7 +132,20 @@ def _points(kind: str, raw: Raw) -> Parsed:
         if len(along) != 1:
             raise BadRequest(f"`range` needs one `time_axis`: {', '.join(TIME_AXES)}")
         implied[along[0]] = read_range(raw["range"])
-    return Points(kind, packed, names, ids), implied
+    return Points(kind, packed, names, ids, *_nearest(raw.get("nearest"), len(packed))), implied
+
+
+def _nearest(given: Any, size: int) -> tuple[bool, dict[str, bytes] | None]:
+    """A client that has found the valid cells gives their centres on each grid."""
+    if isinstance(given, Mapping):
+        moved = {
+            str(grid): _table(own, LAT_LON, "nearest").tobytes() for grid, own in given.items()
+        }
+        if all(len(own) == size for own in moved.values()):
+            return True, moved
+    elif given is None or str(given).lower() in ("any", "valid"):
+        return str(given).lower() == "valid", None
+    raise BadRequest(f"`nearest` must be any or valid, not {shown(given)}")
 
 
 def _names(given: Any, points: int, what: str) -> list[str]:
@@ -237,7 +247,7 @@ def _inflation(given: Any, axes: tuple[str, ...]) -> tuple[float, ...]:
     return tuple(widths[axis] for axis in canonical_axes(axes))
 
 
-_POINT_FIELDS = ("points", "geojson", "names", "labels", "ids")
+_POINT_FIELDS = ("points", "geojson", "names", "labels", "ids", "nearest")
 _TYPES: dict[str, tuple[Callable[[str, Raw], Parsed], tuple[str, ...]]] = {
     "timeseries": (_points, (*_POINT_FIELDS, "time_axis", "range")),
     "position": (_points, _POINT_FIELDS),
