@@ -1,5 +1,8 @@
 """A portfolio gives the same points as a DataFrame, a Parquet file, a workbook or a CSV."""
 
+import re
+import zipfile
+
 import numpy as np
 import openpyxl
 import pandas as pd
@@ -54,6 +57,54 @@ def test_a_workbook_may_have_a_cover_a_title_blank_rows_text_numbers_and_a_total
     rows = [["Portfolio 2030"], [], header, paris, [], *others, ["Total", None, None, None]]
     path = workbook(tmp_path / "a.xlsx", Cover=[["Confidential"]], Assets=rows)
     assert load_feature(path) == CLEAN
+
+
+@pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16", "utf-16-be"])
+def test_text_may_be_utf_16(tmp_path, encoding):
+    text = "\ufeff" * (encoding == "utf-16-be") + ASSETS.to_csv(sep="\t", index=False, decimal=",")
+    (tmp_path / "a.txt").write_bytes(text.encode(encoding))
+    assert load_feature(tmp_path / "a.txt") == CLEAN
+
+
+def test_an_id_keeps_the_zeros_that_its_format_shows(tmp_path):
+    book = openpyxl.load_workbook(path := workbook(tmp_path / "a.xlsx", A=rows_of(ASSETS)))
+    book.active["A2"].number_format, book.active["F3"] = "000000", "a note beside the table"
+    book.save(path)
+    assert load_feature(path) == CLEAN | {"ids": ["001001", *IDS[1:]]}
+
+
+def test_an_index_of_texts_names_the_points():
+    assert load_feature(ASSETS.iloc[:, 2:].set_axis(list(ASSETS.City)))["names"] == CLEAN["names"]
+
+
+def with_results(path, *results):
+    """As if a program had saved these beside the formulas, in turn."""
+    with zipfile.ZipFile(path) as archive:
+        parts = {name: archive.read(name) for name in archive.namelist()}
+    saved = iter(results)
+
+    def formula(found):
+        value = next(saved)
+        kind = ' t="str"' * isinstance(value, str)
+        return f"<c {found[1]}{kind}>{found[2]}<v>{value}</v></c>"
+
+    with zipfile.ZipFile(path, "w") as archive:
+        for name, content in parts.items():
+            text = re.sub(r'<c (r="\w+")>(<f>[^<]*</f>).*?</c>', formula, content.decode())
+            archive.writestr(name, text)
+    return path
+
+
+def test_formulas_count_only_if_they_were_calculated(tmp_path):
+    header, paris, *others = rows_of(ASSETS)
+    rows = [header, [*paris[:2], "=48+0.86", "=2+0.35"], *others, ['=IF(1,"")']]
+    path = tmp_path / "a.xlsx"
+    assert load_feature(with_results(workbook(path, A=rows), 48.86, 2.35, "")) == CLEAN
+    with pytest.raises(BadRequest, match="row 2: 'Latitude' is a formula without a saved value"):
+        load_feature(with_results(workbook(path, A=rows), 0, 0, 0))
+    for row in ["=A2+1", "=B2", "=C2", "=D2"], [1004, "=B2", 1, 2]:
+        with pytest.raises(BadRequest, match=r"row 3: .* is a formula without a saved value"):
+            load_feature(workbook(path, A=[header, paris, row]))
 
 
 def test_one_of_several_sheets_must_be_named(tmp_path):

@@ -1,5 +1,7 @@
 """Features as users hold them: objects and files become what a gateway reads."""
 
+import codecs
+import io
 import json
 import os
 import re
@@ -67,12 +69,17 @@ def _load_mapping(feature: Mapping[Any, Any], columns: Sequence[str]) -> Any:
 
 
 def read_text(path: Path) -> str:
+    """UTF-8, or the UTF-16 that Excel and PowerShell begin with a mark."""
     try:
-        return path.read_text("utf-8-sig")
+        content = path.read_bytes()
+        is_wide = content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+        is_wide &= not content.startswith(codecs.BOM_UTF32_LE)
+        return io.TextIOWrapper(io.BytesIO(content), "utf-16" if is_wide else "utf-8-sig").read()
     except UnicodeDecodeError as error:
-        raise BadRequest(
-            f"{path} is not UTF-8 text (byte {error.start}); save it as UTF-8"
-        ) from error
+        advice = 'save it as UTF-8, which Excel calls "CSV UTF-8"'
+        if content.startswith(b"PK"):
+            advice = "if it is a workbook, its name must end in .xlsx"
+        raise BadRequest(f"{path} is not UTF-8 text (byte {error.start}); {advice}") from error
     except OSError as error:
         raise BadRequest(f"cannot read {path}: {error.strerror}") from error
 
