@@ -1,4 +1,5 @@
-# Prometheus rules. `status` is the word that `cubelake status` shows for the same trouble.
+# Prometheus rules. `status` has the words that `cubelake status` shows for the same trouble.
+# Only a local cluster can tell that a process is STOPPED or PAUSED, or a link CUT.
 # `runbook` is a page of the manual: put the address of your copy before it.
 groups:
 - name: cubelake
@@ -12,7 +13,7 @@ groups:
       summary: '{{ $labels.instance }} does not answer'
       action: Clients use the other gateways. Run `cubelake health` on its machine, and read its log.
       runbook: docs/monitoring.md#logs
-      status: UNREACHABLE
+      status: UNREACHABLE, STOPPED, PAUSED
   - alert: CubelakeCatalogUnavailable
     expr: cubelake_catalog_available == 0
     for: 1m
@@ -32,7 +33,7 @@ groups:
       summary: The etcd member {{ $labels.member }} does not vote
       action: Start its machine, or replace the member.
       runbook: docs/operations.md#replacing-a-catalog-member
-      status: NOT READY
+      status: NOT READY, STOPPED, PAUSED
   - alert: CubelakeNodeSilent
     expr: max by (node) (cubelake_node_up) == 0 unless max by (node) (cubelake_node_refused) == 1
     for: 5m
@@ -42,7 +43,7 @@ groups:
       summary: The node {{ $labels.node }} is silent
       action: Start it, or replace it. Its data is rebuilt elsewhere after `repair_after`.
       runbook: docs/operations.md#replacing-a-node
-      status: SILENT
+      status: SILENT, STOPPED, PAUSED
   - alert: CubelakeNodeRefused
     expr: max by (node) (cubelake_node_refused) == 1
     for: 1m
@@ -112,14 +113,14 @@ groups:
       summary: '{{ $labels.instance }} cannot reach {{ $labels.gateway }}'
       action: Check that gateway, and the ports between the two machines.
       runbook: docs/security.md#ports
-      status: DOWN
+      status: DOWN, CUT
   - alert: CubelakeAnotherConfig
     expr: cubelake_link_same_config == 0
     for: 30m
     labels:
       severity: warning
     annotations:
-      summary: '{{ $labels.instance }} and {{ $labels.gateway }} list different processes'
+      summary: '{{ $labels.instance }} and {{ $labels.gateway }} list different processes, or differ in their sign-in'
       action: Deploy the same config on every machine.
       runbook: docs/operations.md#deploying
       status: ANOTHER CONFIG

@@ -1,5 +1,7 @@
 """The alert rules and the dashboard, on a real Prometheus that scrapes a local cluster."""
 
+import ast
+import inspect
 import json
 import re
 import subprocess
@@ -57,13 +59,18 @@ def watched(make_module_cluster, tmp_path_factory):
             own.terminate()
 
 
+def capitals_in(source):
+    """In the texts that it prints, which do not include its docstrings."""
+    nodes = list(ast.walk(ast.parse(inspect.getsource(source))))
+    docstrings = {node.value for node in nodes if isinstance(node, ast.Expr)}
+    texts = [n.value for n in nodes if isinstance(n, ast.Constant) and n not in docstrings]
+    return set(re.findall(r"\b[A-Z]{3,}(?: [A-Z]{3,})*\b", "\n".join(map(str, texts))))
+
+
 def test_each_word_in_capitals_has_an_alert_that_links_to_a_section_of_the_manual():
-    texts = re.findall(
-        r"""["'(]([A-Z]{4,}(?: [A-Z]+)*|NOT [A-Z]+)[:"')]""", Path(status.__file__).read_text()
-    )
-    covered = {rule["annotations"].get("status") for rule in GROUP["rules"]}
-    # A paused process, which only a local cluster can tell, is silent to Prometheus.
-    assert set(texts) - {"PAUSED"} == covered - {None}
+    shown = (capitals_in(status) | capitals_in(status.describe_link)) - {"GRIB"}
+    listed = [rule["annotations"].get("status", "") for rule in GROUP["rules"]]
+    assert shown == {word for words in listed for word in words.split(", ") if word}
     for rule in GROUP["rules"]:
         page, _, section = rule["annotations"]["runbook"].partition("#")
         titles = re.findall(r"(?m)^#+ (.*)", (ROOT / page).read_text())
@@ -86,15 +93,30 @@ def test_every_query_of_the_dashboard_and_every_metric_of_an_alert_has_data(watc
         eventually(lambda query=query: has_data(query))
 
 
-def test_a_killed_node_raises_just_its_own_alert_until_it_is_back(watched):
+def firing(ask):
+    """Each alert's name, with its node if it has one."""
+    found = (one["metric"] for one in ask('ALERTS{alertstate="firing"}'))
+    return {(one["alertname"].removeprefix("Cubelake"), one.get("node")) for one in found}
+
+
+@pytest.mark.parametrize(
+    ("process", "alerts"),
+    [
+        ("node-2", {("NodeSilent", "kestrel-node-2")}),
+        ("gateway-2", {("GatewayUnreachable", None), ("LinkDown", None)}),
+        ("catalog-3", {("CatalogMemberNotReady", None)}),
+    ],
+)
+def test_a_killed_process_raises_just_its_own_alerts_until_it_is_back(watched, process, alerts):
     cluster, _, ask = watched
+    eventually(lambda: not firing(ask))
+    cluster.kill(f"kestrel-{process}")
+    eventually(lambda: firing(ask) == alerts)
+    cluster.start(f"kestrel-{process}")
+    eventually(lambda: not firing(ask))
 
-    def firing():
-        found = (one["metric"] for one in ask('ALERTS{alertstate="firing"}'))
-        return [(one["alertname"], one.get("node")) for one in found]
 
-    eventually(lambda: not firing())
-    cluster.kill("kestrel-node-2")
-    eventually(lambda: firing() == [("CubelakeNodeSilent", "kestrel-node-2")])
-    cluster.start("kestrel-node-2")
-    eventually(lambda: not firing())
+def test_a_catalog_without_a_majority_raises_its_alert(watched):
+    cluster, _, ask = watched
+    cluster.kill(*cluster.names(role="catalog")[:2])
+    eventually(lambda: ("CatalogUnavailable", None) in firing(ask))
