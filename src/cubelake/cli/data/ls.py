@@ -55,28 +55,37 @@ def ls(
     """
     with open_lake(lake, site) as connected:
         if keys:
-            found = connected.keys(selector, partial)
-            for key in found:
-                print(msgspec.json.encode(key).decode() if as_json else printable(key_text(key)))
-            warn_missing(found.missing)
+            _print_keys(connected.keys(selector, partial), as_json)
             return
-        name = selector if selector and NAME.fullmatch(selector) else None
-        listed = _named_or_found(connected, name) if name else connected.simulations()
+        listed, streams = _selected(connected, selector)
         sites = connected.ls().sites if as_json else []
-        if selector:
-            streams = (
-                _streams(listed)
-                if name
-                else _keep_matching(listed, connected.keys(selector, partial=True))
-            )
-            for each in sites:
-                if each.reachable:  # of the others, nobody can say what matches
-                    each.streams = [s for s in each.streams if (each.site, s.name) in streams]
+    for each in sites:
+        if streams is not None and each.reachable:  # Of the others, nobody can say what matches.
+            each.streams = [s for s in each.streams if (each.site, s.name) in streams]
     if as_json:
         document = {"partial": listed.partial, "simulations": listed.simulations, "sites": sites}
         click.echo(msgspec.json.encode(document))
     else:
         _print_listing(listed)
+
+
+def _print_keys(found: "Keys", as_json: bool) -> None:
+    for key in found:
+        print(msgspec.json.encode(key).decode() if as_json else printable(key_text(key)))
+    warn_missing(found.missing)
+
+
+def _selected(
+    lake: "Lake", selector: str | None
+) -> tuple[Simulations, set[tuple[str, str]] | None]:
+    """The simulations that a selector keeps, and their streams by site and name. None is all."""
+    if not selector:
+        return lake.simulations(), None
+    if NAME.fullmatch(selector):
+        listed = _named_or_found(lake, selector)
+        return listed, _streams(listed)
+    listed = lake.simulations()
+    return listed, _keep_matching(listed, lake.keys(selector, partial=True))
 
 
 def _named_or_found(lake: "Lake", word: str) -> Simulations:

@@ -75,20 +75,38 @@ def _print_site(name: str, report: Report) -> None:
         lines = [f"UNREACHABLE: {report['error']}"]
     for line in lines:
         click.echo(printable(f"  {line}"))
-    processes = {process["name"]: process for process in report.get("processes", [])}
-    nodes = {node.name: node for node in seen.nodes} if seen else {}
-    rows = []
-    for each in processes or nodes:
-        process, node = processes.get(each), nodes.get(each)
-        state = _process_state(process) if process else "up"
-        if node and state == "up":
-            state = _down(node) if not node.up else "draining" if node.draining else "up"
-        pid = [str(process["pid"]) if process["alive"] else ""] if process else []
-        rows.append([each, *pid, Text(state, "green" if state == "up" else "red"), *_disk(node)])
-    if rows:
-        pid = ["pid"] if processes else []
-        print_table(["name", *pid, "state", "used", "free", "volumes", "clock"], rows)
+    _print_processes(report.get("processes", []), seen.nodes if seen else [])
     click.echo()
+
+
+def _print_processes(processes: list[Report], nodes: list[NodeStatus]) -> None:
+    """A local cluster shows every process. Of any other lake, only the nodes are known."""
+    columns = ["state", "used", "free", "volumes", "clock"]
+    if processes:
+        by_name = {node.name: node for node in nodes}
+        rows = [_process_row(process, by_name.get(process["name"])) for process in processes]
+        print_table(["name", "pid", *columns], rows)
+    elif nodes:
+        rows = [[node.name, _coloured(_node_state(node)), *_disk(node)] for node in nodes]
+        print_table(["name", *columns], rows)
+
+
+def _process_row(process: Report, node: NodeStatus | None) -> list[str | Text]:
+    state = _process_state(process)
+    if node and state == "up":
+        state = _node_state(node)
+    pid = str(process["pid"]) if process["alive"] else ""
+    return [process["name"], pid, _coloured(state), *_disk(node)]
+
+
+def _coloured(state: str) -> Text:
+    return Text(state, "green" if state == "up" else "red")
+
+
+def _node_state(node: NodeStatus) -> str:
+    if not node.up:
+        return _down(node)
+    return "draining" if node.draining else "up"
 
 
 def _down(node: NodeStatus) -> str:

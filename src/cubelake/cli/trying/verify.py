@@ -5,6 +5,7 @@ import os
 import tempfile
 from functools import partial
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 
@@ -13,6 +14,9 @@ from cubelake.cli.access import access_options, open_lake
 from cubelake.cli.display import counted, printable
 from cubelake.cli.trying.cluster import interrupt_on_termination
 from cubelake.local import LocalCluster
+
+if TYPE_CHECKING:
+    from cubelake.verify.folder import Report
 
 
 @click.command()
@@ -44,15 +48,23 @@ def verify(ctx: click.Context, places: tuple[str, ...], jobs: int | None) -> Non
         connect = partial(cubelake.connect, lake, None, ctx.meta["token"], ctx.meta["ca"])
         for report in verify_folder(connect, Path(places[-1]), jobs or min(4, os.cpu_count() or 1)):
             reports.append(report)
-            grids = ", ".join(sorted(report.grids)) or "an unknown grid"
-            done = f"{counted(report.fields, 'field')} on {grids}"
-            done = "; ".join([f"{done}, {counted(report.cuts, 'cut')}", *sorted(report.notes)])
-            status = "FAILED" if report.failure else "ok"
-            click.echo(printable(f"{status:6} {report.file}: {report.failure or done}"))
+            click.echo(printable(_line(report)))
     if failed := sum(bool(report.failure) for report in reports):
         raise click.ClickException(f"{failed} of {counted(len(reports), 'file')} failed")
+    click.echo(_summary(reports))
+
+
+def _line(report: "Report") -> str:
+    if report.failure:
+        return f"FAILED {report.file}: {report.failure}"
+    grids = ", ".join(sorted(report.grids)) or "an unknown grid"
+    done = f"{counted(report.fields, 'field')} on {grids}, {counted(report.cuts, 'cut')}"
+    return f"ok     {report.file}: {'; '.join([done, *sorted(report.notes)])}"
+
+
+def _summary(reports: list["Report"]) -> str:
     fields, values = sum(r.fields for r in reports), sum(r.values for r in reports)
-    click.echo(
+    return (
         f"{counted(len(reports), 'file')}, {counted(fields, 'field')}:"
         f" {counted(values, 'value')} agree with ecCodes bit for bit,"
         f" and the times of {counted(sum(r.times for r in reports), 'field')} to the minute."

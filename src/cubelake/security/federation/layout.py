@@ -103,26 +103,13 @@ class _Planner:
     def _folders_to_keep(self, site: str, wishes: list[tuple[str, Host]]) -> dict[str, str]:
         """By default a folder is named after its node, but it stays when the node is renamed."""
         earlier = self._earlier[site].nodes if site in self._earlier else []
+        root = PurePath(self._description.data)
+        by_default = [node for node in earlier if PurePath(node.data).parent == root]
         folders: dict[str, str] = {}
         for host in dict.fromkeys(wish.host for _, wish in wishes):
-            here = {name: wish for name, wish in wishes if wish.host == host}
-            taken = {wish.data for wish in here.values()}
-            before = {
-                node.name: node.data
-                for node in earlier
-                if node.host == host
-                and node.data not in taken
-                and PurePath(node.data).parent == PurePath(self._description.data)
-            }
-            new = [name for name, wish in here.items() if name not in before and not wish.data]
-            left = [folder for name, folder in before.items() if name not in here]
-            if new and left and len(new) != len(left):
-                raise BadRequest(
-                    f"{host} gains the nodes {', '.join(new)} and loses those in {', '.join(left)}:"
-                    " give each new one its `data`, so that a renamed node keeps its disk"
-                )
-            folders |= {name: before[name] for name in here if name in before}
-            folders |= dict(zip(new, left, strict=False))
+            wanted = {name: wish for name, wish in wishes if wish.host == host}
+            before = {node.name: node.data for node in by_default if node.host == host}
+            folders |= _hand_on_folders(host, before, wanted)
         return folders
 
     def _ports(self, kind: type, name: str, host: str) -> dict[str, int]:
@@ -134,6 +121,26 @@ class _Planner:
         port = next(p for p in itertools.count(self._description.first_port) if p not in taken)
         taken.add(port)
         return port
+
+
+def _hand_on_folders(host: str, before: dict[str, str], wanted: dict[str, Host]) -> dict[str, str]:
+    """On one host, a node that stays keeps its folder, and new nodes get those of nodes that go."""
+    claimed = {wish.data for wish in wanted.values()}
+    kept, left = {}, []
+    for name, folder in before.items():
+        if folder in claimed:
+            continue
+        if name in wanted:
+            kept[name] = folder
+        else:
+            left.append(folder)
+    new = [name for name, wish in wanted.items() if name not in kept and not wish.data]
+    if new and left and len(new) != len(left):
+        raise BadRequest(
+            f"{host} gains the nodes {', '.join(new)} and loses those in {', '.join(left)}:"
+            " give each new one its `data`, so that a renamed node keeps its disk"
+        )
+    return kept | dict(zip(new, left, strict=False))
 
 
 def _catalog_hosts(gateways: list[GatewayConfig], nodes: list[NodeConfig]) -> list[str | Host]:
