@@ -290,6 +290,14 @@ def test_later_output_never_spoils_an_answer(seed):
     assert asked
 
 
+def test_each_spacing_that_has_lasted_is_kept():
+    days = [DAYS[day] for day in (*range(0, 48, 4), *range(48, 72, 2), *range(72, 84))]
+    assert counts(Lake().add(variable(), days, in_turn=True), "date=all") == []
+    assert counts(Lake().add(variable(), days[:20] + days[21:], in_turn=True), "date=all") == [
+        ("absent", 1)
+    ]
+
+
 @pytest.mark.parametrize("in_turn", [False, True])
 @pytest.mark.parametrize("count", [1, 2, 3, 4, 5])
 def test_later_runs_with_more_steps_spoil_nothing(count, in_turn):

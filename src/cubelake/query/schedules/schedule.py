@@ -174,6 +174,9 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
                 continue
             earlier.append((until, kept))
             start = until
+        if earlier:  # Whether the present spacing is a rule shows in the days since it began.
+            days = {day for day in (*self.first_days, *new.first_days) if day >= start // DAY}
+            whole = replace(whole, first_days=tuple(sorted(days)[:FIRST_DAYS_KEPT]))
         return replace(whole, declared=self.declared, earlier=tuple(earlier[:MOST_EARLIER]))
 
     def beside(self, leads: Ints) -> "Schedule":
