@@ -102,6 +102,7 @@ def test_its_other_commands_work(plain, asked, tmp_path):
         ("extract LAKE REQUEST -o a.parquet", "tables"),
         ("extract LAKE REQUEST --plot a.png", "plot"),
         ("extract LAKE param=2t --feature a.gpkg", "geo"),
+        ("ingest LAKE a.grib --site orca", "grib"),
         ("demo", "all"),
         ("up a --detach", "all"),
         ("serve a.yaml b", "all"),
@@ -110,6 +111,7 @@ def test_its_other_commands_work(plain, asked, tmp_path):
 def test_what_it_lacks_is_named(plain, asked, words, extra, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     Path("a.gpkg").touch()
+    Path("a.grib").write_bytes(Simulation("0190").field(0))
     given = {"LAKE": asked[0], "REQUEST": asked[1] + ",area=60/10/10/80"}
     done = plain(*(given.get(word, word) for word in words.split()))
     assert done.returncode == 1 and f'"cubelake[{extra}]"' in done.stderr, done.stderr

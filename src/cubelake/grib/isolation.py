@@ -1,5 +1,7 @@
 """Runs ecCodes in child processes, because corrupt input can make it abort or segfault."""
 
+import functools
+import importlib.util
 import signal
 from collections.abc import Callable
 from typing import Any, TypeVar
@@ -38,6 +40,8 @@ class Children:
 
     def call(self, function: Callable[..., Result], *arguments: Any) -> Result:
         """Blocks, and is thread-safe. A crash or a hang is the input's fault: BadGrib."""
+        if not _is_installed():
+            raise ModuleNotFoundError("No module named 'eccodes'", name="eccodes")
         try:
             return self._pool.call(function, *arguments)
         except ChildEnded as ended:
@@ -51,6 +55,12 @@ class Children:
 
     def close(self) -> None:
         self._pool.close()
+
+
+@functools.cache
+def _is_installed() -> bool:
+    """A child that cannot import it would only end, and not say why."""
+    return importlib.util.find_spec("eccodes") is not None
 
 
 def _load(*keys: str) -> None:
