@@ -8,6 +8,7 @@ import pytest
 import xarray as xr
 
 from cubelake import grib
+from cubelake.client.resources import threads
 from cubelake.grib.synthetic import climate_field
 from cubelake.verify.reference import centres
 from tests import gribs
@@ -66,3 +67,9 @@ def test_a_trajectory_through_levels_and_steps(shared_cluster):
             swept[level, step] = grib.decode(message)[inside]
     assert got.keys() == swept.keys() and len(swept) > 4
     assert all(got[name].tobytes() == swept[name].tobytes() for name in swept)
+
+
+def test_many_columns_are_taken_in_parts_as_numpy_takes_them(monkeypatch):
+    monkeypatch.setattr(threads, "COPY_BYTES", 100)
+    values, columns = np.arange(700.0).reshape(70, 10)[::2], np.array([9, 0, 3, 3, 10])
+    assert (threads.take_columns(values, columns) == values[:, [9, 0, 3, 3, 9]]).all()

@@ -13,7 +13,7 @@ from cubelake.client.lazy.fields import LazySource
 from cubelake.grib.synthetic import climate_field
 from tests import gribs
 from tests.frontends import holdings as ensemble
-from tests.gridded.holdings import BOX, DAYS, EVERY, daily, field, request
+from tests.gridded.holdings import BOX, DAYS, EVERY, daily, field, request, smooth
 
 ICON = {"class": "d1", "model": "icon"}
 PARIS = {"latitude": 48.86, "longitude": 2.35, "method": "nearest"}
@@ -303,3 +303,13 @@ def test_a_views_mean_is_always_the_one_that_xarray_takes(lake, keys):
     (view,) = lake.open_dataset(run).data_vars.values()
     whole = view.copy(deep=True).compute()
     xr.testing.assert_allclose(view.mean(view.dims[0]), whole.mean(view.dims[0]), rtol=1e-14)
+
+
+def test_many_scattered_stations_are_asked_for_as_points(lake, monkeypatch):
+    monkeypatch.setattr("cubelake.client.lazy.ground.MOST_POINTS", 100)
+    view, extract, asked = lake.open_dataset(request("healpix"))["2t"], lake.extract, []
+    monkeypatch.setattr(lake, "extract", lambda query: asked.append(query) or extract(query))
+    for cells, key in (slice(0, None, 40), "feature"), (slice(0, 256), "area"):
+        some = view.isel(cell=cells)
+        assert some.values[0] == pytest.approx(smooth(some.latitude, some.longitude).values)
+        assert key in asked[-1].request

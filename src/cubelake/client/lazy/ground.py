@@ -12,11 +12,13 @@ from xarray.core.indexing import LazilyIndexedArray
 
 from cubelake.client.export.places import AREA, EAST, INDEX, NORTH, Places, axes_of, patch_of
 from cubelake.client.lazy.arrays import LazyArray, flattened
+from cubelake.client.resources.threads import take_columns
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series
 from cubelake.errors import Missing
 from cubelake.geometry import Points, parse_feature
 from cubelake.geometry.grids.base import FoundCells, Grid
+from cubelake.geometry.limits import MAX_POINTS
 from cubelake.geometry.patches import Patch, cells_at, nearest_within, positions_in
 from cubelake.geometry.selection import OffGrid, cells_under, grids
 from cubelake.geometry.sphere import fold, running_on
@@ -24,7 +26,8 @@ from cubelake.model.arrays import Flags, Floats, Ints
 from cubelake.model.field import GridSpec
 from cubelake.model.reduction import UNCOVERED
 
-MOST_POINTS = 20_000  # More cells than this are asked for as an area.
+MOST_POINTS = 20_000  # More cells than this are asked for as an area, unless they are scattered.
+SCATTERED = 4  # times as many cells in the box around them
 _MARGIN = 1e-7  # degrees
 _MOST_SHOWN = 10
 
@@ -135,9 +138,16 @@ class Whole(HorizontalAxes):
         if not on_earth.all():
             cells = cells.take(on_earth)
             pick = _padded(partial(_by_index, cells.index), on_earth)
-        if 0 < len(cells.index) <= MOST_POINTS:
+        if 0 < len(cells.index) <= MOST_POINTS or self._are_scattered(cells):
             yield Way(_points(cells), pick)
         yield Way(_box_around(cells) if len(cells.index) else {"area": "global"}, pick)
+
+    def _are_scattered(self, cells: FoundCells) -> bool:
+        if not 0 < len(cells.index) <= MAX_POINTS:
+            return False
+        north, west, south, east = _box_around(cells)["area"]
+        height = np.degrees(np.sin(np.radians(north)) - np.sin(np.radians(south)))
+        return height * (east - west) / self.grid.spacing**2 > SCATTERED * len(cells.index)
 
     def nearest(self, latitude: Floats, longitude: Floats) -> Ints:
         index = cells_at(self.grid, latitude, longitude)
@@ -214,7 +224,7 @@ class FeatureAxes(HorizontalAxes):
                 yield Way(_points(cells), pick)
             else:
                 yield Way(_points(cells) | self.as_points, _padded(lambda s: s.values, inside))
-        yield Way(self.keys, _padded(lambda series: series.values.take(columns, axis=1), inside))
+        yield Way(self.keys, _padded(lambda series: take_columns(series.values, columns), inside))
 
     def nearest(self, latitude: Floats, longitude: Floats) -> Ints:
         if self.patch:
@@ -244,7 +254,7 @@ def _by_index(index: Ints, series: Series) -> Floats | None:
     if np.array_equal(index, series.index):
         return series.values
     columns = positions_in(series.index, index)
-    return series.values.take(columns, axis=1) if (columns >= 0).all() else None
+    return take_columns(series.values, columns) if (columns >= 0).all() else None
 
 
 def _padded(pick: Callable[[Series], Floats | None], held: NDArray) -> Callable[..., Floats | None]:

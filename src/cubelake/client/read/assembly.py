@@ -97,7 +97,7 @@ def assemble(
 
 def _check_size(values: int, most: int | None) -> None:
     if most is not None and values > most:
-        raise TooLarge(f"the answer has more than {most:,} values")
+        raise TooLarge(f"the answer has more than {most:,} values: ask in parts, or with `reduce`")
 
 
 def _width(site_result: SiteResult, grid: str) -> int:

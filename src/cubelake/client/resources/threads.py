@@ -35,3 +35,14 @@ def concatenate(slabs: list[NDArray]) -> NDArray:
     for copy in copies:
         copy.result()
     return joined
+
+
+def take_columns(values: NDArray, columns: NDArray) -> NDArray:
+    """As `take` along the last axis, likewise. A column that is out of range gives the last."""
+    row_bytes = len(columns) * values.itemsize
+    if values.ndim != 2 or len(values) * row_bytes < 2 * COPY_BYTES:
+        return values.take(columns, axis=-1, mode="clip")
+    taken, step = np.empty((len(values), len(columns)), values.dtype), 1 + COPY_BYTES // row_bytes
+    parts = [slice(at, at + step) for at in range(0, len(values), step)]
+    list(pool().map(lambda rows: values[rows].take(columns, 1, taken[rows], "clip"), parts))
+    return taken

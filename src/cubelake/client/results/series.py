@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from cubelake.client.resources.threads import concatenate
+from cubelake.client.resources.threads import concatenate, take_columns
 from cubelake.client.results.blending import Blender
 from cubelake.client.results.first_periods import with_first_periods_joined
 from cubelake.client.results.ledger import Fragment
@@ -304,7 +304,7 @@ class Series:
 
 def in_order(values: NDArray, order: Ints) -> NDArray:
     """The column of each point. Those past the last are of points off the grid, and are NaN."""
-    taken = values.take(order, axis=-1, mode="clip")
+    taken = take_columns(values, order)
     if len(strays := np.flatnonzero(order >= values.shape[-1])):
         taken[..., strays] = np.nan
     return taken
