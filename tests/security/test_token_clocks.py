@@ -1,11 +1,12 @@
-"""A token has expired only if most of the site's machines say so."""
+"""A token has expired, or a date has passed, only if most of the site's machines say so."""
 
 from types import SimpleNamespace
 
 import pytest
 
-from cubelake.errors import Unauthorized, Unavailable
+from cubelake.errors import BadRequest, Unauthorized, Unavailable
 from cubelake.gateway.operations.access import Access
+from cubelake.gateway.writing.ingest import Ingest
 from cubelake.membership.clocks import SiteClock
 from cubelake.security import tokens
 
@@ -22,3 +23,20 @@ def test_a_gateway_that_starts_with_a_wrong_clock_calls_no_good_token_expired(re
     access = Access(None, nodes, None, None, SimpleNamespace(secret=SECRET))
     with pytest.raises(error):
         access.identify(tokens.issue(SECRET, "ada", "read", lifetime=7200, now=NOW))
+
+
+@pytest.mark.parametrize(
+    ("readings", "expires", "error"),
+    [
+        ([[LATER], [], []], "2020-01-01", Unavailable),
+        ([[LATER], [NOW], []], "2020-01-01", Unavailable),
+        ([[LATER], [LATER], []], "2020-01-01", BadRequest),
+        ([[LATER], [], []], "soon", BadRequest),
+        ([[LATER], [], []], "0s", BadRequest),
+    ],
+)
+def test_one_wrong_clock_calls_no_good_expiry_past(readings, expires, error):
+    clock = SiteClock(lambda: readings, lambda: None, 60)
+    ingest = SimpleNamespace(_nodes=SimpleNamespace(clock=clock, now=clock.now))
+    with pytest.raises(error):
+        Ingest.expiry(ingest, expires)

@@ -6,7 +6,7 @@ from functools import partial
 from cubelake import grib
 from cubelake.catalog.log.replica import Replica
 from cubelake.config import Settings
-from cubelake.errors import BadRequest, Forbidden
+from cubelake.errors import BadRequest, Forbidden, Unavailable
 from cubelake.flow.threads import Threads
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.reading.fetching.reader import FieldReader
@@ -152,7 +152,13 @@ class Ingest:
 
     def expiry(self, text: str | None) -> float:
         now = self._nodes.now()
-        return now + self._settings.default_expiry if text is None else parse_expiry(text, now)
+        if text is None:
+            return now + self._settings.default_expiry
+        try:
+            return parse_expiry(text, now)
+        except BadRequest:
+            parse_expiry(text, self._nodes.clock.passed_by_most() or 0)  # Or else a clock is wrong.
+            raise Unavailable("too few nodes answer to tell whether `expires` has passed") from None
 
     def _check(self, terms: Terms) -> None:
         self.expiry(terms.expires)
