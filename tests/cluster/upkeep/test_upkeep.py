@@ -109,11 +109,12 @@ def test_repair_goes_on_after_the_janitor_was_cut_off_from_nodes_and_catalog(
             await mended(gateway)
             monkeypatch.setattr(Peer, "ask", ask_until_the_first_fill)
             monkeypatch.setattr(gateway.catalog, "sync", sync_unless_cut)
+            monkeypatch.setattr(type(gateway.catalog), "fresh_index", 0)  # Each look must sync.
             cluster.kill(ONE)
             shutil.rmtree(cluster.data(ONE))
             await asyncio.to_thread(cluster.start, ONE)
             await until(lambda: cut.is_set() and not gateway.nodes.up())
-            await until(lambda: not any(gateway._janitor.scheduler.repairs._waiting))
+            await until(lambda: not len(gateway._janitor.scheduler.repairs))
             nodes_back.set()
             await until(lambda: len(gateway.nodes.up()) == 3)
             catalog_back.set()
