@@ -1,7 +1,9 @@
 """Failures told as stories, against real processes."""
 
+import contextlib
 import os
 import shutil
+import sqlite3
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -150,6 +152,22 @@ def test_an_old_copy_of_the_embedded_catalog_hides_nothing(make_cluster, tmp_pat
     shutil.copy(tmp_path / "old", sqlite)
     cluster.up()
     RUN.check_readable(lake, [0, 1])
+
+
+def test_damage_that_no_request_reads_is_mended_in_the_embedded_catalog(make_cluster):
+    cluster = make_cluster(settings={"scrub_pause": 0.5})
+    lake, sqlite = cluster.connect(), cluster.folder / cluster.config.sites["kestrel"].sqlite
+    lake.ingest(RUN.steps([0]))
+    eventually(lambda: is_mended(lake))
+
+    def run(statement):
+        with contextlib.closing(sqlite3.connect(sqlite, timeout=30)) as database, database:
+            return database.execute(statement).fetchall()
+
+    before = run("SELECT generation FROM state")
+    assert run("UPDATE chunks SET chunk = zeroblob(length(chunk)) RETURNING number")
+    eventually(lambda: run("SELECT generation FROM state") != before, timeout=30)  # by a rebuild
+    RUN.check_readable(lake, [0])
 
 
 def test_a_lost_site_is_refused_or_marked(make_cluster):
