@@ -4,7 +4,7 @@ Bugs that cannot hide each other share a run. The simulator's tests plant each o
 """
 
 import os
-import random
+import threading
 from pathlib import Path
 
 import pytest
@@ -14,8 +14,7 @@ from checks.promises.bugs import BUGS, RULES
 from checks.promises.judge import History, Promise, judge
 from checks.promises.local import add_censuses
 from checks.promises.workload import run_workload
-from checks.promises.workload.clients import Clients, Progress, Target, expver_of
-from checks.promises.workload.readers import read, whole_stream
+from checks.promises.workload.clients import Target
 from checks.promises.workload.sweep import sweep
 
 SECONDS = 15
@@ -23,24 +22,28 @@ PATHS = [str(Path(__file__).with_name("bugs")), str(Path(__file__).parents[2])]
 TOGETHER = [
     "expire_kept_steps_early swallow_backfills keep_the_old_run suggest_a_projects_keys",
     "read_a_stale_catalog repeat_an_event prefer_the_first_grid follow_site_by_site",
-    "keep_quiet_about_lost_sites keep_withdrawn_steps ignore_as_of",
+    "keep_withdrawn_steps ignore_as_of",
 ]
+ACROSS_A_CUT = "keep_quiet_about_lost_sites"
 
 
 @pytest.fixture
 def check_with(make_cluster, tmp_path):
-    def check(bugs, *, sites=("kestrel",), large=False, **shape):
+    def check(bugs, *, sites=("kestrel",), large=False, cut_after=None, **shape):
         cluster = make_cluster(sites=sites, start=False, **shape)
         paths = filter(None, [*PATHS, os.environ.get("PYTHONPATH")])
         environment = {"PLANTED_BUGS": bugs, "PYTHONPATH": os.pathsep.join(paths)}
         cluster.start(*cluster.names(), env=environment)
         target = Target(str(cluster.folder))
+        if cut_after:
+            (cut := threading.Timer(cut_after, cluster.links.cut, sites)).start()
         run_workload(target, tmp_path, seed=1, seconds=SECONDS, analysts=8, large_fields=large)
-        if "keep_quiet_about_lost_sites" in bugs:
-            read_across_a_cut(cluster, tmp_path)
-        sweep(target, tmp_path)
-        disks = {name: cluster.data(name) for name in cluster.names(role="node")}
-        add_censuses(tmp_path, disks, patience=0)
+        if cut_after:
+            cut.join()
+        else:
+            sweep(target, tmp_path)
+            disks = {name: cluster.data(name) for name in cluster.names(role="node")}
+            add_censuses(tmp_path, disks, patience=0)
         verdict = judge(History(record.load(tmp_path)))
         print(verdict)
         return {(finding.promise, finding.rule) for finding in verdict.findings}
@@ -48,22 +51,16 @@ def check_with(make_cluster, tmp_path):
     return check
 
 
-def read_across_a_cut(cluster, folder):
-    home, away = cluster.config.sites
-    streams = (entry for entry in record.load(folder) if isinstance(entry, record.Stream))
-    stream = next(stream for stream in streams if stream.site == away and stream.is_ordinary)
-    clients = Clients(Target(str(cluster.folder)), record.Recorder(folder, "cut"), expver_of(1))
-    selection = whole_stream(Progress(stream, None), range(1, 2))
-    cluster.links.cut(home, away)
-    read(clients, random.Random(1), "download", selection, allow_partial=True, entry=home)
-    cluster.links.heal(home, away)
-
-
 @pytest.mark.parametrize("bugs", TOGETHER)
 def test_a_bug_against_each_promise(check_with, bugs):
-    assert sorted(" ".join(TOGETHER).split()) == sorted(BUGS)
+    assert sorted(" ".join([*TOGETHER, ACROSS_A_CUT]).split()) == sorted(BUGS)
     found = check_with(bugs, sites=("kestrel", "orca"), gateways=2)
     assert not [bug for bug in bugs.split() if RULES[BUGS[bug]] not in found]
+
+
+def test_never_silently_incomplete(check_with):
+    found = check_with(ACROSS_A_CUT, sites=("kestrel", "orca"), gateways=2, cut_after=5)
+    assert RULES[BUGS[ACROSS_A_CUT]] in found
 
 
 def test_exact(check_with):
