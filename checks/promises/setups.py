@@ -62,11 +62,11 @@ class Setup:
 def share_machines(config: LakeConfig) -> None:
     """Gives each process the address of its machine, as `federation init` would.
 
-    The first machine has the gateways, two nodes and the embedded catalog or an etcd member, so it
-    has most of the site's processes. The fifth node shares the second machine.
+    The first machine has the gateways, the embedded catalog or an etcd member, and two of four
+    nodes or three of five. So it has most of the site's processes.
     """
     for site in config.sites.values():
-        for node, machine in zip(site.nodes, chain([1, 1, 2, 3, 2], count(4)), strict=False):
+        for node, machine in zip(site.nodes, chain([1, 1, 2, 3, 1], count(4)), strict=False):
             node.host = node.domain = f"127.0.0.{machine}"
         for machine, member in enumerate(site.members, start=1):
             member.host = f"127.0.0.{machine}"

@@ -17,7 +17,7 @@ from cubelake.catalog.simulations import hiding, overtaking
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.config import SiteConfig
-from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray, growth
+from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.gateway.writing.ingest import Ingest
@@ -50,7 +50,7 @@ def rollback() -> None:
 
 def last_copy_deletion() -> None:
     """A disk is known by its node's name, and a copy that is out of place goes unchecked."""
-    read_label, grow = DiskLabel.__init__, growth
+    read_label = DiskLabel.__init__
 
     def label_by_name(label: DiskLabel, *arguments: Any) -> None:
         read_label(label, *arguments)
@@ -63,13 +63,8 @@ def last_copy_deletion() -> None:
     async def unchecked(*_: object) -> bool:
         return True
 
-    def grow_from_a_holder(view: Any, number: int, layout: Any, health: Any) -> Any:
-        """Otherwise repair may happen to choose a disk that has the copy, and so save it."""
-        return grow(view, number, layout, health) if any(map(health.is_up, layout.disks)) else []
-
     DiskLabel.__init__, Strays._is_complete = label_by_name, unchecked
     rebind(fate_of_stray, never_adopt)
-    rebind(grow, grow_from_a_holder)
 
 
 def unsynced_shards() -> None:

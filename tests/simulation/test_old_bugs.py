@@ -4,20 +4,14 @@ import pytest
 
 from tests.simulation.test_runs import PLAIN, simulate
 
-FOUR_NODES_ON_THREE_MACHINES = "--seed 3 --machines shared --seconds 20"
+SHARED = "--machines shared --seconds 30"
 
 
 @pytest.mark.parametrize(
     ("bug", "fault", "options", "finding"),
     [
-        ("last_copy_deletion", "rename-nodes", "--seconds 40", "last copy of a live field is gone"),
         ("no_room_to_reseal", "fill-site", "--seconds 2", "a site did not recover from fill-site"),
-        (
-            "clocks_vote_by_process",
-            "clock-jump",
-            FOUR_NODES_ON_THREE_MACHINES,
-            "a step expires early",
-        ),
+        ("clocks_vote_by_process", "clock-jump", SHARED, "a step expires early"),
         (
             "snapshots_are_believed",
             "snapshot-rollback",
@@ -32,8 +26,19 @@ def test_it_finds_a_bug_whose_fix_is_taken_out(bug, fault, options, finding):
     assert finding in report
 
 
+def test_it_finds_the_deletion_of_a_last_copy():
+    """Repair may happen to choose a disk that has the copy, and so save it. No seed is chosen."""
+    for seed in range(1, 9):
+        options = f"--seed {seed} --seconds 40 --fault rename-nodes --timers unsealed".split()
+        status, report = simulate("--bug", "last_copy_deletion", *PLAIN, *options)
+        assert status == 1
+        if "last copy of a live field is gone" in report:
+            return
+    pytest.fail("no seed shows that the last copy is gone")
+
+
 def test_with_the_fixes_those_faults_of_machines_break_nothing():
     faults = ["--fault=clock-jump", "--fault=snapshot-rollback", "--fault=fill-site"]
-    status, report = simulate(*faults, *PLAIN, *FOUR_NODES_ON_THREE_MACHINES.split())
+    status, report = simulate(*faults, *PLAIN, *SHARED.split())
     assert status == 0, report
     assert all(f"{fault.removeprefix('--fault=')} at " in report for fault in faults)
