@@ -8,6 +8,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import asdict
+
 from checks.promises import record
 from checks.promises.census import take_census
 from checks.promises.faults import KINDS, Schedule
@@ -15,7 +17,7 @@ from checks.promises.faults.kinds import SITE_FAULTS
 from checks.promises.faults.rig import Rig
 from checks.promises.health import RECOVERY
 from checks.promises.judge import History, Verdict, judge, judge_disks
-from checks.promises.setups import Setup
+from checks.promises.setups import SHORT_TIMERS, Setup
 from checks.promises.workload import run_workload
 from checks.promises.workload.clients import Target
 from checks.promises.workload.sweep import sweep
@@ -76,10 +78,22 @@ def check_locally(folder: Path, plan: Plan) -> Verdict:
 
 
 def inspect_disks(rig: Rig, records: Path, setup: Setup, patience: float) -> None:
-    """With default brakes, the operator lifts them first. Default timers take too long to await."""
+    """With default brakes, the operator lifts them first.
+
+    Default timers must restore every copy as they are. They take an hour to give space back, so
+    for that the operator shortens them for a while.
+    """
     disks = {name: rig.disk(name) for name in rig.cluster.names(role="node")}
-    prepare = rig.finish_cleanup if setup.timers == "default-brakes" else lambda: None
-    add_censuses(records, disks, patience, prepare, after_cleanup=setup.timers != "default")
+    if setup.timers != "default":
+        prepare = rig.finish_cleanup if setup.timers == "default-brakes" else lambda: None
+        return add_censuses(records, disks, patience, prepare)
+    censuses, are_sound = _await_censuses(records, disks, patience, after_cleanup=False)
+    if not are_sound:
+        return _record(records, censuses)
+    settings = asdict(rig.cluster.config.settings)
+    rig.restart_with(settings | SHORT_TIMERS)
+    add_censuses(records, disks, patience, rig.finish_cleanup)
+    rig.restart_with(settings)
 
 
 def add_censuses(
@@ -87,19 +101,32 @@ def add_censuses(
     disks: Mapping[str, Path],
     patience: float,
     prepare: Callable[[], None] = lambda: None,
+) -> None:
+    _record(records, _await_censuses(records, disks, patience, prepare)[0])
+
+
+def _await_censuses(
+    records: Path,
+    disks: Mapping[str, Path],
+    patience: float,
+    prepare: Callable[[], None] = lambda: None,
     *,
     after_cleanup: bool = True,
-) -> None:
-    """The first that the judge would pass or, after `patience` seconds, the last."""
+) -> tuple[list[record.Census], bool]:
+    """The first that the judge would pass or, after `patience` seconds, the last. And which."""
     history, deadline = History(record.load(records)), time.monotonic() + patience
     while True:
         prepare()
         censuses = [
             take_census(name, disk, after_cleanup=after_cleanup) for name, disk in disks.items()
         ]
-        if not any(judge_disks(history, censuses)) or time.monotonic() > deadline:
-            break
+        are_sound = not any(judge_disks(history, censuses))
+        if are_sound or time.monotonic() > deadline:
+            return censuses, are_sound
         time.sleep(2)
+
+
+def _record(records: Path, censuses: list[record.Census]) -> None:
     recorder = record.Recorder(records, "census")
     for census in censuses:
         recorder.add(census)

@@ -20,7 +20,7 @@ from checks.promises.faults.preloads import Preload
 from checks.promises.health import site_complaint
 from checks.promises.setups import share_machines
 from cubelake.catalog.supervisor import GetStatus
-from cubelake.config import LakeConfig, MemberConfig, NodeConfig, save_config
+from cubelake.config import LakeConfig, MemberConfig, NodeConfig, Settings, save_config
 from cubelake.host.files import write_private
 from cubelake.local import LocalCluster
 from cubelake.local.control import call_gateway
@@ -122,6 +122,16 @@ class Rig:
             for node in config.sites[site].nodes:
                 node.capacity = capacity
             _save(config, self.cluster)
+
+    def restart_with(self, settings: Mapping[str, Any]) -> None:
+        """Every gateway and node. Settings that are not given return to their defaults."""
+        names = [*self.cluster.names(role="gateway"), *self.cluster.names(role="node")]
+        self.cluster.stop(*names)
+        config = self.cluster.config
+        config.settings = Settings(**settings)
+        _save(config, self.cluster)
+        self.start(*names)
+        self.cluster.wait_ready(*names)
 
     def _configure(self, **shape: Any) -> LakeConfig:
         config = self.cluster.configure(**shape).config
