@@ -77,7 +77,7 @@ changed. A node's volumes are compared with the catalog by one digest, and liste
 
 A gateway that takes over the upkeep asks each node what is unsettled. With 1,000 real volumes on six
 nodes, it had nothing left to check 0.4 to 0.8 s after the other was killed, in three runs of
-`python -m benchmarks.catalog_take_over FOLDER`. That was not run at 320,000, whose nodes are empty.
+`PYTHONPATH=. python journal/earlier-capacity/catalog_take_over.py FOLDER`. That was not run at 320,000, whose nodes are empty.
 
 ## On separate machines
 

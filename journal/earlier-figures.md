@@ -270,8 +270,8 @@ These are medians of one run on 8 cores of a shared 32-core AMD EPYC VM at a loa
 under 10 ms vary twofold between runs: the first in the table has also been 7.7.
 
 ```sh
-python benchmarks/features.py basin_nile.geojson --peer PYTHON_WITH_POLYTOPE_MARS
-python benchmarks/features.py --grid H64 --days 300 --peer PYTHON_WITH_POLYTOPE_MARS
+PYTHONPATH=. python journal/earlier-figures/features.py basin_nile.geojson --peer PYTHON_WITH_POLYTOPE_MARS
+PYTHONPATH=. python journal/earlier-figures/features.py --grid H64 --days 300 --peer PYTHON_WITH_POLYTOPE_MARS
 ```
 
 Milliseconds, and how many times longer the peer takes. **Bold** misses the target of 20x.
@@ -328,7 +328,7 @@ already built. Medians in milliseconds, cells in brackets:
 | The Nile, 18,957 vertices | 5.0 (299) | 13 (75,724) | 31 (302,808) | 8.7 (44,918) |
 
 Polytope's slicer on the same machine, stopped before it reads: its milliseconds, and how many times
-longer that is than cubelake takes. `python benchmarks/geometry_polytope.py`.
+longer that is than cubelake takes. `PYTHONPATH=. python journal/earlier-figures/geometry_polytope.py`.
 
 | Feature | HEALPix 64 | HEALPix 1024 | O1280 |
 | --- | --- | --- | --- |
@@ -348,7 +348,7 @@ A point series of 87,656 fields (eight daily series of 30 years, HEALPix nside 6
 sites with one copy in tmpfs and undelayed links. The machine was a 32-vCPU AMD EPYC VM that other work
 kept at a load average of about 90, so all figures are noisy. Except for the NetCDF row, this section is of the storage
 before sealing. Medians of 9 new points, from
-`python benchmarks/front_ends.py LAKE`:
+`python benchmarks/front_ends.py LAKE`, last at 39d526e:
 
 | Through | Time | Range |
 | --- | --- | --- |
@@ -434,7 +434,7 @@ member's database stays between 56 and 59 MiB. Its directory settles at 242 MiB,
 ## What a refusal costs
 
 One gateway with TLS, idle at 90 MB, on a busy shared 32-vCPU AMD EPYC VM. Single runs of
-`python -m benchmarks.refusals FOLDER`. A stall holds up the gateway's other requests.
+`PYTHONPATH=. python journal/earlier-figures/refusals.py FOLDER`. A stall holds up the gateway's other requests.
 
 | Request | Status | Time | Longest stall |
 | --- | --- | --- | --- |

@@ -47,7 +47,7 @@ client's spool, its check for half-omitted runs and its retry.
 
 ## The first time
 
-The single figures above mixed a cold process with a new request. `benchmarks/reductions.py` now takes
+The single figures above mixed a cold process with a new request. `benchmarks/reductions.py`, last at 39d526e, takes
 medians, and tells new stages on known keys from new keys. For a point's monthly mean on new keys, the
 three gateways spent 11 ms on their three plans, 4 on matching fields and 2 on judging them. The plan's
 own profile is flat: no line passes a tenth. So the gain had to come from not waiting for it.
@@ -132,7 +132,7 @@ the time-ordered runs for each step.
   their estimate. With turns and threads of their own, and an estimate for each statistic, they are
   within the table. On an idle VM with 60 ms links, at 100,000 requests an hour, in one run each:
 
-  | p99, ms | Alone, 30 s | Beside `benchmarks/heavy_statistics.py`, 45 s | Allowed at 50,000 an hour, with a greedy analyst |
+  | p99, ms | Alone, 30 s | Beside `journal/one-aggregator/heavy_statistics.py`, 45 s | Allowed at 50,000 an hour, with a greedy analyst |
   | --- | --- | --- | --- |
   | Points (724 and 1,155) | 88 | 137 | 300 |
   | Small basins (90 and 112) | 150 | 221 | 800 |

@@ -34,7 +34,7 @@ Sealing such fields takes 110 to 700 CPU seconds a GB, a third more than before,
 
 ## Shapes
 
-`benchmarks/shapes.py`: six nodes (4+2), the default settings, three variables on a grid of 211 by 107. Disk counts every file. Times are medians in ms.
+`journal/other-packings/shapes.py`: six nodes (4+2), the default settings, three variables on a grid of 211 by 107. Disk counts every file. Times are medians in ms.
 
 | Shape | Fields | Sealed after, s | Stripes | Disk a byte | Times sealed | Point | 150 cells |
 | --- | --- | --- | --- | --- | --- | --- | --- |

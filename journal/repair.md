@@ -35,7 +35,7 @@ On 14 nodes a stripe has one spare domain, so there is no choice, and one node m
 
 ## What a byte costs
 
-`benchmarks/repair.py`: one node rebuilds a 340 MB shard from ten of twelve others, all on one machine.
+`journal/repair/repair.py`: one node rebuilds a 340 MB shard from ten of twelve others, all on one machine.
 
 | With TLS | MB/s | CPU s a GB made: at its node (event loop) | At the others |
 | --- | --- | --- | --- |

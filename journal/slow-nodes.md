@@ -23,7 +23,7 @@ Comparing each node with the site's median was the first idea. Parity holders an
 
 ## Measured
 
-`benchmarks/degraded.py --days 4080 --seconds 12`: 16,320 fields of nside 64 on 14 nodes of one busy machine, warm, one request at a time.
+`benchmarks/degraded.py --days 4080 --seconds 12`, last at 39d526e: 16,320 fields of nside 64 on 14 nodes of one busy machine, warm, one request at a time.
 A slow node is stopped for 200 ms in every 205. The p50 and p99 in ms, from the moment of the fault:
 
 | | Point | 125 cells | 1,000 cells |

@@ -6,7 +6,7 @@
 
 `series` is the main point series. GRIBS are the files of `cubelake bench load --keep`. STORE holds
 fdb.yaml and gribjump.yaml for an FDB of them, with GribJump's indexes built.
-`features` is run by benchmarks/features.py, and prints a line of JSON for each request.
+`features` is run by journal/earlier-figures/features.py, and prints JSON for each request.
 """
 
 import contextlib

@@ -12,9 +12,9 @@ from typing import Any
 import click
 import eccodes
 import numpy as np
-from geometry import FEATURES, basin, seconds, stations
 
 import cubelake
+from benchmarks.geometry import FEATURES, basin, seconds, stations
 from cubelake.grib.messages.sections import join_grib2, only_field
 from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster
@@ -101,7 +101,7 @@ def ours(lake: cubelake.Lake, request: dict[str, Any]) -> tuple[float, int, floa
 def theirs(
     python: str, grib: Path, requests: Requests, kind: str, resolution: int
 ) -> dict[str, dict[str, Any]]:
-    script = Path(__file__).parent / "peers" / "polytope_peer.py"
+    script = Path(__file__).parents[2] / "benchmarks" / "peers" / "polytope_peer.py"
     command = [python, script, "features", grib, grib.parent / "peer", kind, str(resolution)]
     done = subprocess.run(command, input=json.dumps(requests), capture_output=True, text=True)
     if done.returncode:

@@ -6,9 +6,9 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import click
-from geometry import basin
 
 import cubelake
+from benchmarks.geometry import basin
 from cubelake.demo.archive import Archive
 
 HEAVY = [

@@ -14,8 +14,8 @@ from typing import Any
 import click
 import numpy as np
 import psutil
-from sealing import FIRST_DAY, PARAMS, SITE, features, ingest, made, synthetic_steps
 
+from benchmarks.sealing import FIRST_DAY, PARAMS, SITE, features, ingest, made, synthetic_steps
 from cubelake.grib.messages.sections import only_field
 from cubelake.grib.synthetic import climate_field
 from cubelake.local import LocalCluster

@@ -9,10 +9,10 @@ import time
 from statistics import median
 from typing import Any
 
-from geometry import FEATURES, GRIDS, basin, seconds, stations
 from polytope_feature import shapes
 from polytope_feature.polytope import Polytope, Request
 
+from benchmarks.geometry import FEATURES, GRIDS, basin, seconds, stations
 from cubelake.geometry import parse_feature, select
 from cubelake.model.field import GridSpec
 

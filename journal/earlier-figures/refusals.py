@@ -1,4 +1,7 @@
-"""What requests near and past the limits cost a gateway: python -m benchmarks.refusals FOLDER"""
+"""What requests near and past the limits cost a gateway.
+
+PYTHONPATH=. python journal/earlier-figures/refusals.py FOLDER
+"""
 
 import json
 import sys

@@ -10,8 +10,8 @@ from typing import Any, NamedTuple
 import click
 import eccodes
 import numpy as np
-from sealing import counted, on_disk, site
 
+from benchmarks.sealing import counted, on_disk, site
 from cubelake.grib import decode
 
 NI, NJ, FIRST, PARAMS = 211, 107, datetime(2001, 1, 1), (167, 151, 165)

@@ -1,6 +1,6 @@
 """How long a gateway that takes over the upkeep needs to know that every volume is whole.
 
-    python -m benchmarks.catalog_take_over FOLDER
+    PYTHONPATH=. python journal/earlier-capacity/catalog_take_over.py FOLDER
 
 Unlike `benchmarks.catalog`, the volumes are real: each holds one small field.
 """
