@@ -63,7 +63,7 @@ def write_sealed(lake):
     return live, snapshot
 
 
-def fill(cluster):
+def fill(cluster, already_live=()):
     live, snapshot = write_sealed(cluster.connect())
     cluster.down()
     lake = cluster.up(settings={"sealing": False}).connect()
@@ -76,7 +76,7 @@ def fill(cluster):
     status = lake.status()
     assert 0 < status["unsealed_share"] < 1
     assert 0 < status["catalog"]["checkpoint"] < status["catalog"]["index"]
-    return expectations(lake, live[:-2]) | {
+    return expectations(lake, [*already_live, *live[:-2]]) | {
         "snapshot": snapshot,
         "then": sorted(map(digest, days(OLD, range(8)))),
     }

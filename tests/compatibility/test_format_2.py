@@ -56,8 +56,9 @@ def check_simulations(lake, expected):
 
 
 @pytest.mark.parametrize("lost", [None, "node-1", "catalog"])
-def test_it_reads_back_whole_though_a_folder_is_lost(make_cluster, lost):
-    cluster = unpacked(ARCHIVE, make_cluster)
+@pytest.mark.parametrize("archive", [ARCHIVE, "format-3"])
+def test_it_reads_back_whole_though_a_folder_is_lost(make_cluster, archive, lost):
+    cluster = unpacked(archive, make_cluster)
     expected = json.loads((cluster.folder / "expected.json").read_text())
     if lost:
         shutil.rmtree(cluster.folder / "data" / f"{SITE}-{lost}")
