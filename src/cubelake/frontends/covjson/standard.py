@@ -137,42 +137,37 @@ class _Coverages:
         lines = [slice(*ends) for ends in pairwise(accumulate(crop.lines, initial=0))]
         by_grid = list(map(layout.layers_of, layout.grids))
         groups = by_grid if crop.levels else [[layer] for layer in layout.layers]
+        coordinates = ["t", "x", "y", "z"] if crop.levels else ["t", "x", "y"]
         for number, layers, names in self._parts(groups):
-            count = layout.cells(layers[0])
-            vertices, places = np.arange(count), self._cells(layers[0])
-            _, _, heights = places.T
-            if crop.levels:
-                heights[:] = np.array(crop.levels, float)
-            coordinates = ["t", "x", "y", "z"][: 3 + bool(crop.levels)]
-            own_levels = [heights == layer.height for layer in layers]
-            for run in layout.runs():
-                valid = layout.valid[run]
-                # [time, vertex], each vertex from its own level
-                blocks = {
-                    name: np.select(
-                        own_levels, [layout.read(name, number, at, run) for at in layers], np.nan
-                    )
-                    for name in names
-                }
-                each_time = valid[layout.held[run], None]
-                timetables = [np.array(crop.times, "M8[s]")] if crop.times else each_time
-                for timetable in timetables:
-                    times = np.broadcast_to(timetable, count)
-                    rows = np.searchsorted(valid, times).clip(max=len(valid) - 1)
-                    held = valid[rows] == times
-                    stamps = np.datetime_as_string(times, timezone="UTC").tolist()
-                    tuples = list(
-                        zip(stamps, *places.T[: len(coordinates) - 1].tolist(), strict=True)
-                    )
-                    values = {
-                        name: np.where(held, block[rows, vertices], np.nan)
-                        for name, block in blocks.items()
-                    }
-                    about, z = self._about(number, layers, run), {} if crop.levels else _z(layers)
-                    for line in lines:
-                        axes = {"composite": describe_tuples(coordinates, tuples[line])}
-                        ranges = {n: _along("composite", own[line]) for n, own in values.items()}
-                        yield _coverage("Trajectory", about, axes | z, ranges)
+            for run, tuples, values in self._journeys(crop, number, layers, names):
+                about, z = self._about(number, layers, run), {} if crop.levels else _z(layers)
+                for line in lines:
+                    axes = {"composite": describe_tuples(coordinates, tuples[line])}
+                    ranges = {n: _along("composite", own[line]) for n, own in values.items()}
+                    yield _coverage("Trajectory", about, axes | z, ranges)
+
+    def _journeys(
+        self, crop: Crop, number: str, layers: list[GridLevel], names: list[str]
+    ) -> Iterator[tuple[slice, list[tuple], dict[str, np.ndarray]]]:
+        """Each pass along the path: its run, and each vertex's coordinates and values."""
+        layout = self.layout
+        x, y, heights = self._cells(layers[0]).T
+        if crop.levels:
+            heights = np.array(crop.levels, float)
+        places = [axis.tolist() for axis in ((x, y, heights) if crop.levels else (x, y))]
+        own_levels = [heights == layer.height for layer in layers]
+        for run in layout.runs():
+            valid = layout.valid[run]
+            blocks = {}  # [time, vertex], each vertex from its own level
+            for name in names:
+                by_level = [layout.read(name, number, layer, run) for layer in layers]
+                blocks[name] = np.select(own_levels, by_level, np.nan)
+            each_time = valid[layout.held[run], None]
+            for timetable in [np.array(crop.times, "M8[s]")] if crop.times else each_time:
+                times = np.broadcast_to(timetable, len(x))
+                stamps = np.datetime_as_string(times, timezone="UTC").tolist()
+                values = {name: _at_times(block, valid, times) for name, block in blocks.items()}
+                yield run, list(zip(stamps, *places, strict=True)), values
 
     def _parts(
         self, groups: list[list[GridLevel]]
@@ -220,6 +215,12 @@ class _Coverages:
                 self.layout.labels(layer.grid, point),
                 {"x": {"values": [x]}, "y": {"values": [y]}},
             )
+
+
+def _at_times(block: np.ndarray, valid: np.ndarray, times: np.ndarray) -> np.ndarray:
+    """Each vertex's value at its own time, or NaN if the block has no row for that time."""
+    rows = np.searchsorted(valid, times).clip(max=len(valid) - 1)
+    return np.where(valid[rows] == times, block[rows, np.arange(len(times))], np.nan)
 
 
 def _z(layers: list[GridLevel]) -> Json:
