@@ -1,82 +1,112 @@
-"""How soon an overloaded lake answers or refuses, on new connections and on kept ones.
+"""What a lake answers and refuses as the offered load rises past its capacity.
 
-    cubelake up DIR --copies 1 --detach && cubelake bench load DIR
-    python benchmarks/overload.py DIR --rate 300
+    cubelake up DIR --detach --nodes 4 --tls --catalog etcd && cubelake bench load DIR --nside 32
+    python benchmarks/overload.py DIR 20 40 80 160 320
 
+Each number is a trial of so many requests a second, of the mix, with new dates and warm reads.
 The answers are read and not decoded, so that the generator needs one core and is never late.
+Goodput counts the answers that arrived whole within the trial's second half.
 """
 
 import asyncio
 import json
+import ssl
 import time
-from collections import Counter, defaultdict
-from types import SimpleNamespace
+from collections import Counter
+from pathlib import Path
+from typing import NamedTuple
 
 import aiohttp
 import click
 import numpy as np
 import uvloop
 
-from cubelake.demo.archive import Archive
+from cubelake.bench.driving.machine import Meter
+from cubelake.bench.workload.classes import SHARES
+from cubelake.bench.workload.oracle import Oracle, read_oracles
+from cubelake.bench.workload.schedule import Arrival, Traffic, draw_arrivals
 from cubelake.local import LocalCluster
+from cubelake.protocol.tiles import NEWEST_TILES, STRAYS_HEADER, TILES_HEADER
 
 ANALYSTS = 2000
-SIDES = {0: 0.90, 20: 0.09, 57: 0.01}  # of a square in degrees, and its share; 0 is a point
+PATIENCE = 30.0  # seconds, after which an analyst hangs up
+HEADERS = {TILES_HEADER: str(NEWEST_TILES), STRAYS_HEADER: "1"}
 
 
-def feature(side: int, random: np.random.Generator) -> dict:
-    y, x = random.uniform(-40, 20), random.uniform(-170, 120)
-    if side:
-        return {"type": "boundingbox", "points": [[y, x], [y + side, x + side]]}
-    return {"type": "timeseries", "points": [[y, x]]}
+class Outcome(NamedTuple):
+    kind: str
+    status: str
+    due: float  # seconds into the trial
+    wait: float
 
 
-async def offer(urls: list[str], tokens: list[str], dues: np.ndarray, seed: int) -> None:
-    random, request = np.random.default_rng(seed), Archive().request()
-    waits, causes = defaultdict(list), Counter()
+class Generator:
+    def __init__(self, cluster: LocalCluster, oracle: Oracle) -> None:
+        lake, tls = cluster.connect(), cluster.config.tls
+        issued = (lake.issue_token(f"overload-{n}", "read", lifetime="1h") for n in range(ANALYSTS))
+        self._tokens = [each["token"] for each in issued]
+        self._urls = [url for own in lake.sites.values() for url in own]
+        self._trust = ssl.create_default_context(cafile=tls and Path(tls.folder, "ca.pem"))
+        self._oracle = oracle
 
-    async def note_new(_session, context, _details) -> None:
-        context.trace_request_ctx.connection = "new"
+    async def offer(self, arrivals: list[Arrival]) -> list[Outcome]:
+        connector = aiohttp.TCPConnector(limit=0, ssl=self._trust)
+        async with aiohttp.ClientSession(connector=connector, read_bufsize=1 << 20) as session:
+            start, asking = time.perf_counter(), []
+            for arrival in arrivals:
+                await asyncio.sleep(start + arrival.due - time.perf_counter())
+                asking.append(asyncio.create_task(self._time(session, arrival, start)))
+            return await asyncio.gather(*asking)
 
-    async def ask(session: aiohttp.ClientSession, due: float) -> None:
-        side, facts = random.choice(list(SIDES), p=list(SIDES.values())), SimpleNamespace()
-        body = json.dumps({"request": request | {"feature": feature(int(side), random)}})
-        headers = {"Authorization": f"Bearer {tokens[random.integers(len(tokens))]}"}
-        url, facts.connection = f"{random.choice(urls)}/v1/extract", "kept"
-        async with session.post(url, data=body, headers=headers, trace_request_ctx=facts) as got:
-            if not got.ok:
-                causes[(await got.json())["message"]] += 1
-            while await got.content.readany():
-                pass
-        outcome = "answered" if got.ok else "refused"
-        for connection in () if side else (facts.connection, "any"):
-            waits[outcome, connection].append(time.perf_counter() - due)
+    async def _time(self, session: aiohttp.ClientSession, one: Arrival, start: float) -> Outcome:
+        try:
+            async with asyncio.timeout(PATIENCE):
+                status = await self._ask(session, one)
+        except (TimeoutError, aiohttp.ClientError):
+            status = "no answer"
+        return Outcome(one.kind, status, one.due, time.perf_counter() - start - one.due)
 
-    tracing = aiohttp.TraceConfig()
-    tracing.on_connection_create_end.append(note_new)
-    options = {"connector": aiohttp.TCPConnector(limit=0), "trace_configs": [tracing]}
-    async with aiohttp.ClientSession(**options) as session, asyncio.TaskGroup() as asking:
-        for due in time.perf_counter() + dues:
-            await asyncio.sleep(due - time.perf_counter())
-            asking.create_task(ask(session, due))
-    for (outcome, connection), own in sorted(waits.items()):
-        p50, p99 = np.percentile(own, [50, 99])
-        print(f"{len(own):5} points {outcome}, {connection:4} connection: {p50:.2f}/{p99:.2f} s")
-    print(dict(causes))
+    async def _ask(self, session: aiohttp.ClientSession, arrival: Arrival) -> str:
+        request = self._oracle.request_for(self._oracle.draw_dates(arrival.turn, 0))
+        body = json.dumps({"request": request | {"feature": arrival.place.feature}})
+        headers = HEADERS | {"Authorization": f"Bearer {self._tokens[arrival.identity]}"}
+        url, tail = f"{self._urls[arrival.turn % len(self._urls)]}/v1/extract", b""
+        async with session.post(url, data=body, headers=headers) as reply:
+            while chunk := await reply.content.readany():
+                tail = (tail + chunk[-1000:])[-1000:]
+        if not reply.ok:
+            return str(reply.status)
+        return "answered" if b"snapshot" in tail else "cut short"  # Only an End frame has one.
+
+
+def report(outcomes: list[Outcome], seconds: float, cpu_seconds: dict[str, float]) -> str:
+    answered = [one for one in outcomes if one.status == "answered"]
+    in_time = sum(seconds / 2 <= one.due + one.wait < seconds for one in answered)
+    costs = (f"{role} {1e3 * own / len(answered):.1f}" for role, own in cpu_seconds.items())
+    lines = [f"goodput {2 * in_time / seconds:.1f}/s; CPU ms an answer: {', '.join(costs)}"]
+    for group, count in sorted(Counter((one.kind, one.status) for one in outcomes).items()):
+        waits = [one.wait for one in outcomes if (one.kind, one.status) == group]
+        p50, p99 = np.percentile(waits, [50, 99])
+        lines.append(f"  {count:5} {' '.join(group)}: p50 {p50:.3f}, p99 {p99:.3f} s")
+    return "\n".join(lines)
 
 
 @click.command(help=__doc__)
-@click.argument("folder", metavar="DIR")
-@click.option("--rate", default=300.0, show_default=True, help="Requests a second.")
-@click.option("--seconds", default=10.0, show_default=True)
-@click.option("--gateways", default=1, show_default=True, help="How many to enter by.")
+@click.argument("folder", metavar="DIR", type=click.Path(path_type=Path))
+@click.argument("rates", nargs=-1, type=float)
+@click.option("--seconds", default=20.0, show_default=True, help="Of each trial.")
+@click.option("--only", type=click.Choice(list(SHARES)), help="One class, in place of the mix.")
 @click.option("--seed", default=0, show_default=True)
-def main(folder: str, rate: float, seconds: float, gateways: int, seed: int) -> None:
-    lake = LocalCluster(folder).connect()
-    tokens = [lake.issue_token(f"overload-{n}", "read", lifetime="1h") for n in range(ANALYSTS)]
-    urls = [url for own in lake.sites.values() for url in own][:gateways]
-    gaps = np.random.default_rng([seed, 1]).exponential(1 / rate, int(rate * seconds))
-    uvloop.run(offer(urls, [each["token"] for each in tokens], gaps.cumsum(), seed))
+def main(folder: Path, rates: list[float], seconds: float, only: str | None, seed: int) -> None:
+    cluster, oracle = LocalCluster(folder), read_oracles(folder / "bench")[0]
+    generator, shares = Generator(cluster, oracle), {only: 1.0} if only else SHARES
+    for number, rate in enumerate(rates):
+        traffic = Traffic(3600 * rate, seconds, seed + number, shares, ANALYSTS)
+        arrivals = draw_arrivals(traffic, oracle.atlas(), 1)
+        with Meter(cluster) as meter:
+            began, outcomes = time.process_time(), uvloop.run(generator.offer(arrivals))
+        usage = meter.usage(time.process_time() - began)
+        print(f"{rate:g}/s offered: {report(outcomes, seconds, usage.cpu_seconds)}", flush=True)
 
 
 if __name__ == "__main__":
