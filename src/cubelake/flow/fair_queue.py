@@ -1,10 +1,12 @@
 """Start-time fair queueing: a few turns at once, and next is whoever has had the least."""
 
 import asyncio
+import contextlib
 import heapq
 import itertools
 import math
 from collections import deque
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 
@@ -47,6 +49,15 @@ class Turn:
             self.ended = True
             self._queue.leave(self)
 
+    @contextlib.contextmanager
+    def for_at_most(self, seconds: float) -> Iterator[None]:
+        """The turn then ends, though its work goes on."""
+        lapse = asyncio.get_running_loop().call_later(seconds, self.end)
+        try:
+            yield
+        finally:
+            lapse.cancel()
+
     async def __aenter__(self) -> "Turn":
         try:
             await self.wait()
@@ -64,7 +75,7 @@ class FairQueue:
 
     def __init__(self, turns: int, each: float = math.inf) -> None:
         self.present = 0  # by weight, waiting or running
-        self._free = turns
+        self._turns = self._free = turns
         self._each = each
         self._clock = 0.0  # in cost: where the latest turn began
         self._lines: dict[str, _Line] = {}
@@ -74,6 +85,20 @@ class FairQueue:
     @property
     def has_room(self) -> bool:
         return self._free > 0
+
+    @property
+    def waiting(self) -> int:
+        return self.present - (self._turns - self._free)
+
+    @property
+    def turns(self) -> int:
+        return self._turns
+
+    def resize(self, turns: int) -> None:
+        """Those that are running go on."""
+        self._free += turns - self._turns
+        self._turns = turns
+        self._start_next()
 
     def present_of(self, subject: str) -> int:
         line = self._lines.get(subject)
@@ -104,6 +129,9 @@ class FairQueue:
 
     def _advance(self, changed: _Line) -> None:
         self._list(changed)
+        self._start_next()
+
+    def _start_next(self) -> None:
         while self._free > 0 and self._next:
             line = heapq.heappop(self._next)[2]
             line.listed = False

@@ -1,10 +1,13 @@
-"""Shares the entry gateway among analysts. What it has no room for waits in a fair queue."""
+"""Shares the entry gateway among analysts. What it has no room for waits in a fair queue.
+
+Past the lake's capacity the queues are kept short, and the rest is refused: areas before points.
+"""
 
 import asyncio
 import contextlib
 import math
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -13,12 +16,18 @@ from cachetools import LRUCache
 from cubelake.errors import Overloaded
 from cubelake.flow.effort import Size
 from cubelake.flow.fair_queue import FairQueue, Turn
+from cubelake.flow.overload import Door, Spell
 from cubelake.flow.turnstile import Turnstile
 from cubelake.gateway.coordinator.window import LinkWindow
 from cubelake.gateway.reading.calls import Guess
+from cubelake.runtime import runtime
 
 OPENING, OPENING_EACH = 32, 4
-LONGEST_TURN = 0.5  # A request that takes longer is waiting for a site, and not using the gateway.
+FEWEST_OPENING = 6  # when they are slow. More than one analyst can have.
+LONGEST_TURN = 0.5  # While most are quick, one that takes longer is only waiting for a site.
+LONGEST_WAIT = 0.5  # in line, that an overload should cause
+NOTICED_WAIT = 0.05
+AREAS_IN_OVERLOAD = 1
 WAITING, WAITING_EACH = 4096, 64
 LARGE_ANSWERS, LARGE_ANSWERS_EACH = 48, 24
 LARGE_WAITING = 512
@@ -66,6 +75,10 @@ class Slots:
     def __init__(self, total: int, each: int, running_each: float = math.inf) -> None:
         self._queue, self._each = FairQueue(total, running_each), each
         self._clients: dict[Turn, Client] = {}
+
+    @property
+    def present(self) -> int:
+        return self._queue.present
 
     def take_if_free(self, analyst: str) -> Turn | None:
         free = self._queue.has_room and self._queue.present_of(analyst) < self._each
@@ -130,23 +143,58 @@ class Admission:
     large_bodies: FairQueue = field(default_factory=lambda: FairQueue(LARGE_BODIES, 1))
     _requests: FairQueue = field(default_factory=lambda: FairQueue(WAITING, OPENING_EACH))
     _opening: FairQueue = field(default_factory=lambda: FairQueue(OPENING))
+    _door: Door = field(default_factory=lambda: Door(LONGEST_WAIT))
+    _waits: Spell = field(default_factory=Spell)  # for a turn
+    _surveying: FairQueue = field(default_factory=lambda: FairQueue(OPENING))
     _surveys: Turnstile = field(default_factory=Turnstile)
 
     @contextlib.asynccontextmanager
     async def surveying(self, analyst: str) -> AsyncIterator[None]:
         """For listings and status. They count apart, so that stuck reads hide no status."""
-        async with self.opening(f"{analyst}\nsurveys"):
-            await self._surveys.enter(analyst)
-            yield
+        async with self._own_turn(f"{analyst}\nsurveys"), self._surveying.turn(analyst) as turn:
+            with turn.for_at_most(LONGEST_TURN):
+                await self._surveys.enter(analyst)
+                yield
 
     @contextlib.asynccontextmanager
-    async def opening(self, analyst: str) -> AsyncIterator[Turn]:
-        """From reading a request's body until its sites have answered, or the turn is ended."""
-        if self._requests.present >= WAITING or self._requests.present_of(analyst) >= WAITING_EACH:
+    async def opening(self, analyst: str) -> AsyncIterator[Callable[[], None]]:
+        """From reading a request's body until its sites have answered, or it calls `step_aside`."""
+        clock = runtime().monotonic
+        if not self._door.lets_in(self._opening.waiting, clock()):
+            raise Overloaded("the lake is too busy", retry_after=1.0)
+        async with self._own_turn(analyst) as own:
+            came = clock()
+            async with self._opening.turn(analyst) as turn:
+                self._door.note_served(began := clock())
+                if began - came > NOTICED_WAIT:
+                    self._waits.note(began)
+
+                def step_aside() -> None:
+                    own.end()
+                    turn.end()
+
+                try:
+                    with turn.for_at_most(LONGEST_TURN * (OPENING / self._opening.turns) ** 2):
+                        yield step_aside
+                finally:
+                    if not own.ended:
+                        self._adapt(was_slow=clock() - began > LONGEST_TURN)
+
+    def require_room_for_area(self) -> None:
+        """One costs as much as several points, so it gives way while requests have to wait."""
+        present = sum(places.present for places in self.places.values())
+        if present >= AREAS_IN_OVERLOAD and self._waits.lasts(runtime().monotonic()):
+            raise Overloaded("the lake is too busy for anything but points", retry_after=5.0)
+
+    def _own_turn(self, subject: str) -> Turn:
+        if self._requests.present >= WAITING or self._requests.present_of(subject) >= WAITING_EACH:
             raise Overloaded("too many requests are waiting", retry_after=1.0)
-        async with self._requests.turn(analyst) as own, self._opening.turn(analyst) as turn:
-            lapse = asyncio.get_running_loop().call_later(LONGEST_TURN, turn.end)
-            try:
-                yield own
-            finally:
-                lapse.cancel()
+        return self._requests.turn(subject)
+
+    def _adapt(self, *, was_slow: bool) -> None:
+        """While most requests of a crowd are slow, more at once would only make them slower."""
+        turns = self._opening.turns
+        if not was_slow:
+            self._opening.resize(min(turns + 1, OPENING))
+        elif self._opening.present >= FEWEST_OPENING:
+            self._opening.resize(max(turns - 1, FEWEST_OPENING))

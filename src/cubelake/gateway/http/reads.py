@@ -88,12 +88,14 @@ async def _open_answer(request: web.Request, want: Want) -> Answer:
     """A request waits unread, so that a crowd of them costs little."""
     reader, gateway = authorize(request, "read"), request.app[GATEWAY]
     gateway.isolation.require_over()
-    async with gateway.admission.opening(reader.subject) as turn:
+    async with gateway.admission.opening(reader.subject) as step_aside:
         order = await _read_order(request, reader, want)
+        if order.may_be_large:
+            gateway.admission.require_room_for_area()
         kind = ReducedAnswer if order.request.reduce and want != "keys" else Answer
         for size in sizes_for(least_effort(order.request.feature) + order.request.effort):
             if size != "small" and request.content.total_bytes <= LARGE_BODY_BYTES:
-                turn.end()  # It waits among its own size, and the analyst's points do not.
+                step_aside()  # It waits among its own size, and the analyst's points do not.
             order = replace(order, size=size)
             answer = kind(gateway.routes, gateway.threads, gateway.judge, gateway.admission, order)
             with contextlib.suppress(Outgrown):

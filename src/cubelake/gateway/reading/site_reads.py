@@ -43,6 +43,7 @@ from cubelake.model.arrays import Buffer
 from cubelake.model.moments import Moments
 from cubelake.model.slices import cut
 from cubelake.protocol.answer import Cells, Messages, Values, frame_head
+from cubelake.runtime import runtime
 from cubelake.transport import Reply
 from cubelake.transport.server import Handlers
 
@@ -173,13 +174,10 @@ class SiteReads:
                 return (await self._read(snapshot, call.number)).reply()
         patience = snapshot.batches.cost.answer_bytes / count / LEAST_BUSY_RATE
         async with self._batch_turns.turn(snapshot.call.analyst, cost) as turn:
-            loop = asyncio.get_running_loop()
-            lapse = loop.call_at(lapses := loop.time() + patience, turn.end)
-            try:
+            lapses = runtime().monotonic() + patience
+            with turn.for_at_most(patience):
                 batch = await self._read(snapshot, call.number)
-            finally:
-                lapse.cancel()
-        return batch.reply(max(0.0, loop.time() - lapses))
+        return batch.reply(max(0.0, runtime().monotonic() - lapses))
 
     async def _reduce_batch(self, call: ReduceBatch, body: memoryview) -> Reply[int | ShortBatch]:
         snapshot = await self._snapshot(call.ticket)
