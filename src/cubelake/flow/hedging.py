@@ -26,6 +26,7 @@ class Hedging(msgspec.Struct, frozen=True):
     growth: float = 1.0  # of that delay, each time
     retry_pause: float = 0.0  # after a failure
     is_useful: Callable[[], bool] | None = None  # asked before each hedge is paid for
+    is_free: Callable[[], bool] | None = None  # It replaces a stuck attempt, and adds no load.
 
     def due(self, progress: Progress) -> float:
         """When the next attempt should start."""
@@ -132,12 +133,17 @@ class _Race(msgspec.Struct, Generic[T]):
     def _start_next(self) -> None:
         assert self.following
         running, waits = self.progress.running, self.progress.waits + (not self.progress.failed)
-        is_useful = self.hedging.is_useful or (lambda: True)
-        if not (running and self.budget) or (is_useful() and self.budget.spend()):
+        if not running or self._may_hedge():
             self.hedges.append(hedge := asyncio.ensure_future(self.following()))
             hedge.add_done_callback(self._ended)
             self.following, running = next(self.attempts, None), running + 1
         self._proceed(running, waits, failed=False)
+
+    def _may_hedge(self) -> bool:
+        is_useful, is_free = self.hedging.is_useful, self.hedging.is_free
+        if not self.budget or (is_free and is_free()):
+            return True
+        return (not is_useful or is_useful()) and self.budget.spend()
 
     def _ended(self, hedge: asyncio.Future[T]) -> None:
         if self.caller:

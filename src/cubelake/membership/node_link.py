@@ -67,6 +67,7 @@ class NodeLink(Link):
         self.wishes: tuple[str, ...] = ()  # names for its disk, while that is not enrolled
         self.usual_disk = UsualDisk()
         self.reading = 0.0  # the cost of reads in flight
+        self.read_at = -math.inf  # when it last answered one
         self.clock_lead = -math.inf  # of its time of day over this process's monotonic clock
         self._beat = beat
         self._shunned_until = self._lagging_until = self._lag = 0.0

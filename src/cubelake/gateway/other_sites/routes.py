@@ -89,16 +89,19 @@ class Routes:
         if not routes:
             raise Unavailable(f"the site {name} cannot be reached")
         round_trip = min((link.round_trip for link in links), default=0)
-        hedging = Hedging(LEAST_HEDGE_DELAY + expected + 2 * round_trip)
+        delay, first = LEAST_HEDGE_DELAY + expected + 2 * round_trip, routes[0].link
+
+        def is_stuck() -> bool:
+            return first is not None and first.is_late() and self.has_stand_in(first)
 
         async def noting(route: Route) -> R:
             result = await attempt(route)
-            if (first := routes[0].link) and route is not routes[0]:
+            if first and route is not routes[0]:
                 first.overtaken_at = runtime().monotonic()
             return result
 
         attempts = [functools.partial(noting, route) for route in routes]
-        return await first_of(attempts, hedging, self._gateways.hedges)
+        return await first_of(attempts, Hedging(delay, is_free=is_stuck), self._gateways.hedges)
 
     async def ask(self, name: str, call: Call[R], expected: float = 0.0) -> R:
         """Calls the site. The call must be safe to make twice."""

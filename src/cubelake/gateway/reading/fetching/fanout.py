@@ -29,6 +29,7 @@ SEALED_MESSAGE_COST = 10  # times that of a copy: it is gathered from every piec
 MAP_COST, MAP_STEPS = 1e-3, 8  # A few steps of so costly an area are gathered much like that.
 HARD_DISK_RATE = 100e6  # bytes a second, beside other reads
 COLD_MESSAGE_PACE = 3.0  # Gathering it twice would only make slow disks slower.
+LOOKS_GROW = 1.5  # the time between one look at a late call and the next
 
 
 class Fetched(msgspec.Struct):
@@ -56,6 +57,32 @@ class Asked(NamedTuple):
 
 
 NOBODY = Asked()
+
+
+class Watch:
+    """Judges one call that would have ended by now, if its node had nothing else to do.
+
+    Calls pile up at a silent node, so their number excuses it only while it answers some.
+    """
+
+    def __init__(self, nodes: Nodes, node: NodeLink, limit: float, *, is_small: bool) -> None:
+        self._nodes, self._node, self._is_small = nodes, node, is_small
+        self._began = self._looked = runtime().monotonic()
+        self._due = self._began + limit
+
+    def is_stuck(self) -> bool:
+        """Whether reads now go round the node. Each look that finds it silent counts against it."""
+        looked, self._looked = self._looked, runtime().monotonic()
+        if self._is_silent():
+            self._nodes.stragglers.note(self._node, looked, self._looked, 0.0, finished=False)
+        return self._nodes.straggler() is self._node
+
+    def is_late(self) -> bool:
+        return self._is_silent() or runtime().monotonic() >= self._due
+
+    def _is_silent(self) -> bool:
+        """Large reads share a node, so none of them may end for a good while."""
+        return self._is_small and self._node.read_at < self._began
 
 
 class Fanout:
@@ -169,12 +196,16 @@ class Fanout:
             return fetched.insist()
 
         ask = functools.partial(self._ask, node, slices, asked, cost)
-        delay = hedge_delay(pace * (cost + node.reading), node.usual_disk.longest_wait)
+        alone, queued = (
+            hedge_delay(pace * work, node.usual_disk.longest_wait)
+            for work in (cost, cost + node.reading)
+        )
         if volume and stripe and (self._call.want == "messages" or is_map or self._call.reduce):
-            delay = max(delay, self._spanned(volume.bytes, stripe.data_shards) / HARD_DISK_RATE)
-        hedging, budget = Hedging(delay), self._nodes.hedges
-        if stripe and stripe.data_shards > 1:
-            hedging, budget = Hedging(delay, growth=2), self._nodes.rebuilds
+            alone = max(alone, self._spanned(volume.bytes, stripe.data_shards) / HARD_DISK_RATE)
+        is_small = not (self._bulk or self._call.is_bulk or is_map)
+        watch = Watch(self._nodes, node, queued, is_small=is_small)
+        hedging = Hedging(alone, LOOKS_GROW, is_useful=watch.is_late, is_free=watch.is_stuck)
+        budget = self._nodes.rebuilds if stripe and stripe.data_shards > 1 else self._nodes.hedges
         try:
             return await first_of([ask, elsewhere], hedging, budget)
         except Unavailable as error:
@@ -232,4 +263,5 @@ class Fanout:
         limit = hedge_delay(expected, node.usual_disk.longest_wait)
         self._nodes.stragglers.note(node, began, now, limit, finished=finished)
         if finished:
+            node.read_at = now
             self._pace.observe(late=now - began > expected)
