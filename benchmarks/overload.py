@@ -4,15 +4,17 @@
     python benchmarks/overload.py DIR 20 40 80 160 320
 
 Each number is a trial of so many requests a second, of the mix, with new dates and warm reads.
-The answers are read and not decoded, so that the generator needs one core and is never late.
+The answers are read and not decoded, so that the generator needs one core. Give it its own.
 Goodput counts the answers that arrived whole within the trial's second half.
 """
 
 import asyncio
+import functools
 import json
 import ssl
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -38,13 +40,16 @@ class Outcome(NamedTuple):
     status: str
     due: float  # seconds into the trial
     wait: float
+    late: float  # of that wait, before it was sent
 
 
 class Generator:
     def __init__(self, cluster: LocalCluster, oracle: Oracle) -> None:
         lake, tls = cluster.connect(), cluster.config.tls
-        issued = (lake.issue_token(f"overload-{n}", "read", lifetime="1h") for n in range(ANALYSTS))
-        self._tokens = [each["token"] for each in issued]
+        with ThreadPoolExecutor(32) as pool:
+            issue = functools.partial(lake.issue_token, role="read", lifetime="1h")
+            issued = pool.map(issue, (f"overload-{number}" for number in range(ANALYSTS)))
+            self._tokens = [each["token"] for each in issued]
         self._urls = [url for own in lake.sites.values() for url in own]
         self._trust = ssl.create_default_context(cafile=tls and Path(tls.folder, "ca.pem"))
         self._oracle = oracle
@@ -59,12 +64,13 @@ class Generator:
             return await asyncio.gather(*asking)
 
     async def _time(self, session: aiohttp.ClientSession, one: Arrival, start: float) -> Outcome:
+        late = time.perf_counter() - start - one.due
         try:
             async with asyncio.timeout(PATIENCE):
                 status = await self._ask(session, one)
         except (TimeoutError, aiohttp.ClientError):
             status = "no answer"
-        return Outcome(one.kind, status, one.due, time.perf_counter() - start - one.due)
+        return Outcome(one.kind, status, one.due, time.perf_counter() - start - one.due, late)
 
     async def _ask(self, session: aiohttp.ClientSession, arrival: Arrival) -> str:
         request = self._oracle.request_for(self._oracle.draw_dates(arrival.turn, 0))
@@ -84,10 +90,11 @@ def report(outcomes: list[Outcome], seconds: float, cpu_seconds: dict[str, float
     in_time = sum(seconds / 2 <= one.due + one.wait < seconds for one in answered)
     costs = (f"{role} {1e3 * own / len(answered):.1f}" for role, own in cpu_seconds.items())
     lines = [f"goodput {2 * in_time / seconds:.1f}/s; CPU ms an answer: {', '.join(costs)}"]
+    lines[0] += f"; sent up to {max(one.late for one in outcomes):.2f} s late"
     for group, count in sorted(Counter((one.kind, one.status) for one in outcomes).items()):
         waits = [one.wait for one in outcomes if (one.kind, one.status) == group]
-        p50, p99 = np.percentile(waits, [50, 99])
-        lines.append(f"  {count:5} {' '.join(group)}: p50 {p50:.3f}, p99 {p99:.3f} s")
+        p50, p90, p99 = np.percentile(waits, [50, 90, 99])
+        lines.append(f"  {count:5} {' '.join(group)}: p50/90/99 {p50:.3f}/{p90:.3f}/{p99:.3f} s")
     return "\n".join(lines)
 
 

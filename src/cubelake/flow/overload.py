@@ -6,7 +6,7 @@ journal/overload.md has the trials behind these rules.
 import math
 from collections import deque
 
-BURST = 1.0  # seconds
+BURST, CALM = 1.0, 3.0  # seconds
 SHORT_LINE = 8
 
 
@@ -17,12 +17,12 @@ class Spell:
         self._began = self._last = -math.inf
 
     def note(self, now: float) -> None:
-        if now - self._last > BURST:
+        if now - self._last > CALM:
             self._began = now
         self._last = now
 
     def lasts(self, now: float) -> bool:
-        return now - self._last <= BURST < self._last - self._began
+        return now - self._last <= CALM and self._last - self._began > BURST
 
 
 class Door:

@@ -25,7 +25,7 @@ from cubelake.runtime import runtime
 OPENING, OPENING_EACH = 32, 4
 FEWEST_OPENING = 6  # when they are slow. More than one analyst can have.
 LONGEST_TURN = 0.5  # While most are quick, one that takes longer is only waiting for a site.
-LONGEST_WAIT = 0.5  # in line, that an overload should cause
+LONGEST_WAIT = 0.25  # in line, that an overload should cause
 NOTICED_WAIT = 0.05
 AREAS_IN_OVERLOAD = 1
 WAITING, WAITING_EACH = 4096, 64
@@ -165,8 +165,7 @@ class Admission:
         async with self._own_turn(analyst) as own:
             came = clock()
             async with self._opening.turn(analyst) as turn:
-                self._door.note_served(began := clock())
-                if began - came > NOTICED_WAIT:
+                if (began := clock()) - came > NOTICED_WAIT:
                     self._waits.note(began)
 
                 def step_aside() -> None:
@@ -177,6 +176,7 @@ class Admission:
                     with turn.for_at_most(LONGEST_TURN * (OPENING / self._opening.turns) ** 2):
                         yield step_aside
                 finally:
+                    self._door.note_served(clock())
                     if not own.ended:
                         self._adapt(was_slow=clock() - began > LONGEST_TURN)
 

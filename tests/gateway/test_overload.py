@@ -1,0 +1,106 @@
+"""A gateway's admission and hedges, before a model of a lake and in a time of their own."""
+
+import asyncio
+import selectors
+from collections import Counter, defaultdict
+from types import SimpleNamespace
+
+import pytest
+
+from cubelake.errors import Overloaded
+from cubelake.flow.hedging import HedgeBudget, Hedging, first_of
+from cubelake.flow.stragglers import Stragglers
+from cubelake.gateway.coordinator.admission import Admission
+from cubelake.gateway.reading.fetching.fanout import LOOKS_GROW, Watch
+from cubelake.runtime import runtime
+
+CAPACITY, AREA_COST = 20, 8  # points a second, and those that one area displaces
+
+
+@pytest.fixture
+def run(monkeypatch):
+    """On an event loop that skips its waits."""
+    clock = SimpleNamespace(now=0.0)
+
+    class Skipping(selectors.DefaultSelector):
+        def select(self, timeout=None):
+            clock.now += timeout
+            return []
+
+    loop = asyncio.SelectorEventLoop(Skipping())
+    loop.time = lambda: clock.now
+    monkeypatch.setattr(type(runtime()), "monotonic", lambda _: clock.now)
+    yield loop.run_until_complete
+    loop.close()
+
+
+async def offer(*phases):
+    """Each phase is a rate and its seconds. Returns the last half's waits, by kind and outcome."""
+    admission, lake, clock = Admission(), asyncio.Lock(), runtime().monotonic
+    waits, counted_from = defaultdict(list), sum(own for _, own in phases) - phases[-1][1] / 2
+
+    async def work(points):
+        for _ in range(points):
+            async with lake:
+                await asyncio.sleep(1 / CAPACITY)
+
+    async def ask(analyst, kind):
+        began, outcome = clock(), "answered"
+        try:
+            async with admission.opening(analyst):
+                if kind == "area":
+                    admission.require_room_for_area()
+                    place = await admission.places["small"].wait_for(analyst)
+                await work(1)
+            if kind == "area":
+                await work(AREA_COST - 1)
+                place.end()
+        except Overloaded:
+            outcome = "refused"
+        if began >= counted_from:
+            waits[kind, outcome].append(clock() - began)
+
+    async with asyncio.TaskGroup() as asking:
+        for rate, seconds in phases:
+            for number in range(int(rate * seconds)):
+                asking.create_task(ask(f"analyst-{number}", "point" if number % 10 else "area"))
+                await asyncio.sleep(1 / rate)
+    return waits
+
+
+@pytest.mark.parametrize("rate", [1.5 * CAPACITY, 5 * CAPACITY])
+def test_past_its_capacity_the_lake_answers_points_and_refuses_the_rest_at_once(run, rate):
+    waits = run(offer((rate, 60)))
+    assert len(waits["point", "answered"]) > 0.75 * CAPACITY * 30
+    assert max(waits["point", "answered"]) < 2
+    assert max(waits["point", "refused"]) == 0
+    assert 0 < len(waits["area", "answered"]) < len(waits["area", "refused"])
+
+
+def test_nothing_is_refused_soon_after_an_overload(run):
+    waits = run(offer((5 * CAPACITY, 20), (CAPACITY / 2, 10)))
+    assert waits.keys() == {("point", "answered"), ("area", "answered")}
+
+
+@pytest.mark.parametrize(("is_silent", "outcome"), [(True, "elsewhere"), (False, "here")])
+def test_calls_that_pile_up_excuse_a_node_only_while_it_answers_some(run, is_silent, outcome):
+    class Node:
+        read_at = property(lambda _: -1 if is_silent else runtime().monotonic())
+
+    node, stragglers, budget = Node(), Stragglers(), HedgeBudget()
+    nodes = SimpleNamespace(
+        stragglers=stragglers, straggler=lambda: stragglers.worst(runtime().monotonic())
+    )
+    while budget.spend():
+        pass
+
+    async def read():
+        watch = Watch(nodes, node, 5.0, is_small=True)
+        hedging = Hedging(0.05, LOOKS_GROW, is_useful=watch.is_late, is_free=watch.is_stuck)
+        attempts = [lambda: asyncio.sleep(0.4, "here"), lambda: asyncio.sleep(0, "elsewhere")]
+        return await first_of(attempts, hedging, budget)
+
+    async def crowd():
+        return await asyncio.gather(*(read() for _ in range(100)))
+
+    assert Counter(run(crowd())) == {outcome: 100}
