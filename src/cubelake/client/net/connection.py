@@ -25,6 +25,7 @@ from cubelake.host.sockets import was_closed
 
 NETWORK_ERRORS = (OSError, http.client.HTTPException)
 READ_BUFFER = 1 << 16
+RECORD_BYTES = 1 << 14
 PROBE_EVERY = 3  # seconds
 SHORTEST_WAIT = 0.001
 
@@ -91,6 +92,15 @@ class _Reader(io.RawIOBase):
     def readinto(self, buffer: Any) -> int:
         if count := self._watched.while_alive(self._watched.sock.recv_into, buffer):
             self._watched.pulse.heard = time.monotonic()
+        return self._read_on(memoryview(buffer), count) if count == RECORD_BYTES else count
+
+    def _read_on(self, room: memoryview, count: int) -> int:
+        """TLS gives one record at a time. Those that have arrived need no watching."""
+        sock = self._watched.sock
+        sock.settimeout(0)
+        with contextlib.suppress(ssl.SSLWantReadError, ssl.SSLWantWriteError, BlockingIOError):
+            while count < len(room) and (more := sock.recv_into(room[count:])):
+                count += more
         return count
 
 
