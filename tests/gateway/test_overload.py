@@ -1,6 +1,7 @@
 """A gateway's admission and hedges, before a model of a lake and in a time of their own."""
 
 import asyncio
+import contextlib
 import selectors
 from collections import Counter, defaultdict
 from types import SimpleNamespace
@@ -9,6 +10,7 @@ import pytest
 
 from cubelake.errors import Overloaded
 from cubelake.flow.hedging import HedgeBudget, Hedging, first_of
+from cubelake.flow.overload import Door
 from cubelake.flow.stragglers import Stragglers
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.reading.fetching.fanout import LOOKS_GROW, Watch
@@ -47,14 +49,14 @@ async def offer(*phases):
     async def ask(analyst, kind):
         began, outcome = clock(), "answered"
         try:
-            async with admission.opening(analyst):
+            async with admission.opening(analyst) as opening:
+                admission.put_points_first(opening, is_point=kind == "point")
                 if kind == "area":
-                    admission.require_room_for_area()
                     place = await admission.places["small"].wait_for(analyst)
                 await work(1)
             if kind == "area":
                 await work(AREA_COST - 1)
-                place.end()
+                admission.places["small"].leave(place)
         except Overloaded:
             outcome = "refused"
         if began >= counted_from:
@@ -80,6 +82,46 @@ def test_past_its_capacity_the_lake_answers_points_and_refuses_the_rest_at_once(
 def test_nothing_is_refused_soon_after_an_overload(run):
     waits = run(offer((5 * CAPACITY, 20), (CAPACITY / 2, 10)))
     assert waits.keys() == {("point", "answered"), ("area", "answered")}
+
+
+def test_a_burst_waits_and_is_not_refused(run):
+    waits = run(offer((1, 5), (50 * CAPACITY, 0.5)))
+    assert ("point", "refused") not in waits
+    assert max(waits["point", "answered"]) > 20
+
+
+def test_a_long_line_that_moves_quickly_is_no_overload(run):
+    async def scenario():
+        door = Door(patience=0.5)
+        for _ in range(5000):
+            door.note_served()
+            assert door.lets_in(400)
+            await asyncio.sleep(0.001)
+
+    run(scenario())
+
+
+def test_large_answers_do_not_pile_up_either(run):
+    async def scenario():
+        places, waits = Admission().places["small"], []
+
+        async def ask(analyst):
+            began = runtime().monotonic()
+            with contextlib.suppress(Overloaded):
+                place = await places.wait_for(analyst)
+                waits.append(runtime().monotonic() - began)
+                await asyncio.sleep(4)
+                places.leave(place)
+
+        async with asyncio.TaskGroup() as asking:
+            for number in range(1200):
+                asking.create_task(ask(f"analyst-{number}"))
+                await asyncio.sleep(1 / 30)
+        return waits
+
+    waits = run(scenario())
+    assert len(waits) > 400
+    assert max(waits) < 5
 
 
 @pytest.mark.parametrize(("is_silent", "outcome"), [(True, "elsewhere"), (False, "here")])

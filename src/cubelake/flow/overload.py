@@ -6,6 +6,8 @@ journal/overload.md has the trials behind these rules.
 import math
 from collections import deque
 
+from cubelake.runtime import runtime
+
 BURST, CALM = 1.0, 3.0  # seconds
 SHORT_LINE = 8
 
@@ -16,13 +18,13 @@ class Spell:
     def __init__(self) -> None:
         self._began = self._last = -math.inf
 
-    def note(self, now: float) -> None:
-        if now - self._last > CALM:
+    def note(self) -> None:
+        if (now := runtime().monotonic()) - self._last > CALM:
             self._began = now
         self._last = now
 
-    def lasts(self, now: float) -> bool:
-        return now - self._last <= CALM and self._last - self._began > BURST
+    def lasts(self) -> bool:
+        return runtime().monotonic() - self._last <= CALM and self._last - self._began > BURST
 
 
 class Door:
@@ -33,17 +35,18 @@ class Door:
         self._served: deque[float] = deque()  # when, of late
         self._too_long = Spell()
 
-    def note_served(self, now: float) -> None:
-        self._served.append(now)
-        self._served_lately(now)
+    def note_served(self) -> None:
+        self._served.append(runtime().monotonic())
+        self._served_lately()
 
-    def lets_in(self, waiting: int, now: float) -> bool:
-        if waiting < max(SHORT_LINE, self._served_lately(now)):
+    def lets_in(self, waiting: int) -> bool:
+        if waiting < max(SHORT_LINE, self._served_lately()):
             return True
-        self._too_long.note(now)
-        return not self._too_long.lasts(now)
+        self._too_long.note()
+        return not self._too_long.lasts()
 
-    def _served_lately(self, now: float) -> int:
-        while self._served and self._served[0] < now - self._patience:
+    def _served_lately(self) -> int:
+        since = runtime().monotonic() - self._patience
+        while self._served and self._served[0] < since:
             self._served.popleft()
         return len(self._served)

@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import math
 from collections import Counter, defaultdict
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -25,9 +25,8 @@ from cubelake.runtime import runtime
 OPENING, OPENING_EACH = 32, 4
 FEWEST_OPENING = 6  # when they are slow. More than one analyst can have.
 LONGEST_TURN = 0.5  # While most are quick, one that takes longer is only waiting for a site.
-LONGEST_WAIT = 0.25  # in line, that an overload should cause
+LONGEST_WAIT, LONGEST_LARGE_WAIT = 0.25, 2.0  # in line, that an overload should cause
 NOTICED_WAIT = 0.05
-AREAS_IN_OVERLOAD = 1
 WAITING, WAITING_EACH = 4096, 64
 LARGE_ANSWERS, LARGE_ANSWERS_EACH = 48, 24
 LARGE_WAITING = 512
@@ -72,8 +71,10 @@ class Client(Protocol):
 class Slots:
     """For large answers. When all are taken, one whose client keeps it waiting gives way."""
 
-    def __init__(self, total: int, each: int, running_each: float = math.inf) -> None:
-        self._queue, self._each = FairQueue(total, running_each), each
+    def __init__(
+        self, total: int, each: int, running_each: float = math.inf, door: Door | None = None
+    ) -> None:
+        self._queue, self._each, self._door = FairQueue(total, running_each), each, door
         self._clients: dict[Turn, Client] = {}
 
     @property
@@ -85,7 +86,9 @@ class Slots:
         return self._queue.turn(analyst) if free else None
 
     async def wait_for(self, analyst: str) -> Turn:
-        if self._queue.present_of(analyst) >= self._each or self._queue.present >= LARGE_WAITING:
+        is_shut = self._door and not self._door.lets_in(self._queue.waiting)
+        is_full = self._queue.present_of(analyst) >= self._each or self.present >= LARGE_WAITING
+        if is_shut or is_full:
             raise Overloaded("too many large answers are on their way", retry_after=5.0)
         place = self._queue.turn(analyst)
         try:
@@ -106,6 +109,8 @@ class Slots:
         if place:
             self._clients.pop(place, None)
             place.end()
+            if self._door:
+                self._door.note_served()
 
     def _make_way_for(self, analyst: str) -> None:
         """A client that has stopped gives way to anyone, and a slow one to those who have less."""
@@ -125,10 +130,23 @@ class Slots:
 def _places() -> dict[Size, Slots]:
     """One that is more than small takes its place before any site begins, since it holds cells."""
     return {
-        "small": Slots(LARGE_ANSWERS, LARGE_ANSWERS_EACH),
+        "small": Slots(LARGE_ANSWERS, LARGE_ANSWERS_EACH, door=Door(LONGEST_LARGE_WAIT)),
         "medium": Slots(8, WAITING_EACH, 4),
         "large": Slots(1, WAITING_EACH),
     }
+
+
+@dataclass(slots=True)
+class Opening:
+    """A request that has been let in."""
+
+    own: Turn  # among its analyst's
+    turn: Turn  # among all
+    waited: float  # for the latter
+
+    def step_aside(self) -> None:
+        self.own.end()
+        self.turn.end()
 
 
 @dataclass
@@ -144,7 +162,7 @@ class Admission:
     _requests: FairQueue = field(default_factory=lambda: FairQueue(WAITING, OPENING_EACH))
     _opening: FairQueue = field(default_factory=lambda: FairQueue(OPENING))
     _door: Door = field(default_factory=lambda: Door(LONGEST_WAIT))
-    _waits: Spell = field(default_factory=Spell)  # for a turn
+    _waits: Spell = field(default_factory=Spell)  # of points
     _surveying: FairQueue = field(default_factory=lambda: FairQueue(OPENING))
     _surveys: Turnstile = field(default_factory=Turnstile)
 
@@ -157,33 +175,29 @@ class Admission:
                 yield
 
     @contextlib.asynccontextmanager
-    async def opening(self, analyst: str) -> AsyncIterator[Callable[[], None]]:
-        """From reading a request's body until its sites have answered, or it calls `step_aside`."""
-        clock = runtime().monotonic
-        if not self._door.lets_in(self._opening.waiting, clock()):
+    async def opening(self, analyst: str) -> AsyncIterator[Opening]:
+        """From reading a request's body until its sites have answered, or it steps aside."""
+        if not self._door.lets_in(self._opening.waiting):
             raise Overloaded("the lake is too busy", retry_after=1.0)
+        clock = runtime().monotonic
         async with self._own_turn(analyst) as own:
             came = clock()
             async with self._opening.turn(analyst) as turn:
-                if (began := clock()) - came > NOTICED_WAIT:
-                    self._waits.note(began)
-
-                def step_aside() -> None:
-                    own.end()
-                    turn.end()
-
+                began, patience = clock(), LONGEST_TURN * (OPENING / self._opening.turns) ** 2
                 try:
-                    with turn.for_at_most(LONGEST_TURN * (OPENING / self._opening.turns) ** 2):
-                        yield step_aside
+                    with turn.for_at_most(patience):
+                        yield Opening(own, turn, began - came)
                 finally:
-                    self._door.note_served(clock())
+                    self._door.note_served()
                     if not own.ended:
                         self._adapt(was_slow=clock() - began > LONGEST_TURN)
 
-    def require_room_for_area(self) -> None:
-        """One costs as much as several points, so it gives way while requests have to wait."""
-        present = sum(places.present for places in self.places.values())
-        if present >= AREAS_IN_OVERLOAD and self._waits.lasts(runtime().monotonic()):
+    def put_points_first(self, opening: Opening, *, is_point: bool) -> None:
+        """Anything else costs as much as several points, so it is refused while those must wait."""
+        if is_point:
+            if opening.waited > NOTICED_WAIT:
+                self._waits.note()
+        elif self._waits.lasts() and any(places.present for places in self.places.values()):
             raise Overloaded("the lake is too busy for anything but points", retry_after=5.0)
 
     def _own_turn(self, subject: str) -> Turn:

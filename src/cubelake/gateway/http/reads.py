@@ -88,14 +88,13 @@ async def _open_answer(request: web.Request, want: Want) -> Answer:
     """A request waits unread, so that a crowd of them costs little."""
     reader, gateway = authorize(request, "read"), request.app[GATEWAY]
     gateway.isolation.require_over()
-    async with gateway.admission.opening(reader.subject) as step_aside:
+    async with gateway.admission.opening(reader.subject) as opening:
         order = await _read_order(request, reader, want)
-        if order.may_be_large:
-            gateway.admission.require_room_for_area()
+        gateway.admission.put_points_first(opening, is_point=not order.may_be_large)
         kind = ReducedAnswer if order.request.reduce and want != "keys" else Answer
         for size in sizes_for(least_effort(order.request.feature) + order.request.effort):
             if size != "small" and request.content.total_bytes <= LARGE_BODY_BYTES:
-                step_aside()  # It waits among its own size, and the analyst's points do not.
+                opening.step_aside()  # It waits among its own size, and its analyst goes on.
             order = replace(order, size=size)
             answer = kind(gateway.routes, gateway.threads, gateway.judge, gateway.admission, order)
             with contextlib.suppress(Outgrown):
