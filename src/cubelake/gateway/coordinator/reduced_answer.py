@@ -18,8 +18,7 @@ from cubelake.gateway.coordinator.answer import RESTARTS, Answer
 from cubelake.gateway.coordinator.judging import WHOLE, Evidence, Ruling
 from cubelake.gateway.coordinator.site_stream import Outlet
 from cubelake.gateway.coordinator.strays import lacks_fields
-from cubelake.gateway.coordinator.window import FIRST_WINDOW
-from cubelake.gateway.reading.calls import Guess, ReductionInputs
+from cubelake.gateway.reading.calls import FIRST_WINDOW, Guess, ReductionInputs
 from cubelake.gateway.reading.masks import Collector, pack_ranges
 from cubelake.gateway.reading.planning.plans import selection_key
 from cubelake.geometry import is_points

@@ -11,9 +11,10 @@ from cubelake import geometry
 from cubelake.flow.effort import Size
 from cubelake.flow.tasks import abandon
 from cubelake.gateway.coordinator.admission import Admission, Client, Quota
-from cubelake.gateway.coordinator.window import FIRST_WINDOW, WIDEST_WINDOW, LinkWindow
+from cubelake.gateway.coordinator.window import WIDEST_WINDOW, LinkWindow
 from cubelake.gateway.other_sites.routes import Route, Routes
 from cubelake.gateway.reading.calls import (
+    FIRST_WINDOW,
     Guess,
     HoldResult,
     Opened,

@@ -3,7 +3,6 @@
 from cubelake.flow.decay import Decaying
 from cubelake.runtime import runtime
 
-FIRST_WINDOW = 4  # An answer of no more batches is a short one.
 WIDEST_WINDOW = 10
 UNHURRIED = 0.45  # seconds that a short answer's batch may take before long answers give way
 HALF_LIFE = 5.0  # of what a batch showed, when no other follows

@@ -15,12 +15,14 @@ from cubelake.config import Settings
 from cubelake.errors import NodesSilent, TooLarge, Unavailable
 from cubelake.flow.effort import ALLOWANCE, charge
 from cubelake.flow.workshop import Workshop
+from cubelake.gateway.locator import Located
 from cubelake.gateway.reading.by_stripe import ByStripe
-from cubelake.gateway.reading.calls import STRAYS, OpenResult, ShortBatch
+from cubelake.gateway.reading.calls import FIRST_WINDOW, STRAYS, OpenResult, ShortBatch
 from cubelake.gateway.reading.cells import Encoded, Selected, select_cells
 from cubelake.gateway.reading.costs import Area, add_cold_cost
 from cubelake.gateway.reading.fetching.fanout import Fetched
 from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.reading.fetching.routing import likely_readers
 from cubelake.gateway.reading.gridfiles import GridFiles
 from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.geometry.features import least_effort
@@ -200,14 +202,15 @@ class Batcher:
         if selected.encoded:
             held[grid.name] = selected.encoded
         read = _values(selected.ranges, call.request_id)
+        read.call.grid_cells = grid.size
         if reduction:
             read = _reduced(read, reduction, 0, sealed)
             site_result.reach[grid.name] = Reach(read.values, read.seconds)
-        elif site_result.rows[grid.name] * read.sent_bytes > BATCH_BYTES:
-            slices = plan.slices[grid.name]
-            read = replace(
-                read, by_stripe=ByStripe(slices, self._catalog.view.into_stripes(slices))
-            )
+        elif (size := site_result.rows[grid.name] * read.sent_bytes) > BATCH_BYTES:
+            located = Located(self._catalog.view, slices := plan.slices[grid.name])
+            is_short = size <= FIRST_WINDOW * BATCH_BYTES
+            readers = likely_readers(located, read.call) if is_short else None
+            read = replace(read, by_stripe=ByStripe(slices, located.slices, readers))
         return read
 
     async def _select(

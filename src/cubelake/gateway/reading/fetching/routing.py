@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 import xxhash
 
+from cubelake.catalog.state.tables import Volume
 from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Located
 from cubelake.membership.node_link import NodeLink
@@ -59,6 +60,22 @@ def route(
     return {node: grouped[a:b] for node, a, b in zip(shares, [0, *stops], stops, strict=False)}
 
 
+def likely_readers(located: Located, call: Read) -> Ints:
+    """For each slice, a number that is the same for those in shards of one disk."""
+    on_grid, numbers = _place_of(call.ranges, call.grid_cells), dict[str, int]()
+    disks = (
+        volume.disks[shard] if volume and (shard := _shard(volume, on_grid)) is not None else ""
+        for volume in located.volumes
+    )
+    return np.array([numbers.setdefault(disk, len(numbers)) for disk in disks])[located.which]
+
+
+def _shard(volume: Volume, on_grid: int | None) -> int | None:
+    """The one that has that place, if the volume is a stripe of several data shards."""
+    cuts = volume.stripe and volume.stripe.cuts
+    return bisect.bisect_right(cuts, on_grid) if cuts and on_grid is not None else None
+
+
 def _place_of(cells: bytes, grid_cells: int) -> int | None:
     """Of the middle range, on the scale of a stripe's cuts."""
     if not (cells and grid_cells):
@@ -85,9 +102,8 @@ def _bundles(
         volume, shard = located.volumes[place], None
         holders, stripe = (volume.disks, volume.stripe) if volume else ((), None)
         cost = located.fields[place] * (sealed_cost if stripe else field_cost)
-        if stripe and stripe.cuts and on_grid is not None:
-            shard = call.shards[0] if call.shards else bisect.bisect_right(stripe.cuts, on_grid)
-            shard = min(shard, len(stripe.cuts))
+        if volume and stripe and (shard := _shard(volume, on_grid)) is not None and call.shards:
+            shard = min(call.shards[0], len(stripe.cuts))
         bundle = filling.get((holders, shard))
         if bundle is None or bundle.cost + cost > portion:
             bundle = filling[holders, shard] = Bundle()
