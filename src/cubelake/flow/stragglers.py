@@ -23,18 +23,23 @@ class Streak(NamedTuple):
         return self.late >= LATE_CALLS and now < self.ended + rest
 
 
+ON_TIME = Streak()
+
+
 class Stragglers(Generic[K]):
     def __init__(self) -> None:
         self._streaks: dict[K, Streak] = {}
 
     def note(self, node: K, began: float, now: float, limit: float, *, finished: bool) -> None:
         """A call that was given up within its limit says nothing, nor one that came close."""
-        streak = self._streaks.get(node, Streak())
+        streak = self._streaks.get(node, ON_TIME)
         if now - began > limit:
             if began >= streak.ended:
                 self._streaks[node] = Streak(streak.late + 1, now)
         elif finished and now - began < limit / 3 and streak.late:
             self._streaks[node] = Streak(streak.late // 2, streak.ended)
+            if streak.late == 1:  # so that asking for the worst of a healthy site costs nothing
+                del self._streaks[node]
 
     def worst(self, now: float) -> K | None:
         late = [node for node, streak in self._streaks.items() if streak.holds(now)]

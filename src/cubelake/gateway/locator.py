@@ -58,10 +58,14 @@ class Locator:
         self, stripes: list[int], disks: Sequence[str | None], late: Container[NodeLink] = ()
     ) -> Holders:
         """Tells a node where the other shards of these stripes are."""
-        nodes = [self._nodes.by_disk.get(disk or "") for disk in disks]
-        straggler = self._nodes.straggler()
-        slow = [at for at, n in enumerate(nodes) if n and (n in late or n is straggler)]
-        return Holders(stripes, [node.source if node and node.up else None for node in nodes], slow)
+        holders = Holders(stripes, [], [])
+        by_disk, straggler = self._nodes.by_disk, self._nodes.straggler()
+        for at, disk in enumerate(disks):
+            node = by_disk.get(disk or "")
+            holders.sources.append(node.source if node and node.up else None)
+            if node and (node is straggler or node in late):
+                holders.slow.append(at)
+        return holders
 
     def pack_holders(self, numbers: Iterable[int], late: Container[NodeLink] = ()) -> bytes:
         """For those of these volumes that are stripes. Empty if none is."""

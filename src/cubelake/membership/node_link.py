@@ -59,6 +59,8 @@ class NodeLink(Link):
         self.pulse, self.inquiry = peer(), peer()  # to the process, whichever disk it has
         super().__init__(self._addressed[0], self._addressed, settings, self.pulse)
         self.section = section
+        # How another node reaches its disk.
+        self.source = SourceNode(self.name, section.host, section.port)
         self.domain = section.domain or section.name  # `Nodes.configure` knows better.
         self.pulsed = False  # Its first heartbeat has been answered, or has failed.
         self.reported: Vitals | None = None  # by the last heartbeat, whatever its disk
@@ -90,11 +92,6 @@ class NodeLink(Link):
         """Empty for a node of a release without labels."""
         return self.vitals.serial if self.vitals else ""
 
-    @property
-    def source(self) -> SourceNode:
-        """How another node reaches its disk."""
-        return SourceNode(addressee(self.name, self.serial), self.section.host, self.section.port)
-
     def has_accepted(self, vitals: Vitals) -> bool:
         return self.is_for(vitals) and not self.refusal
 
@@ -107,8 +104,9 @@ class NodeLink(Link):
 
     def accept(self, vitals: Vitals) -> None:
         if self.vitals is None:
+            self.source.name = addressee(self.name, vitals.serial)
             for peer in self._addressed:
-                peer.address_as(addressee(self.name, vitals.serial))
+                peer.address_as(self.source.name)
         if not (self.up and self.vitals and self.vitals.incarnation == vitals.incarnation):
             self._shunned_until = 0.0
         self.vitals, self.refusal = vitals, None

@@ -19,7 +19,7 @@ from cubelake.gateway.reading.batches import BATCH_BYTES, Batch, Batches, GridRe
 from cubelake.gateway.reading.by_stripe import ByStripe
 from cubelake.gateway.reading.calls import OpenResult, ReadBatch
 from cubelake.gateway.reading.site_reads import BATCH_TURNS, SiteReads, Snapshot
-from cubelake.model.slices import expand, slices_at
+from cubelake.model.slices import VOLUME, expand, slices_at
 from cubelake.node.calls import Read
 from cubelake.protocol.api import SiteCost
 
@@ -77,6 +77,17 @@ def test_no_stripe_is_shared_by_two_batches_that_one_could_hold(skipped, cells, 
     stripes = [stripe for own in taken for stripe in {volumes[n].sealed_in for n in own.volume}]
     assert len(stripes) == len(set(stripes))
     assert max(map(len, taken)) * read.sent_bytes <= 1.25 * BATCH_BYTES
+
+
+def test_each_batch_of_a_short_answer_calls_few_nodes():
+    """Neighbouring stripes have the cells on different disks, of which there are four."""
+    fields = np.array([(stripe, 0, step) for stripe in range(32) for step in range(1000)])
+    slices = slices_at(fields)
+    order = ByStripe(slices, slices, readers=slices[:, VOLUME] % 4)
+    for start in range(0, len(fields), 8000):
+        taken = expand(order.slices(start, start + 8000))
+        assert np.array_equal(taken.addresses(), fields[taken.row])
+        assert set(taken.volume % 4) == {start // 8000}
 
 
 def test_batches_that_wait_for_disks_hold_up_no_others_and_say_how_long_they_waited():
