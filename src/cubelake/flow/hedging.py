@@ -117,6 +117,7 @@ class _Race(msgspec.Struct, Generic[T]):
             self.timer.cancel()
             self.caller = self.following = None
             abandon(self.hedges)
+            del caller  # Its error would hold this frame, and so all the others, in a cycle.
         if self.decider:
             return self.decider.result()
         assert self.failure

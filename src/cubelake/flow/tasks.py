@@ -32,6 +32,7 @@ async def all_of(work: list[Coroutine[Any, Any, T]]) -> list[T]:
         return await asyncio.gather(*tasks)
     except BaseException:
         abandon(tasks)
+        tasks.clear()  # or the error would hold them, and they the error, until a collection
         raise
 
 
