@@ -38,7 +38,7 @@ SHORTEST_PORTION = 0.005
 PORTIONS_AT_ONCE = 6  # of one batch, which mostly lies on one node
 # Of a portion, however few its steps. Their cubes then take 32 MB, and mostly lie in one shard.
 MOST_SEALED_CELLS = 1 << 19
-MOST_SEGMENTS = 200_000  # of regions, in one call. They take 6 MB, and 10 ms to pick and encode.
+MOST_SEGMENTS = 40_000  # of regions, in one call. They take 1 MB, which the event loop encodes.
 MOST_UNSETTLED = 1 << 20  # numbers
 _decode_heads = msgspec.msgpack.Decoder(list[PartialHead]).decode
 

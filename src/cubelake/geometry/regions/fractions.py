@@ -24,6 +24,7 @@ from cubelake.model.arrays import Floats, Ints, changes, lengths_from, ramps
 
 NOISE = 1e-9  # A share this close to 0 or 1 is left to the cell's centre.
 LONGEST_LEG = 0.05  # degrees. A leg is straight in degrees, and nearly so on the lattice
+STEPS_AT_ONCE = 50_000  # of outline, which take 25 MB to work on
 POINTS_A_CELL, MOST_POINTS_ACROSS = 12, 1500  # across one, and across a region
 _POLYGON = shapely.GeometryType.POLYGON
 
@@ -46,8 +47,21 @@ class _Legs(NamedTuple):
 def crossed_cells(grid: Grid, lattice: Lattice, feature: Polygons) -> Crossed:
     pieces, regions, sheets = _on_sheets(_valid_shapes(feature), lattice.sheets())
     leg = min(LONGEST_LEG, grid.spacing)
-    steps = int(shapely.length(pieces).sum() / leg)
-    check_limit(steps, 4 * MAX_CROSSINGS, "steps of outline", A_CROSSING)
+    steps = shapely.length(pieces) / leg
+    check_limit(int(steps.sum()), 4 * MAX_CROSSINGS, "steps of outline", A_CROSSING)
+    edges = np.flatnonzero(np.diff(steps.cumsum() // STEPS_AT_ONCE)) + 1
+    parts = zip(*(np.split(own, edges) for own in (pieces, regions, sheets)), strict=True)
+    found = [_crossed_by_pieces(grid, lattice, leg, *part) for part in parts]
+    regions, cells, shares = _together(found)
+    _, first, same = np.unique(regions * grid.size + cells.index, True, True)
+    shares = np.bincount(same, shares).astype(np.float64)
+    return Crossed(regions[first], cells.take(first), np.where(shares > 1 - NOISE, 1.0, shares))
+
+
+def _crossed_by_pieces(
+    grid: Grid, lattice: Lattice, leg: float, pieces: Any, regions: Ints, sheets: Ints
+) -> Crossed:
+    """In no order, and with a cell once for each piece that crosses it."""
     rings, piece = shapely.get_rings(shapely.orient_polygons(pieces), return_index=True)
     points, ring = shapely.get_coordinates(shapely.segmentize(rings, leg), return_index=True)
     u, v = lattice.place(points[:, Y], points[:, X], sheets[piece[ring]])
@@ -61,10 +75,7 @@ def crossed_cells(grid: Grid, lattice: Lattice, feature: Polygons) -> Crossed:
     if not kept.any():
         return Crossed(piece[:0], FoundCells(piece[:0], shares[:0], shares[:0]), shares[:0])
     cells, _ = grid.nearest(latitude[kept], longitude[kept])
-    regions = regions[piece[kept]]
-    _, first, same = np.unique(regions * grid.size + cells.index, True, True)
-    shares = np.bincount(same, shares[kept]).astype(np.float64)
-    return Crossed(regions[first], cells.take(first), np.where(shares > 1 - NOISE, 1.0, shares))
+    return Crossed(regions[piece[kept]], cells, shares[kept])
 
 
 def nearly_crossed_cells(grid: Grid, feature: Polygons) -> Crossed:
@@ -88,6 +99,10 @@ def nearly_crossed_cells(grid: Grid, feature: Polygons) -> Crossed:
         edge = edge.take(inside > 0)
         shares = np.minimum(inside[inside > 0] / grid.areas(edge), 1)
         found.append(Crossed(np.full(len(shares), number), edge, shares))
+    return _together(found)
+
+
+def _together(found: list[Crossed]) -> Crossed:
     regions, several, parts = zip(*found, strict=True)
     return Crossed(np.concatenate(regions), FoundCells.joined([*several]), np.concatenate(parts))
 
