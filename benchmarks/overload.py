@@ -93,8 +93,8 @@ def report(outcomes: list[Outcome], seconds: float, cpu_seconds: dict[str, float
     lines[0] += f"; sent up to {max(one.late for one in outcomes):.2f} s late"
     for group, count in sorted(Counter((one.kind, one.status) for one in outcomes).items()):
         waits = [one.wait for one in outcomes if (one.kind, one.status) == group]
-        p50, p90, p99 = np.percentile(waits, [50, 90, 99])
-        lines.append(f"  {count:5} {' '.join(group)}: p50/90/99 {p50:.3f}/{p90:.3f}/{p99:.3f} s")
+        figures = "/".join(f"{wait:.3f}" for wait in np.percentile(waits, [50, 90, 99, 100]))
+        lines.append(f"  {count:5} {' '.join(group)}: p50/90/99/100 {figures} s")
     return "\n".join(lines)
 
 
