@@ -99,7 +99,25 @@ for three plans, and a third for the verdict.
 
 The client keeps its last ranking of series. `benchmarks/many_series.py` went from 17.4, 17.6 and 19.3 ms to 16.2, 16.5 and 15.4, against an aim of 15.
 
+## Standard TLS, tried again
+
+This layer uses private members of pyOpenSSL and `cryptography`, which is why `pyproject.toml` holds pyOpenSSL to one major version. So we tried uvloop's own TLS in its place,
+for HTTP and for all calls that a gateway makes or answers ([the patch](tls-on-the-loop/standard.patch), for d38b8de). Nodes kept this layer at their end.
+The two alternated on one lake in the true-size layout, on an 8-core AMD EPYC VM, with `benchmarks/overload.py` at 60 requests a second for 10 s.
+
+| Each of three rounds | This layer | Standard |
+| --- | --- | --- |
+| Gateways' ms a request | 29.9, 33.2, 32.9 | 40.6, 38.8, 39.0 |
+| Points' p99, ms | 85, 106, 103 | 251, 292, 326 |
+| Small basins' p99 | 164, 279, 286 | 430, 367, 485 |
+| Full basins' p50 | 374, 423, 386 | 560, 527, 527 |
+
+The standard one would save about 550 lines and two dependencies. It costs the gateways a quarter more CPU, and nearly triples a point's p99, probably since it encrypts a whole batch in one turn.
+That is the number that matters, so this layer stays.
+
+The client keeps Python's `ssl`, but reads on through the records that have arrived without watching each. A full basin's median wait, in three alternations of nine, went from
+599, 430 and 403 ms to 407, 363 and 376. A small one's did not change.
+
 ## Left
 
-- The client reads TLS through Python's `ssl`, 16 kB and four Python calls at a time. Under a profiler that was most of a full basin's wait.
 - Heartbeats between sites are 16 of an idle gateway's 26 exchanges a second. Halving them would also age the summaries that a verdict relies on.
