@@ -27,7 +27,7 @@ from cubelake.model.field import GridSpec
 from cubelake.model.reduction import UNCOVERED
 
 MOST_POINTS = 20_000  # More cells than this are asked for as an area, unless they are scattered.
-SCATTERED = 4  # times as many cells in the box around them
+SCATTERED = 8  # times as many cells in the box around them, roughly
 _MARGIN = 1e-7  # degrees
 _MOST_SHOWN = 10
 
