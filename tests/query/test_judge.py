@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from cubelake.errors import BadRequest, TooLarge
 from cubelake.query import incomplete, judge, parse_request
@@ -127,7 +128,9 @@ def test_a_refusal_counts_an_expired_key_once_though_a_silent_site_may_hold_it(d
         if down
         else [("absent", 1), ("expired", 4)]
     )
-    assert str(incomplete(verdict.missing)).startswith("5 fields asked for")
+    for gone in "expired", "withdrawn", "superseded":
+        named = [replace(e, reason=e.reason.replace("expired", gone)) for e in verdict.missing]
+        assert str(incomplete(named)).startswith("5 fields asked for")
 
 
 def test_all_means_what_is_stored():

@@ -26,6 +26,7 @@ INFERRED = (
     "What `all` and ranges without `by` stand for comes from each run's schedule, which"
     " `cubelake ls` shows, and from its other members and levels."
 )
+GONE = ("withdrawn", "expired", "superseded")  # A key that went twice gets the earlier of these.
 _MOST_SHOWN = 8
 _NETCDF_NAME = re.compile(r"(t|d|r|sh|u|v|si|fg)(2|10|100|200)m?")  # as cfgrib spells 2t and 10u
 
@@ -41,18 +42,20 @@ def check_keys_known(request: Request, results: list[SiteResult]) -> None:
         return
     stored = {name for result in results for name in result.alternatives[KEY_NAMES]}
     for name, values in request.keys.items():
-        if name in stored or name == GRID_FILE_KEY:
-            continue
-        optional = values.every or (name == "levelist" and request.surface_level_types())
-        if name in _MARS_KEYS and (optional or not stored or name == "timespan"):
-            continue
-        near = get_close_matches(name[:80], (stored | {*_OTHER_KEYS, *_MARS_KEYS}) - {name}, 1)
-        message = f"unknown key {shorten(name)!r}: no stored field has it."
-        if near and name not in _MARS_KEYS:
-            message += f" Did you mean {KEY_ALIASES.get(near[0], near[0])!r}?"
-        if stored:
-            message += f" Besides time, the stored keys are {_listing(sorted(stored), 40)}"
-        raise BadRequest(message)
+        is_optional = values.every or (name == "levelist" and request.surface_level_types())
+        may_be_absent = name in _MARS_KEYS and (is_optional or not stored or name == "timespan")
+        if not (name in stored or name == GRID_FILE_KEY or may_be_absent):
+            raise _unknown_key(name, stored)
+
+
+def _unknown_key(name: str, stored: set[str]) -> BadRequest:
+    near = get_close_matches(name[:80], (stored | {*_OTHER_KEYS, *_MARS_KEYS}) - {name}, 1)
+    message = f"unknown key {shorten(name)!r}: no stored field has it."
+    if near and name not in _MARS_KEYS:
+        message += f" Did you mean {KEY_ALIASES.get(near[0], near[0])!r}?"
+    if stored:
+        message += f" Besides time, the stored keys are {_listing(sorted(stored), 40)}"
+    return BadRequest(message)
 
 
 def near_misses(request: Request, results: list[SiteResult]) -> list[str]:
@@ -65,15 +68,20 @@ def near_misses(request: Request, results: list[SiteResult]) -> list[str]:
         listed = zip(values.listed, values.spelled_as_in(stored), strict=True)
         unmet = [value for value, spelled in listed if stored and spelled not in stored]
         for value in unmet[:3]:
-            as_long = [one for one in stored if len(value) - len(one) <= len(one) // 2]
-            near = get_close_matches(value[:80], as_long, 1)  # temperature is no slip for tprate
-            advice = f"did you mean {near[0]}?" if near else f"stored: {_listing(list(stored))}."
-            if name == "param" and (parts := _NETCDF_NAME.fullmatch(value)):
-                advice = f"if that is a NetCDF name, ecCodes' is {parts[2]}{parts[1]}."
-            elif name == "param" and not near and len(stored) > _MOST_SHOWN:
-                advice = "`cubelake ls LAKE SIMULATION` lists each short name and what it means."
-            hints.append(f"Nothing has {name}={shorten(value)}; {advice}")
+            hints.append(f"Nothing has {name}={shorten(value)}; {_instead(name, value, [*stored])}")
     return hints
+
+
+def _instead(name: str, value: str, stored: list[str]) -> str:
+    """What to ask for in place of a value that is not stored."""
+    if name == "param" and (parts := _NETCDF_NAME.fullmatch(value)):
+        return f"if that is a NetCDF name, ecCodes' is {parts[2]}{parts[1]}."
+    as_long = [one for one in stored if len(value) - len(one) <= len(one) // 2]
+    if near := get_close_matches(value[:80], as_long, 1):  # temperature is no slip for tprate
+        return f"did you mean {near[0]}?"
+    if name == "param" and len(stored) > _MOST_SHOWN:
+        return "`cubelake ls LAKE SIMULATION` lists each short name and what it means."
+    return f"stored: {_listing(stored)}."
 
 
 def ambiguity(variables: list[Variable], *, soft: bool = False) -> BadRequest:
@@ -93,16 +101,7 @@ def ambiguity(variables: list[Variable], *, soft: bool = False) -> BadRequest:
 
 def incomplete(missing: list[Missing], hints: Sequence[str] = ()) -> Incomplete:
     """The refusal for an answer with missing keys. `hints` are the verdict's."""
-    # While a site is silent, each expired key is listed as unreachable too.
-    repeated = "expired" if any(entry.reason == "unreachable" for entry in missing) else None
-    known = sum(entry.count or 0 for entry in missing if entry.reason != repeated)
-    amount = f"{known:,} field{'s' * (known != 1)}" if known else "some fields"
-    if known and any(entry.count is None for entry in missing):
-        amount = f"at least {amount}"
-    cause = f"{amount} asked for cannot be delivered."
-    if all(entry.reason == INCOMPLETE for entry in missing):
-        cause = "some periods lack steps: the request cuts them, or the stored series does."
-    lines = [" ".join([cause, *(hint for hint in hints if "\n" not in hint)])]
+    lines = [" ".join([_cause(missing), *(hint for hint in hints if "\n" not in hint)])]
     for entry in missing[:_MOST_SHOWN]:
         key = {name: shorten(value, 120) for name, value in entry.key.items()}
         lines.append(f"  {replace(entry, key=key)}")
@@ -111,3 +110,16 @@ def incomplete(missing: list[Missing], hints: Sequence[str] = ()) -> Incomplete:
     lines += [hint for hint in hints if "\n" in hint]  # These end with a command.
     lines.append("Ask for a partial answer (partial=True, --partial) to get the rest.")
     return Incomplete("\n".join(lines), missing=missing)
+
+
+def _cause(missing: list[Missing]) -> str:
+    reasons = {entry.reason for entry in missing}
+    if reasons <= {INCOMPLETE}:
+        return "some periods lack steps: the request cuts them, or the stored series does."
+    # While a site is silent, each key that has gone is listed as unreachable too.
+    repeated = GONE if "unreachable" in reasons else ()
+    known = sum(entry.count or 0 for entry in missing if entry.reason not in repeated)
+    amount = f"{known:,} field{'s' * (known != 1)}" if known else "some fields"
+    if known and any(entry.count is None for entry in missing):
+        amount = f"at least {amount}"
+    return f"{amount} asked for cannot be delivered."
