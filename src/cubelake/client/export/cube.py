@@ -48,24 +48,26 @@ class TimeAxes:
         in_line = one_run_a_time and len(self._times) == len(self.bases)
         variables = [] if runs_apart or in_line else by_quantity(series)
         is_reanalysis = _has_analyses_between_runs(variables)
-        if (
-            (by_valid_time or is_reanalysis)
-            and variables
-            and all(map(_runs_share_no_time, variables))
-        ):
+        may_join_runs = bool(variables) and (by_valid_time or is_reanalysis)
+        if may_join_runs and all(map(_runs_share_no_time, variables)):
             in_line, self.forecast = True, self.forecast and one_run_a_time
         self._square = len(self.bases) > 1 and len(self.leads) > 1 and (runs_apart or not in_line)
         self._of_runs = self._square and not (keeps_time and is_reanalysis)
+        self._lay_out(bases[first], leads[first])
+
+    def _lay_out(self, starts: Ints, steps: Ints) -> None:
+        """Names the dimensions, and the runs' starts and steps along them.
+
+        Those that are given are of each valid time, and serve if that is the only dimension.
+        """
         self.dimensions: tuple[str, ...] = ("time",)
-        self.shape: tuple[int, ...] = (len(self._times),)
-        self.starts, self.steps = bases[first], leads[first]  # along their dimensions
         if self._of_runs:
-            self.dimensions, self.starts = ("reference_time", "step"), self.bases
+            self.dimensions, starts, steps = ("reference_time", "step"), self.bases, self.leads
         elif self._square:
-            self.dimensions = ("time", "step")
-            self.starts = np.subtract.outer(self._times, self.leads)
-        if self._square:
-            self.shape, self.steps = (len(self.starts), len(self.leads)), self.leads
+            self.dimensions, steps = ("time", "step"), self.leads
+            starts = np.subtract.outer(self._times, self.leads)
+        self.starts, self.steps = starts, steps
+        self.shape: tuple[int, ...] = (len(starts), len(steps)) if self._square else (len(starts),)
         self.size = math.prod(self.shape)
 
     @property
@@ -157,18 +159,21 @@ class Cube:
             names.add("gridspec")
         self._refuse_repeated_hindcasts()
         axes: list[KeyAxis] = []
-        for name in [
-            *filter(names.__contains__, PRINCIPAL_KEYS),
-            *sorted(names - {*PRINCIPAL_KEYS}),
-        ]:
-            if name in PRINCIPAL_KEYS or not any(self._follows(name, axis) for axis in axes):
-                labels = sorted(
-                    {each.key.get(name, ABSENT) for each in self.having(name)}, key=natural
-                )
-                axes.append(KeyAxis(name, {label: at for at, label in enumerate(labels)}, {}))
+        principal = [name for name in PRINCIPAL_KEYS if name in names]
+        for name in principal + sorted(names.difference(principal)):
+            if name in principal or not self._follows_any(name, axes):
+                axes.append(self._axis_of(name))
         if regridded and "gridspec" not in names:
-            any(self._follows("gridspec", axis) for axis in axes)
+            self._follows_any("gridspec", axes)
         return sorted(axes, key=lambda axis: axis.name == "levelist")
+
+    def _axis_of(self, name: str) -> KeyAxis:
+        labels = sorted({each.key.get(name, ABSENT) for each in self.having(name)}, key=natural)
+        return KeyAxis(name, {label: at for at, label in enumerate(labels)}, {})
+
+    def _follows_any(self, name: str, axes: list[KeyAxis]) -> bool:
+        """The key is added to the followers of the first axis that decides it."""
+        return any(self._follows(name, axis) for axis in axes)
 
     def is_by_grid(self, variable: list[Series]) -> bool:
         """Whether a field's grid is told neither by its variable nor by a key's axis."""

@@ -146,22 +146,24 @@ def _write_coordinates(dataset: xr.Dataset, path: Path) -> None:
     for_cdo += ["crs", "cell_area", *(f"{name}_bounds" for name in for_cdo)]
     bounds = {v.attrs.get("bounds") for v in frame.variables.values() if v.ndim == 1}
     for name, variable in frame.variables.items():
-        if variable.dtype.kind == "O":
-            variable.encoding["dtype"] = "S1"  # compliance-checker fails on a string coordinate
+        variable.encoding |= _encoding(variable, time)
         if variable.ndim > 1 and name not in _PLACE:
             variable.attrs.pop("bounds", None)  # CF would take them for a polygon's corners
         if name in ("cell_index", "cell_area", "in_box") and "crs" in frame.variables:
             variable.attrs["coordinates"] = " ".join(_PLACE)
-        if variable.dtype.kind == "f":
-            variable.encoding["_FillValue"] = None
         if "bounds" in variable.dims and name not in bounds:
             variable.attrs |= {"long_name": "start and end of each field's period"} | A_TIME
         if name not in for_cdo and "axis" not in variable.attrs:
             variable.attrs |= HIDDEN
-        if time in variable.dims and variable.dtype.kind != "O":
-            variable.encoding["chunksizes"] = _chunks(variable.shape)
     # Of several time axes, CDO takes the one that can grow.
     frame.to_netcdf(path, engine="netcdf4", unlimited_dims=[time] if time in frame.dims else [])
+
+
+def _encoding(coordinate: xr.Variable, time: str) -> dict[str, object]:
+    if coordinate.dtype.kind == "O":
+        return {"dtype": "S1"}  # compliance-checker fails on a string coordinate
+    encoding: dict[str, object] = {"_FillValue": None} if coordinate.dtype.kind == "f" else {}
+    return encoding | ({"chunksizes": _chunks(coordinate.shape)} if time in coordinate.dims else {})
 
 
 def _chunks(shape: Sequence[int]) -> tuple[int, ...]:

@@ -40,33 +40,17 @@ class RowTable:
         """The keys `always` have columns even if they do not vary."""
         self._result = result
         series = result.series()
-        self._keys = varying_keys(series)
-        columns: dict[str, Kind] = dict.fromkeys(["variable", "param", *self._keys], "text")
-        columns["time"] = "time"
-        if is_forecast(series):
-            columns |= {"reference_time": "time", "step_hours": "float"}
-        if any(period_bounds(each) is not None for each in series):
-            columns |= {"period_start": "time", "period_end": "time"}
-        if any(each.whole is not None for each in series):
-            columns |= {"steps": "count", "whole": "flag"}
-        if any(each.reduced for each in series):
-            columns["cell_methods"] = "text"
         self._names = {name: np.array(own, object) for name, own in place_labels(result).items()}
-        columns |= dict.fromkeys(self._names, "text")
-        if result.regions or any(
-            each.share is not None and (each.share < 1).any() for each in series
-        ):
-            columns["share"] = "float"
-        columns |= {"latitude": "float", "longitude": "float"}
-        if result.takes_valid_cells:
-            columns["distance_km"] = "float"
-        columns |= {"value": "float", "units": "text"}
-        if any(each.interpolation for each in series):
-            columns["interpolation"] = "text"
-        same = [name for name in always if name in shared_keys(series)]
-        self._keys += same
-        self.columns: dict[str, Kind] = columns
-        columns |= dict.fromkeys(same, "text")
+        varying, same = (
+            varying_keys(series),
+            [name for name in always if name in shared_keys(series)],
+        )
+        self._keys = varying + same
+        self.columns: dict[str, Kind] = dict.fromkeys(["variable", "param", *varying], "text")
+        self.columns |= _time_columns(series)
+        self.columns |= dict.fromkeys(self._names, "text")
+        self.columns |= _value_columns(result)
+        self.columns |= dict.fromkeys(same, "text")
         self.attributes = shared_keys(series) | partial_mark(result) | provenance(result)
 
     def blocks(self, progress: Progress | None = None) -> Iterator[Block]:
@@ -87,6 +71,32 @@ class RowTable:
                 kept = None if series.on_path is None else series.on_path[rows].ravel()
                 times = {name: own[rows] for name, own in by_time.items()}
                 yield Block(same, times, by_place, by_value, kept)
+
+
+def _time_columns(series: list[Series]) -> dict[str, Kind]:
+    columns: dict[str, Kind] = {"time": "time"}
+    if is_forecast(series):
+        columns |= {"reference_time": "time", "step_hours": "float"}
+    if any(period_bounds(each) is not None for each in series):
+        columns |= {"period_start": "time", "period_end": "time"}
+    if any(each.whole is not None for each in series):
+        columns |= {"steps": "count", "whole": "flag"}
+    if any(each.reduced for each in series):
+        columns["cell_methods"] = "text"
+    return columns
+
+
+def _value_columns(result: Extraction) -> dict[str, Kind]:
+    series = result.series()
+    has_shares = any(each.share is not None and (each.share < 1).any() for each in series)
+    columns: dict[str, Kind] = {"share": "float"} if result.regions or has_shares else {}
+    columns |= {"latitude": "float", "longitude": "float"}
+    if result.takes_valid_cells:
+        columns["distance_km"] = "float"
+    columns |= {"value": "float", "units": "text"}
+    if any(each.interpolation for each in series):
+        columns["interpolation"] = "text"
+    return columns
 
 
 def _by_time(series: Series) -> dict[str, np.ndarray]:

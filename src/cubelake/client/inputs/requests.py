@@ -33,22 +33,24 @@ def encode_query(
     if isinstance(request, os.PathLike):
         request = read_text(Path(request))
     given = dict(request) if isinstance(request, Mapping) else jsonable(request)
-    for name in [name for name in given if str(name).lower() == "feature"]:
-        own = given.pop(name)
-        if own is not None and feature is not None:
-            raise BadRequest("the request has a feature already; give only one")
-        feature = feature if own is None else own
+    inside = [given.pop(name) for name in list(given) if str(name).lower() == "feature"]
+    features = [own for own in (feature, *inside) if own is not None]
+    if len(features) > 1:
+        raise BadRequest("the request has a feature already; give only one")
     keys = jsonable(given)
     if reduce is not None and keys.setdefault("reduce", reduce) is not reduce:
         raise BadRequest("the request has a `reduce` already; give only one")
     for name, value in (("as_of", as_of), ("join", join), *further.items()):
         if value is not None and keys.setdefault(name, value) != value:
             raise BadRequest(f"the request has another `{name}` already; give only one")
-    if feature is not None:
-        # Its many vertices are left to the encoder.
-        keys["feature"] = load_feature(feature, _columns_named(keys.get("reduce")))
+    if features:  # Its many vertices are left to the encoder.
+        keys["feature"] = load_feature(features[0], _columns_named(keys.get("reduce")))
+    return _as_json(Query(keys, bool(partial)))
+
+
+def _as_json(query: Query) -> bytes:
     try:
-        return msgspec.json.encode(Query(keys, bool(partial)), enc_hook=plain_value)
+        return msgspec.json.encode(query, enc_hook=plain_value)
     except (TypeError, ValueError, RecursionError) as error:
         raise BadRequest(f"the request cannot be sent as JSON: {error}") from error
 

@@ -31,17 +31,24 @@ def stations(dims: tuple[Hashable, ...], data: Any, key: Any) -> xr.Variable | N
     if any(isinstance(own, int | np.integer) for own in taken[-count:]):
         return None
     others, along = key[:-count], key[-count:]
-    names = {getattr(own, "dims", (name,)) for own, name in zip(along, dims[-count:], strict=True)}
+    name = _dimension_of_stations(dims[-count:], along)
+    are_simple = all(isinstance(own, slice | int) for own in others)
+    if name is None or name in dims[:-count] or not are_simple:
+        return None
     lists = [np.asarray(own) for own in along]
-    is_list = all(own.ndim == 1 and own.dtype.kind in "iu" and len(own) for own in lists)
-    if not (is_list and len(names) == 1 and len({len(own) for own in lists}) == 1):
-        return None
-    ((name,),) = names
-    if name in dims[:-count] or not all(isinstance(own, slice | int) for own in others):
-        return None
     places = [_among(*own) for own in zip(fields.place_shape, taken[-count:], lists, strict=True)]
     picked = _selected(fields.at(np.ravel_multi_index(places, fields.place_shape)), taken[:-count])
     return xr.Variable((*dims[:-count], name), MemoryCachedArray(CopyOnWriteArray(picked)))[others]
+
+
+def _dimension_of_stations(dims: tuple[Hashable, ...], keys: tuple) -> Hashable | None:
+    """The one along which these keys list places together, if they do."""
+    names = {getattr(own, "dims", (name,)) for own, name in zip(keys, dims, strict=True)}
+    lists = [np.asarray(own) for own in keys]
+    are_lists = all(own.ndim == 1 and own.dtype.kind in "iu" and len(own) for own in lists)
+    if are_lists and len(names) == 1 and len(set(map(len, lists))) == 1:
+        return names.pop()[0]
+    return None
 
 
 def over_time(data: Any, function: Callable[..., Any]) -> Any:

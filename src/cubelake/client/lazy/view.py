@@ -62,31 +62,7 @@ class LazyView:
         return xr.open_dataset(view, engine=_OfAView, chunks=chunks)
 
     def dataset(self) -> xr.Dataset:
-        listed = Extraction(self._ledger, 0).series()
-        if not listed:
-            raise NotFound("no stored field matches the selector")
-        grids = {each.key["gridspec"]: each for each in listed}
-        spec = listed[0].cells and listed[0].cells.grid
-        if len(grids) > 1 and not self._cut:
-            raise _several(grids)
-        ground: HorizontalAxes
-        if spec and not self._cut and not needs_coordinates(spec):
-            result, ground = self._result(listed), Whole(spec)
-            cube, places = cube_of(result, for_a_view=True), ground.places()
-        else:
-            cut = self._cut or {"area": "global"}
-            cells = {name: self._probe(each, cut) for name, each in grids.items()}
-            fragments = (fragment for each in listed for fragment in each.fragments)
-            placed = (
-                msgspec.structs.replace(p, cells=cells[p.variable.key["gridspec"]])
-                for p in fragments
-            )
-            result = self._result(merge(placed))
-            cube = cube_of(result, for_a_view=True)
-            if len(cube.cells.parts) > 1:
-                raise _several(grids)
-            places = places_of(result, cube.cells)
-            ground = FeatureAxes.of(cut, result, places)
+        result, cube, places, ground = self._laid_out()
         timelines: dict[bytes, Timeline] = {}
 
         def fill(cube: Cube, axes: list[KeyAxis], variable: list[Series]) -> LazilyIndexedArray:
@@ -105,6 +81,36 @@ class LazyView:
         for variable in dataset.variables.values():
             variable.encoding["preferred_chunks"] = _tiles(places)
         return _indexed(dataset, places, ground)
+
+    def _laid_out(self) -> tuple[Extraction, Cube, Places, HorizontalAxes]:
+        """The listed fields, on their whole grid or on the cells that a feature takes."""
+        listed = Extraction(self._ledger, 0).series()
+        if not listed:
+            raise NotFound("no stored field matches the selector")
+        grids = {each.key["gridspec"]: each for each in listed}
+        spec = listed[0].cells and listed[0].cells.grid
+        if len(grids) > 1 and not self._cut:
+            raise _several(grids)
+        if spec and not self._cut and not needs_coordinates(spec):
+            result, ground = self._result(listed), Whole(spec)
+            return result, cube_of(result, for_a_view=True), ground.places(), ground
+        cut = self._cut or {"area": "global"}
+        result = self._result(self._with_cells(listed, grids, cut))
+        cube = cube_of(result, for_a_view=True)
+        if len(cube.cells.parts) > 1:
+            raise _several(grids)
+        places = places_of(result, cube.cells)
+        return result, cube, places, FeatureAxes.of(cut, result, places)
+
+    def _with_cells(
+        self, listed: list[Series], grids: dict[str, Series], cut: dict[str, Any]
+    ) -> list[Series]:
+        cells = {name: self._probe(each, cut) for name, each in grids.items()}
+        return merge(
+            msgspec.structs.replace(fragment, cells=cells[each.key["gridspec"]])
+            for each in listed
+            for fragment in each.fragments
+        )
 
     def _result(self, series: list[Series]) -> Extraction:
         result = Extraction(self._ledger, 0, None, series)

@@ -102,18 +102,22 @@ def point_labels(titles: Sequence[str], column: Callable[[int], list[str]]) -> L
 
 def _fit(words: list[str]) -> Fit:
     words = [word for word in words if word not in _QUALIFIER]
-    named = any(map(_NAME.search, words))
     station, town = any(map(_STATION.search, words)), any(map(_TOWN.search, words))
     if any(map(_HOLDER.search, words)):
         return Fit.NONE
-    if named and station:
-        return Fit.STATION_NAME
-    if named and town:
-        return Fit.TOWN_NAME
-    if named:
-        return Fit.NAME if len(words) == 1 and _NAME.fullmatch(words[0]) else Fit.SOME_NAME
-    if _CODE.intersection(words):
-        return Fit.CODE if station or town or len(words) == 1 else Fit.NONE
-    if len(words) == 1 and (town or (station and len(words[0]) <= len("estaciones"))):
-        return Fit.STATION if station else Fit.TOWN  # not Stationshoehe, nor site_elevation
-    return Fit.NONE
+    if any(map(_NAME.search, words)):
+        if station or town:
+            return Fit.STATION_NAME if station else Fit.TOWN_NAME
+        return Fit.NAME if _NAME.fullmatch(" ".join(words)) else Fit.SOME_NAME
+    if len(words) == 1:
+        return _fit_of_word(words[0])
+    return Fit.CODE if _CODE.intersection(words) and (station or town) else Fit.NONE
+
+
+def _fit_of_word(word: str) -> Fit:
+    """For a title of one word, which does not say "name"."""
+    if word in _CODE:
+        return Fit.CODE
+    if _STATION.search(word):
+        return Fit.STATION if len(word) <= len("estaciones") else Fit.NONE  # not Stationshoehe
+    return Fit.TOWN if _TOWN.search(word) else Fit.NONE

@@ -101,20 +101,25 @@ class _Redrawing:
             own["geometry"] = self.of(raw["geometry"], nesting + 1)
         given: Any = raw.get("coordinates")
         if is_list(given) and len(given):
-            match str(raw.get("type")).lower():
-                case "point":
-                    own["coordinates"] = self._placed(self._table([given]))[0].tolist()
-                case "multipoint":
-                    own["coordinates"] = self._placed(self._table(given)).tolist()
-                case "linestring" | "linearring":
-                    own["coordinates"] = self._line(self._table(given)).tolist()
-                case "multilinestring":
-                    own["coordinates"] = [self._line(self._table(line)).tolist() for line in given]
-                case "polygon" | "multipolygon" as kind:
-                    parts = [given] if kind == "polygon" else given
-                    drawn = [polygon for part in parts for polygon in self._polygons(part)]
-                    own |= {"type": "MultiPolygon", "coordinates": drawn}
+            own |= self._redrawn(str(raw.get("type")).lower(), given)
         return own
+
+    def _redrawn(self, kind: str, given: Any) -> dict[str, Any]:
+        """The members of a geometry that change."""
+        match kind:
+            case "point":
+                return {"coordinates": self._placed(self._table([given]))[0].tolist()}
+            case "multipoint":
+                return {"coordinates": self._placed(self._table(given)).tolist()}
+            case "linestring" | "linearring":
+                return {"coordinates": self._line(self._table(given)).tolist()}
+            case "multilinestring":
+                return {"coordinates": [self._line(self._table(line)).tolist() for line in given]}
+            case "polygon" | "multipolygon":
+                parts = [given] if kind == "polygon" else given
+                drawn = [polygon for part in parts for polygon in self._polygons(part)]
+                return {"type": "MultiPolygon", "coordinates": drawn}
+        return {}
 
     def _table(self, positions: Any) -> Floats:
         if is_list(positions):

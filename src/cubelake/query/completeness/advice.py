@@ -69,9 +69,8 @@ def _schedules(series: Timetable, holes: Moments) -> Iterator[str]:
             if len(around) > 2 or (len(around) == 2 and np.ptp(around) <= DAY):
                 yield from _even_schedules(series, around, days)
     else:
-        leads, counts = np.unique(
-            delivered.lead[np.isin(delivered.base, holes.base)], False, False, True
-        )
+        in_those_runs = delivered.lead[np.isin(delivered.base, holes.base)]
+        leads, counts = np.unique(in_those_runs, return_counts=True)
         if len(shared := leads[counts == counts.max()]):
             yield f"{_dates([(days[0], days[-1])])}, step={axis_of(shared).text('step')}"
     assert series.own_ends

@@ -137,8 +137,9 @@ class _Asked:
         unmet = NOTHING if len(series.delivered) else Moments.of([(0, 0)])
         if fixed:
             unmet = _projected(self._masked(series.named(*self._axes())), fixed)
-        known = (_projected(moments, fixed) for moments in (series.delivered, exact))
-        unmet = united([unmet[~among(unmet, next(known)) & ~among(unmet, next(known))]], sort=True)
+        for met in series.delivered, exact:
+            unmet = unmet[~among(unmet, _projected(met, fixed))]
+        unmet = united([unmet], sort=True)
         gone = _projected(series.expired, fixed)
         coverage = self.report(united([exact, series.expired[among(gone, unmet)]]))
         if len(unmet := unmet[~among(unmet, gone)]):

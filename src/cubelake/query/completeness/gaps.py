@@ -15,6 +15,7 @@ from cubelake.model.slices import rows_of
 from cubelake.protocol.answer import Omission, SeriesRows, SiteResult
 from cubelake.query.completeness.compact import boxes, merge_missing
 from cubelake.query.completeness.verdict import Verdict
+from cubelake.query.match.rows import Duplicate
 from cubelake.query.selection import column
 
 LOST, UNREACHABLE = "lost", "unreachable"
@@ -41,49 +42,65 @@ def with_gaps(
     """
     if not any(gaps.values()):
         return verdict
-    by_site = {result.site: result for result in results}
-    unread: dict[Place, dict[str, Flags]] = defaultdict(dict)
-    for result in results:
-        found = list(_by_series(result, gaps.get(result.site, [])))
-        for number, reason, rows in [*found, *_rest_of_steps(result, found)]:
-            unread[result.site, number][reason] = rows
-    omitted: dict[Place, Flags] = {}
-
-    def omitted_at(place: Place) -> Flags:
-        if place not in omitted:
-            result = by_site[place[0]]
-            omitted[place] = np.zeros(len(_moments(result, result.series[place[1]])), bool)
-        return omitted[place]
-
-    def unread_at(place: Place) -> Flags:
-        none = np.zeros_like(omitted_at(place))
-        return np.any([none, *unread.get(place, {}).values()], axis=0)
-
+    rows = _Rows(results, gaps)
     for one in verdict.omitted:
         which = slice(None) if one.rows is None else np.frombuffer(one.rows, "<i8")
-        omitted_at((one.site, one.series))[which] = True
+        rows.omitted((one.site, one.series))[which] = True
     for duplicate in verdict.duplicates:
-        a, b = (duplicate.site_a, duplicate.series_a), (duplicate.site_b, duplicate.series_b)
-        swap = (unread_at(a) & ~omitted_at(a))[duplicate.rows_a] & ~unread_at(b)[duplicate.rows_b]
-        omitted_at(a)[duplicate.rows_a[swap]], omitted_at(b)[duplicate.rows_b[swap]] = True, False
-        neither = (
-            unread_at(a)[duplicate.rows_a] & unread_at(b)[duplicate.rows_b]
-        )  # Both sites are named.
-        omitted_at(a)[duplicate.rows_a[neither]] = omitted_at(b)[duplicate.rows_b[neither]] = False
-    missing = []
-    for (site, number), reasons in unread.items():
-        for reason, rows in sorted(reasons.items()):  # A lost field is listed as that alone.
-            missing += _spell(by_site[site], number, rows & ~omitted_at((site, number)), reason)
-            omitted_at((site, number))[rows] = True
-    omissions = [
-        Omission(*place, None if rows.all() else np.flatnonzero(rows).astype("<i8").tobytes())
-        for place, rows in omitted.items()
-        if rows.any()
-    ]
-    missing = merge_missing(missing)
+        rows.take_readable_copies(duplicate)
+    missing = merge_missing(rows.omit_unread())
     keys = [entry.key for entry in missing if entry.reason != UNCOVERED]
     missing += [Missing(key, UNREACHABLE, None, site) for site in silent for key in keys]
-    return Verdict(verdict.missing + missing, omissions, [], verdict.hints)
+    return Verdict(verdict.missing + missing, rows.omissions(), [], verdict.hints)
+
+
+class _Rows:
+    """Of each series, which rows could not be read, and which are left out of the answer."""
+
+    def __init__(self, results: list[SiteResult], gaps: dict[str, list[Gap]]) -> None:
+        self._results = {result.site: result for result in results}
+        self._omitted: dict[Place, Flags] = {}
+        self._unread: dict[Place, dict[str, Flags]] = defaultdict(dict)  # by reason
+        for result in results:
+            found = list(_by_series(result, gaps.get(result.site, [])))
+            for number, reason, rows in [*found, *_rest_of_steps(result, found)]:
+                self._unread[result.site, number][reason] = rows
+
+    def omitted(self, place: Place) -> Flags:
+        if place not in self._omitted:
+            result = self._results[place[0]]
+            self._omitted[place] = np.zeros(len(_moments(result, result.series[place[1]])), bool)
+        return self._omitted[place]
+
+    def take_readable_copies(self, one: Duplicate) -> None:
+        """If neither copy of a key could be read, both are kept, so that both sites are named."""
+        a, b = (one.site_a, one.series_a), (one.site_b, one.series_b)
+        lacks_a, lacks_b = self._are_unread(a)[one.rows_a], self._are_unread(b)[one.rows_b]
+        swap, neither = lacks_a & ~self.omitted(a)[one.rows_a] & ~lacks_b, lacks_a & lacks_b
+        self.omitted(a)[one.rows_a[swap]] = True
+        self.omitted(a)[one.rows_a[neither]] = False
+        self.omitted(b)[one.rows_b[swap | neither]] = False
+
+    def omit_unread(self) -> list[Missing]:
+        """Returns those that were not left out anyway. A lost field is listed as that alone."""
+        missing = []
+        for (site, number), reasons in self._unread.items():
+            omitted = self.omitted((site, number))
+            for reason, rows in sorted(reasons.items()):
+                missing += _spell(self._results[site], number, rows & ~omitted, reason)
+                omitted[rows] = True
+        return missing
+
+    def omissions(self) -> list[Omission]:
+        return [
+            Omission(*place, None if rows.all() else np.flatnonzero(rows).astype("<i8").tobytes())
+            for place, rows in self._omitted.items()
+            if rows.any()
+        ]
+
+    def _are_unread(self, place: Place) -> Flags:
+        none = np.zeros_like(self.omitted(place))
+        return np.any([none, *self._unread.get(place, {}).values()], axis=0)
 
 
 def _by_series(result: SiteResult, gaps: list[Gap]) -> Iterator[tuple[int, str, Flags]]:

@@ -16,33 +16,36 @@ def instants_due(series: Timetable, moments: Moments, starts: Ints, stops: Ints)
 
     So a period is whole where this is the number delivered.
     """
-    delivered, leads = np.sort(moments.base + moments.lead), series.schedule.lead_bounds
-    first, last = int(starts[0]), int(stops[-1]) - 1
+    leads, delivered = series.schedule.lead_bounds, np.sort(moments.base + moments.lead)
     is_one_run = leads[0] < leads[1] and not np.ptp(moments.base)
-    if is_one_run:
-        run = int(moments.base[0])
-        dates, times = axis_of(np.array([run // DAY])), axis_of(np.array([run % DAY]))
-        steps = Axis(spans=((first - run, last - run),))
-    else:
-        dates = days_between(first - int(moments.lead.max()), last - int(moments.lead.min()))
-        times, steps = ANY, ANY if np.ptp(moments.lead) else axis_of(moments.lead[:1])
-    rules = series.rules(dates)
-    is_declared = all(rule.declares_steps if is_one_run else rule.declares_bases for rule in rules)
+    axes = _axes_between(int(starts[0]), int(stops[-1]) - 1, moments, is_one_run)
+    rules, counts = series.rules(axes[0]), _count(delivered, starts, stops)
+    declares_bases = [rule.declares_bases for rule in rules]
     if not any(rule.day_stride for rule in rules):
-        return _count(delivered, starts, stops)
-    if not (is_one_run or is_declared or series.interval):
+        return counts
+    if not (is_one_run or all(declares_bases) or series.interval):
         return np.full(len(starts), UNKNOWN)
-    due = series.named(dates, times, steps)
-    lacking = without(due.base + due.lead, delivered)
-    counts = _count(delivered, starts, stops) + _count(lacking, starts, stops)
-    if is_one_run and is_declared:
-        counts[
-            _are_cut(distinct(np.concatenate([r.steps.listed for r in rules])) + run, starts, stops)
-        ] = UNKNOWN
-    elif not any(rule.declares_bases for rule in rules):
+    due = series.named(*axes)
+    counts += _count(without(due.base + due.lead, delivered), starts, stops)
+    if is_one_run and all(rule.declares_steps for rule in rules):
+        steps = distinct(np.concatenate([rule.steps.listed for rule in rules]))
+        counts[_are_cut(moments.base[0] + steps, starts, stops)] = UNKNOWN
+    elif not any(declares_bases):
         # One instant says nothing of how often a month or a year was to be sampled.
         counts[(counts == 1) & (stops - starts > DAY)] = UNKNOWN
     return counts
+
+
+def _axes_between(
+    first: int, last: int, moments: Moments, is_one_run: bool
+) -> tuple[Axis, Axis, Axis]:
+    """The dates, times and steps at which a series with these moments could have such instants."""
+    if is_one_run:
+        run = moments.base[:1]
+        steps = Axis(spans=((first - run.item(), last - run.item()),))
+        return axis_of(run // DAY), axis_of(run % DAY), steps
+    dates = days_between(first - int(moments.lead.max()), last - int(moments.lead.min()))
+    return dates, ANY, ANY if np.ptp(moments.lead) else axis_of(moments.lead[:1])
 
 
 def _are_cut(due: Ints, starts: Ints, stops: Ints) -> np.ndarray:

@@ -20,7 +20,7 @@ from cubelake.query.match.timelines import Timelines
 from cubelake.query.parse.spelling import DAY
 from cubelake.query.request import Request
 from cubelake.query.schedules.declared import LEVEL_KEY, MEMBER_KEYS, SIBLING_KEYS
-from cubelake.query.schedules.schedule import LONGEST_MONTH
+from cubelake.query.schedules.schedule import LONGEST_MONTH, Schedule
 from cubelake.query.schedules.steps import REPEATS
 from cubelake.query.selection import KeyValues
 
@@ -50,9 +50,8 @@ class Families:
         if not (sorting.every or sorting.ranged) or all(self._lines.values):
             return idle
         delivers = np.zeros_like(idle)
-        delivers[rows] = np.array(list(map(bool, self._lines.values)), bool)[
-            self._lines.codes[rows]
-        ]
+        has_fields = np.array(list(map(bool, self._lines.values)), bool)
+        delivers[rows] = has_fields[self._lines.codes[rows]]
         if sorting.every:
             idle |= ~_any(sorting.slots, delivers)
         if sorting.ranged:
@@ -66,9 +65,8 @@ class Families:
         """
         stocks, timelines = self._sorting.table.stocks, self._timelines
         held = [timelines.schedule((stock.cadence,)) for stock in stocks.values]
-        begins, ends, strides = np.array([(c.first, c.last, c.stride) for c in held])[
-            stocks.codes
-        ].T
+        facts = np.array([(own.first, own.last, own.stride) for own in held])
+        begins, ends, strides = facts[stocks.codes].T
         bases = [timelines.moments(line).base for line in self._lines.values]
         spans = np.array([own[[0, -1]] if len(own) else [0, 0] for own in bases])
         first, last = spans[self._lines.codes[delivers]].T
@@ -132,11 +130,9 @@ def _holes_in(
     columns = {name: table.column(name).at(rows) for name in names}
     # For each value, the row that has had it longest.
     earliest = {name: dict(zip(own, rows.tolist(), strict=True)) for name, own in columns.items()}
-    days = [bound // DAY for bound in request.base_bounds()]
-    for cadence, name in product(cadences.values(), names):
-        for value in cadence.declared.values_of(name, *days) if None not in earliest[name] else ():
-            if request.keys[name].terms_met(value):
-                earliest[name].setdefault(value, int(rows[-1]))
+    for name, value in _declared_values(request, list(cadences.values()), names):
+        if None not in earliest[name]:
+            earliest[name].setdefault(value, int(rows[-1]))
     stored = set(zip(*columns.values(), strict=True))
     for values in sorted(set(product(*earliest.values())) - stored, key=str):
         given = {name: value for name, value in zip(names, values, strict=True) if value}
@@ -147,6 +143,16 @@ def _holes_in(
             yield LastKnownVariable(
                 replace(variable, key=variable.key | given), stocks[codes[row]].cadence
             )
+
+
+def _declared_values(
+    request: Request, schedules: list[Schedule], names: list[str]
+) -> Iterator[tuple[str, str]]:
+    """The members and levels that are asked for, and that a writer declared for the days asked."""
+    days = [bound // DAY for bound in request.base_bounds()]
+    for schedule, name in product(schedules, names):
+        for value in filter(request.keys[name].terms_met, schedule.declared.values_of(name, *days)):
+            yield name, value
 
 
 def with_siblings(request: Request) -> Request | None:

@@ -10,10 +10,10 @@ from cubelake.errors import Missing
 from cubelake.model.field import SOFT_KEYS
 from cubelake.model.moments import Moments
 from cubelake.protocol.answer import SiteResult
+from cubelake.query.match.explain import GONE
 from cubelake.query.match.timelines import among, united
 
 MOST_NOTES = 8  # beyond which fields are grouped by their reason alone
-_LATEST_FIRST = ("withdrawn", "expired", "superseded")  # of what befell a key's versions
 Cause = tuple[str, str]  # a reason and its note
 Place = tuple[str, int]  # a site, and a series of its result
 
@@ -57,7 +57,7 @@ def _by_cause(
     found: defaultdict[Cause, dict[Place, Moments]] = defaultdict(dict)
     named: dict[frozenset[tuple[str, str]], Moments] = {}
     parts = [(one, own) for own in results for one in gone.get(own.site) or _all_expired(own)]
-    parts.sort(key=lambda part: (_LATEST_FIRST.index(part[0].reason), part[0].note))
+    parts.sort(key=lambda part: (GONE.index(part[0].reason), part[0].note))
     for one, result in parts:
         places = found[one.reason, one.note if has_notes else ""]
         for number, packed in one.series.items():

@@ -97,12 +97,13 @@ class Timetable:
         stretches = self.schedule.rules(self.axes, self.dating, *dates.bounds, cautious=False)
         for low, high, rules in stretches:
             for rule in rules:
-                if rule.declares_bases or rule.declares_steps or not declared:
-                    leads = rule.steps.listed
+                if rule.is_declared or not declared:
                     bases = rule.bases(rule.days(dates, low, high), times)
-                    due = rule.within_reach(moments_of(bases, leads[steps.contains(leads)]))
-                    leads = self._further_leads(rule)
-                    parts += [due, moments_of(bases, leads[steps.contains(leads)])]
+                    own, further = (
+                        moments_of(bases, leads[steps.contains(leads)])
+                        for leads in (rule.steps.listed, self._further_leads(rule))
+                    )
+                    parts += [rule.within_reach(own), further]
         return united(parts)
 
     def named(self, dates: Axis, times: Axis, steps: Axis) -> Moments:
@@ -126,9 +127,7 @@ class Timetable:
         """The bases that are due only because the request lists their date or their time."""
         listed_times = times.listed
         if times.spans and not (self.interval or rule.declares_bases):
-            listed_times = distinct(
-                np.append(listed_times, times.spans)
-            )  # All that is surely meant
+            listed_times = distinct(np.append(listed_times, times.spans))  # Its ends are meant.
         due_days, due = np.concatenate(days), np.concatenate(runs)
         extra, taken = [due[:0]], due // DAY if times.every else due_days
         if len(listed_days) and len(listed_days := without(listed_days, taken)):

@@ -111,17 +111,19 @@ class ValidTimes:
         slack, (low, high) = 0 if self._dating.is_plain else CALENDAR_SLACK, self._window.bounds
         return Axis(spans=((low - start - slack, high - start + slack),))
 
-    def _ends_without_a_schedule(self) -> list[int]:
-        """One field shows no schedule, so a span's ends are due, unless they are its day's."""
+    def _shows_no_schedule(self) -> bool:
         series, dating = self._series, self._dating
         has_schedule = self._is_forecast or (series.interval and self._run is None)
         is_monthly = dating.months or dating.calendar_month is not None
-        if has_schedule or series.schedule.declared or is_monthly or "time" not in series.axes:
-            return []
-        spans, days = (
-            () if self._open or self._by_year or self._is_everything else self._window.spans,
-            self._delivered // DAY,
+        return "time" in series.axes and not (
+            has_schedule or series.schedule.declared or is_monthly
         )
+
+    def _ends_without_a_schedule(self) -> list[int]:
+        """One field shows no schedule, so a span's ends are due, unless they are its day's."""
+        if self._open or self._by_year or self._is_everything or not self._shows_no_schedule():
+            return []
+        spans, days = self._window.spans, self._delivered // DAY
         firsts = [first for first, _ in spans if first % DAY or first // DAY not in days]
         return firsts + [t for _, t in spans if t % DAY < LAST_MINUTE or t // DAY not in days]
 

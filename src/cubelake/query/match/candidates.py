@@ -62,6 +62,8 @@ class RowCodes:
         self.table = table
         # `timespan` is each Part's business.
         self.asked = {k: v for k, v in request.keys.items() if not v.every and k != "timespan"}
+        self.every = [k for k, v in request.keys.items() if v.every and k not in SOFT_KEYS]
+        self.ranged = [name for name, values in self.asked.items() if values.spans]
         self._layouts = [_layout(request, *shape) for shape in table.shapes.values]
         shapes = table.shapes.codes
         axes = encode(axes for _, axes in table.shapes.values).codes[shapes]
@@ -69,15 +71,15 @@ class RowCodes:
         self.candidates = table.alike([*self.hard_keys, *self.asked], axes)
         firsts = first_rows(self.candidates)
         self._terms = [_terms_met(request, name, table, firsts) for name in self.asked]
-        varying = [terms for terms in self._terms if len(terms.values) > 1]
-        self.wanted = self._wanted_rows()
-        self.every = [k for k, v in request.keys.items() if v.every and k not in SOFT_KEYS]
-        under_all = encode(own.axes_under_all for own in self._layouts).codes[shapes]
-        # A slot is one combination of terms and of values under `all`. Ranges divide it further.
-        self.slots = table.alike(self.every, under_all, *(terms.codes for terms in varying))
-        self.ranged = [name for name, values in self.asked.items() if values.spans]
-        self.groups = table.alike(self.ranged, self.slots)
+        self.wanted, self.slots = self._wanted_rows(), self._slots()
+        self.groups = table.alike(self.ranged, self.slots)  # Ranges divide a slot further.
         self._traits = table.alike(SOFT_KEYS, table.stocks.codes, shapes)
+
+    def _slots(self) -> Ints:
+        """A slot is one combination of terms and of values under `all`."""
+        under_all = encode(own.axes_under_all for own in self._layouts).codes
+        varying = [terms.codes for terms in self._terms if len(terms.values) > 1]
+        return self.table.alike(self.every, under_all[self.table.shapes.codes], *varying)
 
     def _wanted_rows(self) -> Flags:
         """Flags the rows that have fitting time axes, and meet a term of every asked key."""

@@ -24,29 +24,33 @@ class Dates(NamedTuple):
 
 
 def read_date_times(terms: list[Term], today: date | None) -> Dates:
-    if not any(
-        _DATE_TIME.fullmatch(end) for term in terms for end in (term.first, term.last or "")
-    ):
+    ends = (end for term in terms for end in (term.first, term.last or ""))
+    if not any(map(_DATE_TIME.fullmatch, ends)):
         return Dates(terms, [])
-    times: dict[Term, set[int]] = {}
-    is_product = True
-    for term in terms:
-        ends = (term.first, term.last or term.first)
-        (first, at), (last, last_at) = (divmod(span_of("date", end, today)[0], DAY) for end in ends)
-        if term.last and not term.by:
-            is_product &= not (at or last_at)
-        else:
-            is_product &= at == last_at and _stride(term) % DAY == 0
-        days = Term(axis_text("date", first), term.last and axis_text("date", last), term.by)
-        times.setdefault(days, set()).add(at)
-    shared = set().union(*times.values())
-    if is_product and all(own == shared for own in times.values()):
-        return Dates(list(times), [Term(axis_text("time", at)) for at in shared if shared != {0}])
+    if product := _as_product(terms, today):
+        return product
     spans: list[tuple[int, int]] = []
     for term in terms:
         spans += _spans(term, today)
         check_limit(len(spans), MAX_VALUES, "or more values of date")
     return Dates([], [], Window(joined_spans(spans)))
+
+
+def _as_product(terms: list[Term], today: date | None) -> Dates | None:
+    """None unless every date has the same times of day."""
+    times: dict[Term, set[int]] = {}
+    for term in terms:
+        ends = (term.first, term.last or term.first)
+        (first, at), (last, last_at) = (divmod(span_of("date", end, today)[0], DAY) for end in ends)
+        is_open_range = term.last and not term.by
+        if at != last_at or (at if is_open_range else _stride(term) % DAY):
+            return None
+        days = Term(axis_text("date", first), term.last and axis_text("date", last), term.by)
+        times.setdefault(days, set()).add(at)
+    shared, *others = times.values()
+    if any(own != shared for own in others):
+        return None
+    return Dates(list(times), [Term(axis_text("time", at)) for at in shared if shared != {0}])
 
 
 def check_no_runs_are_meant(steps: list[Term], valid: Window | None) -> None:

@@ -29,14 +29,17 @@ def plain_value(raw: Any, depth: int = 0) -> Any:
         if array.dtype.kind in "iub" or array.dtype == np.float64:
             return array.tolist()
         raw = list(array) if array.ndim else array[()]
+    if isinstance(raw, slice | Iterable) and not isinstance(raw, str | bytes):
+        return [plain_value(item, depth + 1) for item in _items(raw)]
+    return _scalar(raw)
+
+
+def _items(raw: slice | Iterable[Any]) -> Iterable[Any]:
     if isinstance(raw, slice):
-        by = [] if raw.step is None else ["by", raw.step]
-        raw = [raw.start, "to", raw.stop, *by]
+        return [raw.start, "to", raw.stop, *([] if raw.step is None else ["by", raw.step])]
     if isinstance(raw, range):
         check_limit(max(0, (raw.stop - raw.start) // raw.step), MAX_VALUES, "values in one range()")
-    if isinstance(raw, Iterable) and not isinstance(raw, str | bytes):
-        return [plain_value(item, depth + 1) for item in raw]
-    return _scalar(raw)
+    return raw
 
 
 def plain_times(raw: Any) -> Any:

@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from cubelake.errors import BadRequest
-from cubelake.geometry import Polygons, Trajectory, is_points
+from cubelake.geometry import Feature, Polygons, Trajectory, is_points
 from cubelake.model.reduction import (
     COUNTS,
     MEMBER_KEYS,
@@ -76,16 +76,7 @@ def regions_by(stages: tuple[Stage, ...] | None) -> str | None:
 
 def reduction_of(stages: tuple[Stage, ...], request: Request) -> Reduction:
     """Checks the stages against the rest of the request, and completes it."""
-    feature = request.feature
-    if feature is None:
-        raise BadRequest("reduce needs a feature to extract; whole fields cannot be reduced")
-    if isinstance(feature, Trajectory) and len(feature.axes) > 2:
-        raise BadRequest("reduce: a trajectory through levels or steps cannot be reduced")
-    for stage in stages:
-        if stage.over == "area" and is_points(feature):
-            raise BadRequest(f"reduce: a {feature.kind} is points, and has no area to reduce over")
-        if stage.fractions and not isinstance(feature, Polygons):
-            raise BadRequest(f"reduce: weights by fraction need polygons, not a {feature.kind}")
+    _check_suits(request.feature, stages)
     listed = {key: request.keys[key].listed for key in MEMBER_KEYS if key in request.keys}
     stages = tuple(msgspec.structs.replace(s, members=listed.get(s.over, ())) for s in stages)
     dated = any(not request.axes.get(axis, Axis()).every for axis in ("date", "year"))
@@ -101,6 +92,18 @@ def reduction_of(stages: tuple[Stage, ...], request: Request) -> Reduction:
     if first and {*first.statistics} <= {"sum", "total"} and request.parts == (StepPart(),):
         request.keys.setdefault("timespan", KeyValues())
     return reduction
+
+
+def _check_suits(feature: Feature | None, stages: tuple[Stage, ...]) -> None:
+    if feature is None:
+        raise BadRequest("reduce needs a feature to extract; whole fields cannot be reduced")
+    if isinstance(feature, Trajectory) and len(feature.axes) > 2:
+        raise BadRequest("reduce: a trajectory through levels or steps cannot be reduced")
+    for stage in stages:
+        if stage.over == "area" and is_points(feature):
+            raise BadRequest(f"reduce: a {feature.kind} is points, and has no area to reduce over")
+        if stage.fractions and not isinstance(feature, Polygons):
+            raise BadRequest(f"reduce: weights by fraction need polygons, not a {feature.kind}")
 
 
 def _months_selected(axis: Axis) -> tuple[int, ...]:

@@ -98,18 +98,21 @@ def _listed(name: str, value: Any) -> tuple[str, ...]:
 def _declared(given: dict[str, Any]) -> SchedulePart:
     if unknown := [name for name in given if name not in _KEYS]:
         raise BadRequest(f"{shorten(unknown[0])} is none of the keys {', '.join(_KEYS)}")
-    axes = {name: _axis(name, given[name]) for name in _AXES if name in given}
+    date, time, step = (_axis(name, given[name]) if name in given else None for name in _AXES)
     seconds, months, irregular = _interval(given["every"]) if "every" in given else (0, 0, False)
-    if seconds % DAY and "time" in axes and axes["time"].listed_count > 1:
-        raise BadRequest("give `every` or several times, not both")
-    if irregular and axes.keys() & {"time", "step"}:
-        raise BadRequest("irregular output has no `time` or `step` that is due")
     listed = tuple((name, _listed(name, given[name])) for name in SIBLING_KEYS if name in given)
-    date, time, step = map(axes.get, _AXES)
     output = Output(date, time, step, seconds, months, listed, irregular)
-    if not (output.gives_bases or output.step or listed):
-        raise BadRequest("nothing says when or what is written: add `every`, `time` or `step`")
+    _check_sense(output)
     return SchedulePart({k: read_values(k, given[k]) for k in _FILTERS if k in given}, output)
+
+
+def _check_sense(output: Output) -> None:
+    if output.seconds % DAY and output.time and output.time.listed_count > 1:
+        raise BadRequest("give `every` or several times, not both")
+    if output.irregular and (output.time or output.step):
+        raise BadRequest("irregular output has no `time` or `step` that is due")
+    if not (output.gives_bases or output.step or output.values):
+        raise BadRequest("nothing says when or what is written: add `every`, `time` or `step`")
 
 
 def _axis(name: str, value: Any) -> Axis:

@@ -39,6 +39,9 @@ class Output(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         lists_dates = self.date and self.date.progressions
         return bool(self.time or self.seconds or self.months or self.irregular or lists_dates)
 
+    def meets(self, low: int, high: int) -> bool:
+        return any(first <= high and low <= last for first, last in self.spans)
+
     def rule(self, inferred: Rule) -> Rule:
         """Whatever it leaves out is as inferred."""
         rule = self._with_bases(inferred) if self.gives_bases else inferred
@@ -116,8 +119,7 @@ class Declarations(msgspec.Struct, frozen=True, array_like=True):
 
     def values_of(self, name: str, low: int, high: int) -> list[str]:
         """The members or levels that are declared for any of these days."""
-        outputs = [output for declaration in self.in_order for output in declaration]
-        near = [one for one in outputs if any(a <= high and low <= b for a, b in one.spans)]
+        near = [one for outputs in self.in_order for one in outputs if one.meets(low, high)]
         return [value for one in near for value in dict(one.values).get(name, ())]
 
 

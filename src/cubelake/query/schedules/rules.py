@@ -31,6 +31,10 @@ class Rule(NamedTuple):
     declares_steps: bool = False
 
     @property
+    def is_declared(self) -> bool:
+        return self.declares_bases or self.declares_steps
+
+    @property
     def is_off_beat(self) -> bool:
         """Whether the times differ from day to day, as for output every 5 or 36 hours."""
         return bool(DAY % self.seconds)

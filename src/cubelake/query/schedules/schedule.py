@@ -195,58 +195,57 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
         A `cautious` reading takes a wide spacing that has not shown itself for daily output.
         """
         turns = (until // DAY + later for until, _ in self.earlier for later in (0, 1))
-        starts = [low, *sorted({e for e in (*self.declared.edges(), *turns) if low < e <= high})]
-        lasts = [*(start - 1 for start in starts[1:]), high]
-        in_force = self.declared.in_force(np.array(starts))
-        for first, last, declaration in zip(starts, lasts, in_force, strict=True):
-            rules, start = [], None
-            for until, part in (*self.earlier, (LATEST + 1, self)):
-                if until > first * DAY:
-                    rules.append(part._inferred_rule(axes, dating, cautious)._replace(start=start))
-                    start = until
-                if until >= (first + 1) * DAY:
-                    break
-            outputs = [o for o in declaration if any(a <= last and first <= b for a, b in o.spans)]
-            yield first, last, [output.rule(rules[-1]) for output in outputs] or rules
+        edges = sorted({day for day in (*self.declared.edges(), *turns) if low < day <= high})
+        in_force = self.declared.in_force(np.array([low, *edges]))
+        for (first, stop), outputs in zip(pairwise([low, *edges, high + 1]), in_force, strict=True):
+            inferred = self._inferred_on(first, axes, dating, cautious)
+            declared = [own.rule(inferred[-1]) for own in outputs if own.meets(first, stop - 1)]
+            yield first, stop - 1, declared or inferred
 
     def all_rules(
         self, axes: tuple[str, ...], dating: Dating
     ) -> Iterator[tuple[int, int, list[Rule]]]:
         return self.rules(axes, dating, FIRST_DAY, LAST_DAY, cautious=False)
 
-    def _inferred_rule(self, axes: tuple[str, ...], dating: Dating, cautious: bool) -> Rule:
-        days, months = self._spacing(axes, dating, cautious)
-        is_off_beat = days == max(self.day_stride, 1) and not months and self.stride % DAY
-        steps = inferred_steps(self.packed_leads, cautious)
-        return Rule(
-            self.first,
-            self.stride if is_off_beat else gcd(self.stride, DAY),
-            days,
-            months,
-            bool(months) and self.month_ends,
-            steps=steps,
-            longest_steps=self._reach(steps.bounds[1]),
-        )
+    def _inferred_on(
+        self, day: int, axes: tuple[str, ...], dating: Dating, cautious: bool
+    ) -> list[Rule]:
+        """One rule, or several if the spacing changes within that day."""
+        rules, start = [], None
+        for until, part in (*self.earlier, (LATEST + 1, self)):
+            if until > day * DAY:
+                rules.append(part._inferred_rule(axes, dating, cautious)._replace(start=start))
+                start = until
+            if until >= (day + 1) * DAY:
+                break
+        return rules
 
-    def _spacing(self, axes: tuple[str, ...], dating: Dating, cautious: bool) -> tuple[int, int]:
-        """In days, or else in months. A spacing that each field's period fills needs no proof."""
-        filled = dating.months or (dating.length or 0) // STEP_YEAR * 12
-        if not filled and (dating.calendar_month is not None or "month" in axes):
-            filled = 1
-        if "date" not in axes and "month" not in axes:
-            filled = 12
-        lone_first = "time" not in axes and self.day_of_month == 1
-        if self._is_monthly or (not self.day_stride and (filled or lone_first)):
-            filled = filled or int("time" not in axes)
-            shown = self.last - self.first > LONGEST_MONTH and self._is_usual(LONGEST_MONTH)
-            if not cautious or self.month_stride <= max(filled, shown):
-                return 1, self.month_stride or filled
-            return 1, gcd(self.month_stride, filled) if filled else 0
+    def _inferred_rule(self, axes: tuple[str, ...], dating: Dating, cautious: bool) -> Rule:
+        filled = _months_filled(axes, dating)
+        is_first_of_month = "time" not in axes and self.day_of_month == 1
+        if self._is_monthly or (not self.day_stride and (filled or is_first_of_month)):
+            days, months = 1, self._months_apart(filled or int("time" not in axes), cautious)
+        else:
+            days, months = self._days_apart(dating, cautious), 0
+        is_off_beat = days == max(self.day_stride, 1) and not months and self.stride % DAY
+        seconds = self.stride if is_off_beat else gcd(self.stride, DAY)
+        steps = inferred_steps(self.packed_leads, cautious)
+        rule = Rule(self.first, seconds, days, months, bool(months) and self.month_ends)
+        return rule._replace(steps=steps, longest_steps=self._reach(steps.bounds[1]))
+
+    def _months_apart(self, filled: int, cautious: bool) -> int:
+        """A spacing needs no proof if each field's period has `filled` so many months."""
+        has_shown = self.last - self.first > LONGEST_MONTH and self._is_usual(LONGEST_MONTH)
+        if not cautious or self.month_stride <= max(filled, has_shown):
+            return self.month_stride or filled
+        return gcd(self.month_stride, filled) if filled else 0
+
+    def _days_apart(self, dating: Dating, cautious: bool) -> int:
         stride = self.day_stride * DAY
-        shown = REPEATS * stride <= self.last - self.first and self._is_usual(stride)
-        if not cautious or stride <= (dating.length or 0) or (shown and stride <= LONGEST_MONTH):
-            return max(self.day_stride, 1), 0
-        return 1, 0
+        is_filled = stride <= (dating.length or 0)
+        has_shown = REPEATS * stride <= self.last - self.first and self._is_usual(stride)
+        is_believed = not cautious or is_filled or (has_shown and stride <= LONGEST_MONTH)
+        return max(self.day_stride, 1) if is_believed else 1
 
     def _reach(self, longest: int) -> tuple[tuple[int, int], ...]:
         """Runs may differ in length by their time of day, but each lasts until the next begins."""
@@ -315,6 +314,14 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
 
 
 _decode = msgspec.msgpack.Decoder(Schedule).decode
+
+
+def _months_filled(axes: tuple[str, ...], dating: Dating) -> int:
+    """How many months each field stands for, or 0."""
+    if "date" not in axes and "month" not in axes:
+        return 12
+    is_of_a_month = dating.calendar_month is not None or "month" in axes
+    return dating.months or (dating.length or 0) // STEP_YEAR * 12 or int(is_of_a_month)
 
 
 def _new_steps(moments: Moments) -> Ints:
