@@ -136,6 +136,19 @@ def test_a_second_copy_of_a_shard_stays_while_it_adds_to_the_margin(data_shards,
     assert site.tidy(stripe) == DISKS
 
 
+def test_repair_still_knows_of_a_second_copy_that_a_stopped_clean_up_keeps():
+    """It would else give that disk the missing shard, fail for ever, and never seal anew."""
+    site = Site()
+    stripe = site.build(DISKS, 2)
+    site.held["n3"][stripe] = site.held["n0"][stripe]
+    site.nodes.all["n3"].vitals.held = 1
+    site.tidy(stripe)
+    assert site.strays.disks_with(stripe) == ["n3"]
+    assert not [call for _, call in site.calls if isinstance(call, Delete)]
+    site.nodes.all["n3"].vitals.held = 0
+    assert site.tidy(stripe) == DISKS
+
+
 def test_a_holder_that_vouches_for_a_shard_is_told_to_ignore_older_deletions():
     site = Site()
     stripe = site.build()

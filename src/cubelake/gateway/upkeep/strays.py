@@ -189,6 +189,10 @@ class Strays:
             self._on_disk[disk].discard(number)
         return True
 
+    def _is_leaving(self, node: NodeLink, disk: str, number: int) -> bool:
+        """Whether the shard goes for a drain or a move, which no clean-up's brake holds up."""
+        return node.name in self._catalog.view.draining or (number, disk) in self._moved
+
     async def _settle_shard(self, disk: str, number: int) -> bool:
         """It goes once the holder of the same shard has reread it. Until then repair uses it."""
         volume = self._catalog.view.volumes.get(number)
@@ -198,6 +202,9 @@ class Strays:
             if disk in volume.disks:
                 self._on_disk[disk].discard(number)
             return True
+        node = self._nodes.by_disk.get(disk)
+        if node and _has_stopped_clean_up(node) and not self._is_leaving(node, disk, number):
+            return True  # The node would keep it, so repair must still count it as there.
         await self._requests.outlast(volume.placed)
         report = (await inspect(self._nodes, number, [disk])).get(disk)
         if report is None:
