@@ -145,6 +145,22 @@ def test_a_hung_disk_may_cost_seconds_and_must_be_marked():
     }
 
 
+@pytest.mark.parametrize(
+    ("began", "site", "outage", "is_the_disks"),
+    [
+        (31, None, True, False),
+        (17, None, True, True),
+        (31, None, False, True),
+        (31, "far", True, True),
+    ],
+)
+def test_a_disk_is_not_charged_with_an_outage_after_its_return(began, site, outage, is_the_disks):
+    hung = fault("hung-disk", end=32)
+    later = r.Fault(kind="kill", targets=[site or hung.targets[0]], start=33, end=60, outage=outage)
+    found = rules(hung, later, write(began, "replayed", took=61 - began))
+    assert ("a disk that hangs or fails costs more than seconds" in found) == is_the_disks
+
+
 def test_a_hang_just_after_two_other_disks_were_lost_excuses_only_prompt_refusals():
     hung, held_up = fault("hung-disk"), write(13, "replayed", took=19)
     slow = msgspec.structs.replace(held_up, refused_at=[*range(21, 32)])

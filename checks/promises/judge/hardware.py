@@ -32,7 +32,12 @@ def judge_hardware(history: History) -> Iterator[Finding]:
 
 
 def _delays(history: History, fault: Fault) -> Iterator[Finding]:
-    """The site was well when the fault began, and has enough other nodes."""
+    """The site was well when the fault began, and has enough other nodes.
+
+    A call may still be running when the disk is back and the whole site stops. If it had time left
+    then, the rest is that outage's doing, and other rules judge it.
+    """
+    stopped = min((outage.start for outage in _later_outages(history, fault)), default=math.inf)
     for call in history.calls():
         lingers = isinstance(call, Read) and call.first_values
         within = fault.start < call.start < fault.end
@@ -41,11 +46,18 @@ def _delays(history: History, fault: Fault) -> Iterator[Finding]:
             early = call.start < fault.start + DISK_DEADLINE
             if call.end - call.start <= DISK_DEADLINE and (early or served):
                 continue
+            if stopped < call.end and stopped - call.start <= DISK_DEADLINE:
+                continue
             if not (
                 _needs_third_disk(history, fault, call) and _is_prompt(history, fault, call, served)
             ):
                 rule = "a disk that hangs or fails costs more than seconds"
                 yield Finding(Promise.PROGRESS, rule, f"{fault.targets}: {call}", call.start)
+
+
+def _later_outages(history: History, fault: Fault) -> list[Fault]:
+    own = (f for f in history.all(Fault) if f.may_be_inside(fault.targets[0]))
+    return [f for f in own if f.outage and f.start > fault.end and f.kind != "hung-third-disk"]
 
 
 def _needs_third_disk(history: History, fault: Fault, call: Call) -> bool:
@@ -81,7 +93,7 @@ def _is_prompt(history: History, fault: Fault, call: Call, served: bool) -> bool
             return False
     own = [f for f in history.all(Fault) if f.may_be_inside(fault.targets[0])]
     excused = [(f.start, f.start + MARKED_WITHIN) for f in own if f.kind == fault.kind]
-    stops = [f for f in own if f.outage and f.start > fault.end and f.kind != "hung-third-disk"]
+    stops = _later_outages(history, fault)
     excused += [(f.start, f.end + AT_ONCE) for f in stops]
     excused += [(f.start, f.start + FOUND_DEAD) for f in stops if f.kind.startswith("power-cut")]
     return all(
