@@ -246,6 +246,7 @@ class Change(Entry):
     only_at_site: bool = False  # a withdrawal that does not wait for the others
     names_project: bool = True  # The first step must.
     names_params: bool = False
+    added: dict[int, bytes] = {}  # A variable that was added to the step comes back with it.
 
     @property
     def reason(self) -> str:

@@ -492,6 +492,23 @@ def test_a_step_that_is_saved_anew_is_owed_again(rules, sent):
     assert rules(again, download(130, gap="expired")) == {"a step expires early"}
 
 
+def test_the_events_and_extensions_of_a_step_that_is_saved_anew_are_judged(rules):
+    again = write(120, "saved", expires=220.0)
+    again.receipt[0].sequence = 2
+
+    def heard(*expired):
+        events = [r.Heard(131, number, 0, one) for number, one in enumerate(expired, 1)]
+        return r.Listen(start=130, end=132, stream=0, entry="orca", events=events, final=True)
+
+    assert not rules(again, heard(True, False))
+    assert rules(again, heard(True, True)) == {"a live step is announced as expired"}
+    assert rules(again, heard(False, False)) == {"an expired step is announced as live"}
+    assert rules(again, heard(True)) == {"a step is never announced"}
+    longer = r.Extend(start=200, end=201, stream=0, sequences=[1], lifetime=100, expires=300)
+    assert not rules(again, longer, download(115, gap="expired"))
+    assert rules(again, longer, download(250, gap="expired")) == {"a step expires early"}
+
+
 @pytest.mark.parametrize(("at", "expired"), [(50, False), (120, True)])
 def test_other_bytes_are_saved_only_for_a_step_that_has_expired(rules, sent, at, expired):
     other = write(at, "saved", intent="conflict", expires=at + 100)

@@ -15,13 +15,14 @@ CHANGES = [
 RIGHT = "step 1 kestrel, step 2 orca, backfill 0 orca, withdrawn 2 orca, step 2 kestrel"
 
 
-def rules_broken_by(heard, changes=CHANGES):
+def rules_broken_by(heard, changes=CHANGES, added=False):
     own = {"expver": "q001", "generation": 1, "realization": 1, "name": None, "project": None}
     timeline = Timeline(Simulation(id=0, moves=True, restarts=True, roams=False, **own))
     for number, (kind, site, day) in enumerate(changes):
         what = {"kind": kind, "site": site, "days": [day], "messages": {167: b""}}
         if kind == "withdrawal":
             what |= {"messages": {}, "only_at_site": True}
+        what["added"] = {228: b""} if kind == "reinstatement" and added else {}
         timeline.add(Change(simulation=0, number=number, at=number, **what))
         timeline.sends[number].append(Send(simulation=0, change=number, end=number + 0.5))
     events = [
@@ -78,3 +79,6 @@ def test_a_reinstated_step_is_announced_again():
     assert not rules_broken_by(f"{heard}, backfill 1 kestrel", changes=changes)
     broken = rules_broken_by(heard, changes=changes)
     assert broken == ["a reinstatement of a simulation is never announced"]
+    once = f"{heard}, backfill 1 kestrel"
+    assert rules_broken_by(once, changes=changes, added=True) == broken
+    assert not rules_broken_by(f"{once}, backfill 1 kestrel", changes=changes, added=True)

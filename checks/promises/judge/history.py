@@ -45,6 +45,15 @@ class Step:
         return f"step {self.sequence} of stream {self.stream.id} at {self.stream.site}"
 
 
+@dataclass
+class Life:
+    """One saving of a step. It has a sequence of its own, which its receipts state."""
+
+    day: int
+    saved: float  # when it was first acknowledged
+    kept_until: float = -math.inf
+
+
 class History:
     def __init__(self, entries: Iterable[record.Entry]) -> None:
         self._entries: dict[type, list] = defaultdict(list)
@@ -73,7 +82,7 @@ class History:
             self._note_send(write)
         # Streams in which a step expired before it was sent anew, and so was announced again.
         self.saved_twice: set[int] = set()
-        self.announced: dict[tuple[int, int], int] = {}  # each day, by stream and sequence
+        self.lives: dict[tuple[int, int], Life] = {}  # by stream and sequence
         for write in self.all(record.Write):
             self._note_resend(write)
             self._note_receipt(write)
@@ -82,8 +91,8 @@ class History:
         for extension in self.all(record.Extend):
             self._note_extension(extension)
         for listen in self.all(record.Listen):
-            for event in listen.events if listen.stream not in self.saved_twice else []:
-                self._note_sighting(self.step(listen.stream, event.sequence), event.at)
+            for event in listen.events:
+                self._note_sighting(self.step_announced(listen.stream, event), event.at)
         for read in self.all(record.Read):
             for step in {self.step_of.get(key) for key, _ in self.delivered(read)}:
                 self._note_sighting(step, read.end)
@@ -99,6 +108,20 @@ class History:
         if (stream, sequence) not in self.steps:
             self.steps[stream, sequence] = Step(self.streams[stream], sequence)
         return self.steps[stream, sequence]
+
+    def step_announced(self, stream: int, event: record.Heard) -> Step:
+        """Once a step has been saved twice, only its day says which it is."""
+        by_day = event.day - self.streams[stream].first_day + 1
+        return self.step(stream, by_day if stream in self.saved_twice else event.sequence)
+
+    def saved_again(self, stream: int, event: record.Heard) -> float:
+        """When the event's step was acknowledged anew, which shows that it had expired."""
+        later = (
+            life.saved
+            for (own, sequence), life in self.lives.items()
+            if (own, life.day) == (stream, event.day) and sequence > event.sequence
+        )
+        return min(later, default=math.inf)
 
     def delivered(self, read: record.Read) -> list[tuple[Key, int]]:
         """A downloaded message has the key under which its very bytes were sent, if they were.
@@ -208,7 +231,10 @@ class History:
             if saved.status != "pending":
                 self._note_sighting(step, write.end)
             if saved.sequence:
-                self.announced.setdefault((write.stream, saved.sequence), saved.day)
+                place = write.stream, saved.sequence
+                life = self.lives.setdefault(place, Life(saved.day, write.end))
+                if saved.status != "expired" and saved.expires is not None:
+                    life.kept_until = max(life.kept_until, self.from_wall(saved.expires))
             renumbered = saved.sequence not in (None, step.sequence)
             if renumbered and step.sent_anew < write.end:
                 self.saved_twice.add(write.stream)
@@ -224,9 +250,15 @@ class History:
         for sequence in extension.sequences:
             step = self.step(extension.stream, sequence)
             step.longest_lifetime = max(step.longest_lifetime, extension.lifetime)
-            was_alive = not extension.expired or not step.may_have_expired(extension.end)
-            if extension.error in (None, "incomplete") and was_alive:
-                step.promise(extension.end, extension.start + extension.lifetime)
+            surely_alive = not step.may_have_expired(extension.end)
+            was_alive = surely_alive or step.is_back(extension.start, extension.end)
+            if extension.error not in (None, "incomplete") or (extension.expired and not was_alive):
+                continue
+            until = extension.start + extension.lifetime
+            if surely_alive or extension.end < step.sent_anew:
+                step.promise(extension.end, until)
+            else:  # It may have been gone before.
+                step.later_lives.append((extension.end, until))
 
     def _note_sighting(self, step: Step | None, at: float) -> None:
         if step and step.sent < at:

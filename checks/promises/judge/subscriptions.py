@@ -1,11 +1,12 @@
 """Judges what subscribers heard. That an announced step is readable is judged with the reads."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
 from checks.promises.judge.findings import Finding, Promise
-from checks.promises.judge.history import History
-from checks.promises.record import Ack, Listen, Rollback
+from checks.promises.judge.history import CLOCK_TOLERANCE, History
+from checks.promises.record import Ack, Heard, Listen, Rollback
 
 
 def judge_subscriptions(history: History) -> Iterator[Finding]:
@@ -49,17 +50,30 @@ def _breaches(history: History, listen: Listen, acks: list[Ack]) -> Iterator[str
         elif event.sequence > most + 1:
             yield "a step is skipped"
         least = most = event.sequence
-        if listen.stream in history.saved_twice:  # Only receipts now say which step it is.
-            if history.announced.get((listen.stream, event.sequence), event.day) != event.day:
-                yield "an event names a step that was not sent as that sequence"
-            continue
-        step = history.step(listen.stream, event.sequence)
-        if step.sent > event.at or event.day != step.stream.day(event.sequence):
-            yield "an event names a step that was not sent as that sequence"
-        elif event.expired and not step.may_have_expired(event.at):
-            yield "a live step is announced as expired"
-        elif not event.expired and step.seen_expired < listen.start:
-            yield "an expired step is announced as live"
+        yield from _wrong(history, listen, event)
 
-    if listen.final and history.step(listen.stream, most + 1).visible < listen.start:
+    life = history.lives.get((listen.stream, most + 1))
+    next_saved = min(
+        history.step(listen.stream, most + 1).visible, life.saved if life else math.inf
+    )
+    if listen.final and next_saved < listen.start:
         yield "a step is never announced"
+
+
+def _wrong(history: History, listen: Listen, event: Heard) -> Iterator[str]:
+    step = history.step_announced(listen.stream, event)
+    life = history.lives.get((listen.stream, event.sequence))
+    days = {step.stream.day(step.sequence), life.day if life else event.day}
+    if step.sent > event.at or days != {event.day} or event.sequence < step.sequence:
+        yield "an event names a step that was not sent as that sequence"
+    elif event.expired:
+        is_kept = life and event.at + CLOCK_TOLERANCE <= life.kept_until
+        if is_kept or not step.may_have_expired(event.at):
+            yield "a live step is announced as expired"
+    else:
+        is_first = event.sequence == step.sequence or not history.may_be_back(step, event.at)
+        gone = min(
+            step.seen_expired if is_first else math.inf, history.saved_again(listen.stream, event)
+        )
+        if gone < listen.start:
+            yield "an expired step is announced as live"

@@ -73,7 +73,7 @@ def _is_numbered_rightly(history: History, step: Step, saved: Saved) -> bool:
     if step.stream.id not in history.saved_twice:
         return saved.sequence == step.sequence
     number = saved.sequence or 0
-    return number >= step.sequence and history.announced[step.stream.id, number] == saved.day
+    return number >= step.sequence and history.lives[step.stream.id, number].day == saved.day
 
 
 def rivals_of(history: History, write: Write) -> list[Step]:

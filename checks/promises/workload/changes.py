@@ -161,7 +161,8 @@ class Author:
         self._live: dict[int, str] = {}  # by day, its site
         self._holes: dict[int, str] = {}  # withdrawn days, before the last live one
         self._widened: set[int] = set()
-        self._ever_widened: set[int] = set()
+        self._widened_at: dict[int, set[str]] = {}  # by day, the sites where it ever was
+        self._added: dict[int, Change] = {}  # the last added variable, if it is surely not replaced
         self._saves: dict[int, Change] = {}  # by day, the latest
         self._reinstatable: dict[int, Change] = {}  # those that were withdrawn, and not replaced
         self._restarted_at: str | None = None
@@ -222,7 +223,7 @@ class Author:
         days = self._dice.choice([later[-2:], later[-1:], [self._dice.choice(later)]])
         sites = {day: self._live[day] for day in days}
         self._holes |= sites
-        self._reinstatable |= {day: self._saves[day] for day in days if day not in self._widened}
+        self._reinstatable |= {day: self._saves[day] for day in days}
         self._forget(days)
         alone = len(set(sites.values())) == 1 and self._dice.random() < 0.6
         site = sites[days[0]] if alone else self._clients.pick_entry(self._dice)
@@ -236,8 +237,12 @@ class Author:
         change = self._change(
             "reinstatement", saved.site, [day], messages=saved.messages, only_at_site=alone
         )
-        # Or a variable that an earlier version of the step was given would come back too.
-        change.names_params = day in self._ever_widened
+        if (added := self._added.get(day)) and added.site == saved.site:
+            change.added = added.messages  # even if it was added to an earlier version of the step
+            self._widened.add(day)
+        elif sites := self._widened_at.get(day):
+            # An attempt may have replaced that variable, or it lies at another site.
+            change.names_params = saved.site in sites or not alone
         return change
 
     def publish(self) -> Change:
@@ -247,8 +252,9 @@ class Author:
         if not (narrow := sorted(self._live.keys() - self._widened)):
             return self._step()
         self._widened.add(day := self._dice.choice(narrow))
-        self._ever_widened.add(day)
-        return self._save("backfill", self._live[day], day, [fields.EXTRA_PARAM])
+        self._widened_at.setdefault(day, set()).add(self._live[day])
+        self._added[day] = self._save("backfill", self._live[day], day, [fields.EXTRA_PARAM])
+        return self._added[day]
 
     def precede(self) -> Change:
         self._run.first -= 1
@@ -281,9 +287,17 @@ class Author:
         )
         for replaced in range(day, (self._run.last if supersede else day) + 1):
             self._reinstatable.pop(replaced, None)
+        if supersede:
+            self._added.clear()
+        elif kind == "step" and day in self._added and self._may_outrank(day, attempt):
+            del self._added[day]
         if params == PARAMS:
             self._saves[day] = change
         return change
+
+    def _may_outrank(self, day: int, attempt: int | None) -> bool:
+        """Whether a step that is saved now may belong to a higher attempt than its last version."""
+        return bool(self._restarted_at) or self._saves[day].attempt != attempt
 
     def _change(self, kind: Any, site: str, days: list[int], **rest: Any) -> Change:
         self._count += 1

@@ -15,7 +15,7 @@ from urllib.parse import urlencode
 import msgspec
 import numpy as np
 
-from checks.promises.record import Extend, Key, Message, Saved, Write, day_of
+from checks.promises.record import Extend, Key, Message, Saved, Write, date_text, day_of
 from checks.promises.workload import fields
 from checks.promises.workload.clients import Clients, Progress
 from cubelake import Unavailable
@@ -137,8 +137,6 @@ class Writer:
         return kept or call.error == "conflict"
 
     def extend(self) -> None:
-        if self._saved_twice:
-            return
         last = self.dice.randint(1, self.progress.saved)
         first = self.dice.randint(max(1, last - 8), last)
         call = Extend(
@@ -147,9 +145,14 @@ class Writer:
             lifetime=KEPT if self.dice.random() < 0.1 else self.dice.randint(2, LONGEST_BRIEF),
         )
         assert self.progress.name
+        stream, lifetime = self.stream, timedelta(seconds=call.lifetime)
         with self.clients.calling(call):
-            lifetime = timedelta(seconds=call.lifetime)
-            done = self.lake.extend(self.progress.name, lifetime, first=first, last=last)
+            if self._saved_twice:  # Sequences have moved on, so it names the dates.
+                dates = [date_text(stream.day(sequence)) for sequence in call.sequences]
+                selector = {"source": self.progress.name, "date": dates}
+                done = self.lake.extend(selector, lifetime, stream.site)
+            else:
+                done = self.lake.extend(self.progress.name, lifetime, first=first, last=last)
             call.expired, call.expires = done.expired, done.expires
 
     def _insist(self, sequence: int, send: Callable[[], list[Write]]) -> bool:

@@ -52,10 +52,10 @@ class _Answer:
             (version, param)
             for version in timeline.versions
             if version.change.at < fetch.end  # A reinstated version has an earlier one's bytes.
-            for param in version.change.messages
+            for param in version.messages
             if version.day in (fetch.days or [version.day]) and param in (fetch.params or [param])
         ]
-        messages = [version.change.messages[param] for version, param in self._asked]
+        messages = [version.messages[param] for version, param in self._asked]
         feature = fetch.request.get("feature")
         right = history.oracle.digests(messages, feature) if feature else map(digest, messages)
         known = dict(zip(right, self._asked, strict=True))

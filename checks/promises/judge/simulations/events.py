@@ -54,8 +54,8 @@ def _due(timeline: Timeline) -> dict[int, deque[tuple[Change, bool]]]:
     for change in timeline.changes:
         for day in {version.day for version in timeline.versions if version.hidden_by is change}:
             due[day].append((change, True))
-        if change.messages:
-            due[change.days[0]].append((change, False))
+        for version in (one for one in timeline.versions if one.change is change):
+            due[version.day].append((change, False))
     return due
 
 

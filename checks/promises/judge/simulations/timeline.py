@@ -10,9 +10,10 @@ from checks.promises.record import Change, Send, Simulation
 
 @dataclass(eq=False)
 class Version:
-    """The fields that one change saved."""
+    """Fields that one change saved together, or brought back as they had been saved."""
 
     change: Change
+    messages: dict[int, bytes]
     hidden_by: Change | None = None
 
     @property
@@ -34,8 +35,7 @@ class Timeline:
             if (replaced or withdrawn) and not version.hidden_by:
                 version.hidden_by = change
         self.changes.append(change)
-        if change.messages:
-            self.versions.append(Version(change))
+        self.versions += [Version(change, own) for own in (change.messages, change.added) if own]
 
     def acknowledged(self, change: Change | None) -> float:
         sends = self.sends[change.number] if change else []

@@ -180,7 +180,9 @@ def merge(
             return  # A site that has not answered since may have a change that belongs before it.
         if told and told.others_with(log) and not agreed:
             return  # What looks like a copy may be another attempt's, and either may have to go.
-        if entry.expired and any(entry.moment in other.readable for other in logs):
+        if entry.expired and any(
+            entry.moment in other.readable for other in logs if other is not log
+        ):
             entry.expired = False  # A copy has outlasted it.
         yield _tell(log, told, position)
 
