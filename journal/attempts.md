@@ -75,6 +75,12 @@ The cut-off site sees the same in a lake without projects as in one whose first 
 The kinds of writer are gone: once all sites have agreed, anyone goes on alone. A new open run of a member or an admin costs one more round trip, and one more entry at each site.
 A lake's first project is refused while a site is silent, unless a token had been issued for it before. Runs from before format 3 count as agreed, so that an upgrade stops no job.
 
+### A record that comes during the upload
+
+Only a change of a record used to end a doubt. If the open record came between an upload's choice of owner and its commit, the doubt lasted (seed 940214).
+The next commit then ended it before its own steps were appended, and those gave the run back to the stand-in, for good (seed 940643). Prints of each site's records showed both.
+Every commit now ends what doubt it can, after its steps. Runs that were saved under one name are settled together, since an open one would have opened the others.
+
 ## Reinstating at several sites
 
 Each site used to bring back its own last version of a key, so a step that had been withdrawn at one site, saved at another and withdrawn again came back twice.

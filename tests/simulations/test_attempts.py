@@ -100,8 +100,14 @@ def test_a_step_does_not_begin_under_one_name_while_it_waits_under_another():
         ([RunRecord(RunName(NAME, "p"), reserved=True), RunRecord(RUN, agreed=True)], "?p"),
     ],
 )
-def test_a_doubt_ends_on_news_that_all_sites_keep_the_keys_open_and_on_no_less(news, owner):
+@pytest.mark.parametrize("comes_first", [False, True])
+def test_a_doubt_ends_on_news_that_all_sites_keep_the_keys_open_and_on_no_less(
+    news, owner, comes_first
+):
+    """It may come between an upload's choice of owner and its commit."""
     orca = Site("orca")
+    for one in news if comes_first else ():
+        orca.apply(Learn(one))
     orca.save(1, 2, projects=("p",), owner="?p")
     for one in news:
         orca.apply(Learn(one))

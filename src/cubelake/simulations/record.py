@@ -57,6 +57,7 @@ class Withdrawal(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
     reason: str = ""
     free_at: float = 0.0  # when steps that are left with no field expire. 0 keeps their expiry
     stamp: float = 0.0
+    unused: tuple[tuple[str, int], ...] = ()  # Stored orders have it.
     copies: Copies | None = None  # that are hidden too, wherever they were on their way to
 
 
@@ -73,6 +74,7 @@ class RunRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     # The last stamps of facts that may hide fields at other sites. No answer joins what one site
     # holds with what another holds before both have seen them.
     urgent: Versions = {}
+    writers: frozenset[str] = frozenset()  # as stand-ins. Only older stored entries name any.
     reserved: bool = False  # whether a site has asked the others to keep the keys for this owner
     agreed: bool = False  # whether they all did, and none had the keys for another project
 
@@ -102,6 +104,7 @@ def merge(one: RunRecord, other: RunRecord) -> RunRecord:
         withdrawals,
         _latest(one.seen, other.seen),
         _latest(one.urgent, other.urgent),
+        one.writers | other.writers,
         one.reserved or other.reserved,
         one.agreed or other.agreed,
     )

@@ -264,11 +264,12 @@ def test_steps_that_are_in_doubt_at_one_site_still_keep_other_bytes_out_of_anoth
     cluster = make_cluster(sites=["kestrel", "orca", "lynx"])
     (run, rival), admin = versions("0001"), cluster.connect("kestrel")
     member = admin.with_token(admin.issue_token("ana", "write", "kestrel", projects=["p"])["token"])
+    writer = admin.with_token(admin.issue_token("bo", "write", "lynx")["token"])
     cluster.links.cut("kestrel", "orca")
     member.ingest(run.steps([0]))
     with pytest.raises(cubelake.Conflict, match="kestrel holds different bytes"):
-        admin.ingest(rival.steps([0]), "lynx")
-    dry = admin.ingest(rival.steps([0]), "lynx", supersede=True, dry_run=True)
+        writer.ingest(rival.steps([0]), "lynx")
+    dry = writer.ingest(rival.steps([0]), "lynx", supersede=True, dry_run=True)
     assert (dry.hidden, dry.unasked) == ([], ["kestrel"])  # It may turn out to be another run.
 
 
@@ -439,3 +440,16 @@ def test_keys_that_a_writer_uses_openly_cannot_pass_to_its_project_behind_a_cut(
     with pytest.raises((cubelake.Unavailable, cubelake.Conflict), match="open"):
         orca.ingest(run.steps([1]), project="p")
     lynx.ingest(run.steps([2]))
+
+
+def test_an_open_run_does_not_open_a_projects_run_that_shares_its_name(make_cluster):
+    cluster, plain, secret = make_cluster(sites=["orca", "lynx"]), Simulation(), Simulation("0002")
+    orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
+    outsider = lynx.with_token(lynx.issue_token("bo", "read", projects=["q"])["token"])
+    member = lynx.with_token(lynx.issue_token("ana", "read", projects=["p"])["token"])
+    cluster.links.cut("orca", "lynx")
+    orca.ingest(secret.steps([0]), project="p")
+    lynx.ingest(plain.steps([1]) + secret.steps([1]), stream="both")
+    cluster.links.heal("orca", "lynx")
+    eventually(lambda: list(member.keys(secret.request([1]), partial=True)))
+    assert not list(outsider.keys(secret.request([1]), partial=True))

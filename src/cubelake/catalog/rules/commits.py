@@ -67,6 +67,8 @@ def commit(state: State, record: r.Commit) -> bool:
             owner = (record.ownership or r.Ownership()).of_stream(name)
             projects.give(state, tables.streams[name], owner)
             scheduling.adopt(state, tables.streams[name], variables)
+    for run, _ in record.records_seen:
+        recording.settle_doubts(state, run.name, after_commit=True)
     if record.at and record.appends:
         size = sum(record.sizes.values())
         filling.note_intake(tables, record.at, record.appends[0].expires[0], size)

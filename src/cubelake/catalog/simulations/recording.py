@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from operator import itemgetter
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.catalog.records import AddFacts
 from cubelake.catalog.rules import scheduling
@@ -28,6 +29,10 @@ def record_of(tables: Tables, run: RunName) -> RunRecord:
     return tables.runs.get(run.name, {}).get(run.project) or RunRecord(run)
 
 
+def _records_of(tables: Tables, name: str) -> Iterable[RunRecord]:
+    return tables.runs.get(name, {}).values()
+
+
 def epoch_of(tables: Tables, runs: Iterable[RunName]) -> complex:
     """Returns the rank of the highest attempt at any of these simulations. See epochs.py."""
     ranks = [claims_in(record_of(tables, run).claims)["rank"].max(initial=0) for run in runs]
@@ -43,7 +48,7 @@ def heeded(tables: Tables, run: RunName, as_of: int | None = None) -> Versions:
 
 def is_surely_open(tables: Tables, name: str) -> bool:
     """Whether no project can have these keys, even at a site that cannot be asked."""
-    others = (one for owner, one in tables.runs.get(name, {}).items() if owner)
+    others = (one for one in _records_of(tables, name) if one.run.project)
     taken = (one.reserved or one.sites for one in others if not doubt.is_stand_in(one.run.project))
     return record_of(tables, RunName(name)).agreed and not any(taken)
 
@@ -80,7 +85,7 @@ def learn(state: State, news: RunRecord) -> None:
             if order.copies and order.stamp > seen:
                 hiding.obey_for_copies(state, run, order, epoch_of(tables, [run]))
     projects.publish(state, sorted(news.published - before.published), run.project)
-    _settle_doubts(state, run.name)
+    settle_doubts(state, run.name)
 
 
 def _store(state: State, record: RunRecord) -> None:
@@ -107,30 +112,49 @@ def _unheard(known: Claims, news: RunRecord, site: str, seen: float) -> Claims:
     return new
 
 
-def _settle_doubts(state: State, name: str) -> None:
-    """Gives steps that were saved in doubt to their project, once any site's record shows it."""
+def settle_doubts(state: State, name: str, *, after_commit: bool = False) -> None:
+    """Gives steps that were saved in doubt to their project, once any site's record shows it.
+
+    It follows every change of a record and every commit, so it does not matter which came first.
+    """
     tables, streams = state.tables, state.by_default_name.get(name)
-    if streams and len(records := tables.runs[name]) > 1:
-        here = tables.simulations[streams[0].source].project
-        owners = (one.run.project for one in records.values() if one.sites)
-        # A site adds itself to the open record once it has asked all the others.
-        openly = record_of(tables, RunName(name))
-        is_open = tables.site in openly.sites or is_surely_open(tables, name)
-        project = doubt.settled(here, owners, is_open=is_open)
-        if project is not None:
-            _join(state, *(record_of(tables, RunName(name, one)) for one in (here, project)))
+    here = tables.simulations[streams[0].source].project if streams else ""
+    # A doubt with writers is from older stored entries, which must have the effect that they had.
+    is_older = bool(record_of(tables, RunName(name, here)).writers)
+    if not (streams and doubt.is_stand_in(here)) or (is_older and after_commit):
+        return
+    # Runs that were saved under one name have one owner, so all of them must be open for any to be.
+    kinds = (one for own in streams.sources for one in state.by_simulation[own].of_each_kind())
+    names = [name] if is_older else sorted({own for one in kinds for own in one.default_names})
+
+    def is_open(own: str) -> bool:
+        """A site adds itself to the open record once it has asked all the others."""
+        openly = record_of(tables, RunName(own))
+        is_known = tables.site in openly.sites or (is_older and here in openly.writers)
+        return is_known or is_surely_open(tables, own)
+
+    owners = (one.run.project for own in names for one in _records_of(tables, own) if one.sites)
+    if (project := doubt.settled(here, owners, is_open=all(map(is_open, names)))) is not None:
+        pairs = [[record_of(tables, RunName(own, one)) for one in (here, project)] for own in names]
+        for doubtful, record in pairs:
+            _hide_what_lost(state, doubtful, record)
+        for doubtful, record in pairs:
+            _join(state, doubtful, record)
+
+
+def _hide_what_lost(state: State, doubtful: RunRecord, record: RunRecord) -> None:
+    """Hides the steps in doubt that higher attempts had claimed under the run's real owner."""
+    own, theirs = claims_in(doubtful.claims), claims_in(record.claims)
+    for site in sorted(record.seen):
+        news = attempts.chosen(theirs, theirs["site"] == attempts.code_of(site))
+        overtaking.hide_overtaken(state, doubtful.run, own, news, site)
 
 
 def _join(state: State, doubtful: RunRecord, record: RunRecord) -> None:
     """Makes one simulation of the two, as if this site had known all along."""
-    own, theirs, here = claims_in(doubtful.claims), claims_in(record.claims), state.tables.site
-    for site in sorted(record.seen):
-        news = attempts.chosen(theirs, theirs["site"] == attempts.code_of(site))
-        overtaking.hide_overtaken(state, doubtful.run, own, news, site)
     projects.reassign(state, doubtful.run, record)
-    facts = RunRecord(
-        record.run, frozenset([here]), schedule=doubtful.schedule, claims=own.tobytes()
-    )
+    here = state.tables.site
+    facts = replace(doubtful, run=record.run, sites=frozenset([here]), withdrawals={})
     now = max(doubtful.seen.values(), default=0.0)
     _store(state, joined := merge(record, stamped(record, facts, here, now, urgent=True)))
     if joined.schedule:
