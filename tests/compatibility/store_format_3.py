@@ -1,7 +1,7 @@
 """Stores a small cluster with what format 3 added, for later releases to read.
 
-Run `python -m tests.compatibility.store_format_3` again if the format changes before it is
-released. After that, never replace its file.
+Its file was written by commit d38b8de, with `python -m tests.compatibility.store_format_3`.
+Never replace it.
 """
 
 import tempfile

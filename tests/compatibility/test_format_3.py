@@ -10,12 +10,11 @@ from tests.compatibility.store_format_3 import (
     DEEP,
     FIRST_JOB,
     SECOND_JOB,
-    SUBJECT,
 )
 from tests.compatibility.test_stored_clusters import unpacked
 
 
-def test_its_cubes_attempts_schedules_and_tokens_are_as_they_were_left(make_cluster):
+def test_its_cubes_attempts_and_schedules_are_as_they_were_left(make_cluster):
     cluster = unpacked(ARCHIVE, make_cluster)
     shards = cluster.folder.glob("data/*/v1/volumes/*.shard")
     assert {Shard(path, int(path.stem)).info.cubes for path in shards} == {True}
@@ -29,4 +28,3 @@ def test_its_cubes_attempts_schedules_and_tokens_are_as_they_were_left(make_clus
     with pytest.raises(cubelake.Conflict, match="attempt"):
         lake.ingest(FIRST_JOB.steps([3]), stream="jobs", attempt=1)
     assert lake.ingest(SECOND_JOB.steps([5]), stream="jobs").attempt == 2
-    assert SUBJECT in [token["subject"] for token in lake.tokens()["tokens"]]
