@@ -3,11 +3,13 @@
 Clocks, threads and sockets are the same for servers and clients, and come from machine/install.py.
 """
 
+import asyncio
 import contextlib
 import fcntl
 import os
 import sqlite3
 from collections.abc import Callable
+from concurrent.futures import Executor
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -15,6 +17,7 @@ from checks.simulation.machine import disks
 from checks.simulation.machine.loop import Loop
 from checks.simulation.machine.scheduler import Process, current, world
 from cubelake.runtime.system import DiskSpace, FileIdentity, Runtime
+from cubelake.runtime.workers import Then, Workers
 
 _lockers: dict[int, Process] = {}  # who last locked each descriptor
 _numbers: dict[tuple[int, ...], int] = {}  # for inodes and their times, which differ between runs
@@ -47,6 +50,9 @@ class SimulatedRuntime(Runtime):
     def thread_clock(self) -> Callable[[], float]:
         thread = current()
         return lambda: thread.turns * 1e-5
+
+    def workers(self, threads: int, name: str) -> Workers:
+        return _PoolWorkers(self.thread_pool(threads, name))
 
     def event_loop(self) -> Loop:
         return Loop()
@@ -94,6 +100,17 @@ class SimulatedRuntime(Runtime):
         )
         self._process.at_death[database] = lambda _: database.close()
         return database
+
+
+class _PoolWorkers:
+    def __init__(self, pool: Executor) -> None:
+        self._pool = pool
+
+    def start(self, work: Callable[[], object], then: Then) -> None:
+        def finish(done: asyncio.Future[object]) -> None:
+            then(None if done.exception() else done.result(), done.exception())
+
+        asyncio.get_running_loop().run_in_executor(self._pool, work).add_done_callback(finish)
 
 
 class _Database(sqlite3.Connection):

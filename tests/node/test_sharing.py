@@ -1,9 +1,9 @@
 """Whose turns a node's reads take, and which take none."""
 
+import asyncio
 import contextvars
 import os
 import threading
-from concurrent.futures import wait
 from datetime import datetime, timedelta
 
 import numpy as np
@@ -89,26 +89,32 @@ def test_a_call_is_its_analysts_or_ingests_or_upkeeps():
     assert whose(calls.AppendFields(1, b"")) == (INGEST, False)
 
 
-def test_one_analyst_cannot_take_every_thread():
-    pool, go_on, ran = SharedPool(runtime().thread_pool(3, "read"), 2), threading.Event(), []
+async def test_one_analyst_cannot_take_every_thread():
+    pool, go_on, ran = SharedPool(2, lambda job: job()), threading.Event(), []
 
     def submit(name, work):
         disk_user.set(DiskUser(None, name))
-        return pool.submit(work)
+        return asyncio.get_running_loop().run_in_executor(pool, work)
 
     def note():
-        go_on.wait()
         ran.append(disk_user.get().name)
+        go_on.wait()
 
     run = contextvars.copy_context().run
-    greedy = [run(submit, "greedy", note) for _ in range(6)]
+    greedy = [run(submit, "greedy", note) for _ in range(20)]
     try:
-        assert run(submit, "ada", lambda: 7).result(30) == 7
+        while len(ran) < 2:
+            await asyncio.sleep(0.001)
         assert greedy.pop(3).cancel()
+        assert greedy.pop(0).cancel()  # Its thread is still at work, so no other job may start.
+        assert await asyncio.wait_for(run(submit, "ada", lambda: 7), 30) == 7
+        with pytest.raises(ZeroDivisionError):
+            await run(submit, "ada", lambda: 1 / 0)
+        assert len(ran) == 2
     finally:
         go_on.set()
-    wait(greedy)
-    assert ran == ["greedy"] * 5
+    await asyncio.gather(*greedy)
+    assert ran == ["greedy"] * 19
 
 
 def test_a_transfer_takes_no_turn_of_its_own_for_its_last_page(queue, cold):

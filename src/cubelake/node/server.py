@@ -37,7 +37,7 @@ from cubelake.node.storage.disk import Disk
 from cubelake.node.storage.label import DiskLabel
 from cubelake.node.storage.removal import Remover
 from cubelake.node.storage.room import Reserves, Room
-from cubelake.node.storage.sharing import USERS_A_POOL, SharedPool, on_behalf
+from cubelake.node.storage.sharing import SharedPool, on_behalf
 from cubelake.node.storage.watchdog import PROBE_PAUSE, Watchdog
 from cubelake.node.table import ENTRY_WIDTH
 from cubelake.node.upkeep import DiskUpkeep
@@ -93,10 +93,8 @@ class Node:
         # Apart, so that neither reads nor commits wait behind the other's disk work.
         self.watchdog = watchdog = Watchdog()
         threads, silence = config.settings.threads, config.settings.silence
-        self._readers, self._bulk_readers = (
-            SharedPool(watchdog.pool(USERS_A_POOL * threads, "read", deadline), threads)
-            for deadline in [READ_SILENCES * silence] * 2
-        )
+        watch = partial(watchdog.watch, "read", READ_SILENCES * silence)
+        self._readers, self._bulk_readers = SharedPool(threads, watch), SharedPool(threads, watch)
         self._reducers = watchdog.pool(threads, "read", SYNC_SILENCES * silence)
         self._disk_queue = DiskQueue(config.settings.disk_operations)
         kernel.read_in_turns(take_turn, runtime().shows_cache)

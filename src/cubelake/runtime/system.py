@@ -17,6 +17,8 @@ from pathlib import Path
 from random import Random, SystemRandom
 from typing import IO, Any, NamedTuple, NoReturn, TypeVar
 
+from cubelake.runtime.workers import ThreadWorkers, Workers
+
 T = TypeVar("T")
 
 
@@ -76,6 +78,10 @@ class Runtime:
         self, threads: int | None, name: str, prepare: Callable[[], object] | None = None
     ) -> Executor:
         return _ThreadPool(threads, name, prepare)
+
+    def workers(self, threads: int, name: str) -> Workers:
+        """Cheaper than a pool, but only for work that the event loop hands over."""
+        return ThreadWorkers(threads, name)
 
     def lock(self) -> AbstractContextManager[object]:
         return threading.Lock()

@@ -1,18 +1,18 @@
 """Whose work each call is, for the disk's queue and for the threads that wait in it."""
 
+import asyncio
 import contextvars
-from collections import Counter, defaultdict, deque
+from collections import deque
 from collections.abc import Callable
-from concurrent.futures import Executor, Future
+from concurrent.futures import Executor
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any
 
 from cubelake.flow.disk_queue import INGEST, UPKEEP, DiskQueue, DiskUser, disk_user
 from cubelake.node import calls
 from cubelake.runtime import runtime
 from cubelake.transport.server import Handler
 
-T = TypeVar("T")
 USERS_A_POOL = 4  # that can each keep all their threads waiting for the disk, and delay no other
 
 
@@ -40,44 +40,44 @@ def on_behalf(queue: DiskQueue, handler: Handler) -> Handler:
 
 
 class SharedPool(Executor):
-    """Gives a user only so many of a pool's threads, so that others reach the disk's queue."""
+    """Gives a user only so many of its threads, so that others reach the disk's queue.
 
-    def __init__(self, pool: Executor, each: int) -> None:
-        self._pool, self._each, self._lock = pool, each, runtime().lock()
-        self._running = Counter[str]()
-        self._waiting = defaultdict[str, deque[Callable[[], None]]](deque)
+    It is for the event loop alone. Its futures are the loop's, which `run_in_executor` passes on.
+    """
 
-    def submit(self, work: Callable[..., T], /, *arguments: Any, **named: Any) -> Future[T]:
+    def __init__(self, each: int, watch: Callable[[Callable[[], Any]], Any]) -> None:
+        self._workers = runtime().workers(USERS_A_POOL * each, "read")
+        self._each, self._watch = each, watch
+        self._jobs: dict[str, _OwnJobs] = {}
+
+    def submit(self, work: Callable[..., Any], /, *arguments: Any, **named: Any) -> Any:
         name = user.name if (user := disk_user.get()) else ""
-        job = partial(work, *arguments, **named)
-        with self._lock:
-            if self._running[name] >= self._each:
-                later, context = Future[T](), contextvars.copy_context()
-                self._waiting[name].append(partial(context.run, self._start, name, job, later))
-                return later
-            self._running[name] += 1
-        return self._run(name, job)
+        own = self._jobs.get(name) or self._jobs.setdefault(name, _OwnJobs())
+        outcome = asyncio.get_running_loop().create_future()
+        job = partial(contextvars.copy_context().run, work, *arguments, **named)
+        if own.running < self._each:
+            own.running += 1
+            self._start(name, job, outcome)
+        else:
+            own.waiting.append((job, outcome))
+        return outcome
 
-    def _run(self, name: str, job: Callable[[], T]) -> Future[T]:
-        future = self._pool.submit(job)
-        future.add_done_callback(lambda _: self._go_on(name))
-        return future
+    def _start(self, name: str, job: Callable[[], Any], outcome: asyncio.Future[Any]) -> None:
+        def finish(result: object, error: BaseException | None) -> None:
+            if not outcome.cancelled():
+                outcome.set_exception(error) if error else outcome.set_result(result)
+            own = self._jobs[name]
+            if own.waiting:
+                self._start(name, *own.waiting.popleft())
+            elif own.running > 1:
+                own.running -= 1
+            else:
+                del self._jobs[name]
 
-    def _start(self, name: str, job: Callable[[], T], outcome: Future[T]) -> None:
-        def run() -> None:
-            if outcome.set_running_or_notify_cancel():
-                try:
-                    outcome.set_result(job())
-                except Exception as error:
-                    outcome.set_exception(error)
+        self._workers.start(lambda: outcome.cancelled() or self._watch(job), finish)
 
-        self._run(name, run)
 
-    def _go_on(self, name: str) -> None:
-        with self._lock:
-            if not self._waiting.get(name):
-                self._waiting.pop(name, None)
-                self._running -= Counter([name])
-                return
-            start = self._waiting[name].popleft()
-        start()
+class _OwnJobs:
+    def __init__(self) -> None:
+        self.running = 0
+        self.waiting = deque[tuple[Callable[[], Any], asyncio.Future[Any]]]()

@@ -13,6 +13,7 @@ import os
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor, Future
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -43,21 +44,22 @@ class Watchdog:
         self._looked = runtime().monotonic()
         self._failure: str | None = None  # of the last probe
 
-    def pool(self, threads: int | None, kind: str, deadline: float) -> Executor:
-        """Threads whose work counts as hung once it has stood still for `deadline` seconds."""
-        running, pool = self._running, runtime().thread_pool(threads, kind)
+    def watch(self, kind: str, deadline: float, work: Callable[[], T]) -> T:
+        """On a thread. The work counts as hung once it has stood still for `deadline` seconds."""
+        job = _Work(kind, deadline, runtime().thread_clock())
+        self._running[id(job)] = job
+        try:
+            return work()
+        finally:
+            del self._running[id(job)]
 
-        def watched(work: Callable[..., T], *arguments: Any, **named: Any) -> T:
-            job = _Work(kind, deadline, runtime().thread_clock())
-            running[id(job)] = job
-            try:
-                return work(*arguments, **named)
-            finally:
-                del running[id(job)]
+    def pool(self, threads: int | None, kind: str, deadline: float) -> Executor:
+        """Threads whose work is watched."""
+        pool, watch = runtime().thread_pool(threads, kind), partial(self.watch, kind, deadline)
 
         class Pool(Executor):
             def submit(self, work: Callable[..., T], /, *arguments: Any, **named: Any) -> Future[T]:
-                return pool.submit(watched, work, *arguments, **named)
+                return pool.submit(watch, partial(work, *arguments, **named))
 
             def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
                 pool.shutdown(wait, cancel_futures=cancel_futures)
