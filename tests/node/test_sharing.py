@@ -89,7 +89,11 @@ def test_a_call_is_its_analysts_or_ingests_or_upkeeps():
     assert whose(calls.AppendFields(1, b"")) == (INGEST, False)
 
 
-async def test_one_analyst_cannot_take_every_thread():
+def test_one_analyst_cannot_take_every_thread():
+    asyncio.run(one_analyst_asks_for_many_threads())
+
+
+async def one_analyst_asks_for_many_threads():
     pool, go_on, ran = SharedPool(2, lambda job: job()), threading.Event(), []
 
     def submit(name, work):

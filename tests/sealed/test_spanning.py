@@ -62,7 +62,8 @@ def test_tiles_that_make_no_whole_are_refused(site):
 
 def at_once(site, addresses, ranges, most=1 << 22, skipped=0):
     slices = slices_at([(NUMBER, *address) for address in addresses]).tobytes()
-    return sheets.cut_at_once(site.volumes, slices, np.array(ranges).tobytes(), skipped, most)
+    cut = sheets.cut_at_once(site.volumes, slices, np.array(ranges).tobytes(), skipped, most)
+    return None if cut.others else cut.tile, cut.spans, cut.read_bytes
 
 
 def test_a_read_at_once_leaves_to_a_thread_what_is_large_or_elsewhere(site):
@@ -93,7 +94,7 @@ def test_a_read_at_once_asks_a_disk_no_more_after_its_first_miss(site):
         sheets.cut_at_once({NUMBER: closed}, slices, np.array([0, stop]).tobytes(), 0, 1 << 22)
         for stop in (2000, 3072)
     ]
-    assert asked[0] == asked[1] and asked[0][0] is None and 0 < asked[0][2] < 100
+    assert asked[0][1:] == asked[1][1:] and not asked[0].spans and 0 < asked[0].read_bytes < 100
 
 
 def shows_cache(volume):

@@ -75,7 +75,7 @@ def region_sums(
 ) -> None: ...
 
 _Take = Callable[[int], memoryview]
-_Outcome = tuple[memoryview | None, bytes, bytes, bytes, int]
+_Outcome = tuple[memoryview | None, bytes, bytes, bytes, int, bool]
 _Volumes = Mapping[int, object]
 
 def read_headers(*fields_status_and_headers: NDArray[Any]) -> None: ...

@@ -32,7 +32,7 @@ class StoredFields(NamedTuple):
     @classmethod
     def of(cls, *columns: ArrayLike) -> "StoredFields":
         types = (np.int32, np.int64, np.int64, np.int64, np.uint32)
-        arrays = [np.require(*pair, ("C", "A")) for pair in zip(columns, types, strict=True)]
+        arrays = [np.array(*pair) for pair in zip(columns, types, strict=True)]
         if len({array.size for array in arrays}) != 1:
             raise ValueError("the arrays that describe the fields differ in length")
         return cls(*arrays)

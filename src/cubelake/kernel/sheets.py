@@ -19,7 +19,7 @@ SUM_TERMS = 4
 FEWEST_PIECE_CELLS, MOST_PIECE_CELLS = 32, 8192
 OPAQUE, SIMPLE, CCSDS, FLOATS, DOUBLES = range(5)  # kinds
 ABSENT, WAITING, ONLY_WHOLE = 1, 2, 3  # fates
-FATE, FIRST_FIELD = 6, 7  # the columns that a part has beyond those of a slice
+FATE, FIRST_FIELD, PART_WIDTH = 6, 7, 8  # A part has two columns beyond those of a slice.
 
 Records = NDArray[np.void]
 
@@ -129,9 +129,9 @@ class Outcome(NamedTuple):
 
 
 def _outcome(
-    tile: memoryview | None, spans: bytes, others: bytes, wanted: bytes, read_bytes: int
+    tile: memoryview | None, spans: bytes, others: bytes, wanted: bytes, read_bytes: int, _: bool
 ) -> Outcome:
-    return Outcome(tile, spans, _table(others, 8), _table(wanted, 4), read_bytes)
+    return Outcome(tile, spans, _table(others, PART_WIDTH), _table(wanted, 4), read_bytes)
 
 
 def _table(packed: bytes, width: int) -> Ints:
@@ -159,18 +159,27 @@ def cut_tile(
     return _outcome(*_native.sealed_tile(volumes, *own, (*how, 0, False), take))
 
 
+class Cut(NamedTuple):
+    """An Outcome without its arrays."""
+
+    tile: memoryview
+    spans: bytes
+    others: bytes
+    wanted: bytes
+    read_bytes: int
+    is_cold: bool  # The page cache lacked some bytes.
+
+
 def cut_at_once(
     volumes: Mapping[int, OpenBody], slices: bytes, ranges: bytes, skipped_shards: int, most: int
-) -> tuple[Buffer | None, bytes, int]:
-    """The tile, its spans and the bytes read. No tile unless this shard has all that is needed.
+) -> Cut:
+    """It reads nothing unless each of these volumes has all that is needed of it.
 
-    Unless `most` is 0, that must also be only so many bytes, all in the page cache.
+    Unless `most` is 0, the slices must name no others, and need only so many bytes, all of them in
+    the page cache.
     """
     how = 0, False, skipped_shards, False, most, True
-    tile, spans, others, _, size = _native.sealed_tile(
-        volumes, slices, b"", ranges, how, buffers.take
-    )
-    return None if others else tile, spans, size
+    return Cut._make(_native.sealed_tile(volumes, slices, b"", ranges, how, buffers.take))
 
 
 def sum_regions(

@@ -23,7 +23,7 @@ from cubelake.node import calls
 from cubelake.node.copies.deposits import Deposits
 from cubelake.node.copies.repairing import CopyRepairer, restore, serve_fetch
 from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
-from cubelake.node.reads.at_once import AtOnce
+from cubelake.node.reads.at_once import AtOnce, plain_cells
 from cubelake.node.reads.counting import CpuCounter
 from cubelake.node.reads.reading import Reading
 from cubelake.node.reads.reducing import Reducing
@@ -243,22 +243,29 @@ class Node:
                 await asyncio.to_thread(self.label.write, call.lake)
 
     async def _read(self, call: calls.Read, body: memoryview) -> Reply[calls.Tiles]:
-        plain, count = self._at_once.prepare(call), self._cpu.count
-        if plain and (reply := count(self._at_once.from_cache, plain)):
-            return reply
-        pool = self._reducers if call.reduce else self._bulk_readers if call.bulk else self._readers
-        loop, from_disk = asyncio.get_running_loop(), self._at_once.from_disk
-        with contextlib.nullcontext() if call.bulk else self._peers.readers.taken():
-            if plain and (reply := await loop.run_in_executor(pool, count, from_disk, plain)):
-                return reply
-            steps = (Reducing if call.reduce else Reading)(self.disk, call).steps()
-            gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)
-            reply = await drive(self._cpu.count_steps(steps), pool, gatherer, self._layers.collect)
-        reply.value.unsure, reply.value.short = gatherer.unreached, sorted(gatherer.short)
+        at_once, count, reply = self._at_once, self._cpu.count, None
+        if (cells := plain_cells(call)) and at_once.was_warm:
+            reply = count(partial(at_once.from_cache, cells=cells), call)
+        if not reply:
+            with contextlib.nullcontext() if call.bulk else self._peers.readers.taken():
+                pool = self._bulk_readers if call.bulk else self._readers
+                if cells:
+                    reply = await pool.submit(count, at_once.from_disk, call)
+                reply = reply or await self._read_long_way(call, pool)
         self.disk.counters["reads"] += 1
         if reply.value.lacking:
             fields = int(table_of(reply.value.lacking)[:, COUNT].sum())
             log.warning("%d fields of a read are absent or damaged here", fields)
+        return reply
+
+    async def _read_long_way(self, call: calls.Read, pool: Executor) -> Reply[calls.Tiles]:
+        steps = self._cpu.count_steps(
+            (Reducing if call.reduce else Reading)(self.disk, call).steps()
+        )
+        gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)
+        pool = self._reducers if call.reduce else pool
+        reply = await drive(steps, pool, gatherer, self._layers.collect)
+        reply.value.unsure, reply.value.short = gatherer.unreached, sorted(gatherer.short)
         return reply
 
     async def _read_shards(self, call: calls.ReadShards) -> Reply[bytes]:

@@ -19,6 +19,7 @@ from cubelake.model.slices import COLUMN, COUNT, POSITION, STRIDE
 ENTRY_WIDTH = 9
 AT_COLUMN, AT_POSITION, OFFSET, LENGTH, INDEX_LENGTH, SEAL, INDEX_CHECK, DIGEST = range(8)
 ROW_BYTES = (ENTRY_WIDTH + 1) * 8
+_NO_ENTRIES = np.zeros((0, ENTRY_WIDTH), np.int64)
 _MIXERS = np.arange(1, 2 * ENTRY_WIDTH, 2, dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -117,14 +118,17 @@ class FieldTable:
             column[group[:, AT_POSITION]] = group
             self.columns[number] = column
 
+    def entries_at(self, column: int, first: int, count: int, stride: int) -> Ints:
+        """A view of one slice's entries. It stops short where the column does."""
+        return self.columns.get(column, _NO_ENTRIES)[first : first + count * stride : stride]
+
     def look_up(self, slices: Ints) -> Ints:
         """An entry for each field of the slices, all zero where there is none."""
         found = np.zeros((int(slices[:, COUNT].sum()), ENTRY_WIDTH), np.int64)
         at = 0
         for number, first, count, stride in slices[:, [COLUMN, POSITION, COUNT, STRIDE]].tolist():
-            if number in self.columns:
-                held = self.columns[number][first : first + count * stride : stride]
-                found[at : at + len(held)] = held
+            held = self.entries_at(number, first, count, stride)
+            found[at : at + len(held)] = held
             at += count
         return found
 

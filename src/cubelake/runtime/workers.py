@@ -31,11 +31,11 @@ class ThreadWorkers:
             self._unfinished -= 1
             then(result, error)
 
-        self._unfinished += 1
-        if len(self._threads) < min(self._unfinished, self._most):
+        if len(self._threads) < min(self._unfinished + 1, self._most):
             thread = threading.Thread(target=_work, args=[self._jobs], name=self._name, daemon=True)
             thread.start()
             self._threads.append(thread)
+        self._unfinished += 1
         self._jobs.put((work, finish, asyncio.get_running_loop()))
 
 

@@ -69,6 +69,10 @@ class VolumeCopy:
         with self._lock:
             return self._table.look_up(slices)
 
+    def entries_at(self, column: int, first: int, count: int, stride: int) -> Ints:
+        with self._lock:
+            return self._table.entries_at(column, first, count, stride).copy()
+
     def entries(self) -> Ints:
         with self._lock:
             return self._table.entries()

@@ -1,19 +1,24 @@
-"""The short way to cut sealed fields, for a read that needs only this node's open shards.
+"""The short way to cut values, for a read that needs only this node's open shards and its copies.
 
 A small read needs no thread if the page cache has all its bytes, since waking one costs more than
-cutting a point's series does. Each line here runs on cold caches, so there are few, and none makes
-an array. Anything unusual is left to `reading`.
+cutting a point's series does. Each line here runs on cold caches, so there are few, and none runs
+for each stripe. Anything unusual is left to `reading`.
 """
 
-from typing import NamedTuple
+from array import array
+
+import numpy as np
 
 from cubelake import kernel
 from cubelake.kernel import sheets
-from cubelake.model.slices import COUNT, VOLUME, WIDTH
+from cubelake.kernel.sheets import ABSENT, FATE
+from cubelake.model.ranges import as_ranges
+from cubelake.model.slices import COUNT, VOLUME, WIDTH, table_of
 from cubelake.node.calls import Read, Tile, Tiles
+from cubelake.node.reads.reading import VOLUMES_AT_ONCE, Reading
 from cubelake.node.storage.disk import Disk
+from cubelake.node.table import INDEX_LENGTH, LENGTH, OFFSET, SEAL
 from cubelake.runtime import runtime
-from cubelake.sealed import Sealed
 from cubelake.sealed.read.layers import is_large_area
 from cubelake.transport import Reply
 
@@ -21,11 +26,13 @@ MOST_BYTES, MOST_VALUES = 6 << 20, 3 << 19  # which take the event loop about 3 
 PAUSE = 20  # times as long as a vain try took. Even asking can wait on a disk that is busy.
 
 
-class PlainRead(NamedTuple):
-    call: Read
-    forms: dict[int, Sealed]
-    fields: int
-    cells: int
+def plain_cells(call: Read) -> int:
+    """How many it asks for, or 0 if it must go the long way."""
+    if call.want != "values" or call.reduce:
+        return 0
+    edges = memoryview(call.ranges).cast("q")
+    cells = sum(edges[1::2]) - sum(edges[::2])
+    return 0 if is_large_area(cells, len(edges) // 2) else cells
 
 
 class AtOnce:
@@ -33,49 +40,77 @@ class AtOnce:
         self._disk, self._now = disk, runtime().monotonic
         self._next_try = 0.0 if runtime().shows_cache else float("inf")
         self._next_batch = 0.0  # Batches get half of the loop's time, and threads take the rest.
+        self.was_warm = True  # The last read needed only the page cache, so the next may too.
 
-    def prepare(self, call: Read) -> PlainRead | None:
-        """None if it must go the long way."""
-        if call.want != "values" or call.reduce or not call.holders:
-            return None
-        slices, edges = memoryview(call.slices).cast("q"), memoryview(call.ranges).cast("q")
-        cells, forms = sum(edges[1::2]) - sum(edges[::2]), {}
-        if is_large_area(cells, len(edges) // 2):
-            return None
-        for number in set(slices[VOLUME::WIDTH]):
-            if not (shard := self._disk.peek_shard(number)):
-                return None
-            forms[number] = shard.sealed
-        return PlainRead(call, forms, sum(slices[COUNT::WIDTH]), cells)
-
-    def from_cache(self, read: PlainRead) -> Reply[Tiles] | None:
+    def from_cache(self, call: Read, cells: int) -> Reply[Tiles] | None:
         """On the event loop. None if it needs a thread."""
-        began, is_bulk = self._now(), read.call.bulk
-        must_rest = began < self._next_try or (is_bulk and began < self._next_batch)
-        if must_rest or read.fields * read.cells > MOST_VALUES:
+        began = self._now()
+        must_rest = began < self._next_try or (call.bulk and began < self._next_batch)
+        if must_rest or sum(memoryview(call.slices).cast("q")[COUNT::WIDTH]) * cells > MOST_VALUES:
             return None
-        reply, read_bytes = self._cut(read, MOST_BYTES)
+        cut = self._cut_sealed(call, MOST_BYTES)
         ended = self._now()
-        if reply and is_bulk:
+        if cut.others:
+            if cut.read_bytes:
+                self._next_try = began + PAUSE * (ended - began)
+            return None
+        if call.bulk:
             self._next_batch = ended + (ended - began)
-        elif not reply and read_bytes:
-            self._next_try = began + PAUSE * (ended - began)
-        return reply
+        return self._with_sealed(Reply(Tiles([]), []), cut, call)
 
-    def from_disk(self, read: PlainRead) -> Reply[Tiles] | None:
+    def from_disk(self, call: Read) -> Reply[Tiles] | None:
         """On a thread. None if it must go the long way after all."""
-        return self._cut(read, 0)[0]
+        cut = self._cut_sealed(call, 0)
+        self.was_warm = not cut.is_cold
+        if not cut.others:
+            return self._with_sealed(Reply(Tiles([]), []), cut, call)
+        parts = table_of(cut.others, sheets.PART_WIDTH)
+        listed = parts.tolist()
+        if any(part[FATE] != ABSENT or self._disk.has_shard(part[VOLUME]) for part in listed):
+            return None
+        reply = self._cut_copies(listed, call)
+        reply = reply or Reading(self._disk, call).of_copies(parts[:, :FATE])
+        return self._with_sealed(reply, cut, call)
 
-    def _cut(self, read: PlainRead, most_bytes: int) -> tuple[Reply[Tiles] | None, int]:
-        call = read.call
-        tile, spans, read_bytes = sheets.cut_at_once(
-            read.forms, call.slices, call.ranges, call.skipped_shards(), most_bytes
-        )
-        if tile is None:
-            return None, read_bytes
-        counters = self._disk.counters
-        counters["reads"] += 1
-        counters["read_bytes"] += read_bytes
-        counters["sealed_fields"] += read.fields
-        tile = kernel.compact_tile(tile, call.newest_tiles)
-        return Reply(Tiles([Tile(spans, len(tile))], read_bytes=read_bytes), [tile]), read_bytes
+    def _cut_sealed(self, call: Read, most_bytes: int) -> sheets.Cut:
+        shards = self._disk.opened_shards if call.holders else {}
+        skipped = call.skipped_shards()
+        return sheets.cut_at_once(shards, call.slices, call.ranges, skipped, most_bytes)
+
+    def _with_sealed(self, reply: Reply[Tiles], cut: sheets.Cut, call: Read) -> Reply[Tiles]:
+        if not cut.spans:
+            return reply
+        counters, answer = self._disk.counters, reply.value
+        counters["read_bytes"] += cut.read_bytes
+        counters["sealed_fields"] += sum(memoryview(cut.spans).cast("q")[1::2])
+        tile = kernel.compact_tile(cut.tile, call.newest_tiles)
+        answer.tiles.append(Tile(cut.spans, len(tile)))
+        answer.read_bytes += cut.read_bytes
+        return Reply(answer, [*reply.buffers, tile])
+
+    def _cut_copies(self, parts: list[list[int]], call: Read) -> Reply[Tiles] | None:
+        """None unless they are few, and every field is here, is sound and has a byte index."""
+        if len(parts) > VOLUMES_AT_ONCE:
+            return None
+        volumes, found, fds, spans = [], [], array("i"), array("q")
+        try:
+            for number, column, first, count, stride, row, *_ in parts:
+                if not (volume := self._disk.volume(number)):
+                    return None
+                volumes.append(volume)  # Its file stays open.
+                found.append(volume.entries_at(column, first, count, stride))
+                fds.extend([volume.fd] * count)
+                spans.extend((row, count))
+            entries = np.concatenate(found).T
+            if entries.shape[1] != len(fds) or not entries[LENGTH].all():
+                return None
+            stored = entries[OFFSET], entries[LENGTH], entries[INDEX_LENGTH], entries[SEAL]
+            tile, status, read_bytes = kernel.extract(fds, *stored, as_ranges(call.ranges))
+        except (OSError, ValueError):
+            return None
+        if status.any():
+            return None
+        self._disk.counters["indexed_fields"] += len(fds)
+        self._disk.counters["read_bytes"] += read_bytes
+        compact = kernel.compact_tile(tile, call.newest_tiles)
+        return Reply(Tiles([Tile(spans.tobytes(), len(compact))], read_bytes=read_bytes), [compact])

@@ -53,14 +53,18 @@ class Reading:
         self._lacking: list[Ints] = []
 
     def steps(self) -> Steps[Reply[Tiles]]:
-        read = {"values": self._values, "messages": self._messages, "digests": self._digests}
-        read["headers"] = self._headers
         slices = table_of(self._call.slices)
         numbers = set(slices[:, VOLUME].tolist())
         if self._call.holders and (shards := ShardStore(self._disk).open_all(numbers)):
             is_sealed = np.isin(slices[:, VOLUME], list(shards)) if numbers - shards.keys() else ...
             yield from self._sealed(shards, slices[is_sealed])
             slices = slices[:0] if is_sealed is ... else slices[~is_sealed]
+        return self.of_copies(slices)
+
+    def of_copies(self, slices: Ints) -> Reply[Tiles]:
+        """The answer, with these slices from volumes that are not sealed."""
+        read = {"values": self._values, "messages": self._messages, "digests": self._digests}
+        read["headers"] = self._headers
         for found in self.find(slices):
             read[self._call.want](found)
         self._answer.lacking = b"".join(slices.tobytes() for slices in self._lacking)

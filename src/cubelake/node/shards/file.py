@@ -94,6 +94,7 @@ class Shard:
         stop = start + self.info.length * data
         span = start, stop, self.body_at, self.info.length
         self.sealed = sealed.Sealed(head, self.fd, *span, follows_head=True)
+        self.handle = self.sealed.handle
         self.scattered = ScatteredReader(self.fd, direct=self.info.length >= UNCACHED_FROM)
 
     def head(self) -> bytes:

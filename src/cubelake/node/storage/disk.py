@@ -75,6 +75,7 @@ class Disk:
         self.largest_volume = max(self._grib_bytes.values(), default=0)
         self.shard_changes = 0
         self._open_shards: Recent[int, Shard] = Recent(HEAD_MEMORY, MOST_OPEN_SHARDS, share=1 / 2)
+        self.opened_shards = self._open_shards.values  # to look at without the lock
         self.holdings = digest_volumes(self._sizes)
         self.field_bytes = sum(self._sizes.values())
         self.aside_bytes = 0
@@ -130,10 +131,6 @@ class Disk:
             found = {n: self._open_shards.use(n) for n in self._stripes.intersection(numbers)}
         closed = sorted(stripe for stripe, shard in found.items() if shard is None)
         return {stripe: shard for stripe, shard in found.items() if shard}, closed
-
-    def peek_shard(self, stripe: int) -> Shard | None:
-        """The shard, if it is open. It takes no lock, as a thread at the disk may hold that."""
-        return self._open_shards.peek(stripe)
 
     @property
     def has_room_for_heads(self) -> bool:

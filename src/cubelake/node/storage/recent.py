@@ -27,34 +27,30 @@ class Recent(Generic[K, V]):
         """It keeps at most `most` entries, and that `share` of the process's limit of files."""
         self.has_overflowed = False
         self._budget = budget or BUDGET
-        self._held: OrderedDict[K, tuple[V, int]] = OrderedDict()
+        self.values: dict[K, V] = {}  # Any thread may look here, which counts as no use.
+        self._sizes: OrderedDict[K, int] = OrderedDict()
         self._bytes = 0
         files = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._most = most if files == resource.RLIM_INFINITY else min(most, int(files * share))
 
     def __contains__(self, key: K) -> bool:
-        return key in self._held
-
-    def peek(self, key: K) -> V | None:
-        """Looks without counting it as a use, which is safe from any thread."""
-        held = self._held.get(key)
-        return held[0] if held else None
+        return key in self.values
 
     def use(self, key: K) -> V | None:
-        if held := self._held.get(key):
-            self._held.move_to_end(key)
-            return held[0]
-        return None
+        if key in self._sizes:
+            self._sizes.move_to_end(key)
+        return self.values.get(key)
 
     def put(self, key: K, value: V, size: int) -> None:
         self.pop(key)
-        self._held[key] = value, size
+        self.values[key], self._sizes[key] = value, size
         self._bytes += size
-        while len(self._held) > (FEWEST if self._bytes > self._budget else max(FEWEST, self._most)):
-            self.pop(next(iter(self._held)))
+        while len(self.values) > (
+            FEWEST if self._bytes > self._budget else max(FEWEST, self._most)
+        ):
+            self.pop(next(iter(self._sizes)))
             self.has_overflowed = True
 
     def pop(self, key: K) -> V | None:
-        value, size = self._held.pop(key, (None, 0))
-        self._bytes -= size
-        return value
+        self._bytes -= self._sizes.pop(key, 0)
+        return self.values.pop(key, None)

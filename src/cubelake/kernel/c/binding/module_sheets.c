@@ -203,7 +203,7 @@ static PyObject *find_parts(Reading *reading, PyObject *volumes, const Py_buffer
 }
 
 /* `first`, which it takes over, then the spans that were served, the other parts, the wanted
- * ranges and the bytes read. */
+ * ranges, the bytes read, and whether any came from the disk. */
 static PyObject *outcome_of(const Reading *reading, PyObject *first) {
     const Part *parts = reading->parts.at;
     Growing spans = {0}, others = {0};
@@ -221,9 +221,10 @@ static PyObject *outcome_of(const Reading *reading, PyObject *first) {
     const Growing *wanted = &reading->wanted;
     PyObject *outcome =
         !room ? PyErr_NoMemory()
-              : Py_BuildValue("Oy#y#y#K", first, spans.at, spans.length, others.at, others.length,
+              : Py_BuildValue("Oy#y#y#KO", first, spans.at, spans.length, others.at, others.length,
                               wanted->length ? wanted->at : "", wanted->length,
-                              (unsigned long long)reading->read_bytes);
+                              (unsigned long long)reading->read_bytes,
+                              reading->is_cold ? Py_True : Py_False);
     free(spans.at);
     free(others.at);
     Py_DECREF(first);

@@ -358,8 +358,9 @@ void run_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes) 
     Job *jobs = reading->jobs.at;
     size_t count = COUNT_OF(reading->jobs, Job);
     reading->out_of_memory |= !(reading->decoder = malloc(sizeof(Decoder)));
+    const Part *parts = reading->parts.at;
     for (size_t i = 0; reading->all_or_none && i < COUNT_OF(reading->parts, Part); i++)
-        reading->gave_up |= ((Part *)reading->parts.at)[i].fate != WAITING;
+        reading->gave_up |= parts[i].fate != WAITING && (parts[i].held || reading->at_once);
     for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++) {
         if (!jobs[i].waiting)
             try_to_plan(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);
