@@ -4,6 +4,7 @@ import errno
 import fcntl
 import itertools
 import os
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -75,7 +76,7 @@ def test_ranges_written_in_any_order_spare_their_neighbours_and_read_back(tmp_pa
 def test_a_large_shard_is_written_checked_and_mended(tmp_path, monkeypatch):
     monkeypatch.setattr(shard_file, "UNCACHED_FROM", 0)
     monkeypatch.setattr(shard_file, "DIRECT_DRAFT_FROM", 0)
-    monkeypatch.setattr(shard_file.sealed, "Sealed", lambda *_, **__: None)
+    monkeypatch.setattr(shard_file.sealed, "Sealed", lambda *_, **__: SimpleNamespace(handle=None))
     block, path = shard_file.BLOCK, tmp_path / "shard"
     data = np.random.default_rng(3).bytes(5 * block + 64)
     info = ShardInfo(

@@ -17,6 +17,7 @@ from cubelake.node import calls
 from cubelake.node.copies.uncached import read_range, write_range
 from cubelake.node.storage.sharing import SharedPool, user_of
 from cubelake.runtime import runtime
+from tests.kernel.fields import Shelf, cut, encode, with_holes
 from tests.sealed.volumes import Site, build, field_of
 
 
@@ -68,6 +69,26 @@ def test_cold_reads_go_a_few_at_a_time_and_cached_ones_take_no_turn(queue, cold)
     assert sealed.read_ranges(fd, ranges) == expected
     assert read_range(fd, 0, 1000, direct=False) == content[:1000]
     assert queue.turns == []
+
+
+@pytest.mark.parametrize(("holes", "rounds"), [(False, 3), (True, 5)])
+def test_cold_copies_are_read_in_a_few_rounds(queue, cold, tmp_path, monkeypatch, holes, rounds):
+    monkeypatch.setattr(Noting, "depth", 1000)
+    rng = np.random.default_rng(2)
+    values = rng.random(500_000)
+    field = encode(with_holes(rng, values) if holes else values, bits=16, ccsds=(14, 32, 128))
+    ranges = [[1000, 1300], [200_000, 200_001], [499_000, 500_000]]
+    with (tmp_path / "fields").open("w+b", buffering=0) as file:
+        shelf = Shelf(file)
+        for _ in range(12):
+            shelf.add(field, spacing=256)
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        evict(file)
+        for most_turns in rounds, 0:
+            queue.turns.clear()
+            found = kernel.values_of(shelf.extract(ranges).tile)
+            assert found.tobytes() == 12 * cut(field.values, ranges).tobytes()
+            assert bool(most_turns) <= len(queue.turns) <= most_turns
 
 
 def test_long_transfers_are_cut_up(queue, cold):

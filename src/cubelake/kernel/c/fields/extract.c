@@ -3,6 +3,10 @@
 #include "common/bitpack.h"
 #include "complex.h"
 
+/* Of the fields whose reads go to a cold disk together. */
+#define MOST_FIELDS 256
+#define MOST_BYTES (32 << 20)
+
 /* The work on one field. Its buffers are reused for the next. */
 typedef struct {
     Reader reader;
@@ -71,6 +75,14 @@ static bool cut_ccsds(void *context, const Piece *piece) {
     return true;
 }
 
+/* Fills the mask, and finds the ranges of values. */
+static bool cut_mask(Cut *cut, const Batch *batch) {
+    memset(cut->mask, 0, divide_up(batch->cells, 8));
+    cut->masked_cells = cut->value_range_count = 0;
+    return visit_pieces(&cut->reader, &cut->reader.layout.bitmap, batch->ranges, batch->range_count,
+                        cut_bitmap, cut);
+}
+
 /* Cuts the field that the reader has open. False if it is damaged. */
 static bool cut_field(Cut *cut, const Batch *batch, Row *row) {
     const Layout *layout = &cut->reader.layout;
@@ -84,10 +96,7 @@ static bool cut_field(Cut *cut, const Batch *batch, Row *row) {
         .mask = cut->mask,
     };
     if (header->bitmap_offset) {
-        memset(cut->mask, 0, divide_up(batch->cells, 8));
-        cut->masked_cells = cut->value_range_count = 0;
-        if (!visit_pieces(&cut->reader, &layout->bitmap, ranges, range_count, cut_bitmap, cut))
-            return false;
+        if (!cut_mask(cut, batch)) return false;
         row->present = count_present(cut->mask, batch->cells);
         ranges = cut->value_ranges;
         range_count = cut->value_range_count;
@@ -109,30 +118,84 @@ static Status cut_message(Cut *cut, const Batch *batch, Row *row) {
     return known ? STATUS_OK : STATUS_OPAQUE;
 }
 
-Status open_field(Reader *reader, const Batch *batch, size_t i) {
-    StoredField field = {batch->fds[i], batch->offsets[i], batch->message_lengths[i],
+INLINE StoredField field_at(const Batch *batch, size_t i) {
+    return (StoredField){batch->fds[i], batch->offsets[i], batch->message_lengths[i],
                          batch->index_lengths[i], batch->seals[i]};
+}
+
+Status open_field(Reader *reader, const Batch *batch, size_t i) {
+    const StoredField field = field_at(batch, i);
     if (!reader_open(reader, &field)) return STATUS_DAMAGED;
     return reader->layout.header.kind == KIND_OPAQUE ? STATUS_OPAQUE : STATUS_OK;
 }
 
-static ExtractResult cut_fields(Cut *cut, Batch *batch, RowSink sink, void *context) {
-    uint64_t last_stop = batch->range_count ? batch->ranges[batch->range_count - 1].stop : 0;
-    for (size_t i = 0; i < batch->fields; i++) {
-        Row row;
-        Status status = open_field(&cut->reader, batch, i);
-        if (status == STATUS_OPAQUE)
-            status = cut_message(cut, batch, &row);
-        else if (status == STATUS_OK && cut->reader.layout.header.kind == KIND_DOUBLES && !batch->words)
-            status = STATUS_OPAQUE;
-        else if (status == STATUS_OK && last_stop > cut->reader.layout.header.cells)
-            return RANGE_OUTSIDE_FIELD;
-        else if (status == STATUS_OK && !cut_field(cut, batch, &row))
-            status = STATUS_DAMAGED;
-        if ((batch->statuses[i] = status) == STATUS_OK) sink(context, i, &row);
+/* Adds a field's reads of one round, and returns whether it has a later one. Each round needs the
+ * one before: the head, a table's entries, its pieces, and after a bitmap those of the data. */
+static bool list_round(Cut *cut, const Batch *batch, size_t i, unsigned round, Growing *reads) {
+    Reader *reader = &cut->reader;
+    const Layout *layout = &reader->layout;
+    const StoredField field = field_at(batch, i);
+    const FileRange head = head_of(&field);
+    if (!round) return head.length > 0 && push(reads, &head, sizeof head);
+    if (open_field(reader, batch, i) != STATUS_OK) return false;
+    const bool has_bitmap = layout->header.bitmap_offset, of_pieces = round % 2 == 0;
+    if (round <= 2 && (has_bitmap || layout->header.bits))
+        list_reads(reader, has_bitmap ? &layout->bitmap : &layout->data, batch->ranges,
+                   batch->range_count, of_pieces, reads);
+    else if (has_bitmap && layout->header.bits && cut_mask(cut, batch))
+        list_reads(reader, &layout->data, cut->value_ranges, cut->value_range_count, of_pieces,
+                   reads);
+    return round < (has_bitmap ? 4 : 2);
+}
+
+/* Has the disk read what the next fields need, in a few rounds. Returns the field after them. */
+static size_t bring_fields_in(Cut *cut, const Batch *batch, size_t first) {
+    const size_t each = batch->cells * sizeof(uint32_t) + (1 + batch->range_count) * SMALL_GAP;
+    const size_t stop = MIN(batch->fields, first + MIN(MOST_FIELDS, 1 + MOST_BYTES / each));
+    Growing reads = {0};
+    cut->reader.way = BROUGHT_IN;
+    for (unsigned round = 0, goes_on = true; goes_on; round++) {
+        goes_on = reads.length = 0;
+        for (size_t i = first; i < stop; i++) goes_on |= list_round(cut, batch, i, round, &reads);
+        if (reads.length) bring_all_in(reads.at, COUNT_OF(reads, FileRange));
     }
-    batch->read_bytes = cut->reader.read_bytes;
-    return cut->reader.out_of_memory ? EXTRACT_NO_MEMORY : EXTRACTED;
+    free(reads.at);
+    return stop;
+}
+
+/* False if a range lies outside it. */
+static bool cut_one(Cut *cut, Batch *batch, size_t i, Row *row) {
+    const IndexHeader *header = &cut->reader.layout.header;
+    uint64_t last_stop = batch->range_count ? batch->ranges[batch->range_count - 1].stop : 0;
+    Status status = open_field(&cut->reader, batch, i);
+    if (status == STATUS_OPAQUE)
+        cut->reader.way = IN_TURNS, status = cut_message(cut, batch, row);
+    else if (status == STATUS_OK && header->kind == KIND_DOUBLES && !batch->words)
+        status = STATUS_OPAQUE;
+    else if (status == STATUS_OK && last_stop > header->cells)
+        return false;
+    else if (status == STATUS_OK && !cut_field(cut, batch, row))
+        status = STATUS_DAMAGED;
+    return batch->statuses[i] = status, true;
+}
+
+static ExtractResult cut_fields(Cut *cut, Batch *batch, RowSink sink, void *context) {
+    Reader *reader = &cut->reader;
+    for (size_t i = 0, brought_in = 0; i < batch->fields;) {
+        Row row;
+        const uint64_t read_bytes = reader->read_bytes;
+        reader->way = batch->reads_on ? IN_TURNS : i < brought_in ? BROUGHT_IN : ONLY_CACHED;
+        if (!cut_one(cut, batch, i, &row)) return RANGE_OUTSIDE_FIELD;
+        if (reader->has_missed) {
+            brought_in = bring_fields_in(cut, batch, i);
+            reader->has_missed = false, reader->read_bytes = read_bytes;
+            continue;
+        }
+        if (batch->statuses[i] == STATUS_OK) sink(context, i, &row);
+        i++;
+    }
+    batch->read_bytes = reader->read_bytes;
+    return reader->out_of_memory ? EXTRACT_NO_MEMORY : EXTRACTED;
 }
 
 ExtractResult cut_batch(Batch *batch, RowSink sink, void *context) {

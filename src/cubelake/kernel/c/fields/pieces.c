@@ -11,7 +11,10 @@ static bool read_exactly(Reader *reader, uint64_t offset, size_t length, uint8_t
     if (reader->reads_on)
         read_ahead(field->fd, field->offset + offset, length,
                    field->offset + field->message_length + field->index_length);
-    return read_fully(field->fd, field->offset + offset, length, to);
+    offset += field->offset;
+    if (reader->way == IN_TURNS) return read_fully(field->fd, offset, length, to);
+    if (reader->way == BROUGHT_IN) return read_now(field->fd, offset, length, to);
+    return read_cached(field->fd, offset, length, to) || !(reader->has_missed = true);
 }
 
 static const uint8_t *read_into(Reader *reader, Scratch *scratch, uint64_t offset, size_t length) {
@@ -25,15 +28,20 @@ static const uint8_t *read_into(Reader *reader, Scratch *scratch, uint64_t offse
     return read_exactly(reader, offset, length, scratch->bytes) ? scratch->bytes : NULL;
 }
 
+FileRange head_of(const StoredField *field) {
+    return (FileRange){field->fd, field->offset + field->message_length,
+                       field->index_length <= SMALL_INDEX ? field->index_length
+                                                          : (int64_t)sizeof(IndexHeader)};
+}
+
 bool reader_open(Reader *reader, const StoredField *field) {
     Layout *layout = &reader->layout;
     reader->field = *field;
     if (field->offset < 0 || field->message_length < 0 ||
         field->index_length < (int64_t)sizeof layout->header)
         return false;
-    size_t first = field->index_length <= SMALL_INDEX ? (size_t)field->index_length
-                                                      : sizeof layout->header;
-    if (!read_exactly(reader, field->message_length, first, reader->index_start)) return false;
+    if (!read_exactly(reader, field->message_length, head_of(field).length, reader->index_start))
+        return false;
     memcpy(&layout->header, reader->index_start, sizeof layout->header);
     return index_layout(layout) && layout->seal == field->seal &&
            layout->length == (uint64_t)field->index_length &&
@@ -48,12 +56,26 @@ const uint8_t *read_message(Reader *reader) {
     return sound ? message : NULL;
 }
 
-/* The entries of `pieces`, and the one that ends them. */
-static const uint8_t *read_entries(Reader *reader, const Table *table, Range pieces) {
-    uint64_t offset = table->offset + pieces.start * table->entry_bytes;
-    if (reader->field.index_length <= SMALL_INDEX) return reader->index_start + offset;
-    return read_into(reader, &reader->entries, reader->field.message_length + offset,
-                     (pieces.stop - pieces.start + 1) * table->entry_bytes);
+/* Where in the index the entries of `pieces` lie, with the one that ends them. */
+INLINE Range entries_of(const Table *table, Range pieces) {
+    return (Range){table->offset + pieces.start * table->entry_bytes,
+                   table->offset + (pieces.stop + 1) * table->entry_bytes};
+}
+
+/* Reads their entries, and finds where in their section they lie. NULL for damage. */
+static const uint8_t *read_entries(Reader *reader, const Table *table, Range pieces,
+                                   Range *window) {
+    const Range own = entries_of(table, pieces);
+    const uint8_t *entries =
+        reader->field.index_length <= SMALL_INDEX
+            ? reader->index_start + own.start
+            : read_into(reader, &reader->entries, reader->field.message_length + own.start,
+                        own.stop - own.start);
+    if (!entries) return NULL;
+    const uint8_t *last = entries + (pieces.stop - 1 - pieces.start) * table->entry_bytes;
+    *window = (Range){piece_extent(table, pieces.start, entries).start,
+                      piece_extent(table, pieces.stop - 1, last).stop};
+    return window->start <= window->stop && window->stop <= table->section_length ? entries : NULL;
 }
 
 /* The pieces to fetch in one read, from `first` on. The last of them is a wanted one. */
@@ -78,11 +100,7 @@ bool visit_pieces(Reader *reader, const Table *table, const Range *ranges, size_
         number = MAX(number, range->start / table->unit);
         if (number >= held.stop) {
             held = next_read(table, number, range, end);
-            if (!(entries = read_entries(reader, table, held))) return false;
-            const uint8_t *last = entries + (held.stop - 1 - held.start) * table->entry_bytes;
-            window = (Range){piece_extent(table, held.start, entries).start,
-                             piece_extent(table, held.stop - 1, last).stop};
-            if (window.start > window.stop || window.stop > table->section_length) return false;
+            if (!(entries = read_entries(reader, table, held, &window))) return false;
             bytes = read_into(reader, &reader->pieces, table->section_offset + window.start,
                               window.stop - window.start);
             if (!bytes) return false;
@@ -108,6 +126,23 @@ bool visit_pieces(Reader *reader, const Table *table, const Range *ranges, size_
         if (!visit(context, &piece)) return false;
     }
     return true;
+}
+
+void list_reads(Reader *reader, const Table *table, const Range *ranges, size_t count,
+                bool of_pieces, Growing *reads) {
+    const StoredField *field = &reader->field;
+    const Range *range = ranges, *end = ranges + count;
+    if ((count && end[-1].stop > table->total) || (!of_pieces && field->index_length <= SMALL_INDEX))
+        return;
+    for (Range held = {0, 0}; range < end;) {
+        held = next_read(table, MAX(held.stop, range->start / table->unit), range, end);
+        Range own = entries_of(table, held);
+        if (of_pieces && !read_entries(reader, table, held, &own)) return;
+        const int64_t start = of_pieces ? (int64_t)table->section_offset : field->message_length;
+        const FileRange read = {field->fd, field->offset + start + own.start, own.stop - own.start};
+        reader->out_of_memory |= read.length && !push(reads, &read, sizeof read);
+        while (range < end && range->stop <= held.stop * table->unit) range++;
+    }
 }
 
 void reader_free(Reader *reader) {

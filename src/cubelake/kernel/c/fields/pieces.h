@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/disk.h"
+#include "common/growing.h"
 #include "index.h"
 
 /* An index up to this size is read whole with its header, which saves a system call. */
@@ -30,6 +31,8 @@ typedef struct {
     uint64_t read_bytes;
     bool out_of_memory;
     bool reads_on; /* The next cells of each field will be wanted next. */
+    enum { IN_TURNS, ONLY_CACHED, BROUGHT_IN } way;
+    bool has_missed; /* A read failed since it was ONLY_CACHED. */
 } Reader;
 
 typedef struct {
@@ -48,6 +51,13 @@ typedef bool (*Visitor)(void *context, const Piece *piece);
 bool reader_open(Reader *reader, const StoredField *field);
 bool visit_pieces(Reader *reader, const Table *table, const Range *ranges, size_t count,
                   Visitor visit, void *context);
+
+/* What reader_open() reads. */
+FileRange head_of(const StoredField *field);
+
+/* Adds the FileRanges that visit_pieces() reads: the entries, or by reading those, the pieces. */
+void list_reads(Reader *reader, const Table *table, const Range *ranges, size_t count,
+                bool of_pieces, Growing *reads);
 
 /* All of it, with SLACK, or NULL for one that is damaged. */
 const uint8_t *read_message(Reader *reader);
