@@ -60,7 +60,8 @@ def test_only_a_second_read_of_the_same_cells_fills_the_page_cache(site):
     assert direct_reads(site, [3, 4, 20]) == 0 and cached_bytes(site)
 
 
-def test_a_point_goes_through_the_page_cache(site):
+def test_a_point_goes_through_the_page_cache_the_second_time(site):
+    assert direct_reads(site, [2]) == 1 and not cached_bytes(site)
     assert direct_reads(site, [2]) == 0 and cached_bytes(site)
 
 

@@ -27,7 +27,7 @@ log = logging.getLogger(__name__)
 LAYOUT = "v1"  # Each later format adds an empty folder beside it, which older releases refuse.
 RESERVE_BYTES = 32 << 20  # left for the journal, so that a full disk can still record expiry
 HEAD_MEMORY = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") // 4  # for open shards
-MOST_OPEN_SHARDS = 1 << 17
+MOST_OPEN_SHARDS = 1 << 17  # Each may have two descriptors.
 
 
 @contextlib.contextmanager
@@ -74,7 +74,7 @@ class Disk:
         self._grib_bytes = {n: size for n, size in self._sizes.items() if n not in shards}
         self.largest_volume = max(self._grib_bytes.values(), default=0)
         self.shard_changes = 0
-        self._open_shards: Recent[int, Shard] = Recent(HEAD_MEMORY, MOST_OPEN_SHARDS, share=1 / 2)
+        self._open_shards: Recent[int, Shard] = Recent(HEAD_MEMORY, MOST_OPEN_SHARDS, share=1 / 4)
         self.opened_shards = self._open_shards.values  # to look at without the lock
         self.holdings = digest_volumes(self._sizes)
         self.field_bytes = sum(self._sizes.values())

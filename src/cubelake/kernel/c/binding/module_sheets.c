@@ -143,11 +143,15 @@ static PyObject *py_unpack_lengths(PyObject *module, PyObject *args) {
 typedef struct {
     SealedVolume volume;
     Py_buffer tables[VOLUME_TABLES];
+    _Atomic int direct_fd;
 } HeldVolume;
 
 static void release_volume(PyObject *capsule) {
     HeldVolume *held = PyCapsule_GetPointer(capsule, NULL);
     for (size_t i = 0; i < VOLUME_TABLES; i++) PyBuffer_Release(held->tables + i);
+    Py_BEGIN_ALLOW_THREADS /* The last close of a deleted file frees its blocks. */
+    if (held->direct_fd >= 0) close(held->direct_fd);
+    Py_END_ALLOW_THREADS
     PyMem_Free(held);
 }
 
@@ -169,7 +173,8 @@ static PyObject *py_open_volume(PyObject *module, PyObject *args) {
     held->volume = (SealedVolume){fd,           seed,         start,  stop,
                                   offset,       table[0].buf, table[0].len / sizeof(Stretch),
                                   table[1].buf, table[2].buf, chunks, table[3].buf,
-                                  MAX(shard, 1), is_in_memory(fd)};
+                                  MAX(shard, 1), is_in_memory(fd), &held->direct_fd};
+    held->direct_fd = -1;
     return PyCapsule_New(held, NULL, release_volume);
 }
 

@@ -15,6 +15,7 @@ void note_read(uint32_t key) { noted[key % NOTED_READS] = key; }
 #include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <pthread.h>
+#include <stdatomic.h>
 #include <stdio.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
@@ -64,6 +65,8 @@ void leave_room(DirectRoom **room) {
 }
 
 bool is_cached(int fd, int64_t offset) {
+    const Cached answer = ask_cache(fd, offset);
+    if (answer != CANNOT_TELL) return answer == CACHED;
     const long size = sysconf(_SC_PAGESIZE);
     void *page = mmap(NULL, size, PROT_READ, MAP_SHARED, fd, offset - offset % size);
     unsigned char state = 1;
@@ -71,10 +74,13 @@ bool is_cached(int fd, int64_t offset) {
     return state & 1;
 }
 
-static int open_direct(int fd) {
+int direct_fd(int fd, _Atomic int *kept) {
+    if (*kept >= 0) return *kept;
     char path[32];
     snprintf(path, sizeof path, "/proc/self/fd/%d", fd);
-    return open(path, O_RDONLY | O_DIRECT | O_CLOEXEC);
+    int opened = open(path, O_RDONLY | O_DIRECT | O_CLOEXEC), none = -1;
+    if (opened >= 0 && !atomic_compare_exchange_strong(kept, &none, opened)) close(opened);
+    return *kept;
 }
 
 INLINE FileRange in_blocks(FileRange range) {
@@ -90,15 +96,11 @@ static void read_into(DirectRoom *room, const FileRange *ranges, size_t count,
     uint8_t *to = room->bytes;
     for (size_t i = 0; i < count; to += orders[i++].aio_nbytes) {
         const FileRange blocks = in_blocks(ranges[i]);
-        bool is_open = i && ranges[i].fd == ranges[i - 1].fd;
         *(given[i] = orders + i) = (struct iocb){
-            .aio_data = i, .aio_lio_opcode = IOCB_CMD_PREAD,
-            .aio_fildes = is_open ? (int)orders[i - 1].aio_fildes : open_direct(blocks.fd),
+            .aio_data = i, .aio_lio_opcode = IOCB_CMD_PREAD, .aio_fildes = blocks.fd,
             .aio_buf = (uintptr_t)to, .aio_nbytes = blocks.length, .aio_offset = blocks.offset};
     }
     const long started = syscall(SYS_io_submit, room->queue, count, given);
-    for (size_t i = 0; i < count; i++)
-        if (!i || ranges[i].fd != ranges[i - 1].fd) close(orders[i].aio_fildes);
     /* One at a time would wake this thread for each. */
     for (long ended = 0, now; ended < started; ended += MAX(now, 0)) {
         const long left = started - ended;
@@ -129,6 +131,7 @@ size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count,
 }
 #else
 bool is_cached(int fd, int64_t offset) { return true; }
+int direct_fd(int fd, _Atomic int *kept) { return -1; }
 void leave_room(DirectRoom **room) {}
 
 size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count,

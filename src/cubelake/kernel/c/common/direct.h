@@ -17,7 +17,11 @@ bool is_cached(int fd, int64_t offset);
 bool was_read_lately(uint32_t key);
 void note_read(uint32_t key);
 
-/* Reads the first of these in one turn, and returns how many. `found` is then where each lies in
+/* The same file, open for direct reads, or -1. `*kept` starts as -1, and its owner closes it. */
+int direct_fd(int fd, _Atomic int *kept);
+
+/* Of files that are open for direct reads.
+ * Reads the first of these in one turn, and returns how many. `found` is then where each lies in
  * `*room`, with SLACK, or NULL if it could not be read in this way. `*room` starts as NULL. */
 size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count,
                        const uint8_t **found);

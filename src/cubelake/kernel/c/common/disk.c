@@ -31,20 +31,19 @@ bool is_in_memory(int fd) {
 #endif
 }
 
-/* Linux 6.5 and later can tell this without starting a read. False if it cannot. */
-static bool lacks_first_page(int fd, uint64_t offset) {
+Cached ask_cache(int fd, uint64_t offset) {
 #if defined(__linux__) && (defined(__x86_64__) || defined(__aarch64__))
     const long cachestat = 451;
     uint64_t range[] = {offset, 1}, counts[5];
-    return !syscall(cachestat, fd, range, counts, 0) && !counts[0];
-#else
-    return false;
+    if (!syscall(cachestat, fd, range, counts, 0)) return counts[0] ? CACHED : NOT_CACHED;
 #endif
+    return CANNOT_TELL;
 }
 
 /* The bytes that the page cache had. If -1, errno is EOPNOTSUPP where the system cannot tell. */
 static ssize_t read_without_waiting(int fd, uint64_t offset, size_t length, void *to) {
-    if (disk_turns.hides_cache || (disk_turns.is_slow && lacks_first_page(fd, offset))) return 0;
+    if (disk_turns.hides_cache || (disk_turns.is_slow && ask_cache(fd, offset) == NOT_CACHED))
+        return 0;
 #ifdef RWF_NOWAIT
     return preadv2(fd, &(struct iovec){to, length}, 1, offset, RWF_NOWAIT);
 #else

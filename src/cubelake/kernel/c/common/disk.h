@@ -32,6 +32,10 @@ INLINE void end_turn(void *turn) {
 
 bool is_in_memory(int fd);
 
+/* Of one byte. Linux 6.5 and later can tell without starting a read. */
+typedef enum { NOT_CACHED, CACHED, CANNOT_TELL } Cached;
+Cached ask_cache(int fd, uint64_t offset);
+
 /* False unless the page cache has all of it. */
 bool read_cached(int fd, uint64_t offset, size_t length, void *to);
 

@@ -53,9 +53,9 @@ static void bridge_gaps(Extent *first, const Extent *stop, int64_t bytes) {
         }
 }
 
-/* An area's chunks of cubes are kept in the page cache only once they have been asked for twice.
- * A single chunk costs no more through it, and so does any read of a few steps, whose neighbours
- * are likely to be asked for next. */
+/* Chunks of cubes are kept in the page cache only once they have been asked for twice. On a slow
+ * disk a point is kept at once, since a second seek costs more than the cache does. So is any read
+ * of a few steps, whose neighbours are likely to be asked for next. */
 static Way way_of(Reading *reading, Job *job) {
     if (job->way) return job->way;
     Extent *first = extents_of(reading) + job->first_extent;
@@ -63,8 +63,8 @@ static Way way_of(Reading *reading, Job *job) {
     int64_t bytes = 0, pieces = 0;
     for (const Extent *one = first; one < stop; one++) bytes += one->length, pieces += one->pieces;
     job->way = THROUGH_CACHE;
-    const bool suits = job->sheet->tile_order && !job->by_table && pieces > 1 &&
-                       bytes > SMALLEST_DIRECT * (stop - first);
+    const bool suits = job->sheet->tile_order && !job->by_table &&
+                       (pieces > 1 || !disk_turns.is_slow) && bytes > SMALLEST_DIRECT * (stop - first);
     if (!suits || job->held->in_memory || disk_turns.hides_cache) return job->way;
     const Extent middle = first[(stop - first) / 2];
     if ((reading->is_warm && !reading->is_cold) || !is_local(job->held, middle) ||
@@ -86,7 +86,10 @@ static size_t list_next(Reading *reading, Job *own, size_t first, Extent **chose
         for (size_t i = job == own ? first : job->first_extent;
              i < job->stop_extent && count < MANY_RANGES; i++) {
             Extent *extent = chosen[count] = extents_of(reading) + i;
-            if (is_on_disk(reading, job, *extent)) ranges[count++] = range_of(job->held, *extent);
+            if (!is_on_disk(reading, job, *extent)) continue;
+            ranges[count++] = range_of(job->held, *extent);
+            if (own->way == PAST_CACHE)
+                ranges[count - 1].fd = direct_fd(job->held->fd, job->held->direct_fd);
         }
     }
     return count;

@@ -22,6 +22,7 @@ typedef struct {
     const uint32_t *tile_tables;
     int64_t shard_length;
     bool in_memory; /* its file system has no disk */
+    _Atomic int *direct_fd;
 } SealedVolume;
 
 typedef enum { SERVED, ABSENT, WAITING, ONLY_WHOLE } Fate;
