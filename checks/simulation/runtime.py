@@ -47,6 +47,9 @@ class SimulatedRuntime(Runtime):
         self._process.kill()
         current().never_return()
 
+    def thread_time(self) -> float:
+        return self.thread_clock()()
+
     def thread_clock(self) -> Callable[[], float]:
         thread = current()
         return lambda: thread.turns * 1e-5

@@ -118,7 +118,7 @@ def sealed_tile(
     slices: NDArray[np.int64] | bytes,
     patches: NDArray[np.int64] | bytes,
     ranges: NDArray[np.int64] | bytes,
-    how: tuple[int, bool, int, bool, int, bool],
+    how: tuple[int, bool, int, bool, int, bool, int],
     take: _Take,
     /,
 ) -> _Outcome: ...

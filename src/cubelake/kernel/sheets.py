@@ -156,7 +156,7 @@ def cut_tile(
     """`patches` are ascending rows of volume, start, length and the address of those bytes."""
     own = _packed(slices), patches, _packed(ranges)
     take = room_for_floats if how.floats else buffers.take
-    return _outcome(*_native.sealed_tile(volumes, *own, (*how, 0, False), take))
+    return _outcome(*_native.sealed_tile(volumes, *own, (*how, 0, False, 0), take))
 
 
 class Cut(NamedTuple):
@@ -171,14 +171,19 @@ class Cut(NamedTuple):
 
 
 def cut_at_once(
-    volumes: Mapping[int, OpenBody], slices: bytes, ranges: bytes, skipped_shards: int, most: int
+    volumes: Mapping[int, OpenBody],
+    slices: bytes,
+    ranges: bytes,
+    skipped_shards: int,
+    most: int,
+    patience: float = 0.0,
 ) -> Cut:
     """It reads nothing unless each of these volumes has all that is needed of it.
 
-    Unless `most` is 0, the slices must name no others, and need only so many bytes, all of them in
-    the page cache.
+    Unless `most` is 0, the slices must name no others, and need only so many bytes. Those must be
+    in the page cache, or come past it within `patience` seconds, for which it takes no turn.
     """
-    how = 0, False, skipped_shards, False, most, True
+    how = 0, False, skipped_shards, False, most, True, int(patience * 1e6)
     return Cut._make(_native.sealed_tile(volumes, slices, b"", ranges, how, buffers.take))
 
 

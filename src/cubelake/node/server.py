@@ -103,7 +103,10 @@ class Node:
         self.other_work = watchdog.pool(None, "call", SYNC_SILENCES * silence)
         self.background = Background()
         self.addressee = calls.addressee(section.name, self.label.serial)
-        self._at_once, self._cpu = AtOnce(self.disk), CpuCounter(self.disk.counters)
+        self._at_once, self._cpu = (
+            AtOnce(self.disk, self._disk_queue),
+            CpuCounter(self.disk.counters),
+        )
         self.shards = ShardStore(self.disk)
         self._peers = Peers(self.credentials, self.addressee, self._read_shards)
         self._layers = LayerDecoder(self.disk, self._peers, self._reducers, threads)
@@ -243,14 +246,13 @@ class Node:
                 await asyncio.to_thread(self.label.write, call.lake)
 
     async def _read(self, call: calls.Read, body: memoryview) -> Reply[calls.Tiles]:
-        at_once, count, reply = self._at_once, self._cpu.count, None
-        if (cells := plain_cells(call)) and at_once.was_warm:
-            reply = count(partial(at_once.from_cache, cells=cells), call)
+        at_once, count, cells = self._at_once, self._cpu.count, plain_cells(call)
+        reply = count(at_once.on_loop, call, cells) if cells else None
         if not reply:
             with contextlib.nullcontext() if call.bulk else self._peers.readers.taken():
                 pool = self._bulk_readers if call.bulk else self._readers
                 if cells:
-                    reply = await pool.submit(count, at_once.from_disk, call)
+                    reply = await pool.submit(count, at_once.on_thread, call)
                 reply = reply or await self._read_long_way(call, pool)
         self.disk.counters["reads"] += 1
         if reply.value.lacking:

@@ -67,6 +67,10 @@ class Runtime:
         """Seconds since 1970. It may be wrong, and may jump."""
         return time.time()
 
+    def thread_time(self) -> float:
+        """The processor time of the calling thread."""
+        return time.thread_time()
+
     def thread_clock(self) -> Callable[[], float]:
         """Reads the processor time of the calling thread, from any thread, while that one lives."""
         clock = time.pthread_getcpuclockid(threading.get_ident())

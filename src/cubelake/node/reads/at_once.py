@@ -1,8 +1,8 @@
 """The short way to cut values, for a read that needs only this node's open shards and its copies.
 
-A small read needs no thread if the page cache has all its bytes, since waking one costs more than
-cutting a point's series does. Each line here runs on cold caches, so there are few, and none runs
-for each stripe. Anything unusual is left to `reading`.
+A small read needs no thread if the page cache has its bytes, or a quick disk gives them at once,
+since waking one costs more than cutting a point's series does. Each line here runs on cold caches,
+so there are few, and none runs for each stripe. Anything unusual is left to `reading`.
 """
 
 from array import array
@@ -10,6 +10,7 @@ from array import array
 import numpy as np
 
 from cubelake import kernel
+from cubelake.flow.disk_queue import DiskQueue
 from cubelake.kernel import sheets
 from cubelake.kernel.sheets import ABSENT, FATE
 from cubelake.model.ranges import as_ranges
@@ -23,6 +24,10 @@ from cubelake.sealed.read.layers import is_large_area
 from cubelake.transport import Reply
 
 MOST_BYTES, MOST_VALUES = 6 << 20, 3 << 19  # which take the event loop about 3 ms
+QUICK_READ, PATIENCE = (
+    5e-4,
+    3e-3,
+)  # seconds: of a disk that the loop waits for, and its longest wait
 PAUSE = 20  # times as long as a vain try took. Even asking can wait on a disk that is busy.
 
 
@@ -36,32 +41,41 @@ def plain_cells(call: Read) -> int:
 
 
 class AtOnce:
-    def __init__(self, disk: Disk) -> None:
-        self._disk, self._now = disk, runtime().monotonic
+    def __init__(self, disk: Disk, queue: DiskQueue) -> None:
+        self._disk, self._queue, self._now = disk, queue, runtime().monotonic
         self._next_try = 0.0 if runtime().shows_cache else float("inf")
-        self._next_batch = 0.0  # Batches get half of the loop's time, and threads take the rest.
-        self.was_warm = True  # The last read needed only the page cache, so the next may too.
+        # Batches and waits for the disk get half of the loop's time, and threads take the rest.
+        self._rested = 0.0
+        self._was_warm = True  # The last read needed only the page cache, so the next may too.
 
-    def from_cache(self, call: Read, cells: int) -> Reply[Tiles] | None:
-        """On the event loop. None if it needs a thread."""
+    def on_loop(self, call: Read, cells: int) -> Reply[Tiles] | None:
+        """None if it needs a thread."""
         began = self._now()
-        must_rest = began < self._next_try or (call.bulk and began < self._next_batch)
-        if must_rest or sum(memoryview(call.slices).cast("q")[COUNT::WIDTH]) * cells > MOST_VALUES:
+        is_rested = began >= self._rested
+        may_wait = is_rested and self._queue.seconds_a_read < QUICK_READ
+        if (
+            began < self._next_try
+            or (call.bulk and not is_rested)
+            or not (may_wait or self._was_warm)
+        ):
             return None
-        cut = self._cut_sealed(call, MOST_BYTES)
+        if sum(memoryview(call.slices).cast("q")[COUNT::WIDTH]) * cells > MOST_VALUES:
+            return None
+        cut = self._cut_sealed(call, MOST_BYTES, PATIENCE * may_wait)
         ended = self._now()
         if cut.others:
             if cut.read_bytes:
                 self._next_try = began + PAUSE * (ended - began)
             return None
-        if call.bulk:
-            self._next_batch = ended + (ended - began)
+        if call.bulk or cut.is_cold:
+            self._rested = ended + (ended - began)
+        self._was_warm = not cut.is_cold
         return self._with_sealed(Reply(Tiles([]), []), cut, call)
 
-    def from_disk(self, call: Read) -> Reply[Tiles] | None:
-        """On a thread. None if it must go the long way after all."""
+    def on_thread(self, call: Read) -> Reply[Tiles] | None:
+        """None if it must go the long way after all."""
         cut = self._cut_sealed(call, 0)
-        self.was_warm = not cut.is_cold
+        self._was_warm = not cut.is_cold
         if not cut.others:
             return self._with_sealed(Reply(Tiles([]), []), cut, call)
         parts = table_of(cut.others, sheets.PART_WIDTH)
@@ -72,10 +86,10 @@ class AtOnce:
         reply = reply or Reading(self._disk, call).of_copies(parts[:, :FATE])
         return self._with_sealed(reply, cut, call)
 
-    def _cut_sealed(self, call: Read, most_bytes: int) -> sheets.Cut:
+    def _cut_sealed(self, call: Read, most_bytes: int, patience: float = 0.0) -> sheets.Cut:
         shards = self._disk.opened_shards if call.holders else {}
         skipped = call.skipped_shards()
-        return sheets.cut_at_once(shards, call.slices, call.ranges, skipped, most_bytes)
+        return sheets.cut_at_once(shards, call.slices, call.ranges, skipped, most_bytes, patience)
 
     def _with_sealed(self, reply: Reply[Tiles], cut: sheets.Cut, call: Read) -> Reply[Tiles]:
         if not cut.spans:

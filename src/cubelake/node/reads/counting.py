@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable
-from typing import Any, TypeVar
+from typing import TypeVar
 
 from cubelake.node.shards.reading import Steps
 from cubelake.runtime import runtime
@@ -12,16 +12,14 @@ T = TypeVar("T")
 
 class CpuCounter:
     def __init__(self, counters: Counter[str]) -> None:
-        self._counters = counters
+        self._counters, self._clock = counters, runtime().thread_time
 
-    def count(self, work: Callable[[Any], T], argument: object) -> T:
-        clock = runtime().thread_clock()
-        began = clock()
+    def count(self, work: Callable[..., T], *arguments: object) -> T:
+        began = self._clock()
         try:
-            return work(argument)
+            return work(*arguments)
         finally:
-            used = round((clock() - began) * 1e6)
-            self._counters["read_cpu_microseconds"] += used
+            self._counters["read_cpu_microseconds"] += round((self._clock() - began) * 1e6)
 
     def count_steps(self, steps: Steps[T]) -> Steps[T]:
         got = None

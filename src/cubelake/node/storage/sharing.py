@@ -13,6 +13,7 @@ from cubelake.node import calls
 from cubelake.runtime import runtime
 from cubelake.transport.server import Handler
 
+_Waiting = deque[tuple[Callable[[], Any], asyncio.Future[Any]]]
 USERS_A_POOL = 4  # that can each keep all their threads waiting for the disk, and delay no other
 
 
@@ -80,4 +81,4 @@ class SharedPool(Executor):
 class _OwnJobs:
     def __init__(self) -> None:
         self.running = 0
-        self.waiting = deque[tuple[Callable[[], Any], asyncio.Future[Any]]]()
+        self.waiting: _Waiting = deque()

@@ -278,12 +278,14 @@ static PyObject *py_sealed_tile(PyObject *module, PyObject *args) {
     unsigned plane;
     int floats, words, all_or_none;
     unsigned long long skipped, at_once;
-    if (!PyArg_ParseTuple(args, "O!y*y*y*(IpKpKp)O", &PyDict_Type, &volumes, &pieces, &patches,
+    long patience;
+    if (!PyArg_ParseTuple(args, "O!y*y*y*(IpKpKpl)O", &PyDict_Type, &volumes, &pieces, &patches,
                           &ranges, &plane, &floats, &skipped, &words, &at_once, &all_or_none,
-                          &take))
+                          &patience, &take))
         return NULL;
     Tiling tiling = {
-        {patches.buf, patches.len / sizeof(Fetched), plane, skipped, at_once, all_or_none},
+        {patches.buf, patches.len / sizeof(Fetched), plane, skipped, at_once, all_or_none,
+         patience},
         floats, words};
     PyObject *kept = find_parts(&tiling.reading, volumes, &pieces);
     PyObject *outcome = kept ? cut_tile(&tiling, &ranges, take) : NULL;

@@ -19,6 +19,7 @@ void note_read(uint32_t key) { noted[key % NOTED_READS] = key; }
 #include <stdio.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
+#include <time.h>
 #include <unistd.h>
 
 #define MOST_ROOMS 16
@@ -28,6 +29,7 @@ void note_read(uint32_t key) { noted[key % NOTED_READS] = key; }
 struct DirectRoom {
     aio_context_t queue;
     uint8_t *bytes;
+    long unfinished; /* reads that nobody waits for, and that the disk may yet put here */
     DirectRoom *next;
 };
 
@@ -46,11 +48,21 @@ static DirectRoom *make_room(void) {
     return rooms_made++, room;
 }
 
+static bool is_settled(DirectRoom *room) {
+    struct io_event events[MOST_DIRECT_READS];
+    if (!room->unfinished) return true;
+    const long ended = syscall(SYS_io_getevents, room->queue, 0, room->unfinished, events,
+                               &(struct timespec){0});
+    return !(room->unfinished -= MAX(ended, 0));
+}
+
 static DirectRoom *take_room(void) {
     pthread_mutex_lock(&rooms_lock);
-    DirectRoom *room = free_rooms;
+    DirectRoom **link = &free_rooms;
+    while (*link && !is_settled(*link)) link = &(*link)->next;
+    DirectRoom *room = *link;
     if (room)
-        free_rooms = room->next;
+        *link = room->next;
     else if (rooms_made < MOST_ROOMS)
         room = make_room();
     pthread_mutex_unlock(&rooms_lock);
@@ -89,7 +101,7 @@ INLINE FileRange in_blocks(FileRange range) {
                        divide_up(skipped + range.length, DIRECT_BLOCK) * DIRECT_BLOCK};
 }
 
-static void read_into(DirectRoom *room, const FileRange *ranges, size_t count,
+static void read_into(DirectRoom *room, const FileRange *ranges, size_t count, long patience,
                       const uint8_t **found) {
     struct iocb orders[MOST_DIRECT_READS], *given[MOST_DIRECT_READS];
     struct io_event events[MOST_DIRECT_READS];
@@ -98,25 +110,29 @@ static void read_into(DirectRoom *room, const FileRange *ranges, size_t count,
         const FileRange blocks = in_blocks(ranges[i]);
         *(given[i] = orders + i) = (struct iocb){
             .aio_data = i, .aio_lio_opcode = IOCB_CMD_PREAD, .aio_fildes = blocks.fd,
+            .aio_rw_flags = patience ? RWF_NOWAIT : 0,
             .aio_buf = (uintptr_t)to, .aio_nbytes = blocks.length, .aio_offset = blocks.offset};
     }
     const long started = syscall(SYS_io_submit, room->queue, count, given);
+    struct timespec limit = {patience / 1000000, patience % 1000000 * 1000};
     /* One at a time would wake this thread for each. */
-    for (long ended = 0, now; ended < started; ended += MAX(now, 0)) {
-        const long left = started - ended;
-        now = syscall(SYS_io_getevents, room->queue, left, left, events, NULL);
-        if (now < 0 && errno != EINTR) abort(); /* The disk could yet write into a used room. */
+    for (room->unfinished = MAX(started, 0); room->unfinished;) {
+        const long now = syscall(SYS_io_getevents, room->queue, room->unfinished, room->unfinished,
+                                 events, patience ? &limit : NULL);
+        room->unfinished -= MAX(now, 0);
         for (const struct io_event *event = events; event < events + MAX(now, 0); event++) {
             const size_t i = event->data, skipped = ranges[i].offset % DIRECT_BLOCK;
             if (event->res >= (int64_t)skipped + ranges[i].length)
                 found[i] = (const uint8_t *)(uintptr_t)orders[i].aio_buf + skipped;
-            direct_counts.reads++;
-            direct_counts.bytes += MAX(event->res, 0);
         }
+        if (patience || (now < 0 && errno != EINTR)) break;
     }
+    for (long i = 0; i < started; i++)
+        direct_counts.bytes += orders[i].aio_nbytes;
+    direct_counts.reads += MAX(started, 0);
 }
 
-size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count,
+size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count, long patience,
                        const uint8_t **found) {
     size_t fitting = 0, bytes = 0;
     while (fitting < count && bytes + in_blocks(ranges[fitting]).length <= DIRECT_BYTES)
@@ -124,8 +140,8 @@ size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count,
     memset(found, 0, count * sizeof *found);
     if (!fitting) return 1;
     leave_room(room); /* for whoever has a turn meanwhile */
-    void *turn = take_turn(&fitting, bytes);
-    if ((*room = take_room())) read_into(*room, ranges, fitting, found);
+    void *turn = patience ? NULL : take_turn(&fitting, bytes);
+    if ((*room = take_room())) read_into(*room, ranges, fitting, patience, found);
     end_turn(turn);
     return fitting;
 }
@@ -134,7 +150,7 @@ bool is_cached(int fd, int64_t offset) { return true; }
 int direct_fd(int fd, _Atomic int *kept) { return -1; }
 void leave_room(DirectRoom **room) {}
 
-size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count,
+size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count, long patience,
                        const uint8_t **found) {
     return memset(found, 0, count * sizeof *found), count;
 }

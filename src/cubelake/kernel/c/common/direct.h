@@ -20,10 +20,11 @@ void note_read(uint32_t key);
 /* The same file, open for direct reads, or -1. `*kept` starts as -1, and its owner closes it. */
 int direct_fd(int fd, _Atomic int *kept);
 
-/* Of files that are open for direct reads.
- * Reads the first of these in one turn, and returns how many. `found` is then where each lies in
- * `*room`, with SLACK, or NULL if it could not be read in this way. `*room` starts as NULL. */
-size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count,
+/* Reads the first of these in one turn, and returns how many. Their files are open for direct
+ * reads. `found` is then where each lies in `*room`, with SLACK, or NULL if it could not be read in
+ * this way. `*room` starts as NULL. With `patience` it takes no turn, and waits for only so many
+ * microseconds. */
+size_t read_past_cache(DirectRoom **room, const FileRange *ranges, size_t count, long patience,
                        const uint8_t **found);
 
 void leave_room(DirectRoom **room);

@@ -63,9 +63,10 @@ static Way way_of(Reading *reading, Job *job) {
     int64_t bytes = 0, pieces = 0;
     for (const Extent *one = first; one < stop; one++) bytes += one->length, pieces += one->pieces;
     job->way = THROUGH_CACHE;
-    const bool suits = job->sheet->tile_order && !job->by_table &&
-                       (pieces > 1 || !disk_turns.is_slow) && bytes > SMALLEST_DIRECT * (stop - first);
-    if (!suits || job->held->in_memory || disk_turns.hides_cache) return job->way;
+    const bool suits = pieces > 1
+                           ? job->sheet->tile_order && bytes > SMALLEST_DIRECT * (stop - first)
+                           : pieces && !disk_turns.is_slow;
+    if (!suits || job->by_table || job->held->in_memory || disk_turns.hides_cache) return job->way;
     const Extent middle = first[(stop - first) / 2];
     if ((reading->is_warm && !reading->is_cold) || !is_local(job->held, middle) ||
         was_read_lately(key_of(reading, job)))
@@ -74,6 +75,19 @@ static Way way_of(Reading *reading, Job *job) {
     if (reading->is_warm) return job->way;
     bridge_gaps(first, stop, bytes);
     return job->way = PAST_CACHE;
+}
+
+bool suits_at_once(Reading *reading) {
+    Job *first = reading->jobs.at, *end = first + COUNT_OF(reading->jobs, Job), *job = first;
+    while (job < end && way_of(reading, job) != PAST_CACHE) job++;
+    if (job == end) return true;
+    for (job = first; reading->patience && job < end; job++) {
+        const Extent *extent = extents_of(reading) + job->first_extent;
+        if (way_of(reading, job) == THROUGH_CACHE && job->first_extent < job->stop_extent &&
+            !is_cached(job->held->fd, offset_of(job->held, *extent) + extent->length / 2))
+            return false;
+    }
+    return reading->patience;
 }
 
 /* The next extents that this job, and the later ones of its way, will read of their own files. */
@@ -119,12 +133,16 @@ static void read_next_past_cache(Reading *reading, Job *job, size_t first) {
             break;
         stops[count - 1] = i + 1;
     }
-    count = read_past_cache(&reading->room, reads, count, found);
+    count = read_past_cache(&reading->room, reads, count, reading->patience, found);
     for (size_t n = 0, i = 0; n < count; n++)
         for (; i < stops[n]; i++) {
             chosen[i]->is_brought_in = true;
             if (found[n]) chosen[i]->bytes = found[n] + (ranges[i].offset - reads[n].offset);
         }
+}
+
+static const uint8_t *give_up(Reading *reading, Job *job) {
+    return job->waiting = reading->gave_up = true, NULL;
 }
 
 const uint8_t *load(Reading *reading, Job *job, Extent extent, size_t number, void *to) {
@@ -137,15 +155,17 @@ const uint8_t *load(Reading *reading, Job *job, Extent extent, size_t number, vo
     if ((number != SIZE_MAX || reading->at_once) && !extent.is_brought_in &&
         !job->held->in_memory) {
         /* Even asking the cache starts a read, which has had no turn. So one miss is enough. */
-        if (!reading->is_cold && !is_direct &&
+        if ((!reading->is_cold || reading->at_once) && !is_direct &&
             read_cached(job->held->fd, offset, extent.length, to))
             return to;
-        if (reading->at_once) return job->waiting = reading->gave_up = true, NULL;
+        if (reading->at_once && !is_direct) return give_up(reading, job);
         reading->is_cold = true;
         (is_direct ? read_next_past_cache : bring_in_next)(reading, job, number);
     }
+    const uint8_t *found = is_direct ? extents_of(reading)[number].bytes : NULL;
+    if (is_direct && !found && reading->at_once) return give_up(reading, job);
     if (is_direct) note_read(key_of(reading, job));
-    if (is_direct && extents_of(reading)[number].bytes) return extents_of(reading)[number].bytes;
+    if (found) return found;
     if ((is_direct ? read_fully : read_now)(job->held->fd, offset, extent.length, to)) return to;
     return want(reading, job, extent, true), NULL;
 }

@@ -371,6 +371,8 @@ void run_jobs(Reading *reading, const Taker *of_records, const Taker *of_cubes) 
     for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++)
         if (jobs[i].is_put_off)
             try_to_plan(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);
+    if (reading->at_once && !reading->out_of_memory && !reading->gave_up)
+        reading->gave_up = !suits_at_once(reading);
     for (size_t i = 0; i < count && !reading->out_of_memory && !reading->gave_up; i++)
         if (!jobs[i].waiting)
             execute(reading, jobs + i, jobs[i].sheet->tile_order ? of_cubes : of_records);

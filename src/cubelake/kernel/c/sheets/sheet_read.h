@@ -70,7 +70,7 @@ typedef struct {
     void (*close)(Reading *reading, const Job *job, bool served);
 } Taker;
 
-/* Starts zeroed but for the first six, and ends with reading_free(). */
+/* Starts zeroed but for the first seven, and ends with reading_free(). */
 struct Reading {
     const Fetched *patches; /* ascending */
     size_t patch_count;
@@ -78,6 +78,7 @@ struct Reading {
     uint64_t skipped_shards; /* a bit for each whose chunks another node cuts */
     uint64_t at_once;        /* If set: the most bytes. It gives up rather than wait for a disk. */
     bool all_or_none;        /* It reads nothing if any job wants bytes from elsewhere. */
+    long patience;           /* Microseconds that a read at once does wait, past the page cache. */
 
     Growing parts, jobs, wanted, extents, pieces, bytes;
     uint64_t read_bytes;
