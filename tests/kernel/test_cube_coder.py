@@ -89,6 +89,24 @@ def test_random_cubes_come_back(bits):
         assert checked_length(cube) <= cube.present.sum() * bits / 8 + 128 + 32
 
 
+@pytest.mark.skipif("avx512" not in CODERS, reason="only AVX-512 has that way")
+def test_the_quick_way_for_16_bits_gives_the_same_values_or_declines():
+    rng, taken = np.random.default_rng(0), 0
+    for _ in range(3000):
+        width, cells = int(rng.choice([4, 8])), int(rng.integers(1, 33))
+        values = random_values(rng, 16, width)
+        if rng.random() < 0.5:  # Cliffs of about the height at which a division would overflow.
+            cliff = rng.random((32, 32)) < rng.choice([0.002, 0.05])
+            values = (values // 16 + cliff * rng.integers(5000, 40_000)) % 2**16
+        cube = Cube(values, shape=(width, ALL, ALL))
+        coded = encode(cube)
+        if found := _native.decode_narrow_cube(coded, cube.shape, cells):
+            assert (np.frombuffer(found, np.uint16).reshape(32, 32) == values)[:cells].all()
+            assert not _native.decode_narrow_cube(coded[: len(coded) // 2], cube.shape, 32)
+            taken += 1
+    assert taken > 300
+
+
 def test_absent_values_are_ignored():
     rng = np.random.default_rng(0)
     for _ in range(100):

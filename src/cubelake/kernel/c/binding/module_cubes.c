@@ -33,6 +33,13 @@ static PyObject *py_encode_cube(PyObject *module, PyObject *args) {
     return PyBytes_FromStringAndSize((char *)coded, coder_named(name)->encode(&cube, shape, coded));
 }
 
+/* With exactly SLACK, so that a sanitizer sees a read beyond. */
+static uint8_t *padded(const char *bytes, size_t length) {
+    uint8_t *copy = malloc(length + SLACK);
+    if (copy) memset(append(copy, bytes, length), 0xA5, SLACK);
+    return copy;
+}
+
 static PyObject *py_decode_cube(PyObject *module, PyObject *args) {
     const char *bytes, *name;
     Py_ssize_t length;
@@ -42,14 +49,31 @@ static PyObject *py_decode_cube(PyObject *module, PyObject *args) {
                           &shape.steps, &cells_needed, &name))
         return NULL;
     if (!coder_named(name)) return fail("this processor lacks that instruction set");
-    uint8_t *coded = malloc(length + SLACK); /* exactly, so that a sanitizer sees a read beyond */
+    uint8_t *coded = padded(bytes, length);
     if (!coded) return PyErr_NoMemory();
-    memset(append(coded, bytes, length), 0xA5, SLACK);
     Cube cube = {0};
     bool valid = coder_named(name)->decode(coded, length, shape, cells_needed, &cube);
     free(coded);
     if (!valid) return fail("the cube is damaged or cut short");
     return PyBytes_FromStringAndSize((char *)&cube, sizeof cube);
+}
+
+/* None for a cube that the quick way leaves to the general one. */
+static PyObject *py_decode_narrow_cube(PyObject *module, PyObject *args) {
+    const char *bytes;
+    Py_ssize_t length;
+    CubeShape shape;
+    unsigned cells_needed;
+    if (!PyArg_ParseTuple(args, "y#(bII)I", &bytes, &length, &shape.width, &shape.cells,
+                          &shape.steps, &cells_needed))
+        return NULL;
+    if (!coder_named("avx512")) return fail("this processor lacks that instruction set");
+    uint8_t *coded = padded(bytes, length);
+    if (!coded) return PyErr_NoMemory();
+    NarrowCube cube = {0};
+    bool done = coder_named("avx512")->decode_narrow(coded, length, shape, cells_needed, &cube);
+    free(coded);
+    return done ? PyBytes_FromStringAndSize((char *)&cube, sizeof cube) : Py_NewRef(Py_None);
 }
 
 static PyObject *py_encode_ccsds(PyObject *module, PyObject *args) {
@@ -76,6 +100,7 @@ static PyObject *py_encode_ccsds(PyObject *module, PyObject *args) {
 PyMethodDef coder_methods[] = {
     {"has_coder", py_has_coder, METH_VARARGS, NULL},
     {"encode_cube", py_encode_cube, METH_VARARGS, NULL},
+    {"decode_narrow_cube", py_decode_narrow_cube, METH_VARARGS, NULL},
     {"decode_cube", py_decode_cube, METH_VARARGS, NULL},
     {"encode_ccsds", py_encode_ccsds, METH_VARARGS, NULL},
     {NULL, NULL, 0, NULL},

@@ -13,6 +13,10 @@ typedef struct {
 } Cube;
 
 typedef struct {
+    _Alignas(64) uint16_t values[CUBE_CELLS][CUBE_STEPS];
+} NarrowCube;
+
+typedef struct {
     uint8_t width;         /* 4, 8 or 32 cells a row */
     uint32_t cells, steps; /* a bit for each one that exists */
 } CubeShape;
@@ -27,3 +31,7 @@ size_t cube_encode(const Cube *cube, CubeShape shape, uint8_t *out);
  * make no sense. They need SLACK, whose content does not matter. */
 bool cube_decode(const uint8_t *bytes, size_t length, CubeShape shape, unsigned cells_needed,
                  Cube *cube);
+
+/* The same for a cube whose values are known to have at most 16 bits. */
+bool cube_decode_narrow(const uint8_t *bytes, size_t length, CubeShape shape, unsigned cells_needed,
+                        NarrowCube *cube);

@@ -56,6 +56,7 @@ INLINE WIDE unsigned list_ones(uint64_t word, uint8_t first, uint8_t *out) {
 
 #include "cube_decoder.h"
 #include "cube_encoder.h"
+#include "cube_narrow.h"
 
-const CubeCoder cube_coder_avx512 = {encode, decode};
+const CubeCoder cube_coder_avx512 = {encode, decode, decode_narrow};
 #endif

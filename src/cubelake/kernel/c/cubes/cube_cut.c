@@ -1,6 +1,6 @@
 #include "cube_cut.h"
 
-#define SPARE_ROWS 16 /* after the last column, which whole vectors may touch */
+#define SPARE_ROWS 32 /* after the last column, which whole vectors may touch */
 
 INLINE uint64_t first_cell_of(WantedStrip strip) {
     return (uint64_t)strip.number * STRIP_CELLS + __builtin_clz(strip.cells) - 16;
@@ -77,14 +77,15 @@ size_t next_cube_piece(const CubeCut *cut, const Sheet *sheet, size_t piece, siz
     return *hint < count ? tiles[*hint] / each : SIZE_MAX;
 }
 
-void open_cube_cut(CubeCut *cut, Reading *reading, const Job *job, bool masked) {
+void open_cube_cut(CubeCut *cut, Reading *reading, const Job *job, bool masked, bool narrow) {
     if (!cut->layers && !(cut->layers = malloc(sizeof *cut->layers)))
         reading->out_of_memory = true;
     else
         open_layers(cut->layers, reading, job);
-    cut->next_tile = cut->next_strip = 0, cut->masked = masked;
+    cut->next_tile = cut->next_strip = 0, cut->masked = masked, cut->narrow = narrow;
     /* Columns that are a power of two apart would all fall into the same few sets of the cache. */
-    cut->stride = job->row_count < 64 ? job->row_count : divide_up(job->row_count, 32) * 32 + 16;
+    const size_t whole = divide_up(job->row_count, 32) * 32;
+    cut->stride = job->row_count < 64 ? job->row_count : narrow ? whole | 32 : whole + 16;
 }
 
 /* A wanted cell of a tile. */
@@ -124,10 +125,35 @@ static unsigned find_wanted(const CubeCut *cut, const Tile *tile, Wanted *wanted
     return count;
 }
 
+INLINE size_t value_bytes(const CubeCut *cut) {
+    return cut->narrow ? sizeof(uint16_t) : sizeof(uint32_t);
+}
+
+/* Columns start on a line of the cache, so that no vector lies across two. */
 static bool make_room(CubeCut *cut, size_t columns) {
-    size_t values = columns * cut->stride + SPARE_ROWS;
-    return room_in(&cut->integers, values * sizeof(uint32_t)) &&
-           (!cut->masked || room_in(&cut->missing, values));
+    const size_t values = columns * cut->stride + SPARE_ROWS, size = values * value_bytes(cut);
+    Growing *own = &cut->integers;
+    if (size > own->capacity) {
+        void *larger;
+        if (posix_memalign(&larger, 64, 2 * size)) return false;
+        if (own->at) memcpy(larger, own->at, own->capacity);
+        free(own->at);
+        *own = (Growing){larger, 0, 2 * size};
+    }
+    return !cut->masked || room_in(&cut->missing, values);
+}
+
+INLINE void copy_narrow_steps(CubeCut *cut, const NarrowCube *cube, StepRun run,
+                              const Wanted *wanted, unsigned count) {
+    uint16_t *to = (uint16_t *)cut->integers.at + run.first;
+    const size_t stride = cut->stride;
+    for (unsigned n = 0; n < count; n++) {
+        const uint16_t *from = cube->values[wanted[n].slot] + run.step;
+        if (run.count == LAYER_ROWS)
+            memcpy(to + wanted[n].column * stride, from, sizeof cube->values[0]);
+        else
+            for (unsigned i = 0; i < run.count; i++) to[wanted[n].column * stride + i] = from[i];
+    }
 }
 
 INLINE void copy_steps(CubeCut *cut, const Cube *cube, StepRun run, const Wanted *wanted,
@@ -161,12 +187,19 @@ VECTORISED static bool cut_tile(CubeCut *cut, Reading *reading, const Tile *tile
     if (!make_room(cut, wanted[count - 1].column + 1)) return !(reading->out_of_memory = true);
     for (unsigned n = 0; n < count; n++) needed = MAX(needed, wanted[n].slot + 1);
     _Alignas(64) Cube cube;
+    NarrowCube narrow;
     const size_t share = MIN(reading->ahead.length / layers->count, sizeof cube);
     for (const StepRun *run = layers->runs; run < layers->runs + layers->count; run++) {
         bool is_decoded = run > layers->runs && run[-1].layer == run->layer;
-        if (!is_decoded && !decode_cube(layers, run->layer, tile, needed, &cube)) return false;
+        if (!is_decoded &&
+            !(cut->narrow ? decode_narrow_cube(layers, run->layer, tile, needed, &narrow)
+                          : decode_cube(layers, run->layer, tile, needed, &cube)))
+            return false;
         prefetch_some(&reading->ahead, share);
-        copy_steps(cut, &cube, *run, wanted, count);
+        if (cut->narrow)
+            copy_narrow_steps(cut, &narrow, *run, wanted, count);
+        else
+            copy_steps(cut, &cube, *run, wanted, count);
     }
     return true;
 }
@@ -184,7 +217,8 @@ static bool pass_on(CubeCut *cut, Reading *reading, const Job *job, uint64_t sto
     const size_t from = (stop->column - first->column) * cut->stride;
     const CellSet cut_already = first_cells(stop_cell % STRIP_CELLS);
     const size_t kept = __builtin_popcount(stop->strip.cells & cut_already) * cut->stride;
-    memmove(cut->integers.at, (uint32_t *)cut->integers.at + from, kept * sizeof(uint32_t));
+    memmove(cut->integers.at, (uint8_t *)cut->integers.at + from * value_bytes(cut),
+            kept * value_bytes(cut));
     if (cut->masked) memmove(cut->missing.at, (bool *)cut->missing.at + from, kept);
     return true;
 }

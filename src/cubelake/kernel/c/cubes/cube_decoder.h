@@ -5,6 +5,7 @@
 #include "cube_rows.h"
 
 #define MOST_CODES (CUBE_CELLS * CUBE_STEPS)
+#define UNARY_ROOM (1 + MOST_CODES + 2 * SLACK)
 
 /* Each value is a unary code in one stream and a field in another. */
 typedef struct {
@@ -14,10 +15,8 @@ typedef struct {
 
 INLINE Row *rows_of(Cube *cube) { return (Row *)cube->values; }
 
-/* Finds the first `count` unary codes. n zeros and a one mean n. */
-LANE_CODE bool take_unary(const uint8_t *bytes, size_t length, unsigned count, uint8_t *out) {
-    typedef uint8_t Bytes __attribute__((vector_size(4 * LANES), aligned(1), may_alias));
-    uint8_t ends[1 + MOST_CODES + 2 * SLACK];
+/* Where each of the first `count` unary codes ends, modulo 256, after where none does. */
+LANE_CODE bool list_ends(const uint8_t *bytes, size_t length, unsigned count, uint8_t *ends) {
     ends[0] = 255;
     for (size_t at = 0, found = 0; found < count; at += 8) {
         if (at >= length) return false;
@@ -26,9 +25,14 @@ LANE_CODE bool take_unary(const uint8_t *bytes, size_t length, unsigned count, u
         if (length - at < 8) word &= (1ull << 8 * (length - at)) - 1;
         found += list_ones(word, 8 * at, ends + 1 + found);
     }
-    for (size_t i = 0; i < count; i += sizeof(Bytes))
-        *(Bytes *)(out + i) = *(Bytes *)(ends + i + 1) - *(Bytes *)(ends + i) - 1;
     return true;
+}
+
+/* n zeros and a one mean n. */
+LANE_CODE void to_quotients(const uint8_t *ends, unsigned count, uint8_t *out) {
+    typedef uint8_t Bytes __attribute__((vector_size(4 * LANES), aligned(1), may_alias));
+    for (size_t i = 0; i < count; i += sizeof(Bytes))
+        *(Bytes *)(out + i) = *(const Bytes *)(ends + i + 1) - *(const Bytes *)(ends + i) - 1;
 }
 
 /* Where the fields of some lanes lie, from the first one's start. */
@@ -100,6 +104,13 @@ LANE_CODE void take_anchors(Codes *codes, const Coding *coding, uint32_t steps, 
     EACH_PART anchors[part] += coding->base;
 }
 
+LANE_CODE void take_step_bits(Codes *codes, const Coding *coding, Lanes *step_bits) {
+    EACH_PART {
+        Fields fields = fields_of(lanes_of(coding->live, part) & coding->spread_bits);
+        step_bits[part] = coding->fewest_bits + take_fields(&codes->fields, &fields);
+    }
+}
+
 /* Without sparse or ragged steps, all cells with the same adjustment have the same fields. */
 LANE_CODE void take_even_rows(Codes *codes, const Coding *coding, const Lanes *step_bits,
                               uint32_t live, unsigned first, unsigned stop, Cube *cube) {
@@ -137,10 +148,7 @@ LANE_CODE void take_uneven_rows(Codes *codes, const Coding *coding, const Lanes 
 LANE_CODE void take_residuals(Codes *codes, const Coding *coding, bool is_ragged, unsigned first,
                               unsigned stop, Cube *cube) {
     Lanes step_bits[PARTS];
-    EACH_PART {
-        Fields fields = fields_of(lanes_of(coding->live, part) & coding->spread_bits);
-        step_bits[part] = coding->fewest_bits + take_fields(&codes->fields, &fields);
-    }
+    take_step_bits(codes, coding, step_bits);
     if (is_ragged || coding->sparse)
         take_uneven_rows(codes, coding, step_bits, first, stop, cube);
     else if (coding->live == ALL_STEPS) /* the usual case, which the compiler can then shorten */
@@ -195,9 +203,10 @@ LANE_CODE bool take_predicted(CubeReader reader, Presence presence, unsigned wid
             count += __builtin_popcount(cube->present[cell] & coding.live);
     else
         count += (stop - first) * __builtin_popcount(coding.live);
-    uint8_t unary[MOST_CODES + SLACK];
-    if (!take_unary(reader.bytes + unary_start, reader.length - unary_start, count, unary))
+    uint8_t ends[UNARY_ROOM], unary[MOST_CODES + SLACK];
+    if (!list_ends(reader.bytes + unary_start, reader.length - unary_start, count, ends))
         return false;
+    to_quotients(ends, count, unary);
 
     Codes codes = {reader, unary};
     Lanes anchors[PARTS];

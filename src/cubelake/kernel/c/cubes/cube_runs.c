@@ -58,10 +58,27 @@ bool skip_to_tile(Layers *layers, size_t number) {
     return true;
 }
 
+/* Of the layer's next cube, after its own length. None if the run is too short for it. */
+INLINE Bytes next_cube(const Layers *layers, size_t layer) {
+    const size_t length = first_length(layers->rest[layer]);
+    return length ? (Bytes){layers->rest[layer].at + sizeof(uint16_t), length - sizeof(uint16_t)}
+                  : (Bytes){NULL};
+}
+
+INLINE CubeShape shape_of(const Layers *layers, size_t layer, const Tile *tile) {
+    return (CubeShape){layers->map.width, tile->used, layers->steps[layer]};
+}
+
 bool decode_cube(const Layers *layers, size_t layer, const Tile *tile, unsigned cells_needed,
                  Cube *cube) {
-    size_t length = first_length(layers->rest[layer]);
-    CubeShape shape = {layers->map.width, tile->used, layers->steps[layer]};
-    return length && cube_decode(layers->rest[layer].at + sizeof(uint16_t),
-                                 length - sizeof(uint16_t), shape, cells_needed, cube);
+    const Bytes own = next_cube(layers, layer);
+    return own.at &&
+           cube_decode(own.at, own.length, shape_of(layers, layer, tile), cells_needed, cube);
+}
+
+bool decode_narrow_cube(const Layers *layers, size_t layer, const Tile *tile, unsigned cells_needed,
+                        NarrowCube *cube) {
+    const Bytes own = next_cube(layers, layer);
+    return own.at && cube_decode_narrow(own.at, own.length, shape_of(layers, layer, tile),
+                                        cells_needed, cube);
 }

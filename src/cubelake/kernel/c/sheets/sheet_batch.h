@@ -4,8 +4,8 @@
  * The records passed their checksums and were decoded when sealed, so only bounds are checked.
  *
  * This is compiled once for each size of vector. The file that includes it gives ROWS, TARGET,
- * Vector, V(instruction), IF_GREATER, SIGNS, IN_ORDER, CUT_BATCH, WRITE_NARROW, unpackers,
- * list_ends(), join_parts() and eights_of(). */
+ * Vector, V(instruction), IF_GREATER, SIGNS, IN_ORDER, CUT_BATCH, WRITE_NARROW,
+ * WRITE_NARROW_STRIP, unpackers, list_ends(), join_parts() and eights_of(). */
 
 #define KEPT_VALUES (2 * USUAL_BLOCK) /* A strip's values lie in at most two blocks. */
 
@@ -283,6 +283,20 @@ TARGET uint8_t *WRITE_NARROW(const uint32_t *const *columns, size_t first, CellS
     }
     if (SIGNS((Half)((Half)any > UINT16_MAX))) return NULL;
     return write_records(values, present, cells, ROWS, to);
+}
+
+TARGET uint8_t *WRITE_NARROW_STRIP(const uint16_t *integers, size_t stride, unsigned count,
+                                   size_t rows, uint8_t *to) {
+    for (size_t first = 0; first < rows; first += ROWS) {
+        Words values[STRIP_CELLS];
+#pragma GCC unroll 16
+        for (unsigned i = 0; i < STRIP_CELLS; i++) {
+            memcpy(values + i, integers + MIN(i, count - 1) * stride + first, sizeof *values);
+            values[i] ^= HALF;
+        }
+        to = write_records(values, first_cells(count), count, MIN(ROWS, rows - first), to);
+    }
+    return to;
 }
 
 TARGET size_t CUT_BATCH(PieceCut *cut, size_t first, Opening opening) {

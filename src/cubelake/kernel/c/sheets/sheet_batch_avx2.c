@@ -8,6 +8,7 @@
 #define TARGET AVX2
 #define CUT_BATCH cut_batch_avx2
 #define WRITE_NARROW write_narrow_avx2
+#define WRITE_NARROW_STRIP write_narrow_strip_avx2
 #define IN_ORDER(packed) V(permute4x64_epi64)(packed, 0xD8)
 #define V(instruction) _mm256_##instruction
 #define IF_GREATER(a, b, yes, no) \

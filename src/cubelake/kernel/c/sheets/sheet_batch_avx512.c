@@ -8,6 +8,7 @@
 #define TARGET WIDE
 #define CUT_BATCH cut_batch_avx512
 #define WRITE_NARROW write_narrow_avx512
+#define WRITE_NARROW_STRIP write_narrow_strip_avx512
 #define IN_ORDER(packed) V(permutexvar_epi64)(_mm512_setr_epi64(0, 2, 4, 6, 1, 3, 5, 7), packed)
 #define V(instruction) _mm512_##instruction
 #define IF_GREATER(a, b, yes, no)                                                          \

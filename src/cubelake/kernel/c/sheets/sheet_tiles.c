@@ -73,10 +73,10 @@ INLINE uint64_t coding_of(const SheetRow *row) {
     return memcpy(&bits, &row->coding, sizeof bits), bits;
 }
 
-static void open_cubes(Tiling *tiling, const Job *job) {
+static void open_cubes(Tiling *tiling, const Job *job, bool narrow) {
     if (!job->sheet->tile_order) return;
     list_own_tiles(tiling, job);
-    open_cube_cut(&tiling->cubes, &tiling->reading, job, tiling->masked);
+    open_cube_cut(&tiling->cubes, &tiling->reading, job, tiling->masked, narrow);
 }
 
 void open_columns(Tiling *tiling, const Job *job) {
@@ -105,7 +105,7 @@ void open_columns(Tiling *tiling, const Job *job) {
         }
     }
     tiling->strip = tiling->column = 0;
-    open_cubes(tiling, job);
+    open_cubes(tiling, job, false);
 }
 
 /* Takes the strips that are wanted of this piece. */
@@ -164,16 +164,17 @@ static void open_job(Reading *reading, const Job *job) {
     const SheetRow *table = table_of(reading, job);
     const size_t step = !reading->plane;
     uint64_t first = coding_of(table + reading->rows[0] * step), differences = 0;
-    uint8_t *at = tiling->at;
+    uint8_t *at = tiling->at, bits = 0;
     tiling->masked = false;
     for (size_t i = 0, count = job->row_count; i < count; i++) {
         const SheetRow *row = table + reading->rows[i] * step;
         Scaling scaling = row_scaling(row);
         at = add_scaling(at, &scaling), differences |= coding_of(row) ^ first;
         tiling->masked |= row->coding.has_bitmap, tiling->has_floats |= scaling.floats;
+        bits = MAX(bits, row->coding.bits);
     }
     tiling->at = at, tiling->mixed = differences;
-    open_cubes(tiling, job);
+    open_cubes(tiling, job, bits <= 16 && !tiling->masked && writes_narrow_strips());
 }
 
 INLINE void write_transposed(const Lanes *square, uint8_t *to, size_t width) {
@@ -265,9 +266,13 @@ static bool take_columns(Reading *reading, const Job *job, const OwnStrip *strip
     for (const OwnStrip *own = strips; own < strips + count; own++) {
         const size_t at = (own->column - columns.start) * columns.stride;
         uint8_t *start = tiling->at;
-        tiling->at =
-            write_strip(columns.integers + at, columns.missing ? columns.missing + at : NULL,
-                        columns.stride, __builtin_popcount(own->strip.cells), job->row_count, start);
+        const unsigned cells = __builtin_popcount(own->strip.cells);
+        const uint16_t *narrow = tiling->cubes.integers.at;
+        const bool *missing = columns.missing ? columns.missing + at : NULL;
+        tiling->at = tiling->cubes.narrow
+                         ? write_narrow_strip(narrow + at, columns.stride, cells, job->row_count, start)
+                         : write_strip(columns.integers + at, missing, columns.stride, cells,
+                                       job->row_count, start);
         memcpy(tiling->lengths + own->index * sizeof(uint32_t), &(uint32_t){tiling->at - start}, 4);
     }
     return true;

@@ -178,3 +178,20 @@ uint8_t *write_strip(const uint32_t *integers, const bool *missing, size_t strid
 #endif
     return write_slowly(strip, 0, rows, to);
 }
+
+#ifdef X86_DISPATCH
+bool writes_narrow_strips(void) { return has_avx2(); }
+
+uint8_t *write_narrow_strip(const uint16_t *integers, size_t stride, unsigned count, size_t rows,
+                            uint8_t *to) {
+    return (has_wide() ? write_narrow_strip_avx512
+                       : write_narrow_strip_avx2)(integers, stride, count, rows, to);
+}
+#else
+bool writes_narrow_strips(void) { return false; }
+
+uint8_t *write_narrow_strip(const uint16_t *integers, size_t stride, unsigned count, size_t rows,
+                            uint8_t *to) {
+    abort();
+}
+#endif
