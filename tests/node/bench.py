@@ -4,9 +4,11 @@ import numpy as np
 import pytest
 
 from cubelake import kernel
+from cubelake.flow.disk_queue import DiskQueue
 from cubelake.model.slices import rows_of, table_of
 from cubelake.node import table
 from cubelake.node.calls import Read
+from cubelake.node.reads.at_once import AtOnce
 from cubelake.node.reads.reading import Reading
 from cubelake.node.storage.disk import Disk
 from tests.kernel.fields import cut, decode_by_both, encode, patchwork, with_holes
@@ -64,7 +66,9 @@ class Bench:
         """Asserts ecCodes' bytes for all held fields."""
         ranges = np.array(ranges)
         piece = np.array([VOLUME, column, first, count, stride, 0])
-        reply = read_alone(self.disk, Read("values", piece.tobytes(), ranges.tobytes()))
+        call = Read("values", piece.tobytes(), ranges.tobytes())
+        reply, short = read_alone(self.disk, call), AtOnce(self.disk, DiskQueue()).on_thread(call)
+        assert short.value == reply.value and short.buffers == reply.buffers
         values = np.full((count, int(np.diff(ranges).sum())), -1.0)
         expected = values.copy()
         for tile, body in zip(reply.value.tiles, reply.buffers, strict=True):

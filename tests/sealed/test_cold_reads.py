@@ -5,10 +5,11 @@ import os
 import numpy as np
 import pytest
 
-from cubelake import sealed
+from cubelake import kernel, sealed
 from cubelake.bench.driving import page_cache
-from cubelake.kernel import layers
+from cubelake.kernel import layers, sheets
 from cubelake.kernel.sheets import direct_counts
+from cubelake.model.slices import slices_at
 from cubelake.sealed.write import planning
 from tests.sealed import test_cubes
 from tests.sealed.test_damage import Repairing
@@ -63,6 +64,35 @@ def test_only_a_second_read_of_the_same_cells_fills_the_page_cache(site):
 def test_a_point_goes_through_the_page_cache_the_second_time(site):
     assert direct_reads(site, [2]) == 1 and not cached_bytes(site)
     assert direct_reads(site, [2]) == 0 and cached_bytes(site)
+
+
+def test_what_has_left_the_page_cache_must_be_asked_for_twice_again(site):
+    assert [direct_reads(site, [8]) for _ in range(3)] == [1, 0, 0]
+    empty_cache(site)
+    assert [direct_reads(site, [8]) for _ in range(2)] == [1, 0]
+
+
+def at_once(site, cell, patience):
+    slices = slices_at([(NUMBER, *address) for address in site.fields]).tobytes()
+    ranges = np.array([cell, cell + 1]).tobytes()
+    cut = sheets.cut_at_once(site.volumes, slices, ranges, 0, 1 << 22, patience)
+    expected = np.array([field.values[cell] for field in site.fields.values()])
+    assert cut.others or kernel.values_of(cut.tile).tobytes() == expected.tobytes()
+    return not cut.others
+
+
+def test_a_read_at_once_waits_for_the_disk_only_if_it_may(site):
+    assert not at_once(site, 50_000, 0) and not cached_bytes(site)
+    if not at_once(site, 50_000, 60):
+        pytest.skip("this disk takes no reads that must not wait to be started")
+    assert not cached_bytes(site)
+
+
+def test_reads_that_were_not_waited_for_spoil_no_later_ones(site):
+    for cell in range(30_000, 60_000, 500):
+        empty_cache(site)
+        at_once(site, cell, 1e-6)
+        site.check_values(list(site.fields), [cell - 30_000, cell - 29_990])
 
 
 def test_what_the_page_cache_has_is_taken_from_it(site):

@@ -9,6 +9,7 @@ static _Atomic uint32_t noted[NOTED_READS];
 
 bool was_read_lately(uint32_t key) { return noted[key % NOTED_READS] == key; }
 void note_read(uint32_t key) { noted[key % NOTED_READS] = key; }
+void forget_read(uint32_t key) { noted[key % NOTED_READS] = 0; }
 
 #ifdef __linux__
 #include <errno.h>

@@ -16,6 +16,7 @@ bool is_cached(int fd, int64_t offset);
 /* Whether this was noted lately. It may forget, and very seldom mistakes one for another. */
 bool was_read_lately(uint32_t key);
 void note_read(uint32_t key);
+void forget_read(uint32_t key);
 
 /* The same file, open for direct reads, or -1. `*kept` starts as -1, and its owner closes it. */
 int direct_fd(int fd, _Atomic int *kept);

@@ -53,9 +53,9 @@ static void bridge_gaps(Extent *first, const Extent *stop, int64_t bytes) {
         }
 }
 
-/* Chunks of cubes are kept in the page cache only once they have been asked for twice. On a slow
- * disk a point is kept at once, since a second seek costs more than the cache does. So is any read
- * of a few steps, whose neighbours are likely to be asked for next. */
+/* Chunks go into the page cache only when they are asked for a second time since they were last in
+ * it. On a slow disk a point's go at once, since a second seek costs more than the cache does. So
+ * does any read of a few steps, whose neighbours are likely to be asked for next. */
 static Way way_of(Reading *reading, Job *job) {
     if (job->way) return job->way;
     Extent *first = extents_of(reading) + job->first_extent;
@@ -164,7 +164,8 @@ const uint8_t *load(Reading *reading, Job *job, Extent extent, size_t number, vo
     }
     const uint8_t *found = is_direct ? extents_of(reading)[number].bytes : NULL;
     if (is_direct && !found && reading->at_once) return give_up(reading, job);
-    if (is_direct) note_read(key_of(reading, job));
+    if (number == job->first_extent && extents_of(reading)[number].is_brought_in)
+        (is_direct ? note_read : forget_read)(key_of(reading, job));
     if (found) return found;
     if ((is_direct ? read_fully : read_now)(job->held->fd, offset, extent.length, to)) return to;
     return want(reading, job, extent, true), NULL;
