@@ -25,18 +25,8 @@ bool cube_decode(const uint8_t *bytes, size_t length, CubeShape shape, unsigned 
     return quickest_coder()->decode(bytes, length, shape, cells_needed, cube);
 }
 
-VECTORISED static void narrow_down(const Cube *wide, unsigned cells, NarrowCube *cube) {
-    for (unsigned cell = 0; cell < cells; cell++)
-        for (unsigned step = 0; step < CUBE_STEPS; step++)
-            cube->values[cell][step] = wide->values[cell][step];
-}
-
 bool cube_decode_narrow(const uint8_t *bytes, size_t length, CubeShape shape, unsigned cells_needed,
                         NarrowCube *cube) {
     const CubeCoder *coder = quickest_coder();
-    if (coder->decode_narrow && coder->decode_narrow(bytes, length, shape, cells_needed, cube))
-        return true;
-    _Alignas(64) Cube wide;
-    if (!coder->decode(bytes, length, shape, cells_needed, &wide)) return false;
-    return narrow_down(&wide, cells_needed, cube), true;
+    return coder->decode_narrow && coder->decode_narrow(bytes, length, shape, cells_needed, cube);
 }

@@ -32,6 +32,7 @@ size_t cube_encode(const Cube *cube, CubeShape shape, uint8_t *out);
 bool cube_decode(const uint8_t *bytes, size_t length, CubeShape shape, unsigned cells_needed,
                  Cube *cube);
 
-/* The same for a cube whose values are known to have at most 16 bits. */
+/* A quicker way for a cube whose values are known to have at most 16 bits. If true, all are present.
+ * False means only that cube_decode() must do it. */
 bool cube_decode_narrow(const uint8_t *bytes, size_t length, CubeShape shape, unsigned cells_needed,
                         NarrowCube *cube);

@@ -6,8 +6,7 @@
 typedef struct {
     size_t (*encode)(const Cube *, CubeShape, uint8_t *);
     bool (*decode)(const uint8_t *, size_t, CubeShape, unsigned, Cube *);
-    /* May be NULL. False means only that `decode` must do it. */
-    bool (*decode_narrow)(const uint8_t *, size_t, CubeShape, unsigned, NarrowCube *);
+    bool (*decode_narrow)(const uint8_t *, size_t, CubeShape, unsigned, NarrowCube *); /* or NULL */
 } CubeCoder;
 
 extern const CubeCoder cube_coder_portable;

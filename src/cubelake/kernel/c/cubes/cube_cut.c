@@ -77,12 +77,14 @@ size_t next_cube_piece(const CubeCut *cut, const Sheet *sheet, size_t piece, siz
     return *hint < count ? tiles[*hint] / each : SIZE_MAX;
 }
 
-void open_cube_cut(CubeCut *cut, Reading *reading, const Job *job, bool masked, bool narrow) {
+void open_cube_cut(CubeCut *cut, Reading *reading, const Job *job, unsigned bits, bool masked,
+                   bool may_be_narrow) {
     if (!cut->layers && !(cut->layers = malloc(sizeof *cut->layers)))
         reading->out_of_memory = true;
     else
         open_layers(cut->layers, reading, job);
-    cut->next_tile = cut->next_strip = 0, cut->masked = masked, cut->narrow = narrow;
+    cut->next_tile = cut->next_strip = 0, cut->masked = masked, cut->has_16_bits = bits <= 16;
+    const bool narrow = cut->narrow = may_be_narrow && cut->has_16_bits && !masked;
     /* Columns that are a power of two apart would all fall into the same few sets of the cache. */
     const size_t whole = divide_up(job->row_count, 32) * 32;
     cut->stride = job->row_count < 64 ? job->row_count : narrow ? whole | 32 : whole + 16;
@@ -143,33 +145,32 @@ static bool make_room(CubeCut *cut, size_t columns) {
     return !cut->masked || room_in(&cut->missing, values);
 }
 
-INLINE void copy_narrow_steps(CubeCut *cut, const NarrowCube *cube, StepRun run,
-                              const Wanted *wanted, unsigned count) {
-    uint16_t *to = (uint16_t *)cut->integers.at + run.first;
-    const size_t stride = cut->stride;
-    for (unsigned n = 0; n < count; n++) {
-        const uint16_t *from = cube->values[wanted[n].slot] + run.step;
-        if (run.count == LAYER_ROWS)
-            memcpy(to + wanted[n].column * stride, from, sizeof cube->values[0]);
-        else
-            for (unsigned i = 0; i < run.count; i++) to[wanted[n].column * stride + i] = from[i];
+/* A whole layer has a loop of its own, which the compiler turns into a few vectors. */
+#define COPY_STEPS(Type, values)                                                           \
+    for (unsigned n = 0; n < count; n++) {                                                 \
+        Type *restrict to = (Type *)columns + wanted[n].column * stride + run.first;       \
+        if (run.count == LAYER_ROWS)                                                       \
+            for (unsigned i = 0; i < LAYER_ROWS; i++) to[i] = values[wanted[n].slot][i];   \
+        else                                                                               \
+            for (unsigned i = 0; i < run.count; i++) to[i] = values[wanted[n].slot][run.step + i]; \
     }
-}
 
-INLINE void copy_steps(CubeCut *cut, const Cube *cube, StepRun run, const Wanted *wanted,
-                       unsigned count) {
-    for (unsigned n = 0; n < count; n++) {
-        const size_t at = wanted[n].column * cut->stride + run.first;
-        uint32_t *to = (uint32_t *)cut->integers.at + at;
-        const uint32_t *from = cube->values[wanted[n].slot] + run.step;
-        if (run.count == LAYER_ROWS)
-            memcpy(to, from, sizeof cube->values[0]);
+/* From `narrow` unless that is NULL. */
+INLINE void copy_steps(CubeCut *cut, const NarrowCube *restrict narrow, const Cube *restrict cube,
+                       StepRun run, const Wanted *wanted, unsigned count) {
+    void *columns = cut->integers.at;
+    const size_t stride = cut->stride;
+    if (cut->narrow && narrow) COPY_STEPS(uint16_t, narrow->values);
+    if (cut->narrow && !narrow) COPY_STEPS(uint16_t, cube->values);
+    if (!cut->narrow && narrow) COPY_STEPS(uint32_t, narrow->values);
+    if (!cut->narrow && !narrow) COPY_STEPS(uint32_t, cube->values);
+    for (unsigned n = 0; cut->masked && n < count; n++) {
+        bool *missing = (bool *)cut->missing.at + wanted[n].column * stride + run.first;
+        const uint32_t absent = narrow ? 0 : ~cube->present[wanted[n].slot] >> run.step;
+        if (run.count == LAYER_ROWS && (!absent || !~absent))
+            memset(missing, absent & 1, LAYER_ROWS);
         else
-            for (unsigned i = 0; i < run.count; i++) to[i] = from[i];
-        if (!cut->masked) continue;
-        bool *missing = (bool *)cut->missing.at + at;
-        const uint32_t present = cube->present[wanted[n].slot] >> run.step;
-        for (unsigned i = 0; i < run.count; i++) missing[i] = !(present >> i & 1);
+            for (unsigned i = 0; i < run.count; i++) missing[i] = absent >> i & 1;
     }
 }
 
@@ -188,18 +189,16 @@ VECTORISED static bool cut_tile(CubeCut *cut, Reading *reading, const Tile *tile
     for (unsigned n = 0; n < count; n++) needed = MAX(needed, wanted[n].slot + 1);
     _Alignas(64) Cube cube;
     NarrowCube narrow;
+    bool is_narrow = false;
     const size_t share = MIN(reading->ahead.length / layers->count, sizeof cube);
     for (const StepRun *run = layers->runs; run < layers->runs + layers->count; run++) {
-        bool is_decoded = run > layers->runs && run[-1].layer == run->layer;
-        if (!is_decoded &&
-            !(cut->narrow ? decode_narrow_cube(layers, run->layer, tile, needed, &narrow)
-                          : decode_cube(layers, run->layer, tile, needed, &cube)))
-            return false;
+        if (run == layers->runs || run[-1].layer != run->layer) {
+            is_narrow =
+                cut->has_16_bits && decode_narrow_cube(layers, run->layer, tile, needed, &narrow);
+            if (!is_narrow && !decode_cube(layers, run->layer, tile, needed, &cube)) return false;
+        }
         prefetch_some(&reading->ahead, share);
-        if (cut->narrow)
-            copy_narrow_steps(cut, &narrow, *run, wanted, count);
-        else
-            copy_steps(cut, &cube, *run, wanted, count);
+        copy_steps(cut, is_narrow ? &narrow : NULL, &cube, *run, wanted, count);
     }
     return true;
 }

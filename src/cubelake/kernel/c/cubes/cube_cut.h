@@ -26,7 +26,8 @@ typedef struct {
     size_t next_strip; /* The first column held is this strip's. */
     size_t stride;     /* from one column to the next */
     bool masked;       /* whether `missing` is kept */
-    bool narrow;       /* The integers have 16 bits and not 32. None is then missing. */
+    bool has_16_bits;  /* No row has more. */
+    bool narrow;       /* `integers` then may have 16 bits and not 32, unless it is masked. */
     Growing integers, missing;
 } CubeCut;
 
@@ -37,8 +38,9 @@ void list_tiles(CubeCut *cut, Reading *reading, const Job *job, const WantedStri
 /* As Taker.next_piece, after list_tiles(). */
 size_t next_cube_piece(const CubeCut *cut, const Sheet *sheet, size_t piece, size_t *hint);
 
-/* After list_tiles(). */
-void open_cube_cut(CubeCut *cut, Reading *reading, const Job *job, bool masked, bool narrow);
+/* After list_tiles(). `bits` are the most of any row. */
+void open_cube_cut(CubeCut *cut, Reading *reading, const Job *job, unsigned bits, bool masked,
+                   bool may_be_narrow);
 
 /* It is called with strips whose columns are complete, and are the first that the cut holds. */
 typedef bool (*ColumnSink)(Reading *reading, const Job *job, const OwnStrip *strips, size_t count);

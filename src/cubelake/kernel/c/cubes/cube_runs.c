@@ -15,15 +15,14 @@ static uint32_t steps_of(const Job *job, size_t layer) {
 void open_layers(Layers *layers, const Reading *reading, const Job *job) {
     StepRun *run = layers->runs;
     bool ascending = true;
-    for (size_t i = 0; i < job->row_count; i++) {
-        unsigned layer = reading->rows[i] / LAYER_ROWS, step = reading->rows[i] % LAYER_ROWS;
-        if (i && step && reading->rows[i] == reading->rows[i - 1] + 1) {
-            run[-1].count++;
-            continue;
-        }
+    const uint16_t *rows = reading->rows;
+    for (size_t i = 0, count; i < job->row_count; i += count) {
+        const unsigned layer = rows[i] / LAYER_ROWS, step = rows[i] % LAYER_ROWS;
+        const size_t most = MIN(LAYER_ROWS - step, job->row_count - i);
+        for (count = 1; count < most && rows[i + count] == rows[i] + count;) count++;
         ascending &= !i || run[-1].layer <= layer;
         layers->steps[layer] = steps_of(job, layer);
-        *run++ = (StepRun){i, layer, step, 1};
+        *run++ = (StepRun){i, layer, step, count};
     }
     layers->map = map_of(job), layers->count = run - layers->runs;
     if (!ascending) qsort(layers->runs, layers->count, sizeof *run, compare_layers);

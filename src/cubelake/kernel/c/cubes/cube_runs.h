@@ -32,11 +32,12 @@ void open_layers(Layers *layers, const Reading *reading, const Job *job);
 /* `runs` are those of this piece's chunk, by layer. */
 void open_runs(Layers *layers, const Job *job, size_t piece, const Bytes *runs);
 
-/* Moves on to a tile of the open piece. These three return false for bytes that make no sense. */
+/* Moves on to a tile of the open piece. These two return false for bytes that make no sense. */
 bool skip_to_tile(Layers *layers, size_t number);
 
 bool decode_cube(const Layers *layers, size_t layer, const Tile *tile, unsigned cells_needed,
                  Cube *cube);
 
+/* As cube_decode_narrow(). */
 bool decode_narrow_cube(const Layers *layers, size_t layer, const Tile *tile, unsigned cells_needed,
                         NarrowCube *cube);

@@ -5,9 +5,13 @@
 #define WORTH_A_TABLE (96 << 10)   /* bytes that looking up a few runs must save */
 #define RUNS_AT_ONCE 4
 
-/* The first stretch that ends after this address. */
-static const Stretch *find_stretch(const SealedVolume *held, int64_t column, int64_t position) {
+/* The first stretch that ends after this address. It is mostly the one after the `last` found. */
+static const Stretch *find_stretch(const SealedVolume *held, int64_t column, int64_t position,
+                                   size_t last) {
     const Stretch *low = held->stretches, *high = low + held->stretch_count;
+    if (last + 1 < held->stretch_count && low[last + 1].column == column &&
+        low[last + 1].position == position)
+        return low + last + 1;
     while (low < high) {
         const Stretch *middle = low + (high - low) / 2;
         if (middle->column < column ||
@@ -22,9 +26,12 @@ static const Stretch *find_stretch(const SealedVolume *held, int64_t column, int
 void add_parts(Reading *reading, const int64_t *piece, const SealedVolume *held) {
     Part rest = {piece[0], piece[1], piece[2], piece[3], piece[4], piece[5], ABSENT, 0, held};
     while (rest.count > 0) {
-        const Stretch *stretch = held ? find_stretch(held, rest.column, rest.position) : NULL;
+        const Stretch *stretch =
+            held ? find_stretch(held, rest.column, rest.position, reading->last_stretch) : NULL;
         Part part = rest;
         if (stretch) {
+            reading->last_stretch = stretch - held->stretches;
+            __builtin_prefetch(stretch + 8);
             bool inside = stretch->position <= rest.position;
             int64_t edge = stretch->position + inside * stretch->count;
             part.count = MIN(rest.count, (edge - rest.position - 1) / rest.stride + 1);
@@ -319,10 +326,20 @@ static void list_rows(Reading *reading, const Job *job, bool *needed) {
     }
 }
 
+/* Their scalings are in no cache, and memory brings many lines in as quickly as one. */
+static void prefetch_rows(const Job *job) {
+    for (const Part *part = job->parts; part < job->parts + job->part_count; part++) {
+        const char *first = (const char *)(job->held->rows + part->first_field);
+        for (size_t at = 0; part->stride == 1 && at < part->count * sizeof(SheetRow); at += 64)
+            __builtin_prefetch(first + at, 0, 2);
+    }
+}
+
 /* Goes on past damage, so that all of it is wanted at once. */
 static void execute(Reading *reading, Job *job, const Taker *taker) {
     bool needed[MOST_ROWS];
     Bytes records[MOST_ROWS];
+    prefetch_rows(job);
     list_rows(reading, job, needed);
     taker->open(reading, job);
     for (size_t i = job->first_extent; i < job->stop_extent && !reading->gave_up; i++) {

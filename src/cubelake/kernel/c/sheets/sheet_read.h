@@ -81,6 +81,7 @@ struct Reading {
     long patience;           /* Microseconds that a read at once does wait, past the page cache. */
 
     Growing parts, jobs, wanted, extents, pieces, bytes;
+    size_t last_stretch;
     uint64_t read_bytes;
     bool is_warm, is_cold, gave_up, out_of_memory;
     bool by_caller; /* It wants all its bytes, so that its caller chooses how to read them. */

@@ -73,10 +73,10 @@ INLINE uint64_t coding_of(const SheetRow *row) {
     return memcpy(&bits, &row->coding, sizeof bits), bits;
 }
 
-static void open_cubes(Tiling *tiling, const Job *job, bool narrow) {
+static void open_cubes(Tiling *tiling, const Job *job, unsigned bits, bool may_be_narrow) {
     if (!job->sheet->tile_order) return;
     list_own_tiles(tiling, job);
-    open_cube_cut(&tiling->cubes, &tiling->reading, job, tiling->masked, narrow);
+    open_cube_cut(&tiling->cubes, &tiling->reading, job, bits, tiling->masked, may_be_narrow);
 }
 
 void open_columns(Tiling *tiling, const Job *job) {
@@ -84,13 +84,14 @@ void open_columns(Tiling *tiling, const Job *job) {
     const uint16_t *rows = tiling->reading.rows;
     const size_t step = !tiling->reading.plane, count = job->row_count;
     const uint64_t first = coding_of(table + rows[0] * step);
+    unsigned bits = 0;
     tiling->masked = tiling->mixed = false;
     for (size_t i = 0; i < count;) {
         const SheetRow known = table[rows[i] * step];
         Scaling scaling = row_scaling(&known);
         Factors factors = factors_of(&scaling);
         tiling->mixed |= coding_of(&known) != first, tiling->masked |= known.coding.has_bitmap;
-        tiling->has_floats |= scaling.floats;
+        tiling->has_floats |= scaling.floats, bits = MAX(bits, known.coding.bits);
         for (;;) {
             tiling->binary[i] = factors.binary, tiling->reference[i] = factors.reference;
             tiling->decimal[i] = factors.decimal;
@@ -105,7 +106,7 @@ void open_columns(Tiling *tiling, const Job *job) {
         }
     }
     tiling->strip = tiling->column = 0;
-    open_cubes(tiling, job, false);
+    open_cubes(tiling, job, bits, false);
 }
 
 /* Takes the strips that are wanted of this piece. */
@@ -174,7 +175,7 @@ static void open_job(Reading *reading, const Job *job) {
         bits = MAX(bits, row->coding.bits);
     }
     tiling->at = at, tiling->mixed = differences;
-    open_cubes(tiling, job, bits <= 16 && !tiling->masked && writes_narrow_strips());
+    open_cubes(tiling, job, bits, writes_narrow_strips());
 }
 
 INLINE void write_transposed(const Lanes *square, uint8_t *to, size_t width) {
