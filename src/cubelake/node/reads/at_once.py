@@ -10,7 +10,7 @@ from array import array
 import numpy as np
 
 from cubelake import kernel
-from cubelake.flow.disk_queue import DiskQueue
+from cubelake.flow.disk_queue import SLOW_READ, DiskQueue
 from cubelake.kernel import sheets
 from cubelake.kernel.sheets import ABSENT, FATE
 from cubelake.model.ranges import as_ranges
@@ -24,10 +24,8 @@ from cubelake.sealed.read.layers import is_large_area
 from cubelake.transport import Reply
 
 MOST_BYTES, MOST_VALUES = 6 << 20, 3 << 19  # which take the event loop about 3 ms
-QUICK_READ, PATIENCE = (
-    5e-4,
-    3e-3,
-)  # seconds: of a disk that the loop waits for, and its longest wait
+PATIENCE = 3e-3  # seconds, for which the event loop may wait for a disk
+LONGEST_PAUSE = 30.0  # between such waits, which doubles with each that is in vain
 PAUSE = 20  # times as long as a vain try took. Even asking can wait on a disk that is busy.
 
 
@@ -46,13 +44,14 @@ class AtOnce:
         self._next_try = 0.0 if runtime().shows_cache else float("inf")
         # Batches and waits for the disk get half of the loop's time, and threads take the rest.
         self._rested = 0.0
+        self._next_wait, self._wait_pause = 0.0, PAUSE * PATIENCE
         self._was_warm = True  # The last read needed only the page cache, so the next may too.
 
     def on_loop(self, call: Read, cells: int) -> Reply[Tiles] | None:
         """None if it needs a thread."""
         began = self._now()
         is_rested = began >= self._rested
-        may_wait = is_rested and self._queue.seconds_a_read < QUICK_READ
+        may_wait = is_rested and began >= self._next_wait and self._queue.seconds_a_read < SLOW_READ
         if (
             began < self._next_try
             or (call.bulk and not is_rested)
@@ -63,8 +62,10 @@ class AtOnce:
             return None
         cut = self._cut_sealed(call, MOST_BYTES, PATIENCE * may_wait)
         ended = self._now()
+        if cut.is_cold:
+            self._note_wait(ended, in_vain=bool(cut.others))
         if cut.others:
-            if cut.read_bytes:
+            if cut.read_bytes and not cut.is_cold:
                 self._next_try = began + PAUSE * (ended - began)
             return None
         if call.bulk or cut.is_cold:
@@ -85,6 +86,13 @@ class AtOnce:
         reply = self._cut_copies(listed, call)
         reply = reply or Reading(self._disk, call).of_copies(parts[:, :FATE])
         return self._with_sealed(reply, cut, call)
+
+    def _note_wait(self, now: float, *, in_vain: bool) -> None:
+        """The disk must do a vain wait's reads again, so one that is often late is soon spared."""
+        if in_vain:
+            self._next_wait = now + self._wait_pause
+        pause = self._wait_pause * (2 if in_vain else 0.8)
+        self._wait_pause = min(max(pause, PAUSE * PATIENCE), LONGEST_PAUSE)
 
     def _cut_sealed(self, call: Read, most_bytes: int, patience: float = 0.0) -> sheets.Cut:
         shards = self._disk.opened_shards if call.holders else {}
