@@ -79,7 +79,8 @@ def begin(
     with clients.lock:
         number = len(board.runs)
         generation, realization = divmod(number, REALIZATIONS)
-        letter = "r" if is_to_be_published else "s" if project else "q"
+        # These letters begin no word, such as "read", that an answer could hold by chance.
+        letter = "x" if is_to_be_published else "z" if project else "q"
         expver = letter + clients.expver[1:]
         simulation = Simulation(
             id=number,
