@@ -81,6 +81,11 @@ Only a change of a record used to end a doubt. If the open record came between a
 The next commit then ended it before its own steps were appended, and those gave the run back to the stand-in, for good (seed 940643). Prints of each site's records showed both.
 Every commit now ends what doubt it can, after its steps. Runs that were saved under one name are settled together, since an open one would have opened the others.
 
+## A part that formed a step alone
+
+Seed 941717 delivered half a step. A part was sent again and found its step saved, so it went to the commit as a replay. The step expired before that commit was decided,
+and the part's fields then passed for a new step. A withdrawal in that instant would have done the same, in version 0.2 too. Such a commit now goes back to waiting for the other parts.
+
 ## Reinstating at several sites
 
 Each site used to bring back its own last version of a key, so a step that had been withdrawn at one site, saved at another and withdrawn again came back twice.

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from types import SimpleNamespace
 
+from cubelake.catalog.records import Open
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
 from cubelake.gateway.coordinator import answer
@@ -16,10 +17,13 @@ from cubelake.gateway.following.logs import Logs
 from cubelake.gateway.following.lookout import Lookout
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.simulations.calls import Compare, Held, Run, Surveyed
-from cubelake.gateway.simulations.comparing import Comparer
+from cubelake.gateway.simulations.comparing import Comparer, Elsewhere
 from cubelake.gateway.simulations.reinstating import VersionChooser
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.writing.committing.claiming import RunUpload
+from cubelake.gateway.writing.committing.commit import Committer, Order
+from cubelake.gateway.writing.committing.owners import Owners
+from cubelake.gateway.writing.committing.parts import Parts
 from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.model.moments import DAY
 from cubelake.query import parse_request
@@ -35,6 +39,8 @@ class Catalog:
 
     async def current(self):
         return self.view
+
+    sync = current
 
     async def require_format(self, *_):
         pass
@@ -112,6 +118,24 @@ def test_a_version_that_its_site_has_yet_to_hide_keeps_no_step_from_being_reinst
     (order,) = orca.order("reinstate", [1], 4).facts.withdrawals["orca"]
     chosen = asyncio.run(Routes(sites).choosers["orca"].unrivalled([*order.fields], ["orca"]))
     assert chosen == [*order.fields] and not lynx.holds(1)
+
+
+def test_a_part_that_is_sent_again_forms_no_step_alone_if_its_step_goes_meanwhile():
+    (orca := Site("orca")).save(1, 1)
+    volume, catalog = orca.apply(Open(["n"], "g", 0)), Catalog(orca)
+
+    async def look_elsewhere(*_):
+        orca.withdraw([1], 2)
+        return Elsewhere()
+
+    nodes, reader = SimpleNamespace(site="orca", now=lambda: 3.0), SimpleNamespace()
+    reader.digests = lambda addresses, **_: asyncio.sleep(0, [b"same"] * len(addresses))
+    comparer = SimpleNamespace(look_elsewhere=look_elsewhere)
+    field = UploadedField(0, NAME, (DAY, 0), (volume, 0, 0), 1, b"same")
+    order = Order([field], Terms(running=True, part=0, of=2), Owners(), 1e9)
+    committer = Committer(catalog, nodes, reader, comparer, None, None)
+    receipt = asyncio.run(Parts(catalog, nodes, reader, committer, order).commit())
+    assert [step.status for step in receipt.steps] == ["pending"] and not orca.holds(1)
 
 
 def test_a_restart_opens_an_attempt_though_the_runs_site_answers_only_in_part():

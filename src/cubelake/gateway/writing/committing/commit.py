@@ -19,6 +19,7 @@ from cubelake.gateway.writing.committing.restoring import Restorer
 from cubelake.gateway.writing.committing.steps import (
     Step,
     appends_for,
+    is_there,
     lengthenings,
     number_steps,
     planned_receipts,
@@ -49,11 +50,14 @@ class Order:
     expires: float
     completes: Sequence[tuple[str, float]] = ()  # the staged steps that the fields are from
     originals: dict[UploadedField, Original] = field(default_factory=dict)  # of a copy
+    is_part: bool = False  # of steps that were found saved. It must never form one alone.
 
-    def still_waits(self, view: View) -> bool:
-        """Whether nobody else has completed, abandoned or begun again any of those steps."""
-        staged = view.staged
-        return all(step in staged and staged[step].begun == at for step, at in self.completes)
+    def still_applies(self, view: View, new: list[UploadedField]) -> bool:
+        """Whether the steps that it completes still wait, or those that it is part of are saved."""
+        staged, places = view.staged, {(one.stream, one.moment) for one in new if self.is_part}
+        return all(
+            step in staged and staged[step].begun == at for step, at in self.completes
+        ) and all(is_there(view, *place) or view.is_terminated(place[0]) for place in places)
 
 
 @dataclass
@@ -83,7 +87,7 @@ class Committer:
         self._comparer, self._spreader, self._restorer = comparer, spreader, restorer
 
     async def commit(self, order: Order) -> Receipt | None:
-        """Saves the fields as steps. Returns None if someone else settled a step of `completes`.
+        """Saves the fields as steps. Returns None if the order no longer applies.
 
         It decides against the catalog as it stands, and starts again if that changes under it.
         """
@@ -96,7 +100,7 @@ class Committer:
                 restored.add((lost.stream.name, lost.sequence))
             if self._is_outdated(order, decision) or not decision.is_confirmed:
                 continue
-            if not order.still_waits(self._catalog.view):
+            if not order.still_applies(self._catalog.view, decision.sorting.new):
                 return None
             if await self._save(order, decision, receipt, restored):
                 return receipt

@@ -115,7 +115,7 @@ class Parts:
         if there:
             fields = [one for step in there for one in self._waiting[step]]
             terms = dataclasses.replace(terms, supersede=False)
-            order = dataclasses.replace(self._order, fields=fields, terms=terms)
+            order = dataclasses.replace(self._order, fields=fields, terms=terms, is_part=True)
             self._settle(there, await self._committer.commit(order))
 
     def _is_saved(self, step: str, fields: list[UploadedField]) -> bool:
