@@ -48,15 +48,16 @@ class Archive:
         struct.pack_into(">H2B", message, DATE_AT, *date)
         return message
 
-    def fill(self, steps: int) -> None:
+    def fill(self, steps: int, *, seal: bool = True) -> None:
         for day in range(steps):
             with self._lake.step(set={"expver": "huge"}) as step:
                 step.put(self.message(day))
-        self._lake.seal()
+        if seal:
+            self._lake.seal()
 
     def download(self, first: int, count: int = 1) -> Check:
         path = Path(f"/dev/shm/cubelake-{os.getpid()}-{first}.grib")
-        self._lake.download(self._request(first, count), path)
+        self._lake.download(self.request(first, count), path)
 
         def check() -> None:
             with path.open("rb") as file:
@@ -73,7 +74,7 @@ class Archive:
         return lambda: [check() for check in checks] and None
 
     def map(self, first: int, count: int = 1) -> Check:
-        (series,) = self._lake.extract(self._request(first, count), feature=EUROPE).series()
+        (series,) = self._lake.extract(self.request(first, count), feature=EUROPE).series()
 
         def check() -> None:
             assert len(series.values) == count
@@ -82,7 +83,7 @@ class Archive:
 
         return check
 
-    def _request(self, first: int, count: int) -> dict[str, Any]:
+    def request(self, first: int, count: int) -> dict[str, Any]:
         days = (FIRST_DAY + timedelta(day) for day in range(first, first + count))
         return {"expver": "huge", "param": "t", "date": [f"{day:%Y%m%d}" for day in days]}
 

@@ -1,7 +1,8 @@
 #!/bin/bash
 # trial.sh DIR RATE:SECONDS[:FAULT]...   for example: trial.sh lake 50000:120 500000:60:dead
 # A FAULT is dead (a node, killed midway), slow (a node that runs a hundredth of the time) or greedy
-# (an analyst with 8 full basins in flight). In place of a trial, `alone` times single requests.
+# (an analyst with 8 full basins in flight). In place of a trial, `alone` times single requests,
+# and `copy:STEPS` a copy of so many fields, in a DIR of its own. GBIT is the links' rate.
 # Times the mix over join.sh's links. Each site has TLS, two gateways, four nodes, three etcd
 # members and a generator of its own, and ingests 40 fields a second.
 # A trial that is named more than once is also reported pooled.
@@ -15,7 +16,7 @@ folder=$(realpath "$1")
 shift
 lake=$folder/federation nside=${NSIDE:-64}
 declare -A servers
-victim=site2-node-10.9.0.2
+first=${1:?a trial} victim=site2-node-10.9.0.2
 
 at() { ip netns exec "site$1" "${@:2}"; }
 
@@ -35,6 +36,7 @@ describe_hosts() {
   echo "data: $folder/data"
   echo "settings:"
   cubelake bench settings --nside "$nside" | sed -E 's/ ?--setting ([a-z_]+)=([0-9]+)/  \1: \2\n/g'
+  [[ $first != copy:* ]] || printf '  %s\n' "keep_aside: 1" "seal_after: 3600"
   echo "sites:"
   for n in 1 2 3; do
     local host=10.9.0.$n
@@ -89,7 +91,7 @@ stop() {
   kill "$links" && wait "$links" || true
 }
 
-exec {joined}< <(exec "$(dirname "$0")/join.sh")
+exec {joined}< <(exec "$(dirname "$0")/join.sh" ${GBIT:-})
 links=$!
 read -r -u $joined
 trap stop EXIT
@@ -103,7 +105,7 @@ for n in 1 2 3; do
 done
 everywhere await_health
 
-if [ ! -e "$folder/loaded" ]; then
+if [[ ! -e $folder/loaded && $1 != copy:* ]]; then
   everywhere load
   touch "$folder/loaded"
 fi
@@ -114,6 +116,10 @@ for trial in "$@"; do
   IFS=: read -r rate seconds fault <<< "$trial"
   if [ "$trial" = alone ]; then
     for n in 1 4; do at $n python "${ALONE:-$(dirname "$0")/alone.py}" "$lake" "$folder/oracle" site$n; done
+    continue
+  fi
+  if [ "$rate" = copy ]; then
+    python "$(dirname "$0")/copy_rate.py" "$lake" "$nside" "$seconds"
     continue
   fi
   records=$folder/records/$trial seed=$RANDOM
