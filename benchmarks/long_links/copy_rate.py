@@ -100,7 +100,9 @@ def main(folder: str, nside: int, steps: int) -> None:
             time.sleep(45 * (form == "sealed"))  # Nodes keep a decoded layer for a minute.
             evict(home)
             with kept_briefly(target, archive, steps):
-                timed(f"Copy, {form}", size, target, lambda: target.copy({"expver": "huge"}, "site2"))
+                timed(
+                    f"Copy, {form}", size, target, lambda: target.copy({"expver": "huge"}, "site2")
+                )
 
 
 if __name__ == "__main__":

@@ -5,6 +5,7 @@ from collections import Counter
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from cubelake.catalog import records
 from cubelake.errors import Unavailable
@@ -12,7 +13,10 @@ from cubelake.gateway.simulations import selecting
 from cubelake.gateway.simulations.amending import Amender
 from cubelake.gateway.simulations.calls import Place, StepQuery
 from cubelake.gateway.simulations.comparing import Elsewhere
+from cubelake.gateway.transfer import source
+from cubelake.gateway.transfer.calls import ListSteps
 from cubelake.gateway.transfer.link import FIRST_WIDTH, WIDEST, Pace
+from cubelake.gateway.transfer.planning import commits_of
 from cubelake.gateway.writing.committing.originals import Original, still_stand
 from cubelake.gateway.writing.committing.steps import appends_for, number_steps
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run
@@ -111,3 +115,19 @@ def test_a_copy_narrows_while_calls_queue_but_not_for_a_lost_packet():
         for _ in range(30):
             pace.note_round_trip(seconds, is_used_up=True)
         assert pace.width == width
+
+
+def test_offers_end_with_whole_steps_and_sealed_layers_are_copied_a_variable_at_a_time(monkeypatch):
+    monkeypatch.setattr(source, "FIELDS_AN_OFFER", 139)
+    orca = Site("orca")
+    for day in range(80):
+        orca.save(day, day + 1)
+    first = source.offer_of(orca.view, ListSteps(StepQuery(NAME), None))
+    rest = source.offer_of(orca.view, ListSteps(StepQuery(NAME), (NAME, first.until)))
+    assert (first.until, first.left, rest.until, rest.left) == ((69 * DAY, 0), 160, None, 20)
+
+    large = replace(first, field_bytes=100 << 20)
+    assert [len(own) for own in commits_of({"orca": large})] == [2] * 70
+    commits = commits_of({"orca": replace(large, is_sealed=True)})
+    assert [len(own) for own in commits] == [64, 64, 12]
+    assert [one.place.variable for one in commits[0]] == [0] * 32 + [1] * 32
