@@ -110,4 +110,4 @@ Seeds that were still running when a batch was stopped are not counted. Those ar
 
 - [Faults of links alone](links-alone.md) showed what faults of sites hide.
 - In one run a good token was refused as expired under clock faults. A starting gateway could indeed take the later of two readings, which is fixed, but that run was not repeated.
-- A surplus copy that goes aside keeps its fields for `keep_aside`, even if they expire meanwhile. `fill-site` would flag that, and has not met it yet.
+- A surplus copy that went aside kept its fields past their expiry. That has [since been fixed](last-storage-seeds.md#spare-copies-that-outlived-their-fields).

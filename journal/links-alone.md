@@ -63,6 +63,7 @@ The record does not say which site answered a subscriber, so that is not proven.
 ## Open: 5 of 244 seeds on ba84984
 
 These had 200 s each and every option left to the seed, from 870000 on. Twenty more were stopped before they ended.
+Seeds 870068, 870240 and 870245 have [since been explained](last-storage-seeds.md).
 
 | Seed | Finding | Reading |
 | --- | --- | --- |

@@ -26,7 +26,7 @@ An audit of the history from 5a6c5d5 to 5957533 listed 19 places where a fault c
 | 19 | 57c05d2: an install could take 143 MiB | The limit is 142 again. The wheel has no C sources or debugging symbols, and the map's data is gzipped | 32f7e87, b152af8 | Yes. The largest install, on the lowest versions, went from 143.2 to 141.6 MiB. New code has since used most of that margin |
 
 The planted deletion of a last copy showed in only three of six seeds, because repair could happen to choose a disk that had the copy.
-That bug now repairs only from a holder that is up, and shows in all six. Its test demands the same finding.
+That bug was then made to repair only from a holder that is up, which has [since been undone](last-storage-seeds.md#checks-that-were-restored), with what was left of rows 2, 14 and 18.
 
 One more change came with row 9. The sweep's poll of a stream now asks until a reply is empty, since a reply may end before a step that was saved again.
 It must still hear every step. And a null in CoverageJSON, which may be a missing cell or no field, no longer counts as the end of a series when holes are looked for.
