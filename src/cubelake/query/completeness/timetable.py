@@ -1,6 +1,6 @@
 """One series in an answer: what was delivered, what has gone, and what its schedule makes due."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -70,15 +70,16 @@ class Timetable:
         if not self.ends:
             return np.zeros(len(moments), bool)
         alike = self._widened([span for span in self._run if span.dating == digest(self.dating)])
-        has_begun, has_not_ended = _are_from(moments, alike[0]), _are_until(moments, alike[1])
+        order = moments.sortable()
+        has_begun, has_not_ended = order >= complex(*alike[0]), order <= complex(*alike[1])
         if alike != self.ends:
-            first, last = self.ends
-            after, before = ~_are_until(moments, first), ~_are_from(moments, last)
+            first, last = (complex(*end) for end in self.ends)
+            after, before = order > first, order < last
             if periods := self.dating.periods(moments):
                 ends = Moments.of(self.ends)
                 begin, end = self.dating.run_starts(ends) + ends.lead
                 after = after if self.dating.from_start else periods[0] >= begin
-                before = (periods[1] <= end) & _are_until(moments, last)
+                before = (periods[1] <= end) & (order <= last)
             has_begun, has_not_ended = has_begun | after, has_not_ended | before
         return has_begun & has_not_ended
 
@@ -86,16 +87,14 @@ class Timetable:
         return moments[~among(moments, self.delivered)]
 
     def rules(self, dates: Axis) -> list[Rule]:
-        stretches = self.schedule.rules(self.axes, self.dating, *dates.bounds, cautious=True)
-        return [rule for _, _, rules in stretches for rule in rules]
+        return [rule for _, _, rules in self._stretches(dates, cautious=True) for rule in rules]
 
     def scheduled(
         self, dates: Axis, times: Axis, steps: Axis, *, declared: bool = False
     ) -> Moments:
         """Those of the times asked at which it is to be written, or that a writer `declared`."""
         parts = []
-        stretches = self.schedule.rules(self.axes, self.dating, *dates.bounds, cautious=False)
-        for low, high, rules in stretches:
+        for low, high, rules in self._stretches(dates, cautious=False):
             for rule in rules:
                 if rule.is_declared or not declared:
                     bases = rule.bases(rule.days(dates, low, high), times)
@@ -109,8 +108,7 @@ class Timetable:
     def named(self, dates: Axis, times: Axis, steps: Axis) -> Moments:
         """The times that a request names: every listed value, and what is scheduled in a range."""
         parts = []
-        stretches = self.schedule.rules(self.axes, self.dating, *dates.bounds, cautious=True)
-        for low, high, rules in stretches:
+        for low, high, rules in self._stretches(dates, cautious=True):
             days = [rule.days(dates, low, high) for rule in rules]
             runs = [rule.bases(own, times) for rule, own in zip(rules, days, strict=True)]
             listed = dates.listed[(low <= dates.listed) & (dates.listed <= high)]
@@ -120,6 +118,9 @@ class Timetable:
                 moments = moments_of(bases, self._leads(rule, steps))
                 parts.append(rule.within_reach(moments) if steps.every else moments)
         return united(parts)
+
+    def _stretches(self, dates: Axis, *, cautious: bool) -> Iterator[tuple[int, int, list[Rule]]]:
+        return self.schedule.rules(self.axes, self.dating, *dates.bounds, cautious=cautious)
 
     def _unscheduled_runs(
         self, rule: Rule, days: list[Ints], runs: list[Ints], listed_days: Ints, times: Axis
@@ -182,14 +183,6 @@ class Timetable:
         """A site of format 2 sends no ends, so what it delivers stands in for them."""
         lines = {line for stock in stocks for line in (stock.ends, stock.timeline) if line}
         return [end for line in lines for end in ends_of(line)]
-
-
-def _are_from(moments: Moments, first: Moment) -> Flags:
-    return (moments.base > first[0]) | ((moments.base == first[0]) & (moments.lead >= first[1]))
-
-
-def _are_until(moments: Moments, last: Moment) -> Flags:
-    return (moments.base < last[0]) | ((moments.base == last[0]) & (moments.lead <= last[1]))
 
 
 def days_between(first: int, last: int) -> Axis:
