@@ -91,6 +91,7 @@ Where a later decision replaced all or part of one, its row says so in bold.
 | [Following](following.md) | A subscriber holds a number for each site's log, and its gateway merges them. **Partly replaced:** [Order near faults](order-near-faults.md) has the rules for silent sites |
 | [Projects](projects.md) | The holding site narrows its view, so that a hidden run is as if never saved. **Partly replaced:** a run's project is now in the [record that sites merge](attempts.md) |
 | [A light install](light-install.md) | NumPy and little else, with a second tile reader where there is no compiler |
+| [Portfolios](portfolios.md) | The client finds the nearest cell that has values. What 70 saved files got wrong, and 50,000 points timed |
 | [The lazy view](lazy-view.md) | One listing, then a request for each read, also under Dask. **Partly replaced:** [one rule](finding-a-place.md) now finds a point's cell |
 | [Interpolation](interpolation.md) | The site picks cells and weights, and the client applies them |
 | [Tests that failed by chance](steady-tests.md) | Pauses and stalls that make rare failures common, and a cure for each kind |

@@ -15,6 +15,7 @@ Asking for one series took 1.2 GB and a C compiler, and `import cubelake.client`
 
 The whole environment was 131 MiB, and 141 on the lowest versions. Even Shapely would leave little room.
 As the source grew, that became 142.8 against a limit of 142. psutil (2.4 MiB) then moved to the servers' extra, since the client used it only to ask for the size of memory.
+That gave 141. The script could then run on, and found that `ingest` no longer named the extra that it lacks.
 
 CSV is now written once, for every install, by orjson and NumPy. Each label is spelled once, and the pieces are
 joined. Joining `bytes` was the first try, and took 105 to 155 ms for 87,656 rows, since `bytes.join` allocates

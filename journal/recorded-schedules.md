@@ -37,7 +37,7 @@ monthly for good, and no lost hour is ever missed.
 
 We took the third, because its failure is a refusal and the first's is a wrong answer. Waiting for three strays before narrowing
 was considered and dropped: it needs state that does not merge between sites. The old spacing is kept for the time before only if it
-had lasted four intervals and was not monthly. It first changed by whole days, which put false holes in the morning of a change.
+had lasted four intervals and was not monthly. Whether a later spacing has lasted was at first judged by the run's first days, so a second change undid it. The spacing also first changed by whole days, which put false holes in the morning of a change.
 
 The result depends on the order of uploads, on purpose. A sparse January that comes first and by itself is a cadence. The same January in
 one upload with denser months, or as a backfill, is a gap. Stored lakes do not say how they were uploaded, so the migration replays
@@ -117,3 +117,7 @@ A long run with one base used to unpack all its leads at every step. It now leng
 We expected the code to shrink by a third, and it did not. `query/completeness` went from 1,911 lines to about 1,480, and the times nearby are no
 longer sent. But the inference moved rather than vanished, to about 680 lines in `query/schedules`, and declaring, wording, the migration and the
 printed command are new. Holding members and levels to each other stayed too: without it, a member that lacks a level is whole again.
+
+A second attempt to shrink it failed too. Completeness and schedules, with what records and declares them, are about 3,180 lines, against the release's 2,128.
+Coverage found no dead rule, and the judge alone (`query/completeness`) is smaller than the release's 1,911 lines. To get the rest under it, `declare`, the receipt's wording, the printed command
+and the replay under `as_of` would all have to go. Splitting the most tangled functions made them plainer, and a little longer.
