@@ -60,13 +60,8 @@ def commit(state: State, record: r.Commit) -> bool:
     for append in record.appends if record.copied else ():
         tables.streams[append.stream].note_copied(append.after + 1)
     _fill_volumes(state, record)
-    if tables.format >= 2:
-        _log_steps(state, record)
-        _remember_uploads(tables, [record.upload, *(part.upload for part in parts)], record.appends)
-        for name, variables in newcomers.items():
-            owner = (record.ownership or r.Ownership()).of_stream(name)
-            projects.give(state, tables.streams[name], owner)
-            scheduling.adopt(state, tables.streams[name], variables)
+    if tables.format >= 2:  # A stored log may begin with entries of format 1.
+        _add_to_simulations(state, record, parts, newcomers)
     for run, _ in record.records_seen:
         recording.settle_doubts(state, run.name, after_commit=True)
     if record.at and record.appends:
@@ -77,6 +72,19 @@ def commit(state: State, record: r.Commit) -> bool:
     for lengthening in record.lengthen:
         lengthen(state, lengthening)
     return True
+
+
+def _add_to_simulations(
+    state: State, record: r.Commit, parts: list[r.StagePart], newcomers: dict[str, list[int]]
+) -> None:
+    """Logs the new steps for subscribers, and gives new variables their owner and schedule."""
+    tables = state.tables
+    _log_steps(state, record)
+    _remember_uploads(tables, [record.upload, *(part.upload for part in parts)], record.appends)
+    for name, variables in newcomers.items():
+        owner = (record.ownership or r.Ownership()).of_stream(name)
+        projects.give(state, tables.streams[name], owner)
+        scheduling.adopt(state, tables.streams[name], variables)
 
 
 def _may_commit(state: State, record: r.Commit, completed: list[tuple[str, float]]) -> bool:

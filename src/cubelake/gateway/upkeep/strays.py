@@ -12,6 +12,7 @@ from weakref import WeakValueDictionary
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Place
+from cubelake.catalog.state.tables import Volume
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray, spare_copy_deletion
 from cubelake.gateway.upkeep.readers import RunningRequests
@@ -213,14 +214,7 @@ class Strays:
         if report.info and index < 0:
             log.error("stripe %d on %s is of another history, and is not used", number, disk)
             return True
-        # With as many as it has data shards, strays add to the losses that a short stripe can bear.
-        is_surplus = True
-        if not report.info or len(self.disks_with(number)) >= volume.stripe.data_shards:
-            is_surplus = all(await sound_shards(self._catalog, self._nodes, number, reread=False))
-        if is_surplus and report.info:
-            holder = volume.disks[index]
-            proofs = await inspect(self._nodes, number, [holder], reread=True, entry=volume.placed)
-            is_surplus = holder in proofs and proofs[holder].is_sound(volume.stripe.mark, index)
+        is_surplus = await self._is_surplus(number, volume, index if report.info else None)
         view, node = await self._catalog.sync(), self._nodes.by_disk.get(disk)
         if not (is_surplus and node) or view.volumes.get(number) != volume:
             self._scheduler.repairs.add([number], urgent=True)
@@ -232,6 +226,21 @@ class Strays:
         self._moved.discard((number, disk))
         self._on_disk[disk].discard(number)
         return True
+
+    async def _is_surplus(self, number: int, volume: Volume, index: int | None) -> bool:
+        """Whether the stripe can do without a stray copy of that shard, or an unreadable one."""
+        assert volume.stripe
+        # With as many as it has data shards, strays add to the losses that a short stripe can bear.
+        needs_all = index is None or len(self.disks_with(number)) >= volume.stripe.data_shards
+        if needs_all and not all(
+            await sound_shards(self._catalog, self._nodes, number, reread=False)
+        ):
+            return False
+        if index is None:
+            return True
+        holder = volume.disks[index]
+        proofs = await inspect(self._nodes, number, [holder], reread=True, entry=volume.placed)
+        return holder in proofs and proofs[holder].is_sound(volume.stripe.mark, index)
 
     async def _settle_on(self, disk: str, number: int) -> bool:
         """False to be tried again soon. Whatever stays is found again at the next stock-taking."""
