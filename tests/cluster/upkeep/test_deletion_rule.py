@@ -75,8 +75,9 @@ def test_what_was_put_aside_can_be_saved_and_brought_back(make_cluster, run_cli,
 
 
 @pytest.mark.parametrize("sealing", [False, True])
-def test_a_spare_copy_is_not_kept_aside_past_an_expiry(make_cluster, run_cli, sealing):
-    cluster = make_cluster(nodes=5, settings=QUIET | {"sealing": sealing, "seal_after": 3600})
+def test_a_spare_copy_is_not_kept_aside_past_an_expiry(make_cluster, sealing):
+    """Of seven nodes one is spare, so the drain changes no stripe's code."""
+    cluster = make_cluster(nodes=7, settings=QUIET | {"sealing": sealing, "seal_after": 3600})
     lake = cluster.connect()
     (first,) = lake.ingest(RUN.steps([0]), expires="1h").steps
     lake.ingest(RUN.steps([1, 2]), expires="30d")
@@ -84,8 +85,6 @@ def test_a_spare_copy_is_not_kept_aside_past_an_expiry(make_cluster, run_cli, se
         lake.seal()
     eventually(lambda: is_mended(lake))
     leaving = max(nodes_of(lake).values(), key=lambda node: node["volumes"])["name"]
-    cluster.configure(nodes=6).start("kestrel-node-6")
-    run_cli("reload", cluster)
     lake.drain(leaving)
 
     def kept_until():
