@@ -8,6 +8,7 @@ from typing import NamedTuple, TypeVar
 from cubelake.config import NodeConfig, Settings
 from cubelake.errors import Unavailable
 from cubelake.flow.decay import Decaying
+from cubelake.flow.disk_queue import SLOW_READ
 from cubelake.membership.link import Link
 from cubelake.node.calls import SourceNode, Vitals, addressee
 from cubelake.protocol.formats import OLDEST_FORMAT
@@ -28,6 +29,11 @@ class UsualDisk(NamedTuple):
 
     seconds_a_read: float = 0.0
     longest_wait: float = 0.0
+
+    @property
+    def is_slow(self) -> bool:
+        """Whether it must seek, as a hard disk does."""
+        return self.seconds_a_read > SLOW_READ
 
     @property
     def longest_write(self) -> float:

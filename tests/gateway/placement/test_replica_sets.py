@@ -3,15 +3,19 @@
 import random
 from collections import Counter
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from cubelake.errors import StorageFull, Unavailable
+from cubelake.gateway.locator import Located
+from cubelake.gateway.reading.fetching.routing import share_among_copies
 from cubelake.gateway.upkeep.decisions import growth
 from cubelake.gateway.writing.placing.volumes import quickest
 from cubelake.layout import ReplicatedLayout
 from cubelake.layout.placement import Predecessor
 from cubelake.model.slices import VOLUME as IN_VOLUME
+from cubelake.model.slices import expand
 from cubelake.runtime import Runtime
 from tests.gateway.placement.paper_site import VOLUME, VOLUME_STEPS, PaperSite
 
@@ -174,3 +178,21 @@ def test_every_copy_of_a_hot_series_serves_it():
     second.observe(1.0, 0.001, finished=True)
     [third] = site.route(numbers)
     assert len({first, second, third}) == 3
+
+
+def test_hard_disks_share_a_volumes_fields_and_each_field_keeps_to_one_copy():
+    site = PaperSite(4)
+    number = site.open(["n0", "n1", "n2"])
+
+    def takers(steps, tried=frozenset()):
+        located = Located(site.view, np.array([[number, 0, 0, steps, 1, 100]]))
+        routes = share_among_copies(site.nodes, located, site.route([number]), tried)
+        fields = [(node.name, expand(own)) for node, own in routes.items()]
+        assert all((own.row == own.position + 100).all() for _, own in fields)
+        found = sorted((at, name) for name, own in fields for at in own.position.tolist())
+        assert [at for at, _ in found] == list(range(steps))
+        return [name for _, name in found]
+
+    assert Counter(takers(30)) == {"n0": 10, "n1": 10, "n2": 10}
+    assert takers(31)[:30] == takers(30)
+    assert set(takers(30, frozenset(site.nodes.holding(["n1"])))) == {"n0", "n2"}

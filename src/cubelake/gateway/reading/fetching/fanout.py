@@ -14,7 +14,7 @@ from cubelake.flow.hedging import Hedging, first_of, hedge_delay
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.metrics import Metrics
-from cubelake.gateway.reading.fetching.routing import route
+from cubelake.gateway.reading.fetching.routing import route, share_among_copies
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
@@ -27,6 +27,7 @@ from cubelake.transport import Reply
 
 SEALED_MESSAGE_COST = 10  # times that of a copy: it is gathered from every piece of its grid
 MAP_COST, MAP_STEPS = 1e-3, 8  # A few steps of so costly an area are gathered much like that.
+SEEKS_A_FIELD = 6  # its own three, to its index and its values, and as many for other readers
 HARD_DISK_RATE = 100e6  # bytes a second, beside other reads
 COLD_MESSAGE_PACE = 3.0  # Gathering it twice would only make slow disks slower.
 LOOKS_GROW = 1.5  # the time between one look at a late call and the next
@@ -124,7 +125,21 @@ class Fanout:
 
     def _assign(self, slices: Ints, asked: Asked) -> dict[NodeLink, Ints]:
         located = self._locator.locate(slices)
-        return route(self._nodes, located, self._call, self._cost, asked.tried, self._pace.ratio)
+        routes = route(self._nodes, located, self._call, self._cost, asked.tried, self._pace.ratio)
+        if self._call.ranges and self._nodes.usual_disk.is_slow:
+            return share_among_copies(self._nodes, located, routes, asked.tried)
+        return routes
+
+    def _disk_wait(self, slices: Ints) -> float:
+        """How long a healthy disk may keep this read. A hard one seeks to each unsealed field."""
+        disk, volumes = self._nodes.usual_disk, self._catalog.view.volumes
+        if not (self._call.ranges and disk.is_slow):
+            return disk.longest_wait
+        counts = slices[:, [VOLUME, COUNT]].tolist()
+        unsealed = sum(
+            n for number, n in counts if number in volumes and not volumes[number].stripe
+        )
+        return disk.longest_wait + unsealed * SEEKS_A_FIELD * disk.seconds_a_read
 
     async def _from_stripes(self, reason: str, slices: Ints) -> Fetched:
         """What no copy gives. A sealed volume has copies again once a lost field is restored."""
@@ -196,9 +211,9 @@ class Fanout:
             return fetched.insist()
 
         ask = functools.partial(self._ask, node, slices, asked, cost)
+        disk_wait = self._disk_wait(slices)
         alone, queued = (
-            hedge_delay(pace * work, node.usual_disk.longest_wait)
-            for work in (cost, cost + node.reading)
+            hedge_delay(pace * work, disk_wait) for work in (cost, cost + node.reading)
         )
         if volume and stripe and (self._call.want == "messages" or is_map or self._call.reduce):
             alone = max(alone, self._spanned(volume.bytes, stripe.data_shards) / HARD_DISK_RATE)
@@ -243,11 +258,11 @@ class Fanout:
         try:
             reply = await (node.bulk if self._bulk else node.reads).call(call)
         except asyncio.CancelledError:
-            self._observe(node, began, expected, finished=False)
+            self._observe(node, slices, began, expected, finished=False)
             raise
         finally:
             node.reading -= cost
-        self._observe(node, began, expected, finished=True)
+        self._observe(node, slices, began, expected, finished=True)
         fetched = Fetched([reply])
         if reply.value.lacking:
             if not reply.value.unsure:
@@ -257,10 +272,12 @@ class Fanout:
             fetched += await self.read(table_of(reply.value.lacking), asked)
         return fetched
 
-    def _observe(self, node: NodeLink, began: float, expected: float, *, finished: bool) -> None:
+    def _observe(
+        self, node: NodeLink, slices: Ints, began: float, expected: float, *, finished: bool
+    ) -> None:
         now = runtime().monotonic()
         node.observe(now - began, expected, finished=finished)
-        limit = hedge_delay(expected, node.usual_disk.longest_wait)
+        limit = hedge_delay(expected, self._disk_wait(slices))
         self._nodes.stragglers.note(node, began, now, limit, finished=finished)
         if finished:
             node.read_at = now

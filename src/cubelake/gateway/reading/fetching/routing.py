@@ -1,6 +1,7 @@
 """Which copy of each volume a read goes to: as few nodes as will do, and idle ones first.
 
-A sealed volume is read from its stripe, at the node whose shard has the cells.
+A sealed volume is read from its stripe, at the node whose shard has the cells. Hard disks seek to
+each unsealed field, so there all its copies share the work.
 """
 
 import bisect
@@ -17,12 +18,14 @@ from cubelake.gateway.locator import Located
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
+from cubelake.model.slices import ROW, VOLUME, expand, gather
 from cubelake.node.calls import Read
 from cubelake.sealed.head import WHOLE_GRID
 
 PORTION = 0.05  # seconds of work that a node gets before other copies share it
 CALL = 0.02  # as Fanout estimates. With this much in flight, a node is half as attractive.
 JITTER = 0.1  # parts equal copies, so that each serves, and caches, some of a series' cells
+STEPS_TOGETHER = 2  # of an unsealed series, that one of its copies serves on hard disks
 SEALED_COST = 0.01  # of a sealed field's values, beside those of a copy
 
 
@@ -74,6 +77,36 @@ def _shard(volume: Volume, on_grid: int | None) -> int | None:
     """The one that has that place, if the volume is a stripe of several data shards."""
     cuts = volume.stripe and volume.stripe.cuts
     return bisect.bisect_right(cuts, on_grid) if cuts and on_grid is not None else None
+
+
+def share_among_copies(
+    nodes: Nodes, located: Located, routes: dict[NodeLink, Ints], tried: frozenset[NodeLink]
+) -> dict[NodeLink, Ints]:
+    """The same routes, but each usable copy of an unsealed volume gets an equal part of it.
+
+    A field always goes to the same copy, so that only one node's cache need hold it.
+    """
+    alike = defaultdict[tuple[str, ...], list[int]](list)
+    for number, volume in zip(located.numbers, located.volumes, strict=True):
+        if volume and not volume.stripe:
+            alike[volume.disks].append(number)
+    if not alike:
+        return routes
+    unsealed = [number for numbers in alike.values() for number in numbers]
+    parts = defaultdict[NodeLink, list[Ints]](list)
+    for node, slices in routes.items():
+        if len(sealed := slices[~np.isin(slices[:, VOLUME], unsealed)]):
+            parts[node].append(sealed)
+    for disks, numbers in alike.items():
+        fields = expand(located.slices[np.isin(located.slices[:, VOLUME], numbers)])
+        usable = _usable(nodes, numbers[0], disks, None, tried)
+        usable = [node for node in usable if node is not nodes.straggler()] or usable
+        takers = (fields.column + fields.position // STEPS_TOGETHER) % len(usable)
+        for at, node in enumerate(usable):
+            if len(own := fields[takers == at]):
+                parts[node].append(gather(own))
+    joined = {node: np.concatenate(own) for node, own in parts.items()}
+    return {node: slices[slices[:, ROW].argsort(kind="stable")] for node, slices in joined.items()}
 
 
 def _place_of(cells: bytes, grid_cells: int) -> int | None:
