@@ -21,6 +21,7 @@ from cubelake.model.arrays import Buffer
 from cubelake.model.slices import COUNT, VOLUME, table_of
 from cubelake.node import calls
 from cubelake.node.copies.deposits import Deposits
+from cubelake.node.copies.popular import LOOK_EVERY, PopularFields
 from cubelake.node.copies.repairing import CopyRepairer, restore, serve_fetch
 from cubelake.node.journal import CHECKPOINT, ENTRY, Journal
 from cubelake.node.reads.at_once import AtOnce, plain_cells
@@ -107,6 +108,7 @@ class Node:
             AtOnce(self.disk, self._disk_queue),
             CpuCounter(self.disk.counters),
         )
+        self._popular = PopularFields(self.disk, self._disk_queue, config.settings.piece_scale)
         self.shards = ShardStore(self.disk)
         self._peers = Peers(self.credentials, self.addressee, self._read_shards)
         self._layers = LayerDecoder(self.disk, self._peers, self._reducers, threads)
@@ -176,6 +178,7 @@ class Node:
         disk_user.set(DiskUser(self._disk_queue, UPKEEP))
         self.upkeep.start(self.background)
         self.background.repeat(self.probe_disk, PROBE_PAUSE)
+        self.background.repeat(self._popular.bring_in, LOOK_EVERY)
 
     async def probe_disk(self) -> None:
         await asyncio.to_thread(self.watchdog.probe, self.disk.root)
@@ -246,6 +249,7 @@ class Node:
                 await asyncio.to_thread(self.label.write, call.lake)
 
     async def _read(self, call: calls.Read, body: memoryview) -> Reply[calls.Tiles]:
+        self._popular.note(call)
         at_once, count, cells = self._at_once, self._cpu.count, plain_cells(call)
         reply = count(at_once.on_loop, call, cells) if cells else None
         if not reply:
