@@ -30,6 +30,7 @@ LAPSE = 1.0  # A turn that has lasted so long holds up no others.
 # Of a disk that is held to a rate: the share that turns may use, since syncs take none, and the
 # seconds of it that may be saved up, and that small answers may borrow.
 PACED_SHARE, MOST_SAVED, MOST_BORROWED = 0.9, 0.03, 0.15
+SYNC_WORK = 3  # the data, the file system's journal and a flush
 UPKEEP, INGEST = " upkeep", " ingest"  # No analyst has these names.
 
 
@@ -68,6 +69,12 @@ def take_turn(reads: int, size: int) -> DiskTurn:
     """Waits until the first of these reads or writes, of so many bytes in all, may be made."""
     user = disk_user.get()
     return user.queue.enter(user, reads, size) if user else DiskTurn(None, reads, 0)
+
+
+def count_sync() -> None:
+    """A sync takes no turn, since reads can go on meanwhile. But it uses up a held disk's rate."""
+    if user := disk_user.get():
+        user.queue.spend(SYNC_WORK)
 
 
 def read_in_turns(fd: int, view: memoryview, offset: int) -> int:
@@ -137,8 +144,13 @@ class DiskQueue:
         with self._lock:
             most = max(self.depth / 2, QUICK_TURN * user.quick)
             reads = max(1, min(reads, int(most / each)))
-            self._waiting.append(turn := DiskTurn(user, reads, reads * each))
-            turn.asked = self._now()
+            turn = DiskTurn(user, reads, reads * each)
+            turn.asked = now = self._now()
+            if not (self._waiting or self._running or self._pace):
+                self._counted_until = now
+                self._begin(turn, now)
+                return turn
+            self._waiting.append(turn)
             self._advance()
             if turn.began < math.inf:
                 return turn
@@ -158,6 +170,13 @@ class DiskQueue:
             self._seconds, self._work = self._seconds * kept, (self._work + turn.work) * kept
             if self._waiting:
                 self._advance()
+
+    def spend(self, work: float) -> None:
+        with self._lock:
+            self._spend(work, self._now())
+
+    def _spend(self, work: float, now: float) -> None:
+        self._paced_until = max(self._paced_until, now - MOST_SAVED) + self._pace * work
 
     def _pause(self) -> float:
         """Until a waiting thread looks again. That also tells the watchdog that it lives."""
@@ -185,12 +204,17 @@ class DiskQueue:
             if in_flight and in_flight + turn.work > self.depth * (1 + turn.user.quick):
                 return
             self._waiting.remove(turn)
-            self._running.append(turn)
-            self._charge(turn.user, turn.work, now)
-            self._paced_until = max(self._paced_until, now - MOST_SAVED) + self._pace * turn.work
-            in_flight, turn.began = in_flight + turn.work, now
+            self._begin(turn, now)
+            in_flight += turn.work
             if turn.called:
                 turn.called()
+
+    def _begin(self, turn: DiskTurn, now: float) -> None:
+        assert turn.user
+        self._running.append(turn)
+        self._charge(turn.user, turn.work, now)
+        self._spend(turn.work, now)
+        turn.began = now
 
     def _rank(self, turn: DiskTurn, now: float) -> float:
         """The lowest goes next."""
@@ -203,7 +227,8 @@ class DiskQueue:
         return max(had, 0) - HEAD_START * turn.user.quick
 
     def _charge(self, user: DiskUser, work: float, now: float) -> None:
-        served = self._served.setdefault(user[1:], Decaying(FORGET_IN))
+        if not (served := self._served.get(user[1:])):
+            served = self._served[user[1:]] = Decaying(FORGET_IN)
         served.set(served.at(now) + work, now)
         waiting = {turn.user.name for turn in self._waiting if turn.user} - {user.name}
         for name, passed in self._passed.items():

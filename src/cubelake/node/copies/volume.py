@@ -13,7 +13,7 @@ from cubelake.host.buffers import PAGE
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.node import table
 from cubelake.node.copies.uncached import DirectWriter, are_large, read_range, whole_pages
-from cubelake.node.storage.files import punch_hole, sync_folder, write_at
+from cubelake.node.storage.files import punch_hole, sync_data, sync_folder, write_at
 from cubelake.node.table import (
     AT_COLUMN,
     AT_POSITION,
@@ -38,7 +38,7 @@ def _synced(file: io.FileIO) -> Iterator[None]:
     """Linux reports a failed write-back once a descriptor, so writers must not share theirs."""
     with io.FileIO(f"/proc/self/fd/{file.fileno()}", "r+") as own:
         yield
-        runtime().fdatasync(own.fileno())
+        sync_data(own.fileno())
 
 
 def address_keys(entries: Ints) -> Ints:

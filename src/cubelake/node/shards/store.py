@@ -17,7 +17,7 @@ from cubelake.node.calls import OFFSET, STRIPE, ReadShards, ShardInfo, ShardRepo
 from cubelake.node.shards import file
 from cubelake.node.shards.file import BLOCK, DamagedShard, Shard
 from cubelake.node.storage.disk import Disk, shard_file, writing
-from cubelake.node.storage.files import sync_folder, write_at
+from cubelake.node.storage.files import sync_data, sync_folder, write_at
 from cubelake.node.storage.recent import announce
 from cubelake.runtime import runtime
 from cubelake.transport import Reply
@@ -115,7 +115,7 @@ class ShardStore:
     def sync_draft(self, info: ShardInfo, head: Buffer) -> Shard:
         with self._draft(info) as fd:
             write_at(fd, file.header_of(info, head), 0)
-            runtime().fdatasync(fd)
+            sync_data(fd)
             try:
                 draft = Shard(self._draft_path(info), info.stripe)
                 draft.head()

@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from cubelake.errors import Unavailable
+from cubelake.node.storage.files import sync_data
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
@@ -92,7 +93,7 @@ class Watchdog:
         try:
             with io.FileIO(os.open(folder / "probe", os.O_RDWR | os.O_CREAT, 0o600), "r+") as file:
                 file.write(b"probe")
-                runtime().fdatasync(file.fileno())
+                sync_data(file.fileno())
                 runtime().pread(file.fileno(), 1, 0)
             self._failure = None
         except OSError as error:
