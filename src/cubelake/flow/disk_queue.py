@@ -27,10 +27,10 @@ AGING = 10  # that a turn is let off for each second of waiting, so that a long 
 OWED_SHARE = 1 / 8  # that upkeep and ingest each get at least, however many others are waiting
 SLOW_READ = 2e-3  # seconds. Such a disk is quicker to read through a gap than to skip it.
 LAPSE = 1.0  # A turn that has lasted so long holds up no others.
-# Of a disk that is held to a rate: the share that turns may use, since syncs take none, and the
-# seconds of it that may be saved up, and that small answers may borrow.
-PACED_SHARE, MOST_SAVED, MOST_BORROWED = 0.9, 0.03, 0.15
-SYNC_WORK = 3  # the data, the file system's journal and a flush
+# Of a disk that is held to a rate: the seconds of it that may be saved up, and that small answers
+# and other answers may borrow.
+MOST_SAVED, MOST_BORROWED, BULK_BORROWED = 0.01, 0.15, 0.04
+SYNC_OPERATIONS = 3  # the data, the file system's journal and a flush
 UPKEEP, INGEST = " upkeep", " ingest"  # No analyst has these names.
 
 
@@ -71,10 +71,11 @@ def take_turn(reads: int, size: int) -> DiskTurn:
     return user.queue.enter(user, reads, size) if user else DiskTurn(None, reads, 0)
 
 
-def count_sync() -> None:
-    """A sync takes no turn, since reads can go on meanwhile. But it uses up a held disk's rate."""
-    if user := disk_user.get():
-        user.queue.spend(SYNC_WORK)
+def pace_sync() -> None:
+    """A sync holds no turn, since reads can go on meanwhile. But it uses up a held disk's rate."""
+    if (user := disk_user.get()) and user.queue.is_paced:
+        with user.queue.enter(user._replace(quick=True), SYNC_OPERATIONS, 0):
+            pass
 
 
 def read_in_turns(fd: int, view: memoryview, offset: int) -> int:
@@ -117,8 +118,9 @@ class DiskQueue:
 
     def __init__(self, operations: float | None = None) -> None:
         """`operations` is the setting `disk_operations`."""
-        self._pace = 1 / (PACED_SHARE * operations) if operations else 0.0  # seconds a read
-        self._paced_until = -math.inf
+        self._pace = 1 / operations if operations else 0.0  # seconds a read
+        self.is_paced = bool(operations)
+        self._paced_until, self._rates_used_until = -math.inf, [-math.inf, -math.inf]
         self._lock, self._now = runtime().lock(), runtime().monotonic
         self._waiting: list[DiskTurn] = []
         self._running: list[DiskTurn] = []
@@ -146,7 +148,7 @@ class DiskQueue:
             reads = max(1, min(reads, int(most / each)))
             turn = DiskTurn(user, reads, reads * each)
             turn.asked = now = self._now()
-            if not (self._waiting or self._running or self._pace):
+            if not (self._waiting or self._running or self.is_paced):
                 self._counted_until = now
                 self._begin(turn, now)
                 return turn
@@ -171,12 +173,15 @@ class DiskQueue:
             if self._waiting:
                 self._advance()
 
-    def spend(self, work: float) -> None:
-        with self._lock:
-            self._spend(work, self._now())
-
-    def _spend(self, work: float, now: float) -> None:
-        self._paced_until = max(self._paced_until, now - MOST_SAVED) + self._pace * work
+    def _use_rate(self, turn: DiskTurn, now: float) -> None:
+        """A held disk has one rate for operations, and one for bytes. A long transfer takes two."""
+        size = (turn.work - turn.reads) * BYTES_A_READ
+        costs = turn.reads + size / TRANSFER_BYTES, size / BYTES_A_READ
+        self._rates_used_until = [
+            max(until, now - MOST_SAVED) + self._pace * cost
+            for until, cost in zip(self._rates_used_until, costs, strict=True)
+        ]
+        self._paced_until = max(self._rates_used_until)
 
     def _pause(self) -> float:
         """Until a waiting thread looks again. That also tells the watchdog that it lives."""
@@ -198,7 +203,7 @@ class DiskQueue:
         while self._waiting:
             turn = min(self._waiting, key=lambda turn: self._rank(turn, now))
             assert turn.user
-            if now < self._paced_until - MOST_BORROWED * (self._rank(turn, now) < 0):
+            if now < self._paced_until - self._may_borrow(turn, now):
                 return
             # The second half of the depth is kept for small answers.
             if in_flight and in_flight + turn.work > self.depth * (1 + turn.user.quick):
@@ -213,8 +218,16 @@ class DiskQueue:
         assert turn.user
         self._running.append(turn)
         self._charge(turn.user, turn.work, now)
-        self._spend(turn.work, now)
+        if self.is_paced:
+            self._use_rate(turn, now)
         turn.began = now
+
+    def _may_borrow(self, turn: DiskTurn, now: float) -> float:
+        """Upkeep and ingest leave a held disk's burst to analysts, who are waiting."""
+        assert turn.user
+        if self._rank(turn, now) < 0:
+            return MOST_BORROWED
+        return 0.0 if turn.user.name in (UPKEEP, INGEST) else BULK_BORROWED
 
     def _rank(self, turn: DiskTurn, now: float) -> float:
         """The lowest goes next."""

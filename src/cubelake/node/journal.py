@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from cubelake.errors import Conflict, Unavailable
-from cubelake.flow.disk_queue import count_sync
+from cubelake.flow.disk_queue import pace_sync
 from cubelake.node.calls import LogDump
 from cubelake.runtime import runtime
 
@@ -88,7 +88,7 @@ class Journal:
         with self._lock:
             if not self._is_stamped:  # A copy of any record must show as a copy.
                 self._stamp()
-            count_sync()
+            pace_sync()
             self._run("INSERT OR REPLACE INTO records VALUES (?, ?, ?, ?, ?)", *row)
             if kind != FENCE:
                 self.highest = max(self.highest, index)

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import IO
 
 from cubelake.errors import BadRequest
-from cubelake.flow.disk_queue import count_sync, read_in_turns
+from cubelake.flow.disk_queue import pace_sync, read_in_turns
 from cubelake.model.arrays import Buffer
 from cubelake.runtime import runtime
 
@@ -37,12 +37,12 @@ def read_into(fd: int, view: memoryview, offset: int) -> bool:
 
 
 def sync_data(fd: int) -> None:
-    count_sync()
+    pace_sync()
     runtime().fdatasync(fd)
 
 
 def sync_folder(folder: Path) -> None:
-    count_sync()
+    pace_sync()
     fd = os.open(folder, os.O_RDONLY)
     try:
         runtime().fsync(fd)
