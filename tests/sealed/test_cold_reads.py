@@ -100,10 +100,18 @@ def test_what_the_page_cache_has_is_taken_from_it(site):
     assert direct_reads(site, [5, 6, 21]) == 0
 
 
-def test_the_shortest_gaps_are_read_too_until_they_add_a_tenth(site):
-    assert direct_reads(site, [7, 9]) == 2
-    pieces = [*range(10, 20), *range(22, 32), *range(33, 43)]
-    assert direct_reads(site, pieces) == 2
+def test_a_shallow_sheets_short_gaps_are_read_too(site):
+    assert direct_reads(site, [7, 9, 12, 30]) == 2
+
+
+def test_a_deep_sheets_are_until_they_add_a_twelfth(site, tmp_path, monkeypatch):
+    monkeypatch.setattr(planning, "CHUNK_BYTES", 96 << 10)
+    monkeypatch.setattr(planning, "LARGEST_CHUNK_BYTES", 96 << 10)
+    (folder := tmp_path / "deep").mkdir()
+    fields = {(0, at): field for at, field in enumerate(3 * list(site.fields.values()))}
+    empty_cache(deep := Repairing(folder, fields, sealed.Code(1, 1)))
+    assert direct_reads(deep, [7, 9]) == 2
+    assert direct_reads(deep, [*range(10, 15), *range(16, 21), *range(22, 27)]) == 2
 
 
 def test_a_read_of_more_than_fits_at_once_is_whole(site):

@@ -2,6 +2,7 @@
 
 #define SMALLEST_DIRECT (16 << 10) /* bytes of a job's average extent */
 #define LONGEST_BRIDGED (160 << 10)
+#define SHALLOW_ROWS (2 * LAYER_ROWS)
 
 static int compare_fetched(const void *a, const void *b) {
     const Fetched *one = a, *other = b;
@@ -41,16 +42,22 @@ static uint32_t key_of(const Reading *reading, const Job *job) {
     return crc32c(job->held->seed, chunks, sizeof chunks);
 }
 
-/* The shortest gaps are read too, until they add about a tenth. A hard disk is spared more seeks. */
-static void bridge_gaps(Extent *first, const Extent *stop, int64_t bytes) {
-    const int64_t always = disk_turns.is_slow ? SLOW_DISK_GAP : SMALL_GAP;
-    int64_t spare = bytes / 10 - CHUNK_GAP / 2;
+/* The shortest gaps are read too, until they add a twelfth. What one job leaves of that is the next
+ * one's. A hard disk is spared more seeks, and so are shallow sheets, of which a series has few. */
+static void bridge_gaps(Reading *reading, const Job *job, int64_t bytes) {
+    Extent *first = extents_of(reading) + job->first_extent;
+    const Extent *stop = extents_of(reading) + job->stop_extent;
+    const int64_t always = disk_turns.is_slow                ? SLOW_DISK_GAP
+                           : job->sheet->rows <= SHALLOW_ROWS ? LONGEST_BRIDGED
+                                                              : SMALL_GAP;
+    int64_t spare = reading->spare_bytes + bytes / 12;
     for (int64_t longest = LONGEST_BRIDGED / 4; longest <= LONGEST_BRIDGED; longest *= 2)
         for (Extent *one = first + 1; one < stop; one++) {
             int64_t gap = one->start - one[-1].start - one[-1].length;
             if (!one->joins_last && gap <= MAX(always, MIN(longest, spare)))
                 one->joins_last = true, spare -= gap;
         }
+    reading->spare_bytes = MAX(spare, 0);
 }
 
 /* Chunks go into the page cache only when they are asked for a second time since they were last in
@@ -73,7 +80,7 @@ static Way way_of(Reading *reading, Job *job) {
         return job->way;
     reading->is_warm = is_cached(job->held->fd, offset_of(job->held, middle) + middle.length / 2);
     if (reading->is_warm) return job->way;
-    bridge_gaps(first, stop, bytes);
+    bridge_gaps(reading, job, bytes);
     return job->way = PAST_CACHE;
 }
 

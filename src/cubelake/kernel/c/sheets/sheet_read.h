@@ -83,6 +83,7 @@ struct Reading {
     Growing parts, jobs, wanted, extents, pieces, bytes;
     size_t last_stretch;
     uint64_t read_bytes;
+    int64_t spare_bytes; /* that may yet be read only to save a seek */
     bool is_warm, is_cold, gave_up, out_of_memory;
     bool by_caller; /* It wants all its bytes, so that its caller chooses how to read them. */
     uint16_t rows[MOST_ROWS]; /* of the sheet, for each of the job's fields */
