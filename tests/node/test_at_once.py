@@ -55,7 +55,7 @@ def test_the_loop_never_waits_for_a_hard_disk(monkeypatch):
     assert node.answers(100, gap=0.01) == node.waits == 0
 
 
-@pytest.mark.parametrize("latency", [0.01, np.inf])
+@pytest.mark.parametrize("latency", [0.02, np.inf])
 def test_a_late_disk_is_seldom_waited_for_until_it_is_quick_again(monkeypatch, latency):
     node = ColdNode(monkeypatch, latency)
     assert node.answers(6000, gap=0.01) == 0

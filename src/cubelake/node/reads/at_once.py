@@ -24,7 +24,7 @@ from cubelake.sealed.read.layers import is_large_area
 from cubelake.transport import Reply
 
 MOST_BYTES, MOST_VALUES = 6 << 20, 3 << 19  # which take the event loop about 3 ms
-PATIENCE = 3e-3  # seconds, for which the event loop may wait for a disk
+PATIENCE = 5e-3  # seconds, for which the event loop may wait for a disk
 LONGEST_PAUSE = 30.0  # between such waits, which doubles with each that is in vain
 PAUSE = 20  # times as long as a vain try took. Even asking can wait on a disk that is busy.
 
@@ -50,15 +50,16 @@ class AtOnce:
     def on_loop(self, call: Read, cells: int) -> Reply[Tiles] | None:
         """None if it needs a thread."""
         began = self._now()
-        is_rested = began >= self._rested
-        may_wait = is_rested and began >= self._next_wait and self._queue.seconds_a_read < SLOW_READ
-        if (
-            began < self._next_try
-            or (call.bulk and not is_rested)
-            or not (may_wait or self._was_warm)
-        ):
+        may_wait = (
+            not call.bulk
+            and began >= max(self._rested, self._next_wait)
+            and self._queue.seconds_a_read < SLOW_READ
+        )
+        must_rest = began < self._next_try or (call.bulk and began < self._rested)
+        if must_rest or not (may_wait or self._was_warm):
             return None
-        if sum(memoryview(call.slices).cast("q")[COUNT::WIDTH]) * cells > MOST_VALUES:
+        values = sum(memoryview(call.slices).cast("q")[COUNT::WIDTH]) * cells
+        if values > MOST_VALUES:
             return None
         cut = self._cut_sealed(call, MOST_BYTES, PATIENCE * may_wait)
         ended = self._now()
