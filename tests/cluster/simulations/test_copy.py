@@ -202,3 +202,18 @@ def test_it_ends_with_the_same_bytes_despite_a_cut_dead_gateways_and_a_withdrawa
     ]
     assert bytes_at(lake, run, "lynx") == lake.download(run.request(days[:-1], site="orca"))
     run.check_readable(lake, days)
+
+
+def test_a_copy_of_a_running_job_ends_though_new_steps_keep_coming(lake):
+    run = Simulation("c006")
+    name = lake.ingest(run.steps([0]), attempt=1).steps[0].stream
+    with ThreadPoolExecutor() as threads:
+        copying = threads.submit(lake.copy, name, "lynx")
+        for day in range(1, 1000):
+            lake.ingest(run.steps([day]), attempt=1)
+            if ended := copying.done():
+                break
+    assert ended
+    run.check_readable(lake, range(day + 1))
+    days = range(copying.result().steps)
+    assert bytes_at(lake, run, "lynx") == lake.download(run.request(days, site="orca"))

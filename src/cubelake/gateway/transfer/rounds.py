@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+from collections import deque
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 
@@ -25,6 +26,7 @@ from cubelake.runtime import runtime
 ROUND = 60.0  # seconds after which it begins no further commit, so that other copies get a turn
 AHEAD_BYTES = 3 * planning.COMMIT_BYTES  # read, and not yet handed to an upload
 LEAST_AHEAD = 3  # reads
+END_OF_TIME = 2**53
 
 
 @dataclass
@@ -65,22 +67,24 @@ class Round:
         self._reads: set[asyncio.Task[list[memoryview]]] = set()
 
     async def run(self) -> None:
+        commits = deque(planning.commits_of(self._offers))
         try:
-            await all_of([self._read_ahead(), self._save(), self._save()])
+            await all_of([self._read_ahead(commits), self._save(), self._save()])
         finally:
             abandon(self._reads)
+        if not (commits or any(offer.until for offer in self._offers.values())):
+            # Otherwise it would follow a running job for ever.
+            self._done.after = CopyPosition(self._done.sources, self._simulation, END_OF_TIME, 0)
 
-    async def _read_ahead(self) -> None:
+    async def _read_ahead(self, commits: deque[list[Wanted]]) -> None:
         ends = runtime().monotonic() + ROUND
-        for fields in planning.commits_of(self._offers):
-            await self._batches.put(batch := await self._batch_of(fields))
+        while commits and runtime().monotonic() < ends:
+            await self._batches.put(batch := await self._batch_of(commits.popleft()))
             for own in batch.reads:
                 await self._room.acquire()
                 read = asyncio.create_task(self._links[own[0].site].read([f.place for f in own]))
                 self._reads.add(read)
                 batch.begun.put_nowait(read)
-            if runtime().monotonic() > ends:
-                break
         for _ in range(2):
             await self._batches.put(None)
 
