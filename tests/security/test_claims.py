@@ -23,6 +23,7 @@ CONFIG = SignInConfig(
         Grant(value="p1", projects=["p1"]),
         Grant(value="p2", projects=["p2"]),
         Grant(value="lynx-writers", role="write", site="lynx"),
+        Grant(value="p2-writers", role="write", site="lynx", projects=["p2"]),
         Grant(value="orca-writers", role="write", site="orca"),
         Grant(value="orca-admins", role="admin", site="orca"),
         Grant(claim="realm_access.roles", value="root", role="admin"),
@@ -54,6 +55,18 @@ def identity(site="lynx", **more):
 def test_claims_give_the_best_role_at_this_site_and_every_project(given, role, site, sees):
     found = identity(**given)
     assert (found.subject, found.role, found.site, found.sees) == ("ana", role, site, sees)
+
+
+def test_a_role_holds_only_in_the_projects_of_its_own_grant():
+    groups = ["p1", "p2-writers", "orca-writers", "orca-admins"]
+    seen = {
+        (site, role): identity(site, groups=groups).acting_as(role).sees
+        for site in ("lynx", "orca")
+        for role in ("read", "write", "admin")
+    }
+    assert seen.pop(("lynx", "read")) == seen.pop(("orca", "read")) == ("p1", "p2")
+    assert seen.pop(("lynx", "write")) == ("p2",)
+    assert set(seen.values()) == {()}
 
 
 @pytest.mark.parametrize(

@@ -8,7 +8,7 @@ import jwt
 
 from cubelake.config import Grant, SignInConfig
 from cubelake.errors import Forbidden, Unauthorized
-from cubelake.security.tokens import ROLES, Identity, is_subject
+from cubelake.security.tokens import ROLES, Identity, Role, is_subject
 
 # Public keys only: with a shared one, anyone who can check a token could also make one.
 ALGORITHMS = [kind + bits for kind in ("RS", "PS", "ES") for bits in ("256", "384", "512")]
@@ -31,12 +31,21 @@ def verify(config: SignInConfig, keys: Sequence[jwt.PyJWK], site: str, token: st
     if not grants:
         raise Forbidden(f"{subject!r} has signed in, but has no role in this lake")
     best = max(grants, key=lambda grant: _worth(grant, site))
-    projects = sorted({name for grant in grants for name in grant.projects})
+    roles = sorted({(name, _role_at(grant, site)) for grant in grants for name in grant.projects})
+    projects = tuple(dict.fromkeys(name for name, _ in roles))
     # The signature is left out, since one token can have several valid ones.
     token_id = hashlib.sha256(token.rpartition(".")[0].encode()).hexdigest()[:16]
     expires, issued = claims["exp"], claims["iat"]
     return Identity(
-        subject, best.role, best.site, token_id, expires, issued, (*projects,), signed_in=True
+        subject,
+        best.role,
+        best.site,
+        token_id,
+        expires,
+        issued,
+        projects,
+        signed_in=True,
+        project_roles=(*roles,),
     )
 
 
@@ -99,7 +108,10 @@ def _earns(claims: Claims, grant: Grant) -> bool:
     return grant.value in held if isinstance(held, list) else grant.value == held
 
 
+def _role_at(grant: Grant, site: str) -> Role:
+    return grant.role if grant.site in (None, site) else "read"
+
+
 def _worth(grant: Grant, site: str) -> tuple[bool, int, bool]:
     """What holds here comes first, so a writer of two sites can write through each's gateways."""
-    changes_this_site = grant.role != "read" and grant.site in (None, site)
-    return changes_this_site, ROLES.index(grant.role), grant.site is None
+    return _role_at(grant, site) != "read", ROLES.index(grant.role), grant.site is None

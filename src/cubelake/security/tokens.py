@@ -36,6 +36,16 @@ class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
     issued: float = msgspec.field(name="iat", default=0.0)
     projects: tuple[str, ...] = ()
     signed_in: bool = False  # The token is the OIDC provider's, and not the lake's own.
+    # Of such a bearer, who may only read one project and yet write to another.
+    project_roles: tuple[tuple[str, Role], ...] = ()
+
+    def acting_as(self, role: Role) -> "Identity":
+        """With only those projects in which the bearer has that role."""
+        if role == "read" or not self.project_roles:
+            return self
+        least = ROLES.index(role)
+        names = (name for name, own in self.project_roles if ROLES.index(own) >= least)
+        return msgspec.structs.replace(self, projects=(*dict.fromkeys(names),))
 
     @property
     def sees(self) -> Projects:

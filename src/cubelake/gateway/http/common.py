@@ -48,7 +48,7 @@ def authorize(request: web.Request, role: Role) -> Identity:
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
     identity = identify(request, token.strip() if scheme.lower() == "bearer" else None)
     tokens.require(identity, role, request.app[GATEWAY].site_name)
-    return identity
+    return identity.acting_as(role)
 
 
 async def read_bytes(request: web.Request, most_bytes: int) -> bytearray:
