@@ -8,7 +8,6 @@ from typing import NamedTuple, TypeVar
 from cubelake.config import NodeConfig, Settings
 from cubelake.errors import Unavailable
 from cubelake.flow.decay import Decaying
-from cubelake.flow.disk_queue import SLOW_READ
 from cubelake.membership.link import Link
 from cubelake.node.calls import SourceNode, Vitals, addressee
 from cubelake.protocol.formats import OLDEST_FORMAT
@@ -31,9 +30,9 @@ class UsualDisk(NamedTuple):
     longest_wait: float = 0.0
 
     @property
-    def is_slow(self) -> bool:
-        """Whether it must seek, as a hard disk does."""
-        return self.seconds_a_read > SLOW_READ
+    def must_seek(self) -> bool:
+        """A hard disk takes 5 ms or more. Flash under a busy processor can seem to take 2 or 3."""
+        return self.seconds_a_read > 4e-3
 
     @property
     def longest_write(self) -> float:

@@ -126,14 +126,14 @@ class Fanout:
     def _assign(self, slices: Ints, asked: Asked) -> dict[NodeLink, Ints]:
         located = self._locator.locate(slices)
         routes = route(self._nodes, located, self._call, self._cost, asked.tried, self._pace.ratio)
-        if self._call.ranges and self._nodes.usual_disk.is_slow:
+        if self._call.ranges and self._nodes.usual_disk.must_seek:
             return share_among_copies(self._nodes, located, routes, asked.tried)
         return routes
 
     def _disk_wait(self, slices: Ints) -> float:
         """How long a healthy disk may keep this read. A hard one seeks to each unsealed field."""
         disk, volumes = self._nodes.usual_disk, self._catalog.view.volumes
-        if not (self._call.ranges and disk.is_slow):
+        if not (self._call.ranges and disk.must_seek):
             return disk.longest_wait
         counts = slices[:, [VOLUME, COUNT]].tolist()
         unsealed = sum(

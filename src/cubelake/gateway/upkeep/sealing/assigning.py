@@ -6,7 +6,6 @@ from collections import Counter
 from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import StorageFull
-from cubelake.flow.disk_queue import SLOW_READ
 from cubelake.gateway.upkeep.sealing import plan, room
 from cubelake.gateway.upkeep.sealing.backlog import Backlog
 from cubelake.gateway.upkeep.sealing.job import SealJob, scratch_bytes
@@ -96,7 +95,7 @@ class Round:
         volumes, stripes = self.view.volumes, sorted(self.view.stripes_of.get(family, ()))
         earlier = [(volumes[number].disks, volumes[number].bytes) for number in stripes]
         earlier += [(j.layout.disks, j.bytes) for j in self._backlog.jobs if j.family == family]
-        after = next_home(earlier, turned=self._nodes.usual_disk.seconds_a_read > SLOW_READ)
+        after = next_home(earlier, turned=self._nodes.usual_disk.must_seek)
         return choose_shard_disks(health, code, size, after, (family, stripes[-1:]))
 
     def _note_no_room(self, code: StripeCode, size: int) -> None:
