@@ -25,7 +25,9 @@ class Bookmark(NamedTuple):
         return self.ahead[-1][1] if self.ahead else self.after
 
     def has(self, number: int) -> bool:
-        return number <= self.after or any(first <= number <= last for first, last in self.ahead)
+        if number <= self.after or not self.ahead:
+            return number <= self.after
+        return any(first <= number <= last for first, last in self.ahead)
 
     def unheard(self, last: int) -> Ints:
         numbers = np.arange(min(self.after, last) + 1, last + 1)

@@ -1,29 +1,38 @@
 """A simulation's log, as its subscribers hear it."""
 
-from typing import Literal, NamedTuple
+from collections.abc import Iterator
+from typing import Literal
 
+import msgspec
 import numpy as np
 
 from cubelake.catalog.simulations import epochs
-from cubelake.catalog.simulations.numbering import ChangeKind, Logged, read_log
-from cubelake.catalog.state.stream import EXPIRED, Stream
+from cubelake.catalog.simulations.numbering import ChangeKind, log_rows
+from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import SimulationRow, Tables
 from cubelake.catalog.state.veils import Hiding, ranges_of
 from cubelake.model.arrays import Ints
 from cubelake.model.field import SOFT_KEYS
 from cubelake.model.moments import Moment, time_key
 
-_LATEST = ChangeKind.STEP, ChangeKind.STEP_AGAIN
+Kind = Literal["step", "backfill", "withdrawn"]
+_KINDS: dict[int, Kind] = {
+    ChangeKind.STEP: "step",
+    ChangeKind.BACKFILL: "backfill",
+    ChangeKind.ADDITION: "backfill",
+    ChangeKind.WITHDRAWAL: "withdrawn",
+    ChangeKind.STEP_AGAIN: "step",
+    ChangeKind.BACKFILL_AGAIN: "backfill",
+}
 
 
-class Change(NamedTuple):
+class Change(msgspec.Struct, gc=False):
     number: int
-    kind: Literal["step", "backfill", "withdrawn"]
+    kind: Kind
     key: dict[str, str]  # a selector for its fields
     moment: Moment | None  # None if its stream has been forgotten
     expired: bool
     hidden: bool = False  # by now withdrawn or superseded
-    reason: str | None = None  # of a withdrawal
     stream: Stream | None = None
     sequence: int = 0  # in the stream
     hiding: Hiding | None = None  # of a withdrawal
@@ -37,36 +46,32 @@ class Change(NamedTuple):
     @property
     def is_rivalled(self) -> bool:
         """Whether it withdraws a step for which another site had, or may have, other bytes."""
-        if self.hiding and self.hiding.kind == "superseded":
-            return True
-        ranges = self.hiding.rivalled if self.hiding else ()
-        return any(first <= self.sequence <= last for first, last in ranges)
+        if not self.hiding:
+            return False
+        is_noted = any(first <= self.sequence <= last for first, last in self.hiding.rivalled)
+        return is_noted or self.hiding.kind == "superseded"
 
 
 def step_key(stream: Stream, sequence: int) -> dict[str, str]:
-    """A selector for the step's fields."""
-    return _key_at(stream, stream.moment(sequence))
+    """Returns a selector for the step's fields."""
+    return _shared_key(stream) | time_key(stream.axes, *stream.moment(sequence))
 
 
-def _key_at(stream: Stream, moment: Moment) -> dict[str, str]:
-    key = stream.key.copy()  # far quicker than picking its items
-    for name in SOFT_KEYS:
-        key.pop(name, None)
-    key.update(time_key(stream.axes, *moment))
-    return key
+def _shared_key(stream: Stream) -> dict[str, str]:
+    return {name: value for name, value in stream.key.items() if name not in SOFT_KEYS}
 
 
 def read(tables: Tables, simulation: SimulationRow, numbers: Ints) -> list[Change]:
-    logged, source = dict[int, Logged](), {"source": simulation.name}
-    for first, last in ranges_of(np.sort(numbers)):
-        logged |= read_log(tables, simulation, first, last)
-    rows = epochs.rows_for(simulation, numbers)
-    return [
-        _change(tables, number, logged[number], entry)._replace(epoch=epoch)
-        if number in logged
-        else Change(number, "step", source, None, expired=True)
-        for number, (_, entry, epoch) in zip(numbers.tolist(), rows.tolist(), strict=True)
-    ]
+    rows = (row for ends in ranges_of(np.sort(numbers)) for row in log_rows(simulation, *ends))
+    found = {one.number: one for row in rows for one in _changes_in(tables, simulation, row)}
+    changes, source = [], {"source": simulation.name}
+    logged = epochs.rows_for(simulation, numbers).tolist()
+    for number, (_, entry, epoch) in zip(numbers.tolist(), logged, strict=True):
+        changes.append(change := found.get(number) or Change(number, "step", source, None, True))
+        change.epoch = epoch
+        if change.kind == "withdrawn":
+            _add_hiding(tables, change, entry)
+    return changes
 
 
 def hiding_at(stream: Stream, sequence: int, entry: int) -> Hiding:
@@ -75,17 +80,25 @@ def hiding_at(stream: Stream, sequence: int, entry: int) -> Hiding:
     return next(h for h in reversed(hidings) if h.kind != "reinstated" and h.has_step(sequence))
 
 
-def _change(tables: Tables, number: int, logged: Logged, entry: int) -> Change:
-    kind, stream, sequence = logged
-    key = _key_at(stream, moment := stream.moment(sequence))
-    expired, hidden = stream.expiry(sequence) == EXPIRED, stream.is_hidden(None, sequence)
-    if kind != ChangeKind.WITHDRAWAL:
-        name: Literal["step", "backfill"] = "step" if kind in _LATEST else "backfill"
-        return Change(number, name, key, moment, expired, hidden, None, stream, sequence)
-    hiding = hiding_at(stream, sequence, entry)
-    if hiding.variables:
-        keys = [tables.variables[n].variable.key for n in sorted(hiding.variables)]
+def _changes_in(tables: Tables, simulation: SimulationRow, row: list[int]) -> Iterator[Change]:
+    """Yields the changes of one row of the log, unless their stream has been forgotten."""
+    first, count, place, sequence, kind = row
+    if not (stream := tables.streams.get(simulation.streams[place])):
+        return
+    steps, key, name = np.arange(sequence, sequence + count), _shared_key(stream), _KINDS[kind]
+    shown, live = set(stream.unhidden(None, steps).tolist()), stream.are_live(steps).tolist()
+    for more, moment in enumerate(stream.moments(steps).pairs()):
+        own, step = key | time_key(stream.axes, *moment), sequence + more
+        yield Change(
+            first + more, name, own, moment, not live[more], step not in shown, stream, step
+        )
+
+
+def _add_hiding(tables: Tables, change: Change, entry: int) -> None:
+    """Says why a step was withdrawn, and narrows its key to the variables that were."""
+    assert change.stream
+    change.hidden, change.hiding = True, hiding_at(change.stream, change.sequence, entry)
+    if variables := change.hiding.variables:
+        keys = [tables.variables[n].variable.key for n in sorted(variables)]
         names = [name for name in keys[0] if name not in SOFT_KEYS and all(name in k for k in keys)]
-        key = {name: "/".join(dict.fromkeys(k[name] for k in keys)) for name in names} | key
-    reason = hiding.reason
-    return Change(number, "withdrawn", key, moment, expired, True, reason, stream, sequence, hiding)
+        change.key = {n: "/".join(dict.fromkeys(k[n] for k in keys)) for n in names} | change.key

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import ALL_TIME, HIDDEN, NO_STREAMS, Bound, Streams
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import SimulationRow, Tables
+from cubelake.catalog.state.tables import SimulationRow
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints
 from cubelake.model.field import GRID_FILE_KEY, Variable
@@ -185,16 +185,6 @@ def log_rows(simulation: SimulationRow, first: int, last: int) -> list[list[int]
         if (count := min(count, last + 1 - number) - skipped) > 0:
             cut.append([number + skipped, count, place, sequence + skipped, kind])
     return cut
-
-
-def read_log(tables: Tables, simulation: SimulationRow, first: int, last: int) -> dict[int, Logged]:
-    """The changes `first` to `last`, by number. Those of forgotten streams are left out."""
-    changes = {}
-    for number, count, place, sequence, kind in log_rows(simulation, first, last):
-        if stream := tables.streams.get(simulation.streams[place]):
-            for more in range(count):
-                changes[number + more] = Logged(ChangeKind(kind), stream, sequence + more)
-    return changes
 
 
 def numbers_of(simulation: SimulationRow, stream: str, sequences: Ints) -> Ints:

@@ -217,6 +217,8 @@ def _tell(log: Log, told: Told | None, position: Position) -> Event | None:
 
 def _next_log(logs: list[Log], told: Told | None) -> Log | None:
     """Returns the log whose change is next, or None if a site must first send more of its own."""
+    if not told and len(logs) == 1:
+        return logs[0] if logs[0].entries else None
     unread = [log for log in logs if not log.is_heard]
     if not (unread and all(log.entries for log in unread)):
         return None

@@ -1,6 +1,7 @@
 """Where a subscriber stands in the logs of all sites. The subscriber keeps it, as text."""
 
 import base64
+import binascii
 import zlib
 
 import msgspec
@@ -10,6 +11,7 @@ from cubelake.errors import BadRequest
 
 PLAIN, COMPRESSED = "p", "z"
 MOST_PLAIN_BYTES, MOST_BYTES = 300, 8 << 20
+_URL_SAFE = bytes.maketrans(b"+/", b"-_")
 
 
 class Position(msgspec.Struct, array_like=True):
@@ -21,8 +23,8 @@ class Position(msgspec.Struct, array_like=True):
         form, packed = PLAIN, msgspec.msgpack.encode(self)
         if len(packed) > MOST_PLAIN_BYTES:
             form, packed = COMPRESSED, zlib.compress(packed)
-        checked = packed + zlib.crc32(packed).to_bytes(4, "big")
-        return form + base64.urlsafe_b64encode(checked).decode().rstrip("=")
+        text = binascii.b2a_base64(packed + zlib.crc32(packed).to_bytes(4, "big"))
+        return form + text.translate(_URL_SAFE, b"=\n").decode()
 
     @classmethod
     def parse(cls, text: str) -> "Position":

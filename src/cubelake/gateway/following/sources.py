@@ -89,11 +89,11 @@ class SourceReader:
         return Entry(
             change.number,
             change.kind,
-            self._keys | change.key,
+            self._keys | change.key if self._keys else change.key,
             change.moment,
             change.expired,
             change.hidden,
-            change.reason,
+            change.hiding.reason if change.hiding else None,
             selected=selected,
             named=int(change.epoch.real),
             opened=change.epoch.imag,
