@@ -10,6 +10,7 @@ import cubelake
 from cubelake.catalog.records import Expire
 from cubelake.flow.hedging import HedgeBudget
 from cubelake.node.calls import FillShard, InspectShard, Inventory, Read
+from cubelake.node.storage.removal import USUAL_VOLUMES
 from cubelake.transport import Peer
 from tests.cluster.failures.test_disk_identity import nodes_of, put_in, rename_nodes, rotate
 from tests.cluster.failures.test_loss import reasons
@@ -340,3 +341,23 @@ def test_fields_that_are_out_of_reach_are_read_only_once_before_the_refusal(
 
     asyncio.run(scene())
     assert len(reads) == 1
+
+
+def test_a_stripe_is_mended_though_a_stopped_clean_up_keeps_a_shard_in_the_way(make_cluster):
+    """The only disk that could take the lost shard has a second copy of another."""
+    cluster = make_cluster(nodes=4, settings=ON_DEMAND | {"repair_after": 6})
+    lake = seal(cluster, RUN)
+    cluster.kill(ONE)
+    shutil.rmtree(cluster.data(ONE))
+    (doubled,) = shards(cluster, TWO)
+    root = cluster.data(ONE) / "v1"
+    (root / "volumes").mkdir(parents=True)
+    shutil.copy(doubled, root / "volumes")
+    for number in range(USUAL_VOLUMES):
+        (folder := root / "aside" / f"{2**40}-{900 + number}-unnamed-ab").mkdir(parents=True)
+        (folder / f"{900 + number}.data").write_bytes(b"x" * 100_000)
+    cluster.start(ONE)
+    eventually(lambda: nodes_of(lake)[ONE]["held_volumes"])
+    eventually(lambda: doubled not in shards(cluster, TWO) and is_mended(lake), timeout=40)
+    cluster.kill(TWO, THREE)
+    RUN.check_readable(lake, DAYS)
