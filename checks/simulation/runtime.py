@@ -54,7 +54,7 @@ class SimulatedRuntime(Runtime):
         thread = current()
         return lambda: thread.turns * 1e-5
 
-    def workers(self, threads: int, name: str) -> Workers:
+    def workers(self, threads: int | None, name: str) -> Workers:
         return _PoolWorkers(self.thread_pool(threads, name))
 
     def event_loop(self) -> Loop:

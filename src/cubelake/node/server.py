@@ -326,7 +326,7 @@ class Node:
 
     async def _append_deposit(self, call: calls.AppendDeposit, body: memoryview) -> None:
         with self.deposits.using(call.ticket, keep=call.keep) as field:
-            await asyncio.wrap_future(self._writers.submit(self._append, call, *field))
+            await self._writers.run(self._append, call, *field)
         self.disk.counters["deposited_fields"] += 1
 
     async def _fill(self, call: calls.Fill, body: memoryview) -> int:

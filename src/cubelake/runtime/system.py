@@ -83,9 +83,9 @@ class Runtime:
     ) -> Executor:
         return _ThreadPool(threads, name, prepare)
 
-    def workers(self, threads: int, name: str) -> Workers:
+    def workers(self, threads: int | None, name: str) -> Workers:
         """Cheaper than a pool, but only for work that the event loop hands over."""
-        return ThreadWorkers(threads, name)
+        return ThreadWorkers(threads or min(32, (os.cpu_count() or 1) + 4), name)
 
     def lock(self) -> AbstractContextManager[object]:
         return threading.Lock()

@@ -5,6 +5,7 @@ An executor's futures, conditions and semaphore are several hundred lines: see j
 """
 
 import asyncio
+import contextlib
 import threading
 import weakref
 from collections.abc import Callable
@@ -24,7 +25,7 @@ class ThreadWorkers:
     def __init__(self, most: int, name: str) -> None:
         self._most, self._name, self._unfinished = most, name, 0
         self._jobs, self._threads = SimpleQueue[_Job | None](), list[threading.Thread]()
-        weakref.finalize(self, self._jobs.put, None)
+        weakref.finalize(self, _stop, self._jobs, self._threads)
 
     def start(self, work: Callable[[], object], then: Then) -> None:
         def finish(result: object, error: BaseException | None) -> None:
@@ -37,6 +38,13 @@ class ThreadWorkers:
             self._threads.append(thread)
         self._unfinished += 1
         self._jobs.put((work, finish, asyncio.get_running_loop()))
+
+
+def _stop(jobs: SimpleQueue[_Job | None], threads: list[threading.Thread]) -> None:
+    """When nobody has the workers any more, or at exit, which waits for the work that was given."""
+    jobs.put(None)
+    for thread in () if threading.main_thread().is_alive() else threads:
+        thread.join()
 
 
 def _work(jobs: SimpleQueue[_Job | None]) -> None:
@@ -54,8 +62,6 @@ def _do(job: _Job | None) -> bool:
         outcome = work(), None
     except BaseException as error:
         outcome = None, error  # type: ignore[assignment]
-    try:
+    with contextlib.suppress(RuntimeError):  # The loop has closed.
         loop.call_soon_threadsafe(finish, *outcome)
-    except RuntimeError:  # The loop has closed.
-        return False
     return True

@@ -11,13 +11,13 @@ import io
 import logging
 import os
 from collections.abc import Awaitable, Callable
-from concurrent.futures import Executor, Future
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
 from cubelake.errors import Unavailable
+from cubelake.flow.threads import Threads
 from cubelake.node.storage.files import sync_data
 from cubelake.runtime import runtime
 
@@ -54,18 +54,9 @@ class Watchdog:
         finally:
             del self._running[id(job)]
 
-    def pool(self, threads: int | None, kind: str, deadline: float) -> Executor:
+    def pool(self, threads: int | None, kind: str, deadline: float) -> Threads:
         """Threads whose work is watched."""
-        pool, watch = runtime().thread_pool(threads, kind), partial(self.watch, kind, deadline)
-
-        class Pool(Executor):
-            def submit(self, work: Callable[..., T], /, *arguments: Any, **named: Any) -> Future[T]:
-                return pool.submit(watch, partial(work, *arguments, **named))
-
-            def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
-                pool.shutdown(wait, cancel_futures=cancel_futures)
-
-        return Pool()
+        return Threads(threads, kind, partial(self.watch, kind, deadline))
 
     def guard(self, handler: Callable[..., Awaitable[T]]) -> Callable[..., Awaitable[T]]:
         """For calls of other nodes, which send no heartbeats and would wait out their timeouts."""
