@@ -19,6 +19,7 @@ from cubelake.model.slices import COLUMN, COUNT, POSITION, STRIDE
 ENTRY_WIDTH = 9
 AT_COLUMN, AT_POSITION, OFFSET, LENGTH, INDEX_LENGTH, SEAL, INDEX_CHECK, DIGEST = range(8)
 ROW_BYTES = (ENTRY_WIDTH + 1) * 8
+FEW_ENTRIES = 32  # are quicker to take one by one than to sort by column
 _NO_ENTRIES = np.zeros((0, ENTRY_WIDTH), np.int64)
 _MIXERS = np.arange(1, 2 * ENTRY_WIDTH, 2, dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)
 
@@ -88,7 +89,7 @@ def _checksums(entries: Ints, volume: int) -> Ints:
 
 
 def encode_rows(entries: Ints, volume: int) -> bytes:
-    return np.column_stack([entries, _checksums(entries, volume)]).tobytes()
+    return np.concatenate([entries, _checksums(entries, volume)[:, None]], axis=1).tobytes()
 
 
 def decode_rows(stored: bytes, volume: int) -> tuple[Ints, bool]:
@@ -106,17 +107,22 @@ class FieldTable:
         self.columns: dict[int, Ints] = {}
 
     def put(self, entries: Ints) -> None:
-        if not len(entries):
+        if len(entries) <= FEW_ENTRIES:
+            for entry, (number, position, *_) in zip(entries, entries.tolist(), strict=True):
+                self._column(number, position + 1)[position] = entry
             return
         entries = entries[np.argsort(entries[:, AT_COLUMN], kind="stable")]
         for group in np.split(entries, np.flatnonzero(np.diff(entries[:, AT_COLUMN])) + 1):
-            number, needed = int(group[0, AT_COLUMN]), int(group[:, AT_POSITION].max()) + 1
-            column = self.columns.get(number, group[:0])
-            if len(column) < needed:
-                room = np.zeros((max(needed - len(column), len(column)), ENTRY_WIDTH), np.int64)
-                column = np.concatenate([column, room])
-            column[group[:, AT_POSITION]] = group
-            self.columns[number] = column
+            positions = group[:, AT_POSITION]
+            self._column(int(group[0, AT_COLUMN]), int(positions.max()) + 1)[positions] = group
+
+    def _column(self, number: int, needed: int) -> Ints:
+        """With room for so many entries."""
+        column = self.columns.get(number, _NO_ENTRIES)
+        if len(column) < needed:
+            room = np.zeros((max(needed - len(column), len(column)), ENTRY_WIDTH), np.int64)
+            column = self.columns[number] = np.concatenate([column, room])
+        return column
 
     def entries_at(self, column: int, first: int, count: int, stride: int) -> Ints:
         """A view of one slice's entries. It stops short where the column does."""

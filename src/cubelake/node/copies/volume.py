@@ -77,13 +77,17 @@ class VolumeCopy:
         with self._lock:
             return self._table.entries()
 
+    @property
+    def table_bytes(self) -> int:
+        return self._rows_end
+
     def stored_bytes(self) -> int:
         return os.fstat(self.fd).st_blocks * 512
 
     def append(self, entries: Ints, records: memoryview, index: Buffer = b"") -> None:
         """Returns once the fields are synced. A lone field's index may be given apart."""
         sizes = table.sizes(entries)
-        starts = np.cumsum(sizes) - sizes
+        starts = sizes.cumsum() - sizes
         for entry, start, size in zip(entries, starts, sizes, strict=True):
             record, cut = records[start : start + size], entry[LENGTH]
             if not table.matches(entry, record[:cut], index or record[cut:]):

@@ -261,9 +261,7 @@ class Disk:
 
     def _keep_open(self, volume: VolumeCopy) -> None:
         """Caches the volume. Its table takes about as much memory as disk."""
-        with contextlib.suppress(OSError):
-            size = volume_files(self.folder, volume.number)[1].stat().st_size
-            self._recent.put(volume.number, volume, size)
+        self._recent.put(volume.number, volume, volume.table_bytes)
 
 
 def _stored(path: Path) -> int:
