@@ -118,7 +118,8 @@ Where a later decision replaced all or part of one, its row says so in bold.
 | [Whose grid file places a project's fields](whose-grid-file.md) | Which projects a grid file may place |
 | [Attempts](attempts.md) | Each attempt claims its steps in a record that sites merge. It replaces the restarts of [Simulations](simulations.md) |
 | [Cubes](cubes.md) | Tiles of 32 cells by 32 steps beside records, a lane for each variable, and why cubes won |
-| [A cold read's cost](read-cpu.md) | Where a node's CPU went, reading past the page cache, and why tiles of grids in rows are tall |
+| [A cold read's cost](read-cpu.md) | Where a node's CPU went, reading past the page cache, and why tiles of grids in rows are tall. **Partly replaced:** points now [pass the cache too](cold-calls.md) |
+| [Cold calls](cold-calls.md) | A call costs by the code that it touches, so the event loop waits a moment for a quick disk, and threads need no executor |
 | [Whole fields from deep stripes](layers.md) | Each shard's node decodes its own windows and keeps the other steps, and why flash cannot match version 0.2 |
 | [IEEE floats](floats.md) | A float is an integer that is not scaled, and needs no map of its bits |
 | [Tables in memory](chunk-table.md) | How a node came to hold only its own shard's chunk table, at a byte a chunk |

@@ -1,7 +1,7 @@
 """Threads that work for an event loop, with as little Python as will do.
 
 A server's caches are cold when a call wakes it, so each line on its way costs about a microsecond.
-An executor's futures, conditions and semaphore are several hundred lines: see journal/read-cpu.md.
+An executor's futures and conditions are several hundred lines: see journal/cold-calls.md.
 """
 
 import asyncio

@@ -3,6 +3,7 @@
 A small read needs no thread if the page cache has its bytes, or a quick disk gives them at once,
 since waking one costs more than cutting a point's series does. Each line here runs on cold caches,
 so there are few, and none runs for each stripe. Anything unusual is left to `reading`.
+See journal/cold-calls.md.
 """
 
 from array import array

@@ -1,5 +1,5 @@
 /* Decodes the usual cube of 16-bit values with AVX-512, a cell's 32 steps in one vector. That is a
- * full tile in a full layer, predicted, with no sparse step. See journal/read-cpu.md. */
+ * full tile in a full layer, predicted, with no sparse step. See journal/cold-calls.md. */
 #pragma once
 
 #include "cube_decoder.h"
