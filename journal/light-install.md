@@ -16,6 +16,8 @@ Asking for one series took 1.2 GB and a C compiler, and `import cubelake.client`
 The whole environment was 131 MiB, and 141 on the lowest versions. Even Shapely would leave little room.
 As the source grew, that became 142.8 against a limit of 142. psutil (2.4 MiB) then moved to the servers' extra, since the client used it only to ask for the size of memory.
 That gave 141. The script could then run on, and found that `ingest` no longer named the extra that it lacks.
+That left under 1 MiB of room, so NumPy's floor rose from 2.0 to 2.1, whose wheel is 12 MiB smaller. This shrinks no usual install: it rules out the largest one.
+Dropping Rich and Pygments would save as much for everyone, but its tables and progress bars would have to be written anew.
 
 CSV is now written once, for every install, by orjson and NumPy. Each label is spelled once, and the pieces are
 joined. Joining `bytes` was the first try, and took 105 to 155 ms for 87,656 rows, since `bytes.join` allocates
@@ -51,3 +53,4 @@ and a reduction gave the same CSV bytes as on Linux, and downloads, `ls`, `statu
 
 Installing them found three that their makers had withdrawn (zarr 3.0.1, xxhash 3.4.0, prometheus-client 0.23.0),
 and h5py 3.11, which cannot attach a dimension to a virtual dataset. The floors were raised.
+Later, xarray 2025.1.2 refused arithmetic on a lazy view of cells, which has two indexes along one dimension. 2025.4 takes it, but fails with the newest Zarr, so the floor is 2025.6.1.
