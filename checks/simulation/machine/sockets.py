@@ -74,7 +74,7 @@ class Socket:
     def _wait_for(self, ready: Callable[[], object]) -> None:
         end = self._end
         if not wait_until(lambda: ready() or end.error or end.closed, self._waiters, self._timeout):
-            raise TimeoutError("timed out")
+            raise BlockingIOError() if self._timeout == 0 else TimeoutError("timed out")
         if end.closed or not ready():
             raise (end.error or BrokenPipeError)("the connection is gone")
 
