@@ -86,6 +86,41 @@ according to what else ran. So compare only by taking turns on one core: two run
 
 Not tried: the machine in C, and slower heartbeats or scrubbing, which would change what is tested.
 
+## What a seed draws
+
+A quarter of the seeds have faults of links alone, since a fault inside a site excuses most refusals near it. Stripes merge at 96 steps, not 1,024.
+Every fourth seed seals records for its first third, and so must rewrite them as cubes. The report counts the stripes that were made in each way.
+
+Odd seeds send small fields straight to nodes, as large ones go.
+
+| Part | Behaves as |
+| --- | --- |
+| Threads | One runs at a time, until it waits. Waking takes a random time, mostly 0.1 ms and now and then 20 ms. |
+| Processes | A paused one runs nothing. A killed one runs no clean-up, and its connections and locks are released. |
+| Network | Bytes arrive in order, with a window of 256 kB. A lost packet is sent again later. Sites are 60 ms apart. |
+| Disks | Real files in memory. A sync takes time. A disk can hang, fail or fill up. |
+| Snapshots | Going back to one restores each file's inode and change time too. |
+| A power cut (`power-cut`, `power-cut-machine`, `power-cut-site`) | Each sector and each name that was not synced is kept or dropped at random. Peers hear nothing until they probe. |
+
+## The faults that find each bug
+
+| `--bug` | The bug | Found soonest with `--fault` |
+| --- | --- | --- |
+| `dropped_repairs` | A janitor that was cut off forgets its repairs | `empty-two-disks`, `partition`, with `--timers unsealed` |
+| `overlapping_repairs` | Two repairs of one volume store a field twice | `empty-two-disks`, `one-way-partition`, likewise |
+| `rollback` | An older copy of the catalog is believed | `old-machine` |
+| `last_copy_deletion` | A renamed node's copies are deleted unchecked | `rename-nodes` |
+| `clocks_vote_by_process` | One machine's wrong clock expires every field | `clock-jump`, with `--machines shared` |
+| `snapshots_are_believed` | A catalog that went back with a node's disk is believed | `snapshot-rollback` |
+| `no_room_to_reseal` | A full site keeps its expired fields for good | `fill-site` |
+| `unsynced_shards` | Copies are freed before their stripe is synced | `power-cut-site` |
+| `dropped_shard_repairs` | One stripe in ten is never repaired | `empty-disk` |
+| `keep_lower_attempts`, `reinstate_nothing` | A higher attempt, or a reinstatement, does not take effect | `cut-link` |
+| `mend_badly` | A dry run is carried out, `free` cannot be undone, and a mixed step stays | The same |
+| `swallow_backfills`, `follow_site_by_site` | Subscribers miss backfills, or hear a run that moved out of order | `cut-link` |
+| `keep_the_old_run`, `keep_withdrawn_steps`, `ignore_as_of` | A restart, a withdrawal or a snapshot does not take effect | The same |
+| `suggest_a_projects_keys` | Hints show a project's keys to an outsider | The same |
+
 ## Long runs
 
 Each seed is a fork. One that raises, crashes, or spends five real minutes without virtual time moving on is reported with its stack. So is one
