@@ -292,6 +292,14 @@ def test_a_second_site_does_not_begin_the_run_again_while_a_third_is_silent():
     assert not list(merge(logs, position, Silence(["kestrel"], lacked_until=5.0)))
 
 
+def test_a_long_run_from_before_an_outage_is_told_without_the_site_that_had_none_of_it():
+    orca, position = Site("orca"), Position()
+    for day in range(1, 100):
+        orca.save(day, day)
+    silence = Silence(["lynx"], lacked_until=90.5)
+    assert len(list(merge([orca.log(position, 1000)], position, silence))) == 90
+
+
 def test_a_step_that_was_saved_and_withdrawn_behind_a_cut_is_told_in_its_place():
     sites = orca, lynx = Site("orca"), Site("lynx")
     for day in 1, 2, 3:

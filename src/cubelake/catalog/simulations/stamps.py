@@ -29,6 +29,11 @@ class Stamps:
                 return at, behind
         return None, False
 
+    def by(self, number: int) -> float | None:
+        """A time by which a change had been saved: that of the next one with a stamp."""
+        place = bisect.bisect_left(self._stamps, (number,))
+        return self._stamps[place][2] if place < len(self._stamps) else None
+
 
 def stamp(state: State, name: str, after: int, at: float, *, behind: bool = False) -> None:
     """Notes that the simulation's changes after that number were saved at this time."""

@@ -54,6 +54,7 @@ class Entry(msgspec.Struct, array_like=True):
     undone_at: float | None = None  # Only gateways of format 2 set or read it.
     rivalled: bool = False  # a withdrawal of other bytes than another site has
     named: int = 0
+    saved_by: float | None = None  # no earlier than it was saved
 
     @property
     def epoch(self) -> Epoch:

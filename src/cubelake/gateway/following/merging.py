@@ -176,7 +176,7 @@ def merge(
     agreed = exchanged or not differing_records(logs)
     while log := _next_log(logs, told):
         entry = log.entries[0]
-        if entry.selected and not (log.is_settled and silence.spares(entry.saved_at)):
+        if entry.selected and not (log.is_settled and silence.spares(entry.saved_by)):
             return  # A site that has not answered since may have a change that belongs before it.
         if told and told.others_with(log) and not agreed:
             return  # What looks like a copy may be another attempt's, and either may have to go.

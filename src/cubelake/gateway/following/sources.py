@@ -98,6 +98,7 @@ class SourceReader:
             named=int(change.epoch.real),
             opened=change.epoch.imag,
             saved_at=saved_at,
+            saved_by=saved_at or stamps.by(change.number),
             behind=behind,
             partial=change.variables is not None,
             rivalled=change.is_rivalled,
