@@ -447,8 +447,12 @@ def test_an_open_run_does_not_open_a_projects_run_that_shares_its_name(make_clus
     orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
     outsider = lynx.with_token(lynx.issue_token("bo", "read", projects=["q"])["token"])
     member = lynx.with_token(lynx.issue_token("ana", "read", projects=["p"])["token"])
+    lynx.ingest((older := Simulation("0003")).steps([0]), stream="open")
     cluster.links.cut("orca", "lynx")
     orca.ingest(secret.steps([0]), project="p")
+    impatient = cluster.connect("lynx", timeouts=cubelake.Timeouts(retry=0))
+    with pytest.raises(cubelake.Unavailable, match="is open here"):
+        impatient.ingest(older.steps([1]) + secret.steps([1]), stream="open")
     lynx.ingest(plain.steps([1]) + secret.steps([1]), stream="both")
     cluster.links.heal("orca", "lynx")
     eventually(lambda: list(member.keys(secret.request([1]), partial=True)))

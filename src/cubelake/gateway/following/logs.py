@@ -36,6 +36,18 @@ def past_the_head(after: int, name: str, last: int) -> Conflict:
     )
 
 
+def _start_of(view: View, names: list[str], call: Look) -> tuple[dict[str, Bookmark], int]:
+    """Returns what has been heard of each log, by the position or the cursor, and its sequence."""
+    bookmarks, sequence = {name: call.bookmarks.get(name, Bookmark()) for name in names}, 0
+    if call.cursor:
+        subject, cursor = call.cursor
+        for name in names:
+            kept = view.cursor(subject, name, cursor)
+            bookmarks[name] = bookmarks[name].union(kept.bookmark)
+            sequence = max(sequence, kept.sequence)
+    return bookmarks, sequence
+
+
 class Logs:
     def __init__(self, site_name: str, catalog: Replica, settings: Settings) -> None:
         self._site_name, self._catalog, self._settings = site_name, catalog, settings
@@ -67,22 +79,8 @@ class Logs:
             while not view.whole_log(name)[1]:  # A gateway's first look at a long log takes turns.
                 await pacer.rest()
         names = names_of(view, call.followed)
-        for name, heard in call.bookmarks.items():
-            last = view.last_change(name)
-            if heard.furthest > last and (last or name == call.followed.name):
-                raise past_the_head(heard.furthest, f"{name!r} at {self._site_name}", last)
-        if call.mark and not view.has_passed(Mark.parse(call.mark)):
-            raise Conflict(
-                f"{self._site_name} was restored from an older copy since this position was given,"
-                " so it may now name other steps: subscribe again from an earlier one"
-            )
-        bookmarks, sequence = {name: call.bookmarks.get(name, Bookmark()) for name in names}, 0
-        if call.cursor:
-            subject, cursor = call.cursor
-            for name in names:
-                kept = view.cursor(subject, name, cursor)
-                bookmarks[name] = bookmarks[name].union(kept.bookmark)
-                sequence = max(sequence, kept.sequence)
+        self._check_position(view, call)
+        bookmarks, sequence = _start_of(view, names, call)
         reader = SourceReader(view, call.followed, in_full=call.in_full)
         unread = sum(heard.after < view.last_change(name) for name, heard in bookmarks.items())
         limit = max(1, call.limit // max(unread, 1))
@@ -94,6 +92,18 @@ class Logs:
             view.alternatives(call.followed.request) if call.followed.request and not names else {},
             sequence,
         )
+
+    def _check_position(self, view: View, call: Look) -> None:
+        """Raises Conflict if the subscriber has heard changes that this site does not have."""
+        for name, heard in call.bookmarks.items():
+            last = view.last_change(name)
+            if heard.furthest > last and (last or name == call.followed.name):
+                raise past_the_head(heard.furthest, f"{name!r} at {self._site_name}", last)
+        if call.mark and not view.has_passed(Mark.parse(call.mark)):
+            raise Conflict(
+                f"{self._site_name} was restored from an older copy since this position was given,"
+                " so it may now name other steps: subscribe again from an earlier one"
+            )
 
     async def _await_change(self, call: AwaitChange, body: memoryview) -> None:
         seen, unrelated = call.index, set[tuple[str, int]]()

@@ -133,22 +133,10 @@ class Comparer:
     async def _look_at(
         self, name: str, keys: dict[Run, list[Key]], ahead: bool, places: bool, found: Elsewhere
     ) -> None:
-        outages = sum(link.outages for link in self._gateways.by_site[name])
         moments = {run: [moment for _, moment in own] for run, own in keys.items()}
         spans = [Span(run, min(own), max(own)) for run, own in moments.items()]
-        spans = [
-            span
-            for span in spans
-            if ahead or places or not self._lacks(name, span.run.name, outages)
-        ]
         try:
-            surveyed = await self.survey(name, spans) if spans else Surveyed([], [])
-            if surveyed.format < 3 and any(held.anything for held in surveyed.held):
-                found.older.add(name)
-            for span, held in zip(spans, surveyed.held, strict=True):
-                lasts = 0.0 if held.anything else runtime().monotonic() + ABSENCE_HOLDS
-                self._absences[name, span.run.name] = lasts, outages
-                found.holders.update([name] * held.anything)
+            for span, held in await self._holdings(name, spans, ahead or places, found):
                 if held.in_span:
                     found.overlapping.add(span.run)
                 if held.in_span or (ahead and held.head and held.head >= span.first):
@@ -158,6 +146,23 @@ class Comparer:
                     found.heads[span.run] = max(held.head, found.heads.get(span.run, held.head))
         except Unavailable:
             found.silent.append(name)
+
+    async def _holdings(
+        self, name: str, spans: list[Span], afresh: bool, found: Elsewhere
+    ) -> list[tuple[Span, Held]]:
+        """Surveys the site, but not for runs that it lately lacked, unless `afresh`."""
+        outages = sum(link.outages for link in self._gateways.by_site[name])
+        spans = [span for span in spans if afresh or not self._lacks(name, span.run.name, outages)]
+        surveyed = await self.survey(name, spans) if spans else Surveyed([], [])
+        pairs = list(zip(spans, surveyed.held, strict=True))
+        for span, held in pairs:
+            until = 0.0 if held.anything else runtime().monotonic() + ABSENCE_HOLDS
+            self._absences[name, span.run.name] = until, outages
+        if any(held.anything for held in surveyed.held):
+            found.holders.add(name)
+            if surveyed.format < 3:
+                found.older.add(name)
+        return pairs
 
     async def _compare_keys(
         self, name: str, span: Span, keys: list[Key], places: bool, found: Elsewhere

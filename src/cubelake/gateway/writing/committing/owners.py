@@ -15,10 +15,11 @@ from cubelake.security.tokens import Projects, is_member
 from cubelake.simulations import doubt
 from cubelake.simulations.record import RunName
 
+Defaults = dict[str, list[str]]  # the default names of the runs in each stream of an upload
 # The same for any bytes, dates and project, so that it tells an outsider no more than it must.
 NOT_YOURS = "this token may not write under that name or those keys: choose others"
 UNSURE = (
-    "is open here, but a site that cannot be asked may have those keys for one of your projects."
+    "is open here, but a site that cannot be asked may have these keys for one of your projects."
     " Nothing was saved: name the `project`, or wait for that site. To add to open data meanwhile,"
     " use a token that is in no project"
 )
@@ -89,24 +90,31 @@ async def find_owners(
         await catalog.sync()
     if terms.project and not terms.dry_run:
         await _settle_doubts(catalog, registry, defaults, terms.project, terms.projects)
-    pairs = ((name, one) for name, own in defaults.items() for one in own)
-    asked = sorted({one for name, one in pairs if _must_ask(catalog.view, name, one, terms)})
-    holders = await registry.owners_elsewhere(asked)
-    chooser = _Chooser(catalog.view, terms, holders, summaries)
-    owners = chooser.choose(defaults)
-    if not (holders.silent or terms.dry_run or terms.projects == ()):
-        free = (n for n in asked if not (owners.by_keys[n] or any(holders.projects_of(n))))
-        if not await registry.reserve([*map(RunName, free)]):
-            holders.silent = True
-            owners = chooser.choose(defaults)
+    owners = await _ask_and_choose(catalog.view, registry, summaries, defaults, terms)
     for run in owners.begins:
         await registry.prepare(run)
     owners.check(catalog.view)
     return owners
 
 
-def _default_names(view: View, samples: list[UploadedField]) -> dict[str, list[str]]:
-    """Returns those of each stream that was asked for. A grid file has none."""
+async def _ask_and_choose(
+    view: View, registry: Registry, summaries: Summaries, defaults: Defaults, terms: Terms
+) -> Owners:
+    """Keys that turn out to be open are reserved as such, so that the writer need not ask again."""
+    pairs = ((name, one) for name, own in defaults.items() for one in own)
+    asked = sorted({one for name, one in pairs if _must_ask(view, name, one, terms)})
+    holders = await registry.owners_elsewhere(asked)
+    owners = _Chooser(view, terms, holders, summaries).choose(defaults)
+    if holders.silent or terms.dry_run or terms.projects == ():
+        return owners
+    free = (one for one in asked if not (owners.by_keys[one] or any(holders.projects_of(one))))
+    if await registry.reserve([*map(RunName, free)]):
+        return owners
+    return _Chooser(view, terms, Holders(holders.found, silent=True), summaries).choose(defaults)
+
+
+def _default_names(view: View, samples: list[UploadedField]) -> Defaults:
+    """A grid file has none."""
     found: defaultdict[str, set[str]] = defaultdict(set)
     for run, own in by_run(view, samples).items():
         for stream in {one.stream for one in own}:
@@ -115,7 +123,7 @@ def _default_names(view: View, samples: list[UploadedField]) -> dict[str, list[s
 
 
 async def _settle_doubts(
-    catalog: Replica, registry: Registry, defaults: dict[str, list[str]], named: str, own: Projects
+    catalog: Replica, registry: Registry, defaults: Defaults, named: str, own: Projects
 ) -> None:
     """A writer who names the project of steps that were saved in doubt ends that doubt."""
     for default in sorted({one for names in defaults.values() for one in names}):
@@ -154,9 +162,9 @@ class _Chooser:
 
     def __init__(self, view: View, terms: Terms, holders: Holders, summaries: Summaries) -> None:
         self._view, self._terms, self._holders, self._summaries = view, terms, holders, summaries
-
-    def choose(self, defaults: dict[str, list[str]]) -> Owners:
         self.owners = Owners()
+
+    def choose(self, defaults: Defaults) -> Owners:
         for name, own in defaults.items():
             self._decide(name, own, self._summaries.owner_of(name))
         return self.owners
@@ -173,7 +181,7 @@ class _Chooser:
         project = _choose(taken, self._terms, name)
         if project and project not in taken and self._view.format >= 3 and not self._terms.dry_run:
             self.owners.begins.extend(RunName(one, project) for one in defaults)
-        if defaults and self._may_mean_another(project, name, defaults):
+        if defaults and self._may_mean_another(project, defaults):
             if here:
                 raise Unavailable(f"{name!r} {UNSURE}")
             project = doubt.stand_in(self._terms.projects)
@@ -195,18 +203,16 @@ class _Chooser:
             theirs = set(self._view.recorded_owners(default))
         return (theirs & {terms.project}) or (theirs - {""}) or theirs
 
-    def _may_mean_another(self, project: str, name: str, defaults: list[str]) -> bool:
+    def _may_mean_another(self, project: str, defaults: list[str]) -> bool:
         """Whether a silent site may have these keys for one of the writer's other projects."""
         view, projects = self._view, self._terms.projects
         if doubt.is_stand_in(project):
             return project != doubt.stand_in(projects)
         if project or not self._holders.silent:
             return False
-        stream = view.stream(name)
-        keys = [*defaults, *(stream.default_names if stream else ())]
-        if any(_is_meant_open(view, one, self._terms) for one in keys):
+        if projects is None and not view.projects_known:
             return False
-        return projects is not None or bool(view.projects_known)
+        return not all(_is_meant_open(view, one, self._terms) for one in defaults)
 
 
 def _choose(projects: set[str], terms: Terms, name: str) -> str:
