@@ -167,16 +167,25 @@ class CopyRepairer:
         return len(entries) - len(held) + int(damaged.sum())
 
     async def scrub(self, number: int, rate: Rate) -> None:
-        volume = await asyncio.to_thread(self._disk.volume, number)
-        if volume is None:
-            return
-        if not await asyncio.to_thread(volume.table_matches_disk):
-            await asyncio.to_thread(volume.write_table_again)
-        for batch in batches(volume.entries()):
+        """Only threads hold the volume, since whoever closes a deleted file waits for the disk."""
+
+        def check_table() -> list[Ints]:
+            volume = self._disk.volume(number)
+            if volume and not volume.table_matches_disk():
+                volume.write_table_again()
+            return list(batches(volume.entries())) if volume else []
+
+        def check(batch: Ints) -> None:
+            if volume := self._disk.volume(number):
+                places = batch[:, [table.AT_COLUMN, table.AT_POSITION]].tolist()
+                now = volume.look_up(slices_at([(number, column, at) for column, at in places]))
+                read_verified(self._disk, volume, batch[(batch == now).all(axis=1)])
+
+        for batch in await asyncio.to_thread(check_table):
             await rate.wait_for(size := int(table.sizes(batch).sum()))
             if not self._disk.holds(number):
                 break
-            await asyncio.to_thread(read_verified, self._disk, volume, batch)
+            await asyncio.to_thread(check, batch)
             self._disk.counters["scrubbed_bytes"] += size
 
     def _lacking(self, call: Fill, damaged: set[int]) -> FieldList:

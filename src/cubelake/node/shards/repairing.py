@@ -39,13 +39,18 @@ class ShardRepairer:
         return await asyncio.to_thread(self._store.report, call.stripe)
 
     async def scrub(self, stripe: int, rate: Rate) -> None:
-        if found := await asyncio.to_thread(self._store.head, stripe):
-            shard = found[0]
-            for batch in _all_blocks(shard.info):
-                await rate.wait_for(size := _size(shard.info, batch))
+        """Only threads hold the shard, since whoever closes a deleted file waits for the disk."""
+
+        def check(batch: Ints) -> None:
+            if (shard := self._store.get(stripe)) and shard.info == info:
+                self._store.check(shard, batch)
+
+        if info := (await asyncio.to_thread(self._store.report, stripe)).info:
+            for batch in _all_blocks(info):
+                await rate.wait_for(size := _size(info, batch))
                 if not self._disk.holds(stripe):
                     break
-                await asyncio.to_thread(self._store.check, shard, batch)
+                await asyncio.to_thread(check, batch)
                 self._disk.counters["scrubbed_bytes"] += size
 
     async def finish(self, info: ShardInfo, head: Buffer, lost: set[int] | None = None) -> None:
