@@ -1,0 +1,45 @@
+# A running simulation's newest steps on hard disks
+
+## The problem
+
+With one simulation running, 14 disks of 150 operations a second did not hold 15,000 requests an hour. Merged data alone was served at 75,000.
+
+A trace of every turn at the disks showed why. The six disks without a copy of the open volumes made 40 to 50 reads a second for points. The eight with one
+made 100 to 120, and their turns waited 0.25 s. Up to 32 steps of each series are unsealed, and a point seeks two or three times to each. For four series that is about 200 reads,
+beside 32 for all the merged years. Eight disks can do that 3.7 times a second.
+
+Two rules made it worse. One copy served all of a volume, one read after another. And a gateway expected those 32 fields to take no time, so it hedged nearly every such call.
+
+## Options
+
+| Option | Would save | Why not, or why |
+| --- | --- | --- |
+| Seal every 8 steps, and again at 32 | Three quarters of the reads | Each byte would be written 1.3 more times, and writes are at their limit of 6.5 |
+| Keep the fields' byte indexes in the node's memory | Half of the reads | The page cache already does that for a field that is often asked for. It would only have helped the benchmark, which empties the cache |
+| **Share a volume's fields among its copies, and allow for seeks before hedging** | No reads, but two thirds of the wait, and the hedges | Kept |
+| Write new fields through the page cache | All reads | Ingest would push everything else out, for the 252 variables of 256 that nobody follows |
+| **Read a field whole once its seeks have cost as much** | All reads, after the first 75 | Kept |
+
+The last is the rule of rent or buy. Reading 100 MB takes a hard disk as long as 75 seeks, so a field costs at most twice what the best choice would have.
+It fits how the load falls. Requests that are spread over many variables are spread over many disks, and need no cache. Those that fall on a few variables fit in memory:
+32 steps of 100 MB are 3.2 GB, and since a field always goes to the same copy, each of its three nodes holds a third.
+
+## Measured
+
+[points.py](newest-steps/points.py) asks for new places in 24 unsealed steps of four variables, with real 100 MB fields, and checks every value. The site had 14 nodes on VMs, whose disks were held
+to 150 operations and 200 MB a second, with `disk_operations` set. Each row is one run on d38b8de with that change, and began with empty caches. Figures are the range of the medians of 15 s spans, in seconds.
+
+| | 10,000 an hour | 25,000 | 50,000 |
+| --- | --- | --- | --- |
+| Before | 2.2 to 4.4 | 6 to 22, and growing | |
+| Copies share, and hedges wait | 0.13 to 0.20 | 1.4 to 2.3 | 5 to 14, and growing |
+| Also, popular fields are read whole | | 3.2 for 15 s, and then 0.022 | 0.022 to 0.027 |
+
+The first 15 s are the price of starting cold with 96 fields at once. A running simulation adds them one step at a time.
+
+## What went wrong
+
+- **Fields that had been read whole went cold again.** In the last 15 s at 50,000 an hour a point took 1.3 s, and 200,000 an hour was not held. We think that those machines' kernel,
+  which drops idle pages, had taken most of them. To skip parts that were still cached, we had asked for each part's last byte, and that alone kept this page. It now asks for a random byte. That change was not measured.
+- **The small layout cannot show the gain.** Its fields are 98 kB, and it empties the cache five times a second. The rule multiplies a field's size by `piece_scale`, so it does not fire earlier there than it would at true size.
+  With no page cache at all, the limit of about 200 reads a request stands.
