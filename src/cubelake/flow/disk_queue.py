@@ -27,9 +27,9 @@ AGING = 10  # that a turn is let off for each second of waiting, so that a long 
 OWED_SHARE = 1 / 8  # that upkeep and ingest each get at least, however many others are waiting
 SLOW_READ = 2e-3  # seconds. Such a disk is quicker to read through a gap than to skip it.
 LAPSE = 1.0  # A turn that has lasted so long holds up no others.
-# Of a disk that is held to a rate: the seconds of it that may be saved up, and that small answers
-# and other answers may borrow.
-MOST_SAVED, MOST_BORROWED, BULK_BORROWED = 0.01, 0.15, 0.04
+# Of a disk that is held to a rate: the share that turns may use, since the file system needs some,
+# and the seconds of it that may be saved up, and that small answers and other answers may borrow.
+PACED_SHARE, MOST_SAVED, MOST_BORROWED, BULK_BORROWED = 0.9, 0.01, 0.08, 0.03
 SYNC_OPERATIONS = 3  # the data, the file system's journal and a flush
 UPKEEP, INGEST = " upkeep", " ingest"  # No analyst has these names.
 
@@ -118,7 +118,7 @@ class DiskQueue:
 
     def __init__(self, operations: float | None = None) -> None:
         """`operations` is the setting `disk_operations`."""
-        self._pace = 1 / operations if operations else 0.0  # seconds a read
+        self._pace = 1 / (PACED_SHARE * operations) if operations else 0.0  # seconds a read
         self.is_paced = bool(operations)
         self._paced_until, self._rates_used_until = -math.inf, [-math.inf, -math.inf]
         self._lock, self._now = runtime().lock(), runtime().monotonic

@@ -28,6 +28,7 @@ from cubelake.transport import Reply
 SEALED_MESSAGE_COST = 10  # times that of a copy: it is gathered from every piece of its grid
 MAP_COST, MAP_STEPS = 1e-3, 8  # A few steps of so costly an area are gathered much like that.
 SEEKS_A_FIELD = 6  # its own three, to its index and its values, and as many for other readers
+SEEKS_BEFORE_HEDGING = 20  # A rebuild takes about as many, and delays other readers.
 HARD_DISK_RATE = 100e6  # bytes a second, beside other reads
 COLD_MESSAGE_PACE = 3.0  # Gathering it twice would only make slow disks slower.
 LOOKS_GROW = 1.5  # the time between one look at a late call and the next
@@ -139,7 +140,8 @@ class Fanout:
         unsealed = sum(
             n for number, n in counts if number in volumes and not volumes[number].stripe
         )
-        return disk.longest_wait + unsealed * SEEKS_A_FIELD * disk.seconds_a_read
+        seeks = SEEKS_BEFORE_HEDGING + unsealed * SEEKS_A_FIELD
+        return disk.longest_wait + seeks * disk.seconds_a_read
 
     async def _from_stripes(self, reason: str, slices: Ints) -> Fetched:
         """What no copy gives. A sealed volume has copies again once a lost field is restored."""
