@@ -171,6 +171,8 @@ class LakeConfig(Section):
     settings: Settings = msgspec.field(default_factory=Settings)
     # "SITE>GATEWAY": "host:port", where that site's gateways reach that gateway by a detour.
     routes: dict[str, str] = {}
+    # Spares admins from handing out tokens. It is off since it needs a provider: set it if the
+    # centre has one. See journal/sign-in.md.
     sign_in: SignInConfig | None = None
 
     def url(self, gateway: GatewayConfig) -> str:

@@ -34,6 +34,8 @@ class Shape:
     sites: Sequence[str] | None = None
     nodes: int | None = None
     gateways: int | None = None
+    # etcd outlives a lost machine. That gains nothing on a single one, so choose it only to
+    # rehearse a real site. See journal/catalog-as-a-log.md.
     catalog: Literal["embedded", "etcd"] | None = None
     copies: int | None = None
     capacity: int | None = None  # bytes of each node
