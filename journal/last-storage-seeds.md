@@ -60,6 +60,8 @@ Repair then chose that disk for the missing shard, was refused, and chose it aga
 | Free such a shard at once, past the brake | The cheapest repair. But the brake is there for just such a disk, which returns with much that is out of place |
 | **Order nothing of a node that has stopped, and remember the shard** | Chosen. Repair finds another disk, or else the stripe is sealed anew |
 
+With only that change, all four seeds break no rule on the commits where they failed.
+
 ## Spare copies that outlived their fields
 
 A surplus copy was kept aside for three days, whatever expired meanwhile. It is now freed when its first field expires, by a time in its folder's name.
@@ -79,6 +81,8 @@ Tokens already had the right rule: only a majority of machines can call a time p
 | | A resend could wait up to 15 s for the marked disk, if it was then served | It has the 2 s of every other try | Stricter |
 | 940421, 940660, 951212 | A write began in a hang's last 1.3 s, and then its whole site stopped for up to 40 s | The disk's 15 s are counted up to that outage | Excuses only calls that still had time left |
 | 870245 | The run's end left a bare upload one try, at a gateway that was losing packets | It tries for 20 s, as every other write does, and must then be served | Late reads and subscriptions still get no further try |
+| 951300 | A full disk of 16.5 MB had 120 s to be refilled, at the seed's `repair_rate` of 150 kB/s. It was whole a few seconds too late | The 120 s begin after the time that the rate itself demands | Longer by 0.1 s at the default rate, and by 110 s at that one |
+| 952206, 952111 | A simulated read that must not wait timed out, where a real one says that it would block | It does as a real one | No rule changes |
 | 951013 | The workload repeats a correction until a second site has heard of it. That site or its link was down for 139 s on end | Prompt refusals during an outage between just those sites do not count, as for a withdrawal | A new excuse |
 
 ## Checks that were restored
