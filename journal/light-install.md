@@ -53,4 +53,4 @@ and a reduction gave the same CSV bytes as on Linux, and downloads, `ls`, `statu
 
 Installing them found three that their makers had withdrawn (zarr 3.0.1, xxhash 3.4.0, prometheus-client 0.23.0),
 and h5py 3.11, which cannot attach a dimension to a virtual dataset. The floors were raised.
-Later, xarray 2025.1.2 refused arithmetic on a lazy view of cells, which has two indexes along one dimension. 2025.4 takes it, but fails with the newest Zarr, so the floor is 2025.6.1.
+Later, xarray 2025.1.2 refused arithmetic on a lazy view of cells, which has two indexes along one dimension. 2025.4 takes it, but fails with the newest Zarr, and 2025.6 cannot read back a file with steps. So the floor is 2025.7.1.
