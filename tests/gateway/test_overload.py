@@ -137,7 +137,7 @@ def test_calls_that_pile_up_excuse_a_node_only_while_it_answers_some(run, is_sil
         pass
 
     async def read():
-        watch = Watch(nodes, node, 5.0, is_small=True)
+        watch = Watch(nodes, node, runtime().monotonic(), 5.0, is_small=True)
         hedging = Hedging(0.05, LOOKS_GROW, is_useful=watch.is_late, is_free=watch.is_stuck)
         attempts = [lambda: asyncio.sleep(0.4, "here"), lambda: asyncio.sleep(0, "elsewhere")]
         return await first_of(attempts, hedging, budget)

@@ -11,6 +11,7 @@ from cubelake.flow.tasks import abandon
 
 T = TypeVar("T")
 REBUILD_COST = 10  # reads, at most, that rebuilding one from parity takes
+LEAST_DELAY = 0.04  # of a read's hedge
 Attempt = Callable[[], Awaitable[T]]
 
 
@@ -27,6 +28,7 @@ class Hedging(msgspec.Struct, frozen=True):
     retry_pause: float = 0.0  # after a failure
     is_useful: Callable[[], bool] | None = None  # asked before each hedge is paid for
     is_free: Callable[[], bool] | None = None  # It replaces a stuck attempt, and adds no load.
+    elapsed: float = 0.0  # of the first delay, if the first attempt is under way already
 
     def due(self, progress: Progress) -> float:
         """When the next attempt should start."""
@@ -66,7 +68,7 @@ class Pace:
 
 def hedge_delay(expected: float, disk_wait: float) -> float:
     """For a read whose p90 is that. A healthy disk may now and then keep it for `disk_wait`."""
-    return 0.04 + 3 * expected + disk_wait
+    return LEAST_DELAY + 3 * expected + disk_wait
 
 
 def first_of(
@@ -100,7 +102,7 @@ class _Race(msgspec.Struct, Generic[T]):
         caller = self.caller = asyncio.current_task()
         assert caller
         cancellations = caller.cancelling()
-        self.timer = loop.call_later(self.hedging.delay, self._start_next)
+        self.timer = loop.call_later(self.hedging.delay - self.hedging.elapsed, self._start_next)
         try:
             try:
                 return await first()

@@ -26,6 +26,11 @@ def is_worn(carried: int) -> bool:
     return carried >= KEY_BYTES
 
 
+def framed(kind: MessageKind, call_id: int, head: bytes) -> bytes:
+    """A message without a body."""
+    return PREFIX.pack(kind, call_id, len(head), 0) + head
+
+
 class _Staging(threading.local):
     """Shared by an event loop's connections, so that an idle one holds next to nothing."""
 
@@ -83,13 +88,19 @@ class Connection(asyncio.BufferedProtocol):
             await self._writable.wait()
 
     def send(
-        self, kind: MessageKind, call_id: int, head: bytes, body: Sequence[Buffer] = ()
+        self,
+        kind: MessageKind,
+        call_id: int,
+        head: bytes,
+        body: Sequence[Buffer] = (),
+        preface: bytes = b"",
     ) -> None:
+        """`preface` is a `framed` message that shares its packet."""
         if self.transport and not self.transport.is_closing():
             size = sum(map(len, body))
             self.sent += len(head) + size
             prefix = PREFIX.pack(kind, call_id, len(head), size)
-            self.transport.writelines([prefix + head, *body])
+            self.transport.writelines([preface + prefix + head, *body])
 
     def trail(self) -> None:
         """TCP sees a loss by the packets after it. For the last one, it would wait for a timer."""

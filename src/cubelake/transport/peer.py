@@ -4,17 +4,18 @@ import asyncio
 import itertools
 from collections.abc import Sequence
 from operator import attrgetter
-from typing import TypeVar
+from typing import Any, Generic, TypeVar
 
 import msgspec
 
 from cubelake.errors import CubelakeError, PeerBug, Problem, Unavailable
+from cubelake.flow.tasks import note_seen
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.messages import MessageKind
 from cubelake.runtime import runtime
 from cubelake.transport.bulk_channel import LEAST_BYTES, BulkChannel, Destination
 from cubelake.transport.call import Call, Credentials, Reply, encode_call, reply_decoder
-from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome, is_worn
+from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome, framed, is_worn
 from cubelake.transport.encrypted import Encrypted
 from cubelake.transport.spreading import NAME_BYTES, PARTS, Gathering
 
@@ -23,33 +24,57 @@ NOT_UNDERSTOOD = "ValidationError"  # begins the reply to a call that could not 
 _CALLS = attrgetter("calls")
 
 
-class Awaited(msgspec.Struct):
-    outcome: asyncio.Future[Outcome]
+def _reply_to(call: Call[R], peer: str, outcome: Outcome) -> Reply[R]:
+    if outcome is None:
+        raise Unavailable(f"{peer} cannot be reached")
+    kind, head, body = outcome
+    if kind == MessageKind.PROBLEM:
+        problem = msgspec.msgpack.decode(head, type=Problem)
+        if problem.message.startswith(NOT_UNDERSTOOD):
+            raise Unavailable(f"{peer} runs another release: {problem.message}")
+        if problem.error == PeerBug.code:
+            raise PeerBug(problem.message)
+        raise CubelakeError.from_problem(problem)
+    return Reply(reply_decoder(type(call)).decode(head), [body])
+
+
+class Awaited(msgspec.Struct, Generic[R]):
+    call: Call[R]
+    peer: str
+    reply: asyncio.Future[Reply[R]]
     parts: Gathering | None = None
+    is_answered: bool = False
+
+    def settle(self, outcome: Outcome) -> None:
+        if not self.reply.done():
+            self.is_answered = outcome is not None
+            try:
+                self.reply.set_result(_reply_to(self.call, self.peer, outcome))
+            except Exception as error:
+                self.reply.set_exception(error.with_traceback(None))
 
 
 class Asking(Connection):
     def __init__(self) -> None:
         super().__init__()
         self.name = b""  # if the server may spread replies over it
-        self.waiting: dict[int, Awaited] = {}
+        self.waiting: dict[int, Awaited[Any]] = {}
 
     def on_message(self, kind: int, call_id: int, head: memoryview, body: memoryview) -> None:
         awaited = self.waiting.get(call_id)
-        if not awaited or awaited.outcome.done():
+        if not awaited or awaited.reply.done():
             return
         if kind == MessageKind.PART:
             awaited.parts = awaited.parts or Gathering()
             if whole := awaited.parts.add(head, body):
-                awaited.outcome.set_result((MessageKind.REPLY, *whole))
+                awaited.settle((MessageKind.REPLY, *whole))
         elif kind in (MessageKind.REPLY, MessageKind.PROBLEM):
-            awaited.outcome.set_result((kind, head, body))
+            awaited.settle((kind, head, body))
 
     def connection_lost(self, exc: Exception | None) -> None:
         super().connection_lost(exc)
         for awaited in self.waiting.values():
-            if not awaited.outcome.done():
-                awaited.outcome.set_result(None)
+            awaited.settle(None)
 
 
 class Line:
@@ -102,30 +127,21 @@ class Peer:
         *,
         large_reply: bool = False,
     ) -> Reply[R]:
-        line = min(self._lines, key=_CALLS)
-        line.calls += 1
         try:
-            exchange = self._exchange(line, encode_call(call), body, large_reply)
+            exchange = self._exchange(call, body, large_reply)
             if timeout is None:
-                outcome = await exchange
-            else:
-                async with asyncio.timeout(timeout):
-                    outcome = await exchange
+                return await exchange
+            async with asyncio.timeout(timeout):
+                return await exchange
         except TimeoutError:
             raise Unavailable(f"{self.name} did not answer in {timeout:g} s") from None
-        finally:
-            line.calls -= 1
-        if outcome is None:
-            raise Unavailable(f"{self.name} cannot be reached")
-        kind, head, reply_body = outcome
-        if kind == MessageKind.PROBLEM:
-            problem = msgspec.msgpack.decode(head, type=Problem)
-            if problem.message.startswith(NOT_UNDERSTOOD):
-                raise Unavailable(f"{self.name} runs another release: {problem.message}")
-            if problem.error == PeerBug.code:
-                raise PeerBug(problem.message)
-            raise CubelakeError.from_problem(problem)
-        return Reply(reply_decoder(type(call)).decode(head), [reply_body])
+
+    def begin(self, call: Call[R]) -> asyncio.Future[Reply[R]]:
+        """As `call`, but it needs no task while it is connected, and so costs less."""
+        line = min(self._lines, key=_CALLS)
+        if not (line.connection and line.connection.transport) or line.connection.is_full:
+            return asyncio.ensure_future(self.call(call))
+        return self._send(line, line.connection, call, ())
 
     def address_as(self, addressee: str) -> None:
         """From now on it reaches only a server that also goes by that name."""
@@ -166,33 +182,48 @@ class Peer:
             await line.connection.drain()
         return line.connection
 
-    async def _exchange(
-        self, line: Line, head: bytes, body: Sequence[Buffer], large_reply: bool
-    ) -> Outcome:
+    async def _exchange(self, call: Call[R], body: Sequence[Buffer], large_reply: bool) -> Reply[R]:
         if large_reply or (body and sum(map(len, body)) >= LEAST_BYTES):
-            return await self._bulk_channel.exchange(head, body)
-        connection = await self._connection_of(line)
+            outcome = await self._bulk_channel.exchange(encode_call(call), body)
+            return _reply_to(call, self.name, outcome)
+        line = min(self._lines, key=_CALLS)
+        line.calls += 1
+        try:
+            connection = await self._connection_of(line)
+        finally:
+            line.calls -= 1
         if not (connection and connection.transport):
-            return None
-        call_id = next(self._ids) & 0xFFFFFFFF
-        awaited, outcome = Awaited(connection.loop.create_future()), None
+            return _reply_to(call, self.name, None)
+        return await self._send(line, connection, call, body)
+
+    def _send(
+        self, line: Line, connection: Asking, call: Call[R], body: Sequence[Buffer]
+    ) -> asyncio.Future[Reply[R]]:
+        """Cancelling the future cancels the call."""
+        call_id, head = next(self._ids) & 0xFFFFFFFF, encode_call(call)
+        awaited = Awaited(call, self.name, connection.loop.create_future())
         spread = self._to_spread_over(call_id) if connection.name else []
         for one in (listening := [connection, *spread]):
             one.waiting[call_id] = awaited
-        if spread:
-            connection.send(MessageKind.SPREAD, call_id, b"".join(one.name for one in spread))
-        connection.send(MessageKind.CALL, call_id, head, body)
-        if self._distant and connection.leaves_machine:
-            connection.trail()
-        try:
-            return (outcome := await awaited.outcome)
-        finally:
-            if outcome is None:
+
+        def forget(reply: asyncio.Future[Reply[R]]) -> None:
+            note_seen(reply)
+            line.calls -= 1
+            if not awaited.is_answered:
                 connection.send(MessageKind.CANCEL, call_id, b"")
             for one in listening:
                 one.waiting.pop(call_id, None)
                 if is_worn(one.sent + one.received):
                     self._renew(one)
+
+        line.calls += 1
+        awaited.reply.add_done_callback(forget)
+        names = b"".join([one.name for one in spread])
+        preface = framed(MessageKind.SPREAD, call_id, names) if names else b""
+        connection.send(MessageKind.CALL, call_id, head, body, preface)
+        if self._distant and connection.leaves_machine:
+            connection.trail()
+        return awaited.reply
 
     def _renew(self, worn: Asking) -> None:
         for line in self._lines:

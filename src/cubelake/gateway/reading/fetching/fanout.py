@@ -9,8 +9,9 @@ import msgspec
 import numpy as np
 
 from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.state.tables import Volume
 from cubelake.errors import PeerBug, Unavailable
-from cubelake.flow.hedging import Hedging, first_of, hedge_delay
+from cubelake.flow.hedging import LEAST_DELAY, Attempt, HedgeBudget, Hedging, first_of, hedge_delay
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.metrics import Metrics
@@ -61,15 +62,35 @@ class Asked(NamedTuple):
 NOBODY = Asked()
 
 
+class Sent(msgspec.Struct):
+    """One call to a node."""
+
+    node: NodeLink
+    slices: Ints
+    asked: Asked  # this node too
+    volume: Volume | None  # that of its first slice
+    cost: float
+    queued: float  # that, and the cost of the node's other reads
+    budget: HedgeBudget
+    began: float
+    reply: asyncio.Future[Reply[Tiles]]
+
+    def is_whole(self) -> bool:
+        reply = self.reply
+        return reply.done() and not (reply.exception() or reply.result().value.lacking)
+
+
 class Watch:
     """Judges one call that would have ended by now, if its node had nothing else to do.
 
     Calls pile up at a silent node, so their number excuses it only while it answers some.
     """
 
-    def __init__(self, nodes: Nodes, node: NodeLink, limit: float, *, is_small: bool) -> None:
+    def __init__(
+        self, nodes: Nodes, node: NodeLink, began: float, limit: float, *, is_small: bool
+    ) -> None:
         self._nodes, self._node, self._is_small = nodes, node, is_small
-        self._began = self._looked = runtime().monotonic()
+        self._began = self._looked = began
         self._due = self._began + limit
 
     def is_stuck(self) -> bool:
@@ -120,7 +141,26 @@ class Fanout:
             groups = self._assign(slices, asked) if len(slices) else {}
         if not asked.tried:
             self._metrics.fan_out.observe(len(groups))
-        for part in await all_of([self._hedged(n, own, asked) for n, own in groups.items()]):
+        sent = [self._send(node, own, asked) for node, own in groups.items()]
+        try:
+            fetched += await self._gather(sent)
+        finally:
+            for one in sent:
+                one.reply.cancel()
+        return fetched
+
+    async def _gather(self, sent: list[Sent]) -> Fetched:
+        """Most calls are answered before any hedge is due, and need no task to watch them."""
+        fetched, watched = Fetched(), []
+        if replies := [one.reply for one in sent]:
+            await asyncio.wait(replies, timeout=LEAST_DELAY, return_when=asyncio.FIRST_EXCEPTION)
+        for one in sent:
+            if one.is_whole():
+                one.budget.earn()
+                fetched.replies.append(one.reply.result())
+            else:
+                watched.append(self._hedged(one))
+        for part in await all_of(watched):
             fetched += part
         return fetched
 
@@ -197,38 +237,62 @@ class Fanout:
         certain = layout and asked.lacking.issuperset(holders) and self._locator.knows_all(layout)
         return LOST if certain else UNREACHABLE
 
-    async def _hedged(self, node: NodeLink, slices: Ints, asked: Asked) -> Fetched:
-        cost = self._cost * sum(slices[:, COUNT].tolist())
-        asked = Asked(asked.tried | {node}, asked.lacking)
-        volume = self._catalog.view.volumes.get(int(slices[0, VOLUME]))
-        stripe, pace = volume.stripe if volume else None, self._pace.ratio
-        is_map = self._cost >= max(MAP_COST, cost / MAP_STEPS) and not self._call.reduce
-        if stripe and (self._call.want == "messages" or (is_map and self._call.ranges)):
-            cost, pace = cost * SEALED_MESSAGE_COST, max(pace, COLD_MESSAGE_PACE)
+    def _send(self, node: NodeLink, slices: Ints, asked: Asked) -> Sent:
+        numbers, late = slices[:, VOLUME].tolist(), asked.tried - asked.lacking
+        volume = self._catalog.view.volumes.get(numbers[0])
+        stripe, cost = volume and volume.stripe, self._cost * sum(slices[:, COUNT].tolist())
+        if stripe and self._is_gathered(slices):
+            cost *= SEALED_MESSAGE_COST
+        holders = self._locator.pack_holders(dict.fromkeys(numbers), late)
+        call = msgspec.structs.replace(
+            self._call, slices=slices.tobytes(), bulk=self._bulk, holders=holders
+        )
+        budget = self._nodes.rebuilds if stripe and stripe.data_shards > 1 else self._nodes.hedges
+        asked, began = Asked(asked.tried | {node}, asked.lacking), runtime().monotonic()
+        reply = (node.bulk if self._bulk else node.reads).begin(call)
+        node.reading += cost
+        sent = Sent(node, slices, asked, volume, cost, node.reading, budget, began, reply)
+        reply.add_done_callback(functools.partial(self._observe, sent))
+        return sent
+
+    def _is_map(self, slices: Ints) -> bool:
+        is_costly = self._cost >= MAP_COST and not self._call.reduce
+        return is_costly and slices[:, COUNT].sum() <= MAP_STEPS
+
+    def _is_gathered(self, slices: Ints) -> bool:
+        """From every piece of its grid, if it is sealed."""
+        return self._call.want == "messages" or bool(self._call.ranges and self._is_map(slices))
+
+    async def _hedged(self, sent: Sent) -> Fetched:
         short: list[Fetched] = []
 
         async def elsewhere() -> Fetched:
-            fetched = await self.read(slices, asked)
+            fetched = await self.read(sent.slices, sent.asked)
             short.append(fetched)  # With gaps, it counts only if the first node fails.
             return fetched.insist()
 
-        ask = functools.partial(self._ask, node, slices, asked, cost)
-        disk_wait = self._disk_wait(slices)
-        alone, queued = (
-            hedge_delay(pace * work, disk_wait) for work in (cost, cost + node.reading)
-        )
-        if volume and stripe and (self._call.want == "messages" or is_map or self._call.reduce):
-            alone = max(alone, self._spanned(volume.bytes, stripe.data_shards) / HARD_DISK_RATE)
-        is_small = not (self._bulk or self._call.is_bulk or is_map)
-        watch = Watch(self._nodes, node, queued, is_small=is_small)
-        hedging = Hedging(alone, LOOKS_GROW, is_useful=watch.is_late, is_free=watch.is_stuck)
-        budget = self._nodes.rebuilds if stripe and stripe.data_shards > 1 else self._nodes.hedges
+        attempts: list[Attempt[Fetched]] = [functools.partial(self._completed, sent), elsewhere]
         try:
-            return await first_of([ask, elsewhere], hedging, budget)
+            return await first_of(attempts, self._hedging(sent), sent.budget)
         except Unavailable as error:
             if isinstance(error, PeerBug) or not short:
                 raise
             return short[0]
+
+    def _hedging(self, sent: Sent) -> Hedging:
+        volume, pace, disk_wait = sent.volume, self._pace.ratio, self._disk_wait(sent.slices)
+        stripe, is_map = volume and volume.stripe, self._is_map(sent.slices)
+        if stripe and self._is_gathered(sent.slices):
+            pace = max(pace, COLD_MESSAGE_PACE)
+        alone, queued = (hedge_delay(pace * work, disk_wait) for work in (sent.cost, sent.queued))
+        if volume and stripe and (self._call.want == "messages" or is_map or self._call.reduce):
+            alone = max(alone, self._spanned(volume.bytes, stripe.data_shards) / HARD_DISK_RATE)
+        is_small = not (self._bulk or self._call.is_bulk or is_map)
+        watch = Watch(self._nodes, sent.node, sent.began, queued, is_small=is_small)
+        elapsed = runtime().monotonic() - sent.began
+        return Hedging(
+            alone, LOOKS_GROW, is_useful=watch.is_late, is_free=watch.is_stuck, elapsed=elapsed
+        )
 
     def _waits_for_a_node(self, tiles: Tiles) -> bool:
         """Whether all that is lacking needs a shard whose node is down.
@@ -248,39 +312,27 @@ class Fanout:
         cells, grid_cells = count_cells(as_ranges(self._call.ranges)), self._call.grid_cells
         return stripe_bytes * min(cells / grid_cells if cells and grid_cells else 1, 1 / shards)
 
-    async def _ask(self, node: NodeLink, slices: Ints, asked: Asked, cost: float) -> Fetched:
-        late = asked.tried - asked.lacking - {node}
-        holders = self._locator.pack_holders(dict.fromkeys(slices[:, VOLUME].tolist()), late)
-        call = msgspec.structs.replace(
-            self._call, slices=slices.tobytes(), bulk=self._bulk, holders=holders
-        )
-        node.reading += cost
-        began, queued = runtime().monotonic(), node.reading
-        expected = self._pace.ratio * queued
-        try:
-            reply = await (node.bulk if self._bulk else node.reads).call(call)
-        except asyncio.CancelledError:
-            self._observe(node, slices, began, expected, finished=False)
-            raise
-        finally:
-            node.reading -= cost
-        self._observe(node, slices, began, expected, finished=True)
+    async def _completed(self, sent: Sent) -> Fetched:
+        """Its reply, and from other nodes whatever that lacks."""
+        reply, asked = await sent.reply, sent.asked
         fetched = Fetched([reply])
         if reply.value.lacking:
             if not reply.value.unsure:
-                asked = asked._replace(lacking=asked.lacking | {node})
+                asked = asked._replace(lacking=asked.lacking | {sent.node})
             if self._waits_for_a_node(reply.value):
                 asked = asked._replace(tried=frozenset(self._nodes.all.values()))
             fetched += await self.read(table_of(reply.value.lacking), asked)
         return fetched
 
-    def _observe(
-        self, node: NodeLink, slices: Ints, began: float, expected: float, *, finished: bool
-    ) -> None:
-        now = runtime().monotonic()
-        node.observe(now - began, expected, finished=finished)
-        limit = hedge_delay(expected, self._disk_wait(slices))
-        self._nodes.stragglers.note(node, began, now, limit, finished=finished)
+    def _observe(self, sent: Sent, reply: asyncio.Future[Reply[Tiles]]) -> None:
+        node, now, finished = sent.node, runtime().monotonic(), not reply.cancelled()
+        node.reading -= sent.cost
+        if finished and reply.exception():
+            return
+        took, expected = now - sent.began, self._pace.ratio * sent.queued
+        node.observe(took, expected, finished=finished)
+        limit = hedge_delay(expected, self._disk_wait(sent.slices))
+        self._nodes.stragglers.note(node, sent.began, now, limit, finished=finished)
         if finished:
             node.read_at = now
-            self._pace.observe(late=now - began > expected)
+            self._pace.observe(late=took > expected)
