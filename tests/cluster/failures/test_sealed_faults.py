@@ -321,7 +321,7 @@ def test_fields_that_are_out_of_reach_are_read_only_once_before_the_refusal(
     cluster = make_cluster(nodes=5, settings=ON_DEMAND)
     seal(cluster, RUN)
     monkeypatch.setattr(HedgeBudget, "spend", lambda _: False)
-    call, reads = Peer.call, []
+    call, reads = Peer.begin, []
 
     def count(peer, message, *arguments, **options):
         reads.extend([peer.name] if isinstance(message, Read) else [])
@@ -335,7 +335,7 @@ def test_fields_that_are_out_of_reach_are_read_only_once_before_the_refusal(
             assert (stripe.stripe.data_shards, len(stripe.disks)) == (3, 5)
             await asyncio.to_thread(cluster.kill, ONE, TWO, THREE)
             await until(lambda: len(gateway.nodes.up()) == 2)
-            monkeypatch.setattr(Peer, "call", count)
+            monkeypatch.setattr(Peer, "begin", count)
             with pytest.raises(cubelake.Unavailable, match="unreachable"):
                 await gateway.reader.digests([(number, 0, 0)], verify=True)
 
