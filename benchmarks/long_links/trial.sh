@@ -3,7 +3,7 @@
 # A FAULT is dead (a node, killed midway), slow (a node that runs a hundredth of the time) or greedy
 # (an analyst with 8 full basins in flight). In place of a trial, `alone` times single requests,
 # and `copy:STEPS` a copy of so many fields, in a DIR of its own. GBIT is the links' rate.
-# Times the mix over join.sh's links. Each site has TLS, two gateways, four nodes, three etcd
+# Times the mix over join.sh's links. Each site has TLS, GATEWAYS (2) gateways, four nodes, three etcd
 # members and a generator of its own, and ingests 40 fields a second.
 # A trial that is named more than once is also reported pooled.
 # The archive is loaded in the true-size layout unless DIR has it. NSIDE is its grid, and LOAD
@@ -41,7 +41,7 @@ describe_hosts() {
   for n in 1 2 3; do
     local host=10.9.0.$n
     echo "  site$n:"
-    echo "    gateways: [$host, $host]"
+    echo "    gateways: [$(yes $host | head -n "${GATEWAYS:-2}" | paste -sd,)]"
     echo "    catalog: [$host, $host, $host]"
     echo "    nodes: [$host, $host, $host, $host]"
   done
