@@ -85,6 +85,28 @@ disturb() {
   esac
 }
 
+# The hundredths of a second that the servers of a role have spent, with their children.
+spent() {
+  local name pid
+  for name in "${!servers[@]}"; do
+    [[ $name = *-$1-* ]] || continue
+    for pid in ${servers[$name]} $(pgrep -P "${servers[$name]}"); do cat "/proc/$pid/stat" || true; done
+  done 2> /dev/null | awk '{ sum += $14 + $15 } END { print sum }'
+}
+
+meter() {
+  local role
+  declare -A before
+  sleep "$lead"
+  for role in gateway node catalog; do before[$role]=$(spent $role); done
+  sleep "$seconds"
+  echo -n "The lake's CPU a request, ingest and upkeep included:"
+  for role in gateway node catalog; do
+    echo -n " $role $((($(spent $role) - before[$role]) * 36000 / rate / seconds)) ms"
+  done
+  echo
+}
+
 stop() {
   kill -CONT "${servers[$victim]}" 2> /dev/null || true
   kill "${servers[@]}" 2> /dev/null && wait "${servers[@]}" || true
@@ -125,9 +147,11 @@ for trial in "$@"; do
   records=$folder/records/$trial seed=$RANDOM
   disturb &
   disturbing=$!
+  meter &
+  metering=$!
   everywhere generate --rate "$rate" --seconds "$seconds" \
     --seed $seed --start-at $(($(date +%s) + lead)) || status=1
-  wait $disturbing
+  wait $disturbing $metering
   cubelake bench report "$records-$seed"-{1,2,3}.json || status=1
   if [ "$fault" = dead ]; then
     serve 2 $victim
