@@ -7,7 +7,7 @@ Where a later decision replaced all or part of one, its row says so in bold.
 | Decision | In a line |
 | --- | --- |
 | [Baseline](baseline.md) | The first working version, with one read a field, timed beside its peers. **Replaced** by the [byte index](byte-index.md) and [sealing](sealing.md) |
-| [Earlier figures](earlier-figures.md) | Timings of version 0.1, and of sealing when it was new |
+| [Earlier figures](earlier-figures.md) | Timings of versions 0.1 and 0.2, and of sealing when it was new |
 | [Byte index](byte-index.md) | A decoder that resumes at a checksummed mark every 256 values |
 | [Sealing](sealing.md) | A stripe is a volume of shards that other volumes point into, so merging, widening and freeing dead bytes are one operation. **Partly replaced:** large stripes now [merge by copying](merging-by-copying.md) |
 | [Whole fields](whole-fields.md) | A node times its disk, and reads through the gaps if that is quicker than skipping them. **Partly replaced:** [each shard's node](layers.md) decodes a field of cubes |
@@ -34,7 +34,7 @@ Where a later decision replaced all or part of one, its row says so in bold.
 | [Catalog at scale](catalog-at-scale.md) | The layout that holds 100 million fields |
 | [Scaling out](scaling-out.md) | What power loss, long links and 300 nodes showed on separate machines |
 | [Separate machines](separate-machines.md) | Sealed storage on VMs: cold disks, lost nodes, long links and true-size ingest, and what limited each |
-| [Earlier capacity trials](earlier-capacity.md) | The catalog at scale, and runs on separate machines before sealing |
+| [Earlier capacity trials](earlier-capacity.md) | The catalog at scale, and runs on separate machines before cubes |
 | [Long links](long-links.md) | BBR starts afresh before each small answer, and parity spares it the wait for a lost packet |
 | [etcd reads](etcd-reads.md) | Reads of etcd go through its Raft log, so none is stale. **Partly replaced:** most requests now [ask the other gateways](fresh-reads.md) |
 | [etcd supervisor](etcd-supervisor.md) | Every member's directory is doubted at start |

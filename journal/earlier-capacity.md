@@ -2,7 +2,7 @@
 
 What the manual's [capacity page](../docs/capacity.md) held before sealed storage was run on [separate machines](separate-machines.md).
 These trials are of the earlier storage, in which each node kept whole copies and a time-ordered series copy of them.
-The targets are those of that time.
+The targets are those of that time. [The last section](#version-02) has the trials of version 0.2.
 
 ## The catalog at 100 million fields
 
@@ -237,3 +237,89 @@ Nothing in this section was measured. The catalog's own limit is [above](#the-ca
 
 **The first thing to break is likely the disks, under cold reads.** Every run above read from memory or from a VM's disk, whose
 host may cache, and 10 PB cannot. A place's sealed series is also read from one node, so a few popular ones load those nodes and not the site.
+
+## Version 0.2
+
+These trials are of sealed records, before cubes. [Separate machines](separate-machines.md) has every run and its commit.
+
+- The machines are AMD EPYC VMs of four cores, with TLS and etcd. Their hosts are shared, and may cache reads.
+- **Their network is slow**: about 280 MB/s into each VM, less at MTU 1500, and 4 ms for a call within a site. The targets assume 10 Gb/s.
+- Each figure is one run, of two minutes at most unless stated, with every answer checked. None was wrong. **Bold** misses a target.
+- Waits are in seconds. "p99" gives points, small basins and full basins, of which a run has few. The targets are 0.15, 0.4 and 1
+  at 50,000 requests an hour, and 0.25, 0.6 and 2 at 500,000. A fault may double them.
+
+The settings `volume_bytes=6500000` (24000000 at nside 64) and `lane_step_bytes=4096` give small fields the layout of 100 MB ones,
+in which a request lies in about 270 volumes. The [benchmarks](../benchmarks/README.md#on-several-machines) run on each analysts' machine:
+
+```sh
+cubelake bench load URL --site SITE --oracle DIR --nside 32 --archives 4
+cubelake bench mix URL --site SITE --oracle DIR --rate 50000 --ingest 40 --generators 3 --generator K --start-at TIME
+```
+
+### Three sites
+
+The links have a 60 ms round trip, 0.1% loss and MTU 1500. Each site is sent 40 small fields a second, except in the first row. No request was refused.
+
+| Nodes | Requests an hour | Point p50 | p99 |
+| --- | --- | --- | --- |
+| 12 | 50,000, points alone | 0.085 | 0.14 |
+| 12 | 50,000 (aim for points: 0.085 and 0.16) | **0.090** | **0.33, 1.2, 5.7** |
+| 300 | 50,000 | 0.11 | **0.22, 1.0, 3.4** |
+| 300 | 500,000 | 0.17 | **0.54, 3.8, 17** |
+| 300 | The same, in the minute after a VM was destroyed | 0.19 | **0.89, 5.7, 13** |
+
+The 12 nodes and their three gateways had a VM each.
+
+The 300 nodes shared 40 VMs, each with a gateway, and 15 with analysts too. Within a site the MTU was 9000. The destroyed VM had seven nodes,
+whose shards were rebuilt 37 s later, 30 of them `repair_after`. Writers fell up to 18 s behind.
+
+### Cold disks
+
+These runs are of version 0.2. One site of 14 nodes and four gateways held 52 GB of shards at nside 64. Each node was left 1.3 GB of memory, so the archive was three times
+their memory and five times their page cache. Disks were held to 2,000 operations a second, and scrub was slowed to 0.1 MB/s.
+
+| Requests an hour | Point p50 | p99 | Busiest disk, reads a second |
+| --- | --- | --- | --- |
+| 50,000 | 0.033 | 0.13, **0.62, 3.4** | 430 |
+| 150,000 | 0.049 | 0.23, **1.7, 5.0** | 1,100 |
+| 200,000 | 0.063 | **0.35, 2.0, 5.9** | 1,400 |
+| 250,000: not held | 0.15 | **0.78, 11, 26** | 1,900 |
+
+A point on emptied caches made 277 disk reads (aim: 300), over 76 requests.
+
+#### Lost nodes
+
+The same site, at 30,000 requests an hour.
+
+| | Point p50 | p99 |
+| --- | --- | --- |
+| No fault | 0.031 | 0.10, **0.61, 1.7** |
+| One node destroyed, before repair | 0.048 | **0.40, 2.3, 2.1** |
+| Without its first 4 s | 0.048 | 0.17, 0.63, **2.1** |
+| During its repair: 3.9 GB in 34 s | 0.081 | 0.26, 0.61, none asked |
+| Three more destroyed at once, before repair | 0.089 | **1.5, 3.3, 3.0** |
+| During resealing as 6+3: 104 s | 0.26 | **2.1, 2.0, 6.1** |
+
+No request was refused. The largest node peaked at 575 MB.
+
+### True-size ingest
+
+```sh
+## On each of eight writers' machines
+python benchmarks/true_size.py URL --writers 14 --run-steps 5 --window 70 --seconds 100 --start-at TIME
+```
+
+One site of 29 nodes and two gateways took **1.46 GB/s** of 99 MB fields (aim: 4), over the run's second half, with sealing and expiry keeping up.
+That is 50 MB/s a node. Beside it, 50,000 requests an hour had a p99 of **0.24, 2.4 and 6.7**.
+
+The network was the limit. Nodes receive at least 4.3 bytes for each one saved, and were taking in 250 MB/s each. They used 1.1 cores each.
+Fields go straight to nodes, so the gateways carried none of them. By extrapolation, 4 GB/s needs 80 such nodes.
+
+| CPU seconds a GB over the site (aim: 10) | Saving | Sealing | Both |
+| --- | --- | --- | --- |
+| Zen 5, six nodes, two runs | 3.7 | 5.7 | 9.0, 9.8 |
+| Three nodes | 3.7 | 7.2 | **10.9** |
+| Six nodes, writers that reach only the gateway | 4.9 | 6.1 | **11.0** |
+| Zen 3, six nodes, median of three | 7.1 | 7.6 | **14.8** |
+
+That is `benchmarks/ingest_cpu.py --steps 14` with TLS, on one 32-vCPU VM, which was busy but for the last row.

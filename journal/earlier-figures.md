@@ -450,3 +450,106 @@ One gateway with TLS, idle at 90 MB, on a busy shared 32-vCPU AMD EPYC VM. Singl
 The gateway's memory peaked at 480 MB through these, and at 860 MB with twenty of one kind at once.
 Twenty of the nested kind stalled it for up to 1.8 s. So a token's holder who sends such bodies on
 purpose can slow a gateway, though not exhaust it. The log names the subject, to revoke.
+
+## Version 0.2
+
+These had finer pieces than at true size, warm reads and the same dates in every request, so they flatter the real archive. The main job had 87,656 sealed fields at HEALPix nside 32.
+Unless stated, they are medians of three runs on an idle 32-vCPU AMD EPYC VM (Zen 3). **Bold** missed a target of that time. [The final timings](final-timings.md) have the ranges.
+
+### The main job
+
+These figures are of version 0.2, with finer pieces than at true size and the same dates in every request. Each site has two gateways and three nodes, and links are not delayed.
+
+```sh
+cubelake up lake --detach && cubelake bench load lake --nside 32 --keep gribs --packing smooth-16 --as-it-is
+cubelake bench once lake --cache warm --cache cold --runs 15 --running 0
+cubelake bench mix lake --rate 200000 --seconds 15 --running 0 --cache warm
+python benchmarks/peers/array_peers.py time gribs stores --peers icechunk omfiles omfiles-by-cell
+```
+
+| Milliseconds | Point | Small basin | Full basin |
+| --- | --- | --- | --- |
+| cubelake, warm | **8.1** | 35 | **135** |
+| Cold | 11 | 47 | 156 |
+| p99 in the mix at 200,000 an hour | 42 | 99 | 208 |
+| The same with TLS and etcd | 39 | 179 | 628 |
+| omfiles, warm, in the reader's own process | 5.5 | | 164 |
+| Icechunk, rechunked for series, likewise | 382 | | 2,900 |
+
+The targets are a point as fast as omfiles, and a basin four times as fast.
+
+| Cost | Reached | Target |
+| --- | --- | --- |
+| The lake's CPU for a request of the mix | **30 ms**: gateways 14, nodes 16 | 16 |
+| The same with TLS and etcd | **50 ms**: gateways 27, nodes 20, etcd 3 | 33 |
+| The highest rate with the lake on four cores, and p99 within 1, 2 and 10 s | **650,000** an hour | 1,200,000 |
+| An idle lake with TLS and etcd | 0.18 cores | 0.21 |
+| 1,000 values in 1,000 series (`benchmarks/many_series.py`) | 14.8 ms | 15 |
+
+### Over real TCP, with faults
+
+The method is that of [the manual](../docs/performance.md#over-real-tcp), in the layout of that version.
+The table is of version 0.2 on a Zen 5 machine, with three nodes a site, finer pieces, repeated dates and its data in memory.
+Each row is one run, or the worst of two, with no request refused. Basins are few, so their p99 is about the slowest.
+
+| p99 in seconds | Point | Small basin | Full basin |
+| --- | --- | --- | --- |
+| 50,000 an hour. Target, which a fault may double | 0.15 | 0.4 | 1 |
+| No fault, two runs | 0.14 | **0.50** | 0.89 |
+| A dead node | 0.15 | 0.30 | 0.81 |
+| A slow node | 0.15 | 0.45 | 0.78 |
+| A greedy analyst | 0.28 | 0.71 | 1.8 |
+| 500,000 an hour. Target | 0.25 | 0.6 | 2 |
+| No fault | 0.15 | 0.50 | **2.2** |
+| A dead node | 0.17 | 0.67 | 2.4 |
+
+The faults at the lower rate were timed with [another TLS layer](long-links.md#with-the-new-tls-layer). The slow node also held up ingest at its site of three, [as it must](../docs/ingest.md#what-an-acknowledgement-means).
+A point alone takes 0.081 s at the median, or 0.099 s as a script's first request. From a client 30 ms away those are 0.11 and 0.32 s.
+
+### A rolling window, and small steps
+
+In a rolling window on 14 nodes of version 0.2 (`sealing.py rolling`) a live byte took 1.66 on average and 1.89 at most, with about 6% not yet sealed.
+Small steps are saved 1.7 to 2.6 times as fast as by FDB and GribJump
+(`cubelake bench ingest`, with one copy; target 2).
+
+### Statistics
+
+By [these commands](../benchmarks/README.md#statistics), warm. First, the area mean of 128 fields at nside 1024 on one node, for a new shape each time.
+The answer is 2.7 kB.
+
+| Area | The wait, ms | The node's CPU, ms |
+| --- | --- | --- |
+| The Nile's size | 23 | 7 |
+| Africa's size | 32 | 21 |
+| The globe | 20 | 6 |
+
+By extrapolation, the Nile over 80,000 true-size fields takes 0.8 s if they lie on 24 nodes, and **6.5 s** from one cold disk a site (target 5).
+
+Then 30 years at 0.25° on three sites, beside peers on a rechunked Icechunk copy. Each had eight cores, and the target is ten times their speed.
+
+| | Seconds | The peers | A tuned script | Between sites, for a result of |
+| --- | --- | --- | --- | --- |
+| Monthly rain in 300 sub-basins | 0.11 | exactextract, xagg: 1.3 | 0.58 | 585 kB, 864 kB |
+| Tropical nights in 200 cities | **0.09** | xclim: 0.63 | 0.39 | 51 kB, 48 kB |
+
+The rain agrees to 0.013 mm, and the nights exactly. Beside such statistics without pause, other analysts' p99 was 0.14, 0.22 and 0.60 s in one run.
+A reduction takes a second round trip between sites the first time that a gateway meets its keys.
+
+### Other requests and interfaces
+
+One site of four nodes held 100,800 hourly fields of 5 kB in memory. The machine was busy, so these are rough.
+`python -m benchmarks.everything [--unsealed]` times such cases.
+
+| Milliseconds, through Python unless stated | Sealed | Not yet sealed |
+| --- | --- | --- |
+| A point: one field; all of them | 4; 13 | 5; 106 |
+| A box of 64 cells; its `area-max` | 45; 60 | 141; 135 |
+| A point in 1,009 forecast runs | 16 | 58 |
+| A point in 2,000 fields of complex packing | 4 | 40 |
+| The point series by HTTP, as CSV; as NetCDF | 96; 50 | 203; 158 |
+| By EDR; by Polytope; from the shell | 51; 119; 430 | 180; 212; 556 |
+| Downloading one field of 280 kB; 1,000 of them | 63; 1,900 | 7; 1,000 |
+| Catching up with all steps as a subscriber | 4,300 | 4,400 |
+
+A point through the [lazy view](../docs/xarray.md#a-lazy-view) takes 1.3 times as long as `extract`, or **2.4** times through Dask's `compute` (target 2),
+by `benchmarks/analysts_tools.py`.

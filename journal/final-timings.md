@@ -76,7 +76,7 @@ A point takes 1.5 times as long as with omfiles, against an aim of no longer. A 
 - The VM's CPUs waited for the host's for 45 s in the release's third round and 12 s in the newer commit's, and about 1 s in the others.
   Most of the release's slowest figures are from that round.
 
-The [p99 table over real TCP](../docs/performance.md#over-real-tcp) was not timed again, since no quiet machine was free for it.
+The [p99 table over real TCP](earlier-figures.md#over-real-tcp-with-faults) was not timed again, since no quiet machine was free for it.
 Its figures are from before TLS was rewritten.
 
 ## ebaa6d7 beside the baseline, 62a4641
