@@ -128,3 +128,4 @@ Where a later decision replaced all or part of one, its row says so in bold.
 | [Judging attempts](judging-attempts.md) | Jobs side by side, joins, publishing and reinstating under faults |
 | [Order near faults](order-near-faults.md) | Sites exchange their records before a step passes for a copy, and subscribers wait for the site of their last step |
 | [An independent audit](independent-audit.md) | A second reading of every change to a fault check, four excuses that were narrowed, and what is still not judged |
+| [Copying a run](copy.md) | The target draws it and saves it as an upload, and an order to hide fields carries their keys to reach copies on their way |

@@ -62,6 +62,27 @@ Sharing is the whole gain for consecutive fields: without it 16 would take 16 sw
 All ten shards share that disk, which read 15 GB through at 4.4 GB/s. The largest node took 330 MB for one field, and 355 MB with three dead.
 On the model of hard disks, as 4+2 with shards of 0.5 GB, a field took 10.9 s, and 13.4 s with two nodes dead, in one run each.
 
+## A second look at flash
+
+The roofline above had the disk's limits only from the node's own reads. So a small C program read the same 4 GB shard with direct, asynchronous reads and no decoding, twice each way.
+
+| One field's cubes | Seconds |
+| --- | --- |
+| Skipping: 98,800 reads of 4 kB, from two or four threads | 0.93 to 0.97 |
+| Reading through, in reads of 1 MB | 0.83 to 1.09, and once 2.6 |
+| Half of the shard each way, at once | 0.83, 1.18 |
+| The node, with decoding and the download, on the same busy machine | 1.13 to 1.56 |
+
+The target is 0.36 s for one field, and 0.70 s for 16. **The disk alone takes longer than either,** so only another layout would meet them, at the points' cost.
+Decoding is 2% of the servers' CPU for a cold field, and the operating system 70%. Once a layer is decoded, 16 fields take 0.24 to 0.31 s.
+
+| Tried, in three alternating runs: median seconds before; after | One field | 16 fields | 128 fields | One field on the model of a hard disk, two runs |
+| --- | --- | --- | --- | --- |
+| Four windows at once, not two | 1.27; 1.07 | 1.37; 1.32 | 7.1; 6.0 | 31; 34 to 36 |
+| Four only once windows prove quick | 1.44; 1.29 | 1.63; 1.63 | 8.5; 8.0 | 31; 31, in one run |
+
+Neither was kept. The first slows hard disks, where most fields lie. The second gains no more than the runs vary by, and takes a tenth more CPU.
+
 ## What is left
 
 - Each lost shard costs the others one more sweep. With three lost, a field takes four sweeps, or by arithmetic over four minutes on hard disks. One sweep could serve all four.
