@@ -19,7 +19,7 @@ from cubelake.protocol.snapshot import NOT_HEARD, snapshot_text
 from cubelake.simulations import attempts, doubt
 from cubelake.simulations.record import RunName
 
-_MAY_BE_MIXED = "it may have restarted this run: if not, name the other sites in `site`"
+_MAY_BE_MIXED = "it may have restarted this run. To go on without it, list the others in `site`"
 _MAY_BE_HIGHER = "it may hold other versions of these steps, and they cannot be compared yet"
 
 
