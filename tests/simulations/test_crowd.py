@@ -72,6 +72,21 @@ def test_a_call_that_does_not_wait_hears_of_a_step_that_a_waiting_one_has_yet_to
     asyncio.run(scenario())
 
 
+def test_a_crowd_has_young_objects_collected_as_it_passes_and_one_subscriber_does_not(monkeypatch):
+    async def pass_through(at_once):
+        turnstile = Crowd().turnstile
+        for _ in range(600 // at_once):
+            await asyncio.gather(*(turnstile.enter(str(n)) for n in range(at_once)))
+            while not turnstile._line.has_room:
+                await asyncio.sleep(0)
+
+    monkeypatch.setattr("gc.collect", (collected := []).append)
+    asyncio.run(pass_through(1))
+    assert not collected
+    asyncio.run(pass_through(600))
+    assert collected == [1, 1]
+
+
 def test_readers_of_other_projects_share_nothing():
     async def scenario():
         lake = Lake()

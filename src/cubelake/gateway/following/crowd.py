@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 from collections.abc import AsyncIterator, Hashable, Iterator
 from dataclasses import dataclass
 
@@ -19,6 +20,25 @@ PLACES, PLACES_EACH = 16_384, 4096
 BYTES_A_PLACE = 32 << 10
 LONG_WAIT = 1.0  # A poll that has waited so long with a call has heard of what came before it.
 SAME_END = 0.25
+TURNS_A_COLLECTION = 250
+
+
+class _Collecting(Turnstile):
+    """Has the collector walk a crowd's objects a few at a time. See journal/sizes-of-work.md.
+
+    A subscriber's next call frees as many objects as it makes. So the collector would not notice
+    new ones pile up, and would then stop the loop for 0.2 s to walk them all.
+    """
+
+    _turns = 0
+
+    async def enter(self, subject: str = "") -> None:
+        is_crowded = not self._line.has_room
+        await super().enter(subject)
+        self._turns += is_crowded
+        if self._turns == TURNS_A_COLLECTION:
+            self._turns = 0
+            gc.collect(1)
 
 
 @dataclass(eq=False)
@@ -31,7 +51,7 @@ class _Poll:
 
 class Crowd:
     def __init__(self) -> None:
-        self.turnstile = Turnstile()
+        self.turnstile = _Collecting()
         self.results = FairQueue(RESULTS)
         self._looks = FairQueue(LOOKS)
         self._places = FairQueue(PLACES)
