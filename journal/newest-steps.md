@@ -42,4 +42,5 @@ The first 15 s are the price of starting cold with 96 fields at once. A running 
 - **Fields that had been read whole went cold again.** In the last 15 s at 50,000 an hour a point took 1.3 s, and 200,000 an hour was not held. We think that those machines' kernel,
   which drops idle pages, had taken most of them. To skip parts that were still cached, we had asked for each part's last byte, and that alone kept this page. It now asks for a random byte. That change was not measured.
 - **The small layout cannot show the gain.** Its fields are 98 kB, and it empties the cache five times a second. The rule multiplies a field's size by `piece_scale`, so it does not fire earlier there than it would at true size.
-  With no page cache at all, the limit of about 200 reads a request stands.
+  With no page cache at all, the mix with one running simulation now holds 15,000 requests an hour, at a median of 0.06 s and a p99 of 0.8, where two thirds went unanswered.
+  At 25,000 the p99 is 4.3 s. That gain includes reading all of a call's fields in rounds.

@@ -49,3 +49,17 @@ through the same losses.
 
 Two things have no limit at the node. Copies of other nodes' incoming fields do not wait, since two nodes might wait for each other; they
 grow with the writers of one node's volumes. Nor do replies of unsealed fields, of which each gateway asks for four at a time.
+
+## An hour of rolling ingest and reads
+
+Commit d38b8de ran `cubelake bench mix --rate 40000 --seconds 3600 --ingest 40` in the true-size layout, with ten years at nside 32, TLS, etcd and three sites of four nodes, on one VM of eight cores.
+It answered 39,805 requests and saved 55,739 steps, with no miss. These are MB of anonymous memory, as the mean of each kind of process and the largest.
+
+| Minute | 1 | 10 | 20 | 30 | 40 | 50 | 60 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Gateways | 98, 126 | 141, 161 | 143, 162 | 140, 156 | 152, 168 | 168, 186 | 168, 190 |
+| Nodes | 72, 94 | 83, 113 | 84, 112 | 83, 101 | 87, 118 | 89, 126 | 88, 114 |
+| etcd | 31, 41 | 45, 52 | 46, 53 | 47, 54 | 48, 54 | 49, 55 | 49, 55 |
+
+Nodes and etcd level off. Gateways swing by 20 MB from minute to minute, and gained about 20 more in the last 50 minutes. The archive that was asked for grew by half meanwhile, and the catalog remembers
+each expired step for a time, so that may be no leak. An hour cannot tell.

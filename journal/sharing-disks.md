@@ -43,7 +43,7 @@ waiting. Figures are the share of the disk that it gets alone, and the p99 in se
 Twelve disks lose a third, since a turn ends only with its slowest disk, and these reads fall at random.
 
 Next is whoever has had the least in the last few seconds. We did not use the gateways' start-time queue, since a basin's first turn would tie with a point's.
-Syncs take no turn, except those of drafts: a slow one would hold up reads that the disk could serve meanwhile.
+Syncs hold no turn, except those of drafts: a slow one would hold up reads that the disk could serve meanwhile.
 
 By that rule alone, ever new analysts with short reads starved ingest on an overloaded disk, and a step timed out after 40 s.
 So ingest and upkeep are each owed an eighth, and a turn moves up as it waits.
@@ -116,6 +116,38 @@ A smaller depth did not help on the held disks, since any burst of 16 operations
 A node could learn that rate from the stops. But flash on a busy host pauses in the same way, and a wrong guess would hold it to a hundredth of its speed.
 A real hard disk gains nothing. So `disk_operations` must be set.
 
+## Pacing, a second time
+
+With pacing, points still had a p99 of 0.24 s. We traced every turn, and also noted what a node's threads were doing whenever a point's call or the event loop was 80 ms late.
+
+| Found | Change |
+| --- | --- |
+| Syncs took no turn, but use three operations each | On a held disk a sync waits for its share of the rate, and then runs without a turn |
+| A transfer of 4 MB was charged four operations, and took one or two. The pacer was 82% busy at a disk that was 66% busy | Operations and bytes each have their own rate |
+| Upkeep used up the disk's burst, so a basin's nine reads took four turns of 25 ms or more | Upkeep and ingest may not borrow. Basins may borrow 30 ms, and points 80 |
+| A scrub held the last reference to a deleted volume, and closed it on the event loop. Freeing its blocks took 0.1 s | Only threads hold the file |
+| A hedge began after one stop of the disk, and its rebuild stopped other disks | Where disks seek, a hedge waits for 20 more seeks |
+
+Each row is one run of 100 or 120 s at 50,000 an hour, beside 70 MB/s of ingest. The changes came in groups, and the second row also has [the nodes' new way of reading](read-cpu.md), so no single change's gain is known.
+
+| | Point p50 | p99: point, small, full |
+| --- | --- | --- |
+| Before | 0.040 | 0.24, 0.77, 1.4 |
+| Syncs are charged, but do not wait | 0.037 | 0.20, 2.0, 3.7 |
+| Syncs wait, two rates, basins borrow, and turns may use all of the rate | 0.051 | 0.27, 0.65, 1.7 |
+| Turns use nine tenths again, less is borrowed, scrub and hedges are mended | 0.040 | 0.21, 0.62, 1.7 |
+| The same, without tracing | 0.037 | 0.18, 0.85, 1.3 |
+| The same code without `disk_operations` | 0.10 | 0.44, 1.3, 1.5 |
+
+Two guesses were wrong. Charging syncs without making them wait let 500 log entries in a row stop ingest for 13 s. And [the model](sharing-disks/held.py) said that the whole rate was
+best once syncs were counted, but it has none of the file system's own operations, which then emptied the real disks' buckets.
+
+Of the points that were still late, most fell in a few seconds in which six or seven VMs' disks took 0.1 to 0.4 s at once, or a whole VM stood still for 90 ms.
+We think that is their shared hosts, and did not go further. At 100,000 an hour the disks were full, ingest fell behind, and 3% of the requests were refused.
+
+Flash that sealed on a busy machine measured over 2 ms a read, so its stripes turned for good, and a point made 16 calls and not 8. A hard disk measures 5 ms or more, so stripes now turn from 4 ms.
+A measure that a busy processor cannot move would be better.
+
 ## Cost
 
 `cost` charged 5 µs a field whatever its form: 0.44 s for a point that takes 0.01, and 0.2 s for a whole field that a hard disk reads through 100 GB for.
@@ -124,7 +156,6 @@ It now works out chunks as sealing would. For 512 steps in the true-size layout,
 ## Left
 
 - A stripe is built on one node, whose disk reads it three times and writes it once.
-- A running simulation's copies are read from one of their three disks, one read after another. That is probably why the site did not hold 15,000 requests an hour with one.
 - A held disk that is lightly used seems fast: 0.7 ms a read at 50,000 an hour. So without `disk_operations` its stripes may not turn.
 - Deleting a large file takes no turn, and a cancelled read still takes its own.
 - Each entry of the log takes three operations on each of its three nodes, so a site commits at most about 40 a second.
