@@ -147,6 +147,20 @@ def test_it_is_rebuilt_from_the_nodes_and_read_through_the_byte_indexes(cluster)
     check_writing_goes_on(lake)
 
 
+@pytest.mark.parametrize("cluster", ["0.1.0"], indirect=True)
+def test_it_is_migrated_by_a_rescue_too(cluster, run_cli, tmp_path):
+    for lost in "catalog", "node-1", "node-2":
+        shutil.rmtree(cluster.folder / "data" / f"{SITE}-{lost}")
+    cluster.start(*cluster.names(role="node"))
+    gateway = f"{SITE}-gateway-1"
+    run_cli("rescue", cluster.config_path, gateway, "--accept-loss", tmp_path / "found")
+    lake = cluster.up().connect()
+    fields = json.loads((cluster.folder / "expected.json").read_text())["fields"]
+    assert [digest(bytes(lake.download(one["key"]))) for one in fields] == [
+        one["message"] for one in fields
+    ]
+
+
 def test_it_moves_to_the_newest_format_only_once_every_process_is_there(cluster):
     late = f"{SITE}-node-3"
     start_and_lose(cluster, late)
