@@ -1,7 +1,8 @@
 """Stores a small cluster with what format 3 added, for later releases to read.
 
-Its file was written by commit d38b8de, with `python -m tests.compatibility.store_format_3`.
-Never replace it.
+Commit d38b8de wrote the file `format-3`, which must never be replaced. The format has gained
+fields since, and `python -m tests.compatibility.store_format_3` writes `format-3-later`.
+Once that is released too, give the next one a new name.
 """
 
 import tempfile
@@ -12,7 +13,7 @@ from tests.compatibility.store_a_cluster import SITE, archive, ingest
 from tests.compatibility.store_format_2 import days, fill
 from tests.lake import Simulation
 
-ARCHIVE, SUBJECT = "format-3", "bea"
+ARCHIVE, LATER_ARCHIVE, SUBJECT = "format-3", "format-3-later", "bea"
 FIRST_JOB, SECOND_JOB, CORRECTION = (Simulation("0005", seed=seed) for seed in range(3))
 DEEP = Simulation("0006", nside=2)
 DEEP_DAYS = 96
@@ -49,7 +50,7 @@ def main():
     with tempfile.TemporaryDirectory() as scratch:
         with LocalCluster(scratch).up(sites=[SITE], gateways=1, nodes=5) as cluster:
             expected = fill(cluster, write_more(cluster.connect()))
-        archive(cluster, ARCHIVE, expected)
+        archive(cluster, LATER_ARCHIVE, expected)
 
 
 if __name__ == "__main__":

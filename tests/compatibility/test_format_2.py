@@ -1,6 +1,7 @@
 """What the first release of format 2 stored: shards beside copies, and simulations' histories."""
 
 import contextlib
+import itertools
 import json
 import shutil
 
@@ -55,8 +56,13 @@ def check_simulations(lake, expected):
     assert lake.status()["projects"][0]["quota"] == 1 << 30
 
 
-@pytest.mark.parametrize("lost", [None, "node-1", "catalog"])
-@pytest.mark.parametrize("archive", [ARCHIVE, "format-3"])
+@pytest.mark.parametrize(
+    ("archive", "lost"),
+    [
+        *itertools.product([ARCHIVE, "format-3"], [None, "node-1", "catalog"]),
+        ("format-3-later", "catalog"),
+    ],
+)
 def test_it_reads_back_whole_though_a_folder_is_lost(make_cluster, archive, lost):
     cluster = unpacked(archive, make_cluster)
     expected = json.loads((cluster.folder / "expected.json").read_text())

@@ -9,13 +9,16 @@ from tests.compatibility.store_format_3 import (
     CORRECTION,
     DEEP,
     FIRST_JOB,
+    LATER_ARCHIVE,
     SECOND_JOB,
+    SUBJECT,
 )
 from tests.compatibility.test_stored_clusters import unpacked
 
 
-def test_its_cubes_attempts_and_schedules_are_as_they_were_left(make_cluster):
-    cluster = unpacked(ARCHIVE, make_cluster)
+@pytest.mark.parametrize("archive", [ARCHIVE, LATER_ARCHIVE])
+def test_its_cubes_attempts_and_schedules_are_as_they_were_left(make_cluster, archive):
+    cluster = unpacked(archive, make_cluster)
     shards = cluster.folder.glob("data/*/v1/volumes/*.shard")
     assert {Shard(path, int(path.stem)).info.cubes for path in shards} == {True}
     lake = cluster.up().connect()
@@ -28,3 +31,5 @@ def test_its_cubes_attempts_and_schedules_are_as_they_were_left(make_cluster):
     with pytest.raises(cubelake.Conflict, match="attempt"):
         lake.ingest(FIRST_JOB.steps([3]), stream="jobs", attempt=1)
     assert lake.ingest(SECOND_JOB.steps([5]), stream="jobs").attempt == 2
+    listed = [token["subject"] for token in lake.tokens()["tokens"]]
+    assert (SUBJECT in listed) == (archive == LATER_ARCHIVE)
