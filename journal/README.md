@@ -80,6 +80,7 @@ Where a later decision replaced all or part of one, its row says so in bold.
 | [Checking slips](checking-slips.md) | The check strikes with operators' slips and bad disks, and fails the release for each |
 | [Review of assumptions](review-of-assumptions.md) | Faults found by reading for unlucky orders of events and wrong assumptions |
 | [Design review](design-review.md) | What following a request and a step through the code changed |
+| [Taking out](taking-out.md) | Format 1 is migrated before a site serves, upkeep has one scheduler, and eleven thresholds were switched off in turn |
 | [First reading](first-reading.md) | What a model that read only the architecture page got wrong, and what the page did |
 | [A newcomer's trial](newcomer-trial.md) | Three tasks that a model did from the manual alone, and where the manual misled it |
 | [Worst gaps](worst-gaps.md) | Timing every other feature, and mending JPEG series, ensembles and small fields |

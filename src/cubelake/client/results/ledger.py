@@ -15,8 +15,6 @@ from cubelake.model.slices import rows_of, spans_of, table_of
 from cubelake.protocol.answer import Cells, End, Messages, SiteResult, Values
 from cubelake.protocol.delivery import Delivery, deliveries
 
-JOIN_FROM = 1 << 19  # values; fewer are copied together faster than their rows are looked up
-
 
 class Fragment(msgspec.Struct, frozen=True, eq=False, gc=False):
     """The delivered fields of one variable, from one stream of one site."""
@@ -132,12 +130,10 @@ class Ledger:
             for grid in account.site_result.rows:
                 alike.setdefault((grid, self._width(account.site_result, grid)), []).append(account)
         for (grid, width), accounts in alike.items():
-            rows = sum(account.site_result.rows[grid] for account in accounts)
-            if len(accounts) == 1 or rows * width < JOIN_FROM:
-                for account in accounts:
-                    account.matrices[grid] = self._allocate(account.site_result.rows[grid], width)
+            matrix = self._allocate(sum(one.site_result.rows[grid] for one in accounts), width)
+            if len(accounts) == 1:
+                accounts[0].matrices[grid] = matrix
                 continue
-            matrix = self._allocate(rows, width)
             places = _series_order([account.site_result for account in accounts], grid)
             for account in accounts:
                 account.matrices[grid], account.places[grid] = (
