@@ -60,6 +60,18 @@ def test_a_copy_has_the_keys_name_schedule_and_bytes_and_is_made_once(
     assert there.first_expiry > time.time() + 700 * 86400
 
 
+@pytest.mark.parametrize("sources", [{}, {"site": "orca"}])
+def test_a_copy_keeps_the_steps_that_were_written_at_its_target_as_long(lake, sources):
+    run = Simulation(f"c1{len(sources)}0")
+    name = lake.ingest(run.steps([0]), "orca", expires="1h").steps[0].stream
+    lake.ingest(run.steps([1]), "lynx", expires="1h")
+    lake.copy({"expver": run.expver} | sources, to="lynx", expires="1y")
+    (lynx,) = (site for site in lake.ls().sites if site.site == "lynx")
+    (there,) = (stream for stream in lynx.streams if stream.name == name)
+    assert held(lake, run, "lynx") == [0, 1]
+    assert there.first_expiry > time.time() + 300 * 86400
+
+
 def test_hidden_fields_stay_behind_and_attempts_go_on_holding_for_both(lake):
     first, second = Simulation("c002"), Simulation("c002", seed=1)
     name = lake.ingest(first.steps(range(6)), attempt=1).steps[0].stream

@@ -15,7 +15,7 @@ from cubelake.flow.tasks import all_of
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.amending import check_one_is_meant, described
-from cubelake.gateway.simulations.calls import StepQuery
+from cubelake.gateway.simulations.calls import Amend, StepQuery
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.transfer.calls import ListSteps, Offer
 from cubelake.gateway.transfer.link import Link
@@ -55,6 +55,9 @@ class Copier:
             async with self._turns.turn(analyst):
                 await self._round(offers, _terms(offers, expires), analyst, done)
             await self._declare(offers)
+        # Steps that were written here come with no offer, and are to be kept as long.
+        lengthen = Amend(steps, self._ingest.expiry(expires))
+        await self._routes.ask(self._routes.here, lengthen, expected=2.0)
         done.left, done.finished = 0, True
 
     async def _next_offers(self, steps: StepQuery, done: Copied) -> dict[str, Offer]:
