@@ -104,7 +104,7 @@ Where a later decision replaced all or part of one, its row says so in bold.
 | [The cube coder](cube-coder.md) | What made cubes smaller than CCSDS on rain and snow and quick to decode, and how messages are coded again |
 | [Drawn statistics](drawn-statistics.md) | Drawn chains of statistics against xarray, and what they found |
 | [Links alone](links-alone.md) | Seeds with no fault inside a site, the three faults of doubt that they found, and merging under faults |
-| [A last copy that seemed gone, and other seeds](last-storage-seeds.md) | Seed 870068, slow refusals beside a hung disk, a repair that a stopped clean-up blocked, and the checks that changed |
+| [A last copy that seemed gone, and other seeds](last-storage-seeds.md) | Seed 870068, a loss with all copies on one machine, slow refusals beside a hung disk, a repair that a stopped clean-up blocked, and the checks that changed |
 | [Faults of whole machines](faults-of-machines.md) | Shared clocks, snapshots, full sites and default timers in the checks |
 | [Finding a place, in every interface](finding-a-place.md) | One rule for a point's cell in every interface |
 | [Schedules are recorded, and requests only subtract](recorded-schedules.md) | Ingest records when a run writes, and requests only subtract |

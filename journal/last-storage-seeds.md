@@ -1,4 +1,4 @@
-# A last copy that seemed gone, slow refusals, and a repair that never ended
+# A last copy that seemed gone, three on one machine, and other seeds
 
 ## Seed 870068
 
@@ -61,6 +61,22 @@ Repair then chose that disk for the missing shard, was refused, and chose it aga
 | **Order nothing of a node that has stopped, and remember the shard** | Chosen. Repair finds another disk, or else the stripe is sealed anew |
 
 With only that change, all four seeds break no rule on the commits where they failed.
+
+## Three copies on one machine
+
+**Seed 953206 lost ten acknowledged fields.** It came among the first 150 seeds in which a machine could have three nodes. With two at most, three copies always spanned two machines.
+
+The site's disks were swapped between machines for ten seconds, and then swapped back. Two stripes that had been placed on different machines meanwhile now lay on one.
+Nothing looked at that, and status showed nothing to repair. A minute later that machine was emptied. By the code, sealing could do the same without any swap,
+while the other machines' disks were full or had just failed a write. So could a repair while they were down.
+
+| Option | Verdict |
+| --- | --- |
+| Spread every volume as widely as it can be | Not built. It would move a third of a small site's data back and forth around each outage |
+| **Act only if the loss of one domain would lose the volume** | Chosen. Repair takes that domain's extra disks as draining, for this volume alone, so it needs no new way to move data. Sealing waits |
+
+A new janitor goes through all volumes for this, 200 at each look. A wide stripe is left alone if the site has fewer domains than it has shards.
+Status counts such a volume only while its repair is queued, and not as a missing copy.
 
 ## Spare copies that outlived their fields
 

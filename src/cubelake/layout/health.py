@@ -1,6 +1,7 @@
 """A site's disks as one gateway sees them at one moment."""
 
 import statistics
+from collections import Counter
 from collections.abc import Container, Mapping
 from dataclasses import dataclass, replace
 
@@ -85,8 +86,29 @@ class SiteHealth:
         return margin == 0 or (margin > 0 and layout.lacking(there) >= 2)
 
     def for_repair_of(self, layout: Layout) -> "SiteHealth":
-        """The site as repair takes it. If that volume is in danger, absent disks count as gone."""
-        if not self.endangers(layout):
-            return self
-        gone = {n: replace(disk, overdue=True) for n, disk in self.disks.items() if disk.is_absent}
-        return replace(self, disks={**self.disks, **gone})
+        """The site as repair takes it. If that volume is in danger, absent disks count as gone.
+
+        If one failure domain could take it all with it, it is drained from that domain's disks.
+        """
+        if self.endangers(layout):
+            changed = {n: replace(d, overdue=True) for n, d in self.disks.items() if d.is_absent}
+        else:
+            changed = {n: replace(self.disks[n], draining=True) for n in self.crowding(layout)}
+        return replace(self, disks={**self.disks, **changed}) if changed else self
+
+    def crowding(self, layout: Layout) -> list[str]:
+        """If a domain has more of it than it could lose: all disks there but those that may stay.
+
+        That comes of disks that were moved, or of a repair while the other domains were down.
+        """
+        spare = layout.margin(layout.disks)
+        holders = [self.disks[name] for name in layout.disks if name in self.disks]
+        for domain, count in Counter(disk.domain for disk in holders).most_common(1):
+            if 0 < spare < count:
+                # Only whole copies may share a domain.
+                needed = 2 if spare == len(layout.disks) - 1 else len(layout.disks)
+                if len({one.domain for one in self.disks.values() if not one.draining}) >= needed:
+                    stay = [disk for disk in holders if disk.domain == domain][:spare]
+                    there = (disk for disk in self.disks.values() if disk.domain == domain)
+                    return [disk.name for disk in there if disk not in stay]
+        return []

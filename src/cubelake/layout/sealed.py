@@ -90,7 +90,7 @@ def choose_shard_disks(
         return disk.name not in fit, disk.name not in after, rendezvous(disk, seed)
 
     chosen = _apart(health, sorted(candidates, key=rank), [], code.shards, code)
-    if len(chosen) < code.shards:
+    if len(chosen) < code.shards or health.crowding(SealedLayout(tuple(chosen), code.data)):
         return None
     kept = [name if name in chosen else None for name in after[: code.shards]]
     return _filled([*kept, *[None] * (code.shards - len(kept))], chosen)

@@ -111,3 +111,24 @@ def test_the_catalog_is_rebuilt_after_one_machine_of_three_loses_all_its_disks(s
         shutil.rmtree(cluster.folder / "data" / folder)
     boot(1)
     RUN.check_readable(lake, range(2))
+
+
+@pytest.mark.parametrize("sealing", [False, True])
+def test_copies_that_have_come_to_share_one_machine_are_spread_again(make_cluster, sealing):
+    """Three disks are moved into one machine, beside a new one."""
+    cluster = make_cluster(nodes=3, settings={"sealing": sealing, "seal_after": 3600})
+    lake = cluster.connect()
+    lake.ingest(RUN.steps(range(3)))
+    if sealing:
+        lake.seal()
+    cluster.down()
+    config = cluster.configure(nodes=4).config
+    *moved, new = config.sites["kestrel"].nodes
+    for node in moved:
+        node.domain = "one"
+    new.domain = "another"
+    save_config(config, cluster.config_path)
+    lake = cluster.up().connect()
+    eventually(lambda: list(cluster.data(new.name).glob("v1/volumes/*")) and is_mended(lake), 30)
+    cluster.kill(*(node.name for node in moved))
+    RUN.check_readable(lake, range(3))

@@ -182,3 +182,14 @@ def test_a_series_keeps_its_disks_but_each_deep_stripe_starts_at_another():
     assert len({frozenset(disks) for disks in homes}) == 1
     assert all(len(set(holders)) == 13 for holders in zip(*homes, strict=True))
     assert next_home(deep, turned=False) == homes[-1]
+
+
+def test_no_stripe_is_sealed_onto_one_machine_while_the_others_take_no_writes():
+    def choose(writable):
+        disks = [DiskHealth(name, "one", free=1000) for name in "abc"]
+        disks.append(DiskHealth("d", "another", free=1000, writable=writable))
+        health = SiteHealth({disk.name: disk for disk in disks})
+        return choose_shard_disks(health, StripeCode(1, 2), 10, ("a", "b", "c"), 0)
+
+    assert "d" in choose(writable=True)
+    assert choose(writable=False) is None

@@ -187,6 +187,7 @@ class Janitor:
         self._view, self._standings = view, {}
         self._unseen_volume, self._unseen_entry = view.next_volume, view.index + 1
         self._open = set(view.open_volumes)
+        self.repairer.short |= dict.fromkeys(view.volumes)  # Disks may have moved between domains.
         self._background.spawn(self._find_expired(view))
         self.sealer.take_over()
         self.scheduler.reclaims.add(view.empty_stripes())

@@ -18,6 +18,7 @@ from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.gateway.upkeep.survey import LossSurvey
 from cubelake.layout import ReplicatedLayout, SealedLayout
+from cubelake.layout.placement import spread
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
@@ -112,9 +113,11 @@ class Repairer:
             return False  # It was sealed meanwhile, and its copies may have been freed.
         self.losses.note(number, lacking, all_asked=all_asked)
         complete = [one.disk for one, count in zip(refills, lacking, strict=True) if count == 0]
-        if record := decisions.shrinking(call, layout, complete):
+        apart = spread([health.disks[disk] for disk in complete], [], layout.copies)
+        if record := decisions.shrinking(call, layout, [disk.name for disk in apart]):
             if not await self._catalog.propose(record):
                 return False
+            self.short[number] = None  # Those that it keeps may all be in one domain.
             self._strays.left_behind(number, [d for d in layout.disks if d not in record.disks])
             self._scheduler.reclaims.add([number])
         return len(complete) == len(refills)
