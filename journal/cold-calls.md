@@ -44,6 +44,10 @@ The last row would let an analyst's batches go round the disk's queue, for 4% of
 `run_in_executor` makes two futures, chains them, and takes a condition and a semaphore that are written in Python. Our pools for the watchdog and for fairness
 wrapped that twice more. Now a queue written in C takes the job, and the thread sets the loop's own future. The simulator keeps its pool behind the same interface.
 
+The same went to a node's writes and upkeep, and to a gateway's threads. In the mix, 40 small fields a second at each site had cost the nodes as much as all reads.
+With the sites in rotation, twelve nodes took 1.10 cores for that ingest, 0.94 with these threads, and 0.81 once a small append ran less NumPy and built no path.
+The three rounds ranged over 0.98 to 1.17, 0.90 to 0.97 and 0.75 to 0.84.
+
 Threads in C, with no GIL at all, would save about 20 more Python calls. But the disk's queue and the watchdog would then need a second form that the simulator does not run.
 
 ## The event loop waits for a quick disk

@@ -156,3 +156,10 @@ def test_layers_in_the_wrong_order_do_not_pass_the_check(tmp_path, monkeypatch):
     monkeypatch.setattr(body, "Merged", Swapped)
     with pytest.raises((BadScratch, sealed.LostBytes)):
         Merge(tmp_path, olds, whole(olds))
+
+
+def test_a_short_volume_leaves_each_variable_in_one_sheet(tmp_path):
+    fields, _ = series_on("nested", 90, np.random.default_rng(0))
+    olds = stripes_of(tmp_path, fields, [32, 13], columns=2)
+    stretches = Head.decode(Merge(tmp_path, olds, whole(olds)).head).stretches
+    assert len(set(stretches[["column", "sheet"]].tolist())) == 2

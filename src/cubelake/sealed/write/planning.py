@@ -48,6 +48,7 @@ SUMS, MISSING, HIGHS, LOWS, LARGE_MISSING = PLANES = range(1, 6)
 # Sheets of cubes:
 FEWEST_CUBE_ROWS = 8  # With fewer, a cube's own bytes and its decoding are shared too thinly.
 OWN_SHEET_ROWS = 16  # A column this long shares no layer, so that a merge can keep it apart.
+FEW_COLUMNS = 8  # as a lane of large fields has. Each then stands alone if it can be cubes at all.
 LARGEST_CHUNK_BYTES = 32 << 10  # or up to twice that: what a hard disk reads in a 30th of a seek
 CUBE_RUN_BYTES = 512  # at least
 MOST_PIECE_TILES = 256
@@ -106,10 +107,10 @@ def stretches_of(sheets: Records, column: Ints, position: Ints, rows: Ints) -> R
 
 def _sheet_starts(kinds: Ints, column: Ints) -> Iterator[int]:
     edges = np.flatnonzero(np.diff(kinds, prepend=-1) | np.diff(column, prepend=-1)).tolist()
-    room = 0
+    room, own_rows = 0, FEWEST_CUBE_ROWS if len(edges) <= FEW_COLUMNS else OWN_SHEET_ROWS
     for start, stop in pairwise([*edges, len(kinds)]):
         count = stop - start
-        stands_alone = kinds[start] % 2 and count >= OWN_SHEET_ROWS
+        stands_alone = kinds[start] % 2 and count >= own_rows
         if count > room or stands_alone or kinds[start] != kinds[start - 1]:
             parts = -(-count // MOST_ROWS)
             yield from (start + count * part // parts for part in range(parts))
