@@ -100,10 +100,26 @@ Gaps between a basin's chunks were read until they added a tenth, less 24 kB, to
 Now what one stripe leaves of a twelfth is the next one's. In a model of 300 basins of noisy fields, a budget of 7% took 125 cells from 383 reads to 344 for 5% more bytes,
 and left a full basin as it was. Shallow stripes, of which a series has at most 32, read through gaps of up to 160 kB.
 
+A lane's variables shared a layer if their volume had under 16 steps, as the last of a job's often has. A merge then put that layer into the first variable's sheet,
+and a full basin read it for the others chunk by chunk. One lake took 1,250 to 1,330 reads for that reason. A volume of up to eight columns now gives each its own sheet from
+eight steps on, and the same load took 1,058. Volumes of under eight steps still share, since they could not otherwise be cubes. A hard disk reads through those gaps in any case.
+
+Reading through gaps of 256 kB in shallow stripes gave no result that stood out from the changing number of unsealed steps, and was dropped.
+
+## Where it stands
+
+[Performance](../docs/performance.md#cold-reads-at-true-size) has the tables. A point meets its 10 ms with AVX-512. **Basins take 1.1 to 1.5 times their targets.** I blamed their calls,
+but on three nodes a site, where nothing spans and a small basin makes 12 calls, they still took 44 and 212 to 228 ms, beside the kernel's 26 and 126 alone. There the client and the gateways
+keep all eight cores busy meanwhile, and we think that shared cores and caches are the difference. That was not tested on a larger machine.
+
+**In the whole mix I could not show a gain.** At 100,000 an hour with TLS, etcd and ingest, eight cores are overloaded. The nodes took 91 ms a request in one run before, and 82 and 94 in two
+after, while the gateways' figure rose from 57 to 62 and 68. With the sites in rotation at 50,000 an hour, two copies of the new source took 1.00 and 0.83 of the old one's CPU, so that trial
+cannot tell either. Without ingest the nodes took 52 and 59 ms. A point that includes running series takes three times the CPU of a merged one, and that is the next thing to cut.
+
 ## What is left
 
 - **Calls.** On the small grid a basin spans shards, so a small one makes 50 to 100 calls and a full one up to 184. Each costs about 0.5 ms without the call itself, and 1.3 with it.
 - **Flash is often taken for a hard disk while a lake is loaded,** and its stripes are then [turned](sharing-disks.md#turning-a-series-stripes) for good. That doubles a point's calls.
 - **A chunk in the neighbouring shard.** A stripe's sheets alternate band by band, so near a shard's edge some lie in the next one, and the node fetches them the long way. That is about a tenth
   of the calls on the small grid, with its 16 bands. By arithmetic it is 4% at true size.
-- **A run's last steps, if under eight,** stay as records in a stripe of their own, which is one more read for that series.
+- **A run's last steps, if under eight,** stay as records in a stripe of their own, or share a layer. That is one more read for a point, and up to 44 for a full basin on flash.
