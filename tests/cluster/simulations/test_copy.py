@@ -72,6 +72,13 @@ def test_a_copy_keeps_the_steps_that_were_written_at_its_target_as_long(lake, so
     assert there.first_expiry > time.time() + 300 * 86400
 
 
+def test_a_correction_lasts_as_long_as_the_copy_that_it_hides(lake):
+    name = lake.ingest(Simulation("c120").steps([0]), "orca", expires="1h").steps[0].stream
+    lake.copy(name, to="lynx", expires="1y")
+    fixed = lake.ingest(Simulation("c120", seed=1).steps([0]), "orca", replace=True, expires="1h")
+    assert fixed.steps[0].expires > time.time() + 300 * 86400
+
+
 def test_hidden_fields_stay_behind_and_attempts_go_on_holding_for_both(lake):
     first, second = Simulation("c002"), Simulation("c002", seed=1)
     name = lake.ingest(first.steps(range(6)), attempt=1).steps[0].stream

@@ -85,6 +85,7 @@ class Compared(msgspec.Struct):
     places: dict[int, Place] = {}  # as `digests`, if asked for
     mark: str = ""
     in_doubt: bool = False  # Just one of the two sites knows the project, so their records differ.
+    expiries: dict[int, float] = {}  # as `places`
 
 
 class Compare(Call[Compared]):

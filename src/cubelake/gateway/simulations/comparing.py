@@ -58,8 +58,9 @@ class Elsewhere:
     heads: dict[Run, Moment] = field(default_factory=dict)
     digests: dict[Key, dict[str, bytes]] = field(default_factory=dict)  # by site
     latest: dict[tuple[Run, int], Moment] = field(default_factory=dict)  # of each variable
-    # Only if asked for: where each site has each key, and its catalog's mark.
+    # Only if asked for: where each site has each key and until when, and its catalog's mark.
     places: dict[tuple[Key, str], Place] = field(default_factory=dict)
+    expiries: dict[tuple[Key, str], float] = field(default_factory=dict)
     marks: dict[str, str] = field(default_factory=dict)
     seen: dict[tuple[Run, str], Versions] = field(default_factory=dict)  # of each site's record
 
@@ -176,6 +177,7 @@ class Comparer:
         for at, digest in compared.digests.items():
             found.digests.setdefault(keys[at], {})[name] = digest
         found.places |= {(keys[at], name): place for at, place in compared.places.items()}
+        found.expiries |= {(keys[at], name): when for at, when in compared.expiries.items()}
         for number, last in zip(numbers, compared.latest, strict=True):
             if last and last >= found.latest.get((span.run, number), last):
                 found.latest[span.run, number] = last
@@ -229,6 +231,7 @@ class Comparer:
                     addresses[at] = saved.address
                     if call.places:
                         compared.places[at] = Place(saved.stream.name, saved.sequence, number)
+                        compared.expiries[at] = saved.stream.expiry(saved.sequence)
             digests = await self._reader.digests(list(addresses.values()))
         compared.digests = {at: own for at, own in zip(addresses, digests, strict=True) if own}
         return compared

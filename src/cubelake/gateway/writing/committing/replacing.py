@@ -125,6 +125,7 @@ class Replacer:
                 found.expires = max(found.expires, saved.stream.expiry(saved.sequence))
             for site in self._rivals.get(key, ()):
                 places[site].append(self._others.places[key, site])
+                found.expires = max(found.expires, self._others.expiries.get((key, site), 0.0))
         marks = self._others.marks | {self._site: str(view.mark())}
         copies = Copies(_shared_keys(view, corrected), tuple(marks.items()))
         return tuple(
