@@ -262,3 +262,13 @@ def test_a_schedule_follows_its_run_to_another_site_and_through_a_restart(lake):
     daily = "date=19900105/to/19901231, every=1d"
     lake.ingest(new.steps([4, 5, 6, 8]), "kestrel", supersede=True, schedule=daily)
     assert missing(lake, request, "date") == [("19900108",)]
+
+
+def test_a_job_that_repeats_its_new_cadence_leaves_the_old_one_due(shared_cluster):
+    lake, run = shared_cluster.connect("orca"), Simulation("cad7")
+    name = lake.ingest(run.steps([0, 1, 3, 4]), schedule="1d").steps[0].stream
+    lake.declare(name, "date=19900106/to/20991231, every=7d")
+    lake.ingest(run.steps([5, 12]), schedule="7d")
+    with pytest.raises(cubelake.Incomplete) as refusal:
+        lake.download({"expver": "cad7", "param": "2t", "date": "all"})
+    assert [one.key["date"] for one in refusal.value.missing] == ["19900103"]

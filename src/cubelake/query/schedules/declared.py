@@ -105,6 +105,14 @@ class Declarations(msgspec.Struct, frozen=True, array_like=True):
         own = list(map(_undated, self.in_order))
         return all(_undated(declaration) in own for declaration in other.in_order)
 
+    def already_hold(self, other: "Declarations", days: Ints) -> bool:
+        """Whether the other says, without dates, just what is in force on each of these days."""
+        wanted = list(map(_undated, other.in_order))
+        return all(
+            [[msgspec.structs.replace(output, date=None) for output in _undated(own)]] == wanted
+            for own in self.in_force(days)
+        )
+
     def edges(self) -> list[int]:
         """The days on which another declaration may begin to hold."""
         spans = (span for one in self.in_order for span in days_of(one).spans)

@@ -3,6 +3,8 @@
 from collections import defaultdict
 from functools import cache
 
+import numpy as np
+
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts, Declare
 from cubelake.catalog.view import View
@@ -10,6 +12,7 @@ from cubelake.gateway.writing.fields import UploadedField
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.membership.nodes import Nodes
 from cubelake.model.field import SOFT_KEYS, Variable
+from cubelake.model.moments import DAY
 from cubelake.protocol.api import RunSchedule
 from cubelake.query import Schedule
 from cubelake.query.parse.schedules import SchedulePart, declarations_for
@@ -25,8 +28,13 @@ async def declare(
     catalog: Replica, nodes: Nodes, parts: list[SchedulePart], fields: list[UploadedField]
 ) -> None:
     """A schedule that is on record changes nothing, since a job gives it with every step."""
-    view = catalog.view
-    is_known = cache(lambda packed, own: Schedule.unpack(packed).declared.includes(own))
+    view, days = catalog.view, np.unique([field.moment[0] // DAY for field in fields])
+
+    @cache
+    def is_known(packed: bytes, own: Declarations) -> bool:
+        declared = Schedule.unpack(packed).declared
+        return declared.includes(own) or declared.already_hold(own, days)
+
     news: defaultdict[Declarations, list[int]] = defaultdict(list)
     streams = {field.variable: field.stream for field in fields}
     for number in sorted(streams):
