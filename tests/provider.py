@@ -59,8 +59,8 @@ def new_key(name):
     return jwt.algorithms.RSAAlgorithm.to_jwk(private, True) | {"kid": name, "alg": "RS256"}
 
 
-def sign(claims, key):
-    return jwt.encode(claims, jwt.PyJWK(key), headers={"kid": key["kid"]})
+def sign(claims, key, kind="at+jwt"):
+    return jwt.encode(claims, jwt.PyJWK(key), headers={"kid": key["kid"], "typ": kind})
 
 
 def claims_of(token):

@@ -33,10 +33,10 @@ CONFIG = SignInConfig(
 )
 
 
-def identity(site="lynx", **more):
+def identity(site="lynx", kind="at+jwt", config=CONFIG, **more):
     usual = {"iss": CONFIG.issuer, "aud": ["cubelake", "mail"], "sub": "ana", "iat": 1, "exp": 2}
     given = {name: value for name, value in (usual | more).items() if value is not None}
-    return claims.verify(CONFIG, PUBLIC, site, sign(given, KEY))
+    return claims.verify(config, PUBLIC, site, sign(given, KEY, kind))
 
 
 @pytest.mark.parametrize(
@@ -101,6 +101,28 @@ def test_claims_that_no_grant_names_give_nothing(given):
 def test_a_signed_token_with_a_wrong_claim_is_refused(wrong):
     with pytest.raises(Unauthorized):
         identity(groups=["analysts"], **wrong)
+
+
+@pytest.mark.parametrize(
+    "marks",
+    [{"aud": "cubelake"}, {"nonce": "n"}, {"typ": "ID"}, {"at_hash": "h", "scope": "openid"}],
+)
+def test_an_id_token_is_refused(marks):
+    with pytest.raises(Unauthorized, match="ID token"):
+        identity(kind="JWT", groups=["analysts"], **marks)
+
+
+@pytest.mark.parametrize(
+    "marks",
+    [
+        {"kind": "application/AT+JWT"},
+        {"kind": "JWT", "typ": "Bearer", "scope": "openid", "nonce": "n"},
+        {"kind": "JWT", "scp": ["lake"]},
+        {"kind": "JWT", "aud": "lake", "config": msgspec.structs.replace(CONFIG, audience="lake")},
+    ],
+)
+def test_an_access_token_shows_by_its_type_its_scope_or_its_audience(marks):
+    assert identity(groups=["analysts"], **marks).subject == "ana"
 
 
 def federation(folder, **changes):

@@ -13,6 +13,8 @@ from cubelake.security.tokens import ROLES, Identity, Role, is_subject
 # Public keys only: with a shared one, anyone who can check a token could also make one.
 ALGORITHMS = [kind + bits for kind in ("RS", "PS", "ES") for bits in ("256", "384", "512")]
 ALGORITHMS += ["EdDSA"]
+ACCESS_TYPES = ("at+jwt", "application/at+jwt")
+SCOPE_CLAIMS = ("scope", "scp")
 CLOCK_LEEWAY = 60.0  # for `nbf`
 Claims = dict[str, Any]
 
@@ -65,7 +67,21 @@ def _signed_claims(config: SignInConfig, keys: Sequence[jwt.PyJWK], token: str) 
         raise Unauthorized("the token is malformed, or not signed with a public key") from None
     if not all(isinstance(claims[name], int | float) for name in ("exp", "iat")):
         raise Unauthorized("the token's times are not numbers")
+    if _may_be_id_token(jwt.get_unverified_header(token), claims, config.client_id):
+        raise Unauthorized("this may be an ID token: send an access token, which has a `scope`")
     return claims
+
+
+def _may_be_id_token(header: Claims, claims: Claims, client_id: str) -> bool:
+    """Every ID token is addressed to the client, and none need say what it is.
+
+    So a token with that audience must show that it gives access: by its type (RFC 9068), or by
+    a scope, since Keycloak and others call both kinds `JWT`.
+    """
+    audiences = [claims["aud"]] if isinstance(claims["aud"], str) else claims["aud"]
+    if client_id not in audiences or str(header.get("typ")).lower() in ACCESS_TYPES:
+        return False
+    return "at_hash" in claims or claims.keys().isdisjoint(SCOPE_CLAIMS)
 
 
 def _decode(token: str, keys: Sequence[jwt.PyJWK], issuer: str, audience: str) -> Claims:
@@ -103,7 +119,7 @@ def _claim(claims: Claims, name: str) -> object:
 
 def _earns(claims: Claims, grant: Grant) -> bool:
     held = _claim(claims, grant.claim)
-    if grant.claim in ("scope", "scp") and isinstance(held, str):
+    if grant.claim in SCOPE_CLAIMS and isinstance(held, str):
         held = held.split()
     return grant.value in held if isinstance(held, list) else grant.value == held
 
