@@ -3,9 +3,12 @@
 It uses the device flow (RFC 8628), which also works on a machine that has no browser.
 """
 
+import base64
 import contextlib
+import hashlib
 import http.client
 import os
+import secrets
 import tempfile
 import threading
 import time
@@ -80,10 +83,12 @@ def sign_in(
     if provider.device_authorization_endpoint is None:
         raise Unauthorized(f"{provider.issuer} does not offer the device flow, which this needs")
     form = {"client_id": provider.client_id, "scope": provider.scope}
+    verifier = secrets.token_urlsafe(32)  # PKCE (RFC 7636), which a provider may demand here too
+    form |= {"code_challenge": _challenge(verifier), "code_challenge_method": "S256"}
     prompt = _accepted(_post(provider.device_authorization_endpoint, form, Prompt))
     show(prompt)
     saved, path = Saved(url, authority, provider), login_path(url)
-    saved.take(_await_confirmation(provider, prompt))
+    saved.take(_await_confirmation(provider, prompt, verifier))
     path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     with _locked(path):
         _write(path, saved)
@@ -153,8 +158,13 @@ class Login:
         _write(self.path, saved)
 
 
-def _await_confirmation(provider: SignIn, prompt: Prompt) -> Granted:
+def _challenge(verifier: str) -> str:
+    return base64.urlsafe_b64encode(hashlib.sha256(verifier.encode()).digest()).decode().rstrip("=")
+
+
+def _await_confirmation(provider: SignIn, prompt: Prompt, verifier: str) -> Granted:
     form = {"grant_type": DEVICE_GRANT, "device_code": prompt.device_code}
+    form["code_verifier"] = verifier
     pause, deadline = prompt.interval, time.monotonic() + prompt.expires_in
     while time.monotonic() < deadline:
         time.sleep(pause)
