@@ -95,6 +95,13 @@ def test_a_token_opens_every_interface_and_the_lakes_own_still_do(cluster, provi
     assert statuses(cluster, cluster.token) == {200}
 
 
+def test_a_user_of_many_groups_gets_in(cluster, provider):
+    groups = {"groups": [f"/centre/department/group-{number}" for number in range(1400)]}
+    token = sign(claims_of(provider.token("ana")) | groups, provider.keys[0])
+    assert len(token) > 55_000 and statuses(cluster, token) == {200}
+    OPEN.check_readable(cluster.connect(token=token), [0])
+
+
 def test_expired_foreign_unsigned_and_misdirected_tokens_open_nothing(cluster, provider):
     good, key = claims_of(provider.token("ada")), provider.keys[0]
     refused = {

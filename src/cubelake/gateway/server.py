@@ -26,6 +26,7 @@ from cubelake.transport.tracing import traced
 
 log = logging.getLogger(__name__)
 LONGEST_URL = 256 << 10  # EDR puts polygons in it
+LONGEST_HEADER = 64 << 10  # A provider's token lists all of a user's groups.
 
 
 async def _load_undisturbed(catalog: Replica) -> None:
@@ -74,6 +75,7 @@ async def serve(
         read_bufsize=256 << 10,  # An upload may decrypt twice this in one turn of the loop.
         auto_decompress=False,
         max_line_size=LONGEST_URL,
+        max_field_size=LONGEST_HEADER,
     )
     await runner.setup()
     assert runner.server
