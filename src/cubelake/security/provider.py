@@ -112,7 +112,8 @@ class Provider:
         try:
             while True:
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self._wanted.wait(), FETCH_EVERY)
+                    async with asyncio.timeout(FETCH_EVERY):
+                        await self._wanted.wait()
                 self._wanted.clear()
                 done, self._next_fetch = self._next_fetch, asyncio.Event()
                 try:
