@@ -44,6 +44,9 @@ class Threads(Executor):
         """`then` is called once its thread is free, even if it was cancelled long before."""
 
         def finish(result: object, error: BaseException | None) -> None:
+            if isinstance(stop := error, StopIteration):  # A future refuses to hold it.
+                error = RuntimeError("the work raised StopIteration")
+                error.__cause__ = stop
             if not outcome.cancelled():
                 outcome.set_exception(error) if error else outcome.set_result(result)
             if then:
