@@ -1,6 +1,7 @@
 """Finds a lake's gateways, by a URL or by a local cluster's folder."""
 
 import contextlib
+import logging
 import os
 from pathlib import Path
 
@@ -12,6 +13,9 @@ from cubelake.client.net.tokens import given_or_set
 from cubelake.config import load_config
 from cubelake.errors import BadRequest
 from cubelake.protocol.access import SignIn
+
+log = logging.getLogger(__name__)
+IGNORED = "Using the admin's token in %s, not CUBELAKE_TOKEN. Pass --token or token= for another."
 
 
 def connect(
@@ -48,6 +52,8 @@ def connect(
         address = str(folder.resolve())
         if not token and os.access(folder / "token", os.R_OK):
             token = (folder / "token").read_text()
+            if os.environ.get("CUBELAKE_TOKEN", "").strip() not in ("", token.strip()):
+                log.warning(IGNORED, folder / "token")
         if not authority and config.tls:
             authority = folder / "tls" / "ca.pem"
         gateways = Endpoints(given_or_set(token), authority, timeouts)
