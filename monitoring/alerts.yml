@@ -41,7 +41,7 @@ groups:
       severity: warning
     annotations:
       summary: The node {{ $labels.node }} is silent
-      action: Start it, or replace it. Its data is rebuilt elsewhere after `repair_after`.
+      action: Start it, or replace it. After `repair_after` its data is rebuilt elsewhere, if the site has a node to spare.
       runbook: docs/operations.md#replacing-a-node
       status: SILENT, STOPPED, PAUSED
   - alert: CubelakeNodeRefused

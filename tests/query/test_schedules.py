@@ -123,7 +123,8 @@ def test_a_variable_that_has_stopped_is_declared_so_once():
     hint = beside(JANUARY[5:20], JANUARY).ask(raw)[1].hints[-1]
     text = "date=20000101/to/20000105/20000121/to/99991231, irregular"
     assert hint.endswith(f"param=167 '{text}'")
-    assert counts(beside(JANUARY[5:20], SIX_HOURLY).declare(text), raw) == []
+    for spelled in text, text.replace("99991231", ".."):
+        assert counts(beside(JANUARY[5:20], SIX_HOURLY).declare(spelled), raw) == []
 
 
 WEEK = forecast("2000-01-01", range(0, 169, 6))

@@ -36,7 +36,9 @@ def test_a_revoked_token_is_refused(shared_cluster, run_cli, by):
     with shared_cluster.connect(token=issued.stdout) as lake:
         lake.ls()
         named = issued.stderr.split()[1] if by == "id" else subject
-        run_cli("token", "revoke", shared_cluster, f"--{by}", named)
+        slip = named[:-1] + ("1" if named.endswith("0") else "0")
+        assert "spelling" in run_cli("token", "revoke", shared_cluster, f"--{by}", slip).stderr
+        assert not run_cli("token", "revoke", shared_cluster, f"--{by}", named).stderr
         with pytest.raises(Unauthorized, match="revoked"):
             lake.ls()
 

@@ -169,10 +169,13 @@ def nothing_inside(grid: Grid, name: str, feature: Feature) -> OffGrid:
     cells, outside = grid.nearest(*vertices.T)
     best = separation(vertices[:, LAT], vertices[:, LON], cells.latitude, cells.longitude).argmin()
     off_grid = outside is not None and outside.all()
+    remedy = ", which a point feature would take"
+    if feature.kind == "polygon":
+        remedy += ". For a mean over parts of cells, give `reduce` weights=fraction"
     return OffGrid(
         f"the {feature.kind} holds no cell centre of grid {name}; the nearest is cell "
         f"{cells.index[best]} at {_place(cells.latitude[best], cells.longitude[best])}"
-        + (_swap_hint(grid, vertices) if off_grid else ", which a point feature would take")
+        + (_swap_hint(grid, vertices) if off_grid else remedy)
     )
 
 

@@ -31,7 +31,9 @@ def verify(config: SignInConfig, keys: Sequence[jwt.PyJWK], site: str, token: st
         raise Unauthorized(f"the token has no name in its claim {config.subject_claim!r}")
     grants = [grant for grant in config.grants if _earns(claims, grant)]
     if not grants:
-        raise Forbidden(f"{subject!r} has signed in, but has no role in this lake")
+        raise Forbidden(
+            f"{subject!r} has signed in, but has no role in this lake: ask its operator for a grant"
+        )
     best = max(grants, key=lambda grant: _worth(grant, site))
     roles = sorted({(name, _role_at(grant, site)) for grant in grants for name in grant.projects})
     projects = tuple(dict.fromkeys(name for name, _ in roles))
@@ -56,7 +58,10 @@ def _signed_claims(config: SignInConfig, keys: Sequence[jwt.PyJWK], token: str) 
     try:
         claims = _decode(token, keys, config.issuer, audience)
     except jwt.InvalidAudienceError:
-        raise Unauthorized(f"the token's audience is not {audience!r}") from None
+        raise Unauthorized(
+            f"the token's audience is not {audience!r}: "
+            "the lake's `sign_in.audience` must be in the provider's claim `aud`"
+        ) from None
     except jwt.MissingRequiredClaimError as error:
         raise Unauthorized(f"the token lacks the claim {error.claim!r}") from None
     except jwt.ImmatureSignatureError:

@@ -89,9 +89,14 @@ def revoke(lake: str, token_id: str | None, subject: str | None, site: str | Non
         raise click.UsageError("give either --id or --subject")
     with open_lake(lake, site) as admin:
         unreached = admin.revoke(id=token_id, subject=subject)["unreached"]
-    click.echo("Revoked.")
-    for name in unreached:
-        click.echo(f"{name} cannot be reached, and accepts the token until it is back.", err=True)
+        click.echo("Revoked.")
+        for name in unreached:
+            warning = f"{name} cannot be reached, and accepts the token until it is back."
+            click.echo(warning, err=True)
+        # No error: a subject may be blocked before it signs in, and some tokens are not listed.
+        key, value = ("id", token_id) if subject is None else ("subject", subject)
+        if all(listed[key] != value for listed in admin.tokens()["tokens"]):
+            click.echo(f"But `token list` has no {key} {value!r}: check the spelling.", err=True)
 
 
 @token.command()

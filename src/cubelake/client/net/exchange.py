@@ -43,7 +43,8 @@ class Exchange:
             self._connection = endpoint.take(lateness)
         except ssl.SSLCertVerificationError as error:
             raise Unauthorized(
-                f"cannot trust {endpoint.url}: {error.verify_message}; give its authority as ca="
+                f"cannot trust {endpoint.url}: {error.verify_message}; "
+                "give the lake's ca.pem as ca=, --ca or CUBELAKE_CA"
             ) from error
         except NETWORK_ERRORS as error:
             raise self._lost(error) from error

@@ -12,7 +12,9 @@ def given_or_set(token: str | None) -> str:
 def checked_token(token: str | None) -> str:
     token = (token or "").strip()
     if not token:
-        raise Unauthorized("no token: pass token=, set CUBELAKE_TOKEN, or run `cubelake login URL`")
+        raise Unauthorized(
+            "no token: pass token= or --token, set CUBELAKE_TOKEN, or run `cubelake login URL`"
+        )
     if not (token.isascii() and token.isprintable()):  # http.client's own error would quote it
         raise Unauthorized("the token holds characters that no token has")
     return token

@@ -108,6 +108,10 @@ def incomplete(missing: list[Missing], hints: Sequence[str] = ()) -> Incomplete:
     if len(missing) > _MOST_SHOWN:
         lines.append(f"  and {len(missing) - _MOST_SHOWN:,} more entries")
     lines += [hint for hint in hints if "\n" in hint]  # These end with a command.
+    if any(entry.reason == "unreachable" for entry in missing):
+        lines.append("If other sites hold all that you want, name them in the request: site=A/B.")
+    elif not hints and all(entry.reason == "absent" and entry.count is None for entry in missing):
+        lines.append("`cubelake ls LAKE SIMULATION` shows what a run holds.")
     lines.append("Ask for a partial answer (partial=True, --partial) to get the rest.")
     return Incomplete("\n".join(lines), missing=missing)
 

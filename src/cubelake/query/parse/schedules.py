@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from cubelake.errors import BadRequest
 from cubelake.model.field import Variable
 from cubelake.query.limits import MAX_MOMENTS, check_limit
-from cubelake.query.parse.lists import read_axis, read_terms, read_values
+from cubelake.query.parse.lists import read_axis, read_terms, read_values, split_items
 from cubelake.query.parse.native import plain_value
 from cubelake.query.parse.spelling import (
     DAY,
@@ -116,6 +116,9 @@ def _check_sense(output: Output) -> None:
 
 
 def _axis(name: str, value: Any) -> Axis:
+    if name == "date":  # `ls` shows a schedule without an end as `date=20300114/to/..`
+        items = split_items(name, value)
+        value = [*items[:-1], "99991231"] if items[-2:] == ["to", ".."] else value
     axis = read_axis(name, read_terms(name, value))
     if axis.every or (axis.spans and name != "date"):
         raise bad_value(name, value, "list the values, or give `by`")
