@@ -82,7 +82,7 @@ Where a later decision replaced all or part of one, its row says so in bold.
 | [Design review](design-review.md) | What following a request and a step through the code changed |
 | [Taking out](taking-out.md) | Format 1 is migrated before a site serves, upkeep has one scheduler, and eleven thresholds were switched off in turn |
 | [First reading](first-reading.md) | What a model that read only the architecture page got wrong, and what the page did |
-| [A newcomer's trial](newcomer-trial.md) | Three tasks that a model did from the manual alone, and where the manual misled it |
+| [A newcomer's trial](newcomer-trial.md) | Two trials in which a model worked from the manual alone, and where the manual misled it |
 | [Worst gaps](worst-gaps.md) | Timing every other feature, and mending JPEG series, ensembles and small fields |
 | [What a field means](what-a-field-means.md) | Times and periods are a pure function of the variable, and keys never move |
 | [Rereading](rereading.md) | An upgrade reads every stored header again, and moves fields between variables |
