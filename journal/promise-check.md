@@ -682,3 +682,51 @@ Of 18 simulated seeds with all faults on 001795e (931000 to 931018, less one tha
 On real processes at ba84984, a reinstatement up to 0.45 s after a link's return gave a receipt of 0 steps in three tries of three. From 0.6 s on it worked in three of three.
 Repeating the call 6 s later brought the step back each time. So nothing is lost, and the receipt is true, but no error tells the writer to try again.
 The judge takes the call as done, and reports a step that is left out. A likely cure is for the sites to exchange the run's record before they compare versions.
+
+## After copies and sign-in were added
+
+Every run is listed, and no seed ran twice. They shared 32 cores with other work, at a load of 20 to 45.
+
+| Seed | Commit | Lake | Faults | Calls | Verdict |
+| --- | --- | --- | --- | --- | --- |
+| 3210 | 61c8bfe | etcd, TLS, isolated, shared machines, default timers | 35 | 11,691 | Passed |
+| 3211 | 61c8bfe | Embedded, apart, short, volumes of 64 KiB | 56 | 14,783 | Passed |
+| 3212 | 61c8bfe | etcd, TLS, isolated, apart, default brakes, volumes of 64 KiB | 52 | 13,470 | Passed |
+| 3213 | 61c8bfe | etcd, five nodes, shared, short, volumes of 64 KiB | 76 | 18,720 | Passed |
+| 3240 | 61c8bfe | A remote run of 30 s: etcd, TLS, six nodes, short. One site was killed | 1 | 1,400 | Passed |
+
+`checks.upgrade` passed on 61c8bfe, from 5957533 with etcd in shuffled order (seed 3220). It made 1,651 calls, of at most 1.8 s, and killed a node four times while stripes were rewritten.
+
+### Copies under faults
+
+The check has no copies, so [a script](promise-check/copies.py) borrows its faults: killed and paused processes and sites, empty disks, and cut or lossy links.
+Each run is copied again and again while its writer adds, withdraws, reinstates, corrects and restarts steps at any site. Then its source stays, expires or is withdrawn. Half the runs are a project's.
+The script judges every download and event. A record with planted faults showed that it finds unknown bytes, doubled and hidden fields, and leaks.
+It does not judge extractions, the order of different steps' events, or sealed sources in particular.
+
+| Seed | Commit | Runs | Copies | Reads | Outsider's calls | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3230 | 61c8bfe | 6 | 287 | 1,556 | 115 | Stopped. The script's corrections named a higher attempt, which rightly hides the whole step. It still showed 1 to 3 |
+| 3231 | 61c8bfe | 23 | 333 | 2,629 | 479 | **Failed**: 1, 2 and 4 to 6 |
+| 3232 | de88362 | 66 | 741 | 3,629 | 726 | **Failed**: 1, 4, 6 and 7 |
+
+In the last two, no read had wrong bytes, half a step, or a doubled or hidden field, and no outsider saw anything. Findings 1 to 5 repeat every time, without any fault.
+
+1. A step is copied, and then one of its fields is corrected. Subscribers hear the whole step again, and the withdrawal twice. A late one may last hear that the live field is withdrawn.
+2. A copy did not extend steps that were written at its target, so they expired after a copy that promised a year. 82aa736 fixed it.
+3. A step lives only as a copy, since its source has expired. A restart at the source is then told without the withdrawal before it.
+4. A run is moved as the manual says, by a copy and a withdrawal at the source. Subscribers hear every step withdrawn, and then again.
+5. Without any copy, one field of a step is corrected and then the step is withdrawn. The event's key names only the corrected field.
+6. A copy that meets a correction can end in `Conflict`, though the next call works: 5 of 1,074 copies.
+7. A withdrawal that meets a copy's commit is heard as a withdrawal, a backfill and a second withdrawal: 2 of 160 tries. No read after its receipt had the step.
+
+### Promises that the check does not record
+
+| The manual's page | Not recorded |
+| --- | --- |
+| Simulations | Copies; a one-field correction followed by a withdrawal, as a subscriber hears it; declared schedules |
+| Subscriptions | An event's `result`; the end of a stream of events when its token expires |
+| Security | Quotas; `token list` and `readmit`; renewing certificates |
+| Signing in | All of it: grants, renewal, changed keys, and a provider that is down |
+| Requests | `nearest`, water years, portfolios, grid files and the lazy view |
+| Limits | Refusals under a lasting overload, since the workload is too light |
