@@ -75,6 +75,8 @@ while the other machines' disks were full or had just failed a write. So could a
 | Spread every volume as widely as it can be | Not built. It would move a third of a small site's data back and forth around each outage |
 | **Act only if the loss of one domain would lose the volume** | Chosen. Repair takes that domain's extra disks as draining, for this volume alone, so it needs no new way to move data. Sealing waits |
 
+With only that change, the seed breaks no rule on its commit. Nor did 23 seeds of 90 s with only swapped, emptied and full disks, drains and lost machines.
+
 A new janitor goes through all volumes for this, 200 at each look. A wide stripe is left alone if the site has fewer domains than it has shards.
 Status counts such a volume only while its repair is queued, and not as a missing copy.
 
