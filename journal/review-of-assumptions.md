@@ -170,3 +170,38 @@ We expected wrong values from the new decoder of complex packing, since its test
 - A peer that only changes keys makes the answers pile up, at the rate that it sends.
 - Linux may wait even in a read that is told not to. On a hung disk that stops the heartbeat, so the node counts as down, as it should.
   No really hung block device was tried.
+
+# The fourth review: signing in, reads that are abandoned, and cheaper threads
+
+This covers the source since d38b8de, read by a language model that wrote none of it. We expected the fault where the event loop
+gives up on a direct read that the disk may still complete. There was none. Most faults were in what sign-in expects of a provider.
+
+## Faults found
+
+| Assumed | True | Harm | How it was shown | Fix |
+| --- | --- | --- | --- | --- |
+| The device flow needs no PKCE | Keycloak demands it there too, if the client must use it at all. The manual has one client for both flows | `cubelake login` would be refused | Keycloak's issue 9710. No Keycloak was run | 8484a784 |
+| A signed token with our audience gives access | The default audience is the client's id, which every ID token has. RFC 9068 says to tell them apart | An ID token opened the lake | A token with `at_hash` was accepted | 9c85d572 |
+| A token fits in a header | aiohttp takes 8,190 bytes by default, and a token may list every group | A plain 400, for a user with many groups | 8,300 bytes to a gateway | aa9d5c39 |
+| `wait_for` can be cancelled | Not on Python 3.11, if the result comes with it. This is its third return | A replaced provider went on fetching keys | Woken and cancelled in one turn | 610dca26 |
+| A future holds any error | Not `StopIteration`, on Python 3.11 | The call hung, and its user lost a reading thread for good | The next job never started | 28dbe99b |
+| `cachestat` either knows or fails | On an overlay it succeeds, and counts no page | Speed only: such a node reads cached chunks past the cache | 0 pages of a file just read, and 1 on ext4 | **Open** |
+
+## Found sound
+
+| Subject | How |
+| --- | --- |
+| An abandoned read | By reading. Its buffer is never freed, and is lent again only once every event of its queue is collected. So neither late bytes nor late events reach another read. With all 16 buffers out, reads go the ordinary way |
+| Its file | By reading. Linux holds the file while a read is in flight, and a call holds each shard that it names. The limit on open shards counts the second descriptor |
+| `RWF_NOWAIT` | By reading. An error or a short read is a miss, which a thread then reads |
+| The kernel | The 595 tests of the kernel and the sealed form pass under ASan and UBSan, with AVX-512. ASan does not see what a disk writes |
+| The new threads | By reading. Their futures are done as soon as they are cancelled, even if the work goes on. Sealing must wait for running work before it frees its files, and keeps an ordinary pool |
+| PyJWT 2.16 | RS256, RS384, RS512 and PS256 verify whether or not the key names an algorithm. So do ES384, ES512 and Ed25519. Six unusable keys each left their neighbour working |
+| The device flow and the code flow | By reading, against RFC 8628 and RFC 7636 as the reviewer knows them |
+
+## Left open
+
+- An Ed448 key that names no algorithm is not loaded, and a key without a `kid` verifies no token that has one.
+- The page asks for `offline_access` without `prompt=consent`. A strict provider then gives no refresh token, and the user signs in again.
+- Polling for a confirmation ends at the first timeout, where RFC 8628 has it slow down.
+- Only one provider has ever been run, and no really hung block device.
