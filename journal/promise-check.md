@@ -693,6 +693,7 @@ Every run is listed, and no seed ran twice. They shared 32 cores with other work
 | 3211 | 61c8bfe | Embedded, apart, short, volumes of 64 KiB | 56 | 14,783 | Passed |
 | 3212 | 61c8bfe | etcd, TLS, isolated, apart, default brakes, volumes of 64 KiB | 52 | 13,470 | Passed |
 | 3213 | 61c8bfe | etcd, five nodes, shared, short, volumes of 64 KiB | 76 | 18,720 | Passed |
+| 3214 | de88362 | Embedded, TLS, isolated, shared, short | 65 | 17,412 | Passed |
 | 3240 | 61c8bfe | A remote run of 30 s: etcd, TLS, six nodes, short. One site was killed | 1 | 1,400 | Passed |
 
 `checks.upgrade` passed on 61c8bfe, from 5957533 with etcd in shuffled order (seed 3220). It made 1,651 calls, of at most 1.8 s, and killed a node four times while stripes were rewritten.
