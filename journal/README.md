@@ -58,6 +58,7 @@ Where a later decision replaced all or part of one, its row says so in bold.
 | [Final timings](final-timings.md) | The second release beside the first, the baseline and array stores: faster, but short of its aims |
 | [Fresh reads](fresh-reads.md) | A read asks the gateways that the catalog lists. Asking those of the config could miss a step |
 | [Flow control](flow-control.md) | Fair queues whose turns lapse, in place of feedback from the event loop. **Partly replaced:** a lasting [overload](overload.md) is now refused |
+| [The calls of a read](calls-of-a-read.md) | What gateways spend at true size, the little that could be cut, and the table over real TCP |
 | [Overload](overload.md) | A burst may wait, a lasting overload is refused at the door, and areas give way to points |
 | [Simulations](simulations.md) | A log above the streams, hidden fields in place of deleted ones, and restarts that spread without agreement. **Partly replaced:** restarts are now [attempts](attempts.md) |
 | [Forgetting](forgetting.md) | All but the last thousand expired streams leave 16 bytes each |

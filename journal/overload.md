@@ -37,6 +37,9 @@ Each row is one run of 20 s. Answers a second are those of its second half, and 
 
 The tails after the change are from the first second, which counts as a burst. At 300 the generator also ran late, by 1.2 s after and by 10 s before, when it held thousands of connections.
 
+Those runs are of the first version. On fdd535b the lake answered 117 a second at 139, 179 and 157 at 300, and 152 at 500, with none left unanswered. The median refusal took under 0.1 s.
+Full basins that were let in took 9 to 19 s.
+
 ## Wrong guesses
 
 - **We first suspected hedges.** A refused hedge earns a little budget, so by arithmetic a request that waits five seconds gets one. That follows the queue and does not cause it.

@@ -102,7 +102,7 @@ def _issue_tokens(target: Target, site: str, identities: list[int]) -> dict[int,
     def issue(identity: int) -> str:
         return admin.issue_token(f"bench-{identity}", "read", lifetime=TOKEN_LIFETIME)["token"]
 
-    with target.connect(site) as admin, ThreadPoolExecutor(4) as pool:
+    with target.connect(site) as admin, ThreadPoolExecutor(32) as pool:
         return dict(zip(identities, pool.map(issue, identities), strict=True))
 
 
