@@ -52,6 +52,16 @@ class Sites(msgspec.Struct):
     sites: dict[str, list[str]]  # gateway URLs
 
 
+class Access(msgspec.Struct, frozen=True):
+    """Who may read a simulation. Only a project's members are told its name.
+
+    One that is not open and has no project is waiting for a silent site to say whose it is.
+    """
+
+    project: str | None = None
+    open: bool = True  # to every reader
+
+
 class StepReceipt(msgspec.Struct):
     """`pending`: this part is saved, and others are awaited. `replayed`: it was saved before.
 
@@ -97,6 +107,8 @@ class Receipt(msgspec.Struct):
     attempt: int = 0  # that the steps belong to
     hidden: list[Changed] = []  # what the upload replaced or superseded
     unasked: list[str] = []  # sites that did not answer, and may hide more once they hear of it
+    access: dict[str, Access] = {}  # by stream
+    opened: list[str] = []  # streams that a project's member began with no project, open to all
 
     def take(self, other: "Receipt") -> None:
         """Adds the steps of another part of the same call, and what it hid."""
@@ -105,6 +117,8 @@ class Receipt(msgspec.Struct):
         self.attempt = max(self.attempt, other.attempt)
         self.hidden += other.hidden
         self.unasked = sorted({*self.unasked, *other.unasked})
+        self.access |= other.access
+        self.opened = sorted({*self.opened, *other.opened})
 
 
 class Extension(msgspec.Struct, forbid_unknown_fields=True):
@@ -281,6 +295,7 @@ class StreamListing(msgspec.Struct):
     first_expiry: float | None
     last_expiry: float | None
     longest_lead: int = 0  # the greatest `step` that it has had, in seconds
+    access: Access | None = None  # A gateway of release 0.2 does not say.
 
 
 class SiteListing(msgspec.Struct):

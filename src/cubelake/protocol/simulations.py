@@ -5,7 +5,7 @@
 
 import msgspec
 
-from cubelake.protocol.api import RunSchedule
+from cubelake.protocol.api import Access, RunSchedule
 
 
 class Holding(msgspec.Struct):
@@ -59,6 +59,7 @@ class Simulation(msgspec.Struct, omit_defaults=True):
     parameters: list[Parameter] = []  # only where one simulation was asked for
     found: dict[str, list[str]] = {}  # the keys of the variables that a search singles out
     schedules: list[RunSchedule] = []
+    access: list[Access] = []  # several, if its streams differ in that
 
 
 class SiteState(msgspec.Struct):

@@ -19,6 +19,7 @@ from cubelake.gateway.following.calls import Followed, Look
 from cubelake.gateway.http.app import make_app
 from cubelake.gateway.other_sites.summarizing import Summarize
 from cubelake.gateway.reading.calls import OpenResult
+from cubelake.protocol.api import Access
 from cubelake.query import parse_request
 from cubelake.transport import Credentials, Peer
 from tests.lake import BOX, Simulation, eventually
@@ -266,6 +267,40 @@ def test_only_its_writers_change_a_simulation_before_and_after_it_is_published(c
     others[1].ingest(Simulation("p003").steps([0]))
     with pytest.raises(cubelake.Conflict, match="open to all"):
         writer.ingest(Simulation("p003").steps([1]), project="p1")
+
+
+def test_receipts_and_listings_say_who_may_read_a_run(cluster, run_cli, tmp_path, caplog):
+    admin = cluster.connect("orca")
+    token = admin.issue_token("slips", "write", "orca", projects=["p9"])["token"]
+    writer, reader = admin.with_token(token), acting(cluster, "other", "read", "lynx")
+    kept, slipped, private = Simulation("ac01"), Simulation("ac02"), Access("p9", open=False)
+
+    def listed(lake, name):
+        (stream,) = (one for site in lake.ls().sites for one in site.streams if one.name == name)
+        assert lake.simulations(name=name).simulations[0].access == [stream.access]
+        return stream.access
+
+    def ingest(run, *more):
+        (path := tmp_path / "a.grib").write_bytes(run.steps([5]))
+        return run_cli("ingest", cluster, path, "--site", "orca", "--token", token, *more)
+
+    (name,) = writer.ingest(kept.steps([0]), project="p9", dry_run=True).access
+    for day, project in enumerate(["p9", None]):
+        receipt = writer.ingest(kept.steps([day]), project=project)
+        assert (receipt.access, receipt.opened) == ({name: private}, [])
+    assert listed(writer, name) == private and not caplog.text
+    assert "project p9, members only" in ingest(kept).stdout
+    assert "project p9, members only" in run_cli("ls", cluster, name).stdout
+    writer.publish(name)
+    assert (listed(writer, name), listed(reader, name)) == (Access("p9"), Access())
+
+    said = ingest(slipped, "--dry-run")
+    assert "; open to all" in said.stdout and "OPEN TO ALL" in said.stderr
+    receipt = writer.ingest(slipped.steps([0]))
+    (name,) = receipt.opened
+    assert receipt.access == {name: Access()} and f"{name!r} is OPEN TO ALL" in caplog.text
+    assert not writer.ingest(slipped.steps([1])).opened
+    assert "open to all" in run_cli("ls", cluster, name).stdout
 
 
 def test_publishing_opens_edr_polytope_joins_and_waiting_subscriptions(cluster):

@@ -13,6 +13,7 @@ import msgspec
 
 from cubelake.cli.access import access_options, open_lake
 from cubelake.cli.data.declare import schedule_lines
+from cubelake.cli.data.projects import access_text
 from cubelake.cli.data.withdraw import DRY_RUN, describe_changes, dry_run_option
 from cubelake.cli.display import counted, printable, size_text, time_text
 from cubelake.cli.options import assignments, holder, json_option
@@ -131,6 +132,8 @@ def describe_receipt(receipt: Receipt, dry_run: bool = False) -> str:
     by_stream = sorted(receipt.steps, key=lambda step: step.stream)
     for stream, steps in groupby(by_stream, lambda step: step.stream):
         lines.append(f"  {stream}: {_describe_steps(list(steps))}")
+        if access := receipt.access.get(stream):
+            lines[-1] += f"; {access_text(access)}"
     for name in dict.fromkeys(one.simulation for one in receipt.schedules):
         lines += [f"  {name}: {line}" for line in schedule_lines(receipt.schedules, name)]
     if receipt.attempt:

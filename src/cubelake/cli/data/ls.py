@@ -11,6 +11,7 @@ from rich.text import Text
 
 from cubelake.cli.access import lake_options, open_lake
 from cubelake.cli.data.declare import schedule_lines
+from cubelake.cli.data.projects import access_text
 from cubelake.cli.display import counted, print_table, printable, size_text, time_text, warn_missing
 from cubelake.cli.options import json_option, partial_option, request_text
 from cubelake.errors import Incomplete, NotFound
@@ -135,6 +136,7 @@ def _print_listing(listed: Simulations) -> None:
 
 def _row(simulation: Simulation) -> list[str | Text]:
     names = [simulation.name, f"param={_some(simulation.params)}"]
+    names += map(access_text, simulation.access)
     names += schedule_lines(simulation.schedules, simulation.name)
     sites = []
     for held in simulation.sites:

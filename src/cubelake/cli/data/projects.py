@@ -6,8 +6,11 @@ import click
 
 from cubelake.cli.access import access_options, lake_options, open_lake
 from cubelake.cli.display import printable, size_text
+from cubelake.protocol.api import Access
 
 UNITS = {"": 0, "K": 1, "M": 2, "G": 3, "T": 4, "P": 5}
+
+UNSETTLED = "private until every site has answered, then open to all unless a project has its keys"
 
 
 @click.command()
@@ -49,3 +52,9 @@ def _bytes_in(size: str) -> int:
     ):
         raise click.BadParameter(f"{size!r} is not a size such as 500TB", param_hint="SIZE")
     return round(float(read[1]) * (1024 if read[3] else 1000) ** UNITS[read[2] or ""])
+
+
+def access_text(access: Access) -> str:
+    if not access.project:
+        return "open to all" if access.open else UNSETTLED
+    return f"project {access.project}, {'published' if access.open else 'members only'}"

@@ -1,6 +1,7 @@
 """One upload through all its attempts. Large fields go straight to nodes that can be reached."""
 
 import contextlib
+import logging
 import math
 import socket
 import time
@@ -21,6 +22,8 @@ from cubelake.protocol import deposits, messages
 from cubelake.protocol.api import Receipt
 from cubelake.protocol.messages import MessageKind
 
+log = logging.getLogger(__name__)
+OPENED = "%r is OPEN TO ALL: your token is in a project, but the upload names none."
 CONNECT_WAIT = 1.0  # A firewall may drop the attempt without a word.
 SLICE_BYTES, SLICE_WAIT = 4 << 20, 5.0
 LEAST_WAIT, USUAL_TIMES = 0.3, 3  # A node is left once one slice takes so many whole deposits.
@@ -51,6 +54,8 @@ class OutgoingUpload:
     def finish(self, exchange: Exchange) -> Receipt:
         exchange.end_chunks()
         receipt = exchange.read_json(Receipt)
+        for stream in receipt.opened:
+            log.warning(OPENED, stream)
         if self._deposited:
             self._rest.forget()
         return receipt

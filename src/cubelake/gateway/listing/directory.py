@@ -1,12 +1,12 @@
 """Asks every site what it holds, and answers with simulations."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from cubelake.errors import CubelakeError, Incomplete, Missing, NotFound
 from cubelake.flow.threads import Threads
 from cubelake.gateway.listing.parts import GroupSteps, parts_of
 from cubelake.gateway.listing.search import matches
-from cubelake.gateway.listing.summaries import grouped, summarize
+from cubelake.gateway.listing.summaries import AccessBySite, grouped, summarize
 from cubelake.gateway.other_sites.summaries import StreamSummary, Summaries
 from cubelake.protocol.simulations import Simulations, SiteState
 from cubelake.security.tokens import Projects
@@ -18,6 +18,7 @@ class LiveFields:
 
     sites: list[SiteState]
     simulations: dict[str, list[GroupSteps]]  # in the order of their names
+    access: AccessBySite = field(default_factory=dict)
 
     @property
     def silent(self) -> list[str]:
@@ -53,7 +54,8 @@ class LiveFields:
             fields=sum(part.fields for parts in found for part in parts),
             bytes=sum(part.bytes for parts in found for part in parts),
             simulations=[
-                summarize(own, self.silent, search, in_detail=in_detail) for own in found[:limit]
+                summarize(own, self.silent, self.access, search, in_detail=in_detail)
+                for own in found[:limit]
             ],
         )
 
@@ -69,7 +71,8 @@ class Directory:
         sites = [SiteState(each.site, each.reachable, each.heard) for each in listing.sites]
         streams = {each.site: self._summaries.live_streams(each.site) for each in sites}
         hidden = {site: self._summaries.hidden(site, projects) for site in streams}
-        return LiveFields(sites, await self._threads.run(self._gather, streams, hidden))
+        access = {site: self._summaries.access(site, projects) for site in streams}
+        return LiveFields(sites, await self._threads.run(self._gather, streams, hidden), access)
 
     def _gather(
         self, streams: dict[str, list[StreamSummary]], hidden: dict[str, set[str]]

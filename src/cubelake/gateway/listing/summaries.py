@@ -10,12 +10,14 @@ from cubelake.gateway.listing.search import variables_found
 from cubelake.model.dating import RUN_KEYS
 from cubelake.model.field import Variable
 from cubelake.model.measures import offered_statistics
+from cubelake.protocol.api import Access
 from cubelake.protocol.simulations import Holding, Parameter, Simulation
 from cubelake.query.parse.spelling import parse_number
 from cubelake.query.schedules.wording import describe
 
 K = TypeVar("K", bound=Hashable)
 T = TypeVar("T")
+AccessBySite = dict[str, dict[str, Access]]  # and then by stream, for those that have a project
 UNNAMED = ("", "unknown", "~")
 
 
@@ -46,7 +48,12 @@ def _shared_keys(keys: list[dict[str, str]]) -> dict[str, list[str]]:
 
 
 def summarize(
-    parts: list[GroupSteps], silent: list[str], search: str = "", *, in_detail: bool = False
+    parts: list[GroupSteps],
+    silent: list[str],
+    access: AccessBySite,
+    search: str = "",
+    *,
+    in_detail: bool = False,
 ) -> Simulation:
     groups = list(dict.fromkeys(part.group for part in parts))
     values = _shared_keys([key for group in groups for key in group.keys])
@@ -67,6 +74,7 @@ def summarize(
         params=sorted(names.values()),
         parameters=_parameters(parts, names, fixed, spell=bool(silent)) if in_detail else [],
         found=variables_found(parts, search),
+        access=list(dict.fromkeys(access[one.site].get(one.stream, Access()) for one in parts)),
         schedules=describe(parts[0].simulation, (own for one in groups for own in one.records)),
     )
 

@@ -3,11 +3,14 @@
 import asyncio
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from cubelake.catalog.records import Owner
 from cubelake.catalog.rules.forgetting import forgotten_names, name_hash
 from cubelake.catalog.summaries.times import TimeExtent
 from cubelake.gateway.other_sites.summarizing import Summarize, Summary
-from cubelake.protocol.api import LastKnownVariable, StreamListing
+from cubelake.gateway.simulations.access import access_to
+from cubelake.protocol.api import Access, LastKnownVariable, StreamListing
 from cubelake.query import VariableIndex
 from cubelake.security.tokens import Projects, is_member
 
@@ -69,4 +72,11 @@ class Heard:
     def as_users_see(self, projects: Projects) -> list[StreamListing]:
         shown = self.streams.keys() - self.hidden_from(projects)
         names = sorted({self.simulation_of.get(name, name) for name in shown})
-        return [self.wholes.get(name) or self.streams[name] for name in names]
+        listed = (self.wholes.get(name) or self.streams[name] for name in names)
+        access, no_project = self.access(projects), Access()
+        return [replace(one, access=access.get(one.name, no_project)) for one in listed]
+
+    def access(self, projects: Projects) -> dict[str, Access]:
+        """Of each simulation that has a project."""
+        owners = self.projects.items()
+        return {self.simulation_of.get(n, n): access_to(owner, projects) for n, owner in owners}

@@ -22,7 +22,7 @@ from cubelake.gateway.other_sites.summarizing import Summarize
 from cubelake.host.process import until_tick
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
-from cubelake.protocol.api import LastKnownVariable, Listing, SiteListing, StreamListing
+from cubelake.protocol.api import Access, LastKnownVariable, Listing, SiteListing, StreamListing
 from cubelake.query import Request, VariableIndex
 from cubelake.security.tokens import Projects
 
@@ -95,6 +95,9 @@ class Summaries:
 
     def hidden(self, name: str, projects: Projects) -> set[str]:
         return self._heard[name].hidden_from(projects)
+
+    def access(self, name: str, projects: Projects) -> dict[str, Access]:
+        return self._heard[name].access(projects)
 
     def holds(self, name: str, stream: str, projects: Projects) -> bool:
         """Whether the site was last heard to have that stream, and the reader may see it."""

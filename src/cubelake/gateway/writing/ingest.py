@@ -5,11 +5,13 @@ from functools import partial
 
 from cubelake import grib
 from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import OPEN
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Forbidden, Unavailable
 from cubelake.flow.threads import Threads
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.simulations.access import access_to
 from cubelake.gateway.simulations.owning import Registry
 from cubelake.gateway.writing import deposits
 from cubelake.gateway.writing.balance import Intake
@@ -17,7 +19,7 @@ from cubelake.gateway.writing.committing.commit import Committer, Order
 from cubelake.gateway.writing.committing.declaring import declare, schedules_of
 from cubelake.gateway.writing.committing.grid_files import accept_grid_files, admit_grid_files
 from cubelake.gateway.writing.committing.originals import Original
-from cubelake.gateway.writing.committing.owners import find_owners
+from cubelake.gateway.writing.committing.owners import find_owners, opened_by
 from cubelake.gateway.writing.committing.parts import Parts
 from cubelake.gateway.writing.fields import Terms, UploadedField, key_of
 from cubelake.gateway.writing.placing.volumes import Volumes
@@ -98,11 +100,12 @@ class Ingest:
             if not terms.dry_run:
                 await admit_grid_files(self._catalog, fields, terms)
             owners = await self._find_owners(fields, terms)
+            opened = opened_by(self._catalog.view, fields, terms, owners)
             with self._catalog.pinned():
                 order = Order(fields, terms, owners, self.expiry(terms.expires))
                 order.originals = dict(zip(fields, originals, strict=False))
                 if terms.dry_run:
-                    return await self.committer.rehearse(order)
+                    return self._with_access(await self.committer.rehearse(order), order, opened)
                 if terms.part is None:
                     receipt = await self.committer.commit(order)
                 else:
@@ -118,10 +121,17 @@ class Ingest:
                 receipt.lighter_gateway = self.intake.lighter(
                     receipt.bytes, self.intake.total - brought, self._intakes_elsewhere()
                 )
-            return receipt
+            return self._with_access(receipt, order, opened)
         finally:
             self._uploads.remove(upload)
             upload.finish(committed=receipt is not None)
+
+    def _with_access(self, receipt: Receipt, order: Order, opened: list[str]) -> Receipt:
+        for name in sorted({step.stream for step in receipt.steps}):
+            owner = self._catalog.view.owner_by_name(name) or order.owners.by_name.get(name, OPEN)
+            receipt.access[name] = access_to(owner, order.terms.projects)
+        receipt.opened = opened
+        return receipt
 
     async def _require_format(self, terms: Terms, declared: list[SchedulePart]) -> None:
         require = self._catalog.require_format

@@ -11,6 +11,7 @@ from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.simulations.owning import Holders, Registry, check_may_begin
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run
+from cubelake.model.field import GRID_FILE_KEY
 from cubelake.security.tokens import Projects, is_member
 from cubelake.simulations import doubt
 from cubelake.simulations.record import RunName
@@ -95,6 +96,17 @@ async def find_owners(
         await registry.prepare(run)
     owners.check(catalog.view)
     return owners
+
+
+def opened_by(view: View, fields: list[UploadedField], terms: Terms, owners: Owners) -> list[str]:
+    """The streams that a project's member is about to begin with no project, perhaps by a slip."""
+    samples = {one.stream: one for one in fields} if terms.projects else {}
+    return sorted(
+        name
+        for name, one in samples.items()
+        if not (owners.project_of(one) or view.owner_by_name(name))
+        and GRID_FILE_KEY not in view.variable(one.variable).key
+    )
 
 
 async def _ask_and_choose(
