@@ -210,6 +210,7 @@ class Copied(msgspec.Struct):
     arrived: int = 0  # of those, and waiting for their commit
     after: CopyPosition | None = None
     finished: bool = False
+    expires: float | None = None  # Once it is finished, no step at the site expires before this.
     error: Problem | None = None
 
 

@@ -19,6 +19,9 @@ class Holding(msgspec.Struct):
     steps: int  # of the variable that has most
     fields: int
     gaps: list[tuple[int, int]] = []  # the times around each stretch that was hidden
+    bytes: int = 0  # A gateway of release 0.2 gives these three only for all sites together.
+    first_expiry: float = 0.0
+    last_expiry: float = 0.0
 
 
 class Parameter(msgspec.Struct):
@@ -50,7 +53,7 @@ class Simulation(msgspec.Struct, omit_defaults=True):
     dated: bool  # a climatology is not: its times are in a year that means nothing
     first: int
     last: int
-    fields: int
+    fields: int  # summed over its sites, so a copy counts again
     bytes: int  # an estimate, where a stream holds several simulations or has partly expired
     first_expiry: float
     last_expiry: float

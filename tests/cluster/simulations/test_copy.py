@@ -72,6 +72,16 @@ def test_a_copy_keeps_the_steps_that_were_written_at_its_target_as_long(lake, so
     assert there.first_expiry > time.time() + 300 * 86400
 
 
+def test_copy_and_ls_show_how_long_each_site_keeps_the_run(lake, shared_cluster, run_cli):
+    name = lake.ingest(Simulation("c130").steps([0, 1]), "orca", expires="3d").steps[0].stream
+    said = run_cli("copy", shared_cluster, name, "--to", "lynx", "--expires", "90d").stdout
+    assert "expires before" in said and "(in 90 days)" in said
+    table = run_cli("ls", shared_cluster, "expver=c130").stdout
+    for site, days in ("orca", 3), ("lynx", 90):
+        (row,) = (line for line in table.splitlines() if f"{site}: 2 steps" in line)
+        assert " 4 fields" in row and f"(in {days} days)" in row
+
+
 def test_a_correction_lasts_as_long_as_the_copy_that_it_hides(lake):
     name = lake.ingest(Simulation("c120").steps([0]), "orca", expires="1h").steps[0].stream
     lake.copy(name, to="lynx", expires="1y")

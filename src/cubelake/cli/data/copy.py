@@ -6,7 +6,7 @@ import click
 
 from cubelake.cli.access import access_options, open_lake
 from cubelake.cli.data.withdraw import read_selector
-from cubelake.cli.display import counted, printable, size_text
+from cubelake.cli.display import counted, printable, size_text, time_text
 
 
 @click.command()
@@ -28,4 +28,5 @@ def copy(lake: str, selector: str, site: str, expires: str | None) -> None:
         f" {', '.join(done.sources)} to {done.site}."
     )
     there = f" It had {counted(done.present, 'field')} already." if done.present else ""
-    click.echo(printable(line + there))
+    kept = f" No step there expires before {time_text(done.expires)}." if done.expires else ""
+    click.echo(printable(line + there + kept))

@@ -16,7 +16,7 @@ from cubelake.cli.display import counted, print_table, printable, size_text, tim
 from cubelake.cli.options import json_option, partial_option, request_text
 from cubelake.errors import Incomplete, NotFound
 from cubelake.model.field import key_text
-from cubelake.protocol.simulations import Parameter, Simulation, Simulations
+from cubelake.protocol.simulations import Holding, Parameter, Simulation, Simulations
 from cubelake.query.window import time_text as valid_text
 
 if TYPE_CHECKING:
@@ -121,7 +121,8 @@ def _print_listing(listed: Simulations) -> None:
     if not listed.simulations:
         click.echo("No simulations" + " at the sites that answered" * listed.partial + ".")
     else:
-        print_table(["simulation", "sites", "size", "expires"], map(_row, listed.simulations))
+        table = (row for simulation in listed.simulations for row in _rows(simulation))
+        print_table(["simulation", "sites", "size", "expires"], table)
     for simulation in listed.simulations:
         if simulation.parameters:
             click.echo(printable(f"\nIts keys: {key_text(simulation.keys)}\n"))
@@ -134,20 +135,27 @@ def _print_listing(listed: Simulations) -> None:
             click.secho(message, err=True, fg="red")
 
 
-def _row(simulation: Simulation) -> list[str | Text]:
+def _rows(simulation: Simulation) -> list[list[str | Text]]:
+    """One for each site that holds it."""
     names = [simulation.name, f"param={_some(simulation.params)}"]
     names += map(access_text, simulation.access)
     names += schedule_lines(simulation.schedules, simulation.name)
-    sites = []
-    for held in simulation.sites:
-        where = held.site if held.reachable else f"{held.site} (UNREACHABLE)"
-        sites.append(Text(f"{where}: {counted(held.steps, 'step')}", "red" * (not held.reachable)))
-        sites += [Text(f"  {_times(held.first, held.last)}")] * simulation.dated
-        if held.streams != [simulation.name]:
-            sites.append(Text(printable(f"  in {_some(held.streams)}")))
-    size = [counted(simulation.fields, "field"), size_text(simulation.bytes)]
-    ends = dict.fromkeys(map(time_text, (simulation.first_expiry, simulation.last_expiry)))
-    return ["\n".join(names), Text("\n").join(sites), "\n".join(size), "\nto ".join(ends)]
+    return [
+        ["" if at else "\n".join(names), *_holding_cells(simulation, held)]
+        for at, held in enumerate(simulation.sites)
+    ]
+
+
+def _holding_cells(simulation: Simulation, held: Holding) -> list[str | Text]:
+    where = held.site if held.reachable else f"{held.site} (UNREACHABLE)"
+    site = [Text(f"{where}: {counted(held.steps, 'step')}", "red" * (not held.reachable))]
+    site += [Text(f"  {_times(held.first, held.last)}")] * simulation.dated
+    if held.streams != [simulation.name]:
+        site.append(Text(printable(f"  in {_some(held.streams)}")))
+    kept = held if held.first_expiry else simulation
+    size = [counted(held.fields, "field"), size_text(kept.bytes)]
+    ends = dict.fromkeys(map(time_text, (kept.first_expiry, kept.last_expiry)))
+    return [Text("\n").join(site), "\n".join(size), "\nto ".join(ends)]
 
 
 def _parameter_row(parameter: Parameter, dated: bool) -> list[str]:

@@ -95,6 +95,9 @@ def _holding(parts: list[GroupSteps], silent: list[str]) -> Holding:
         steps=max(steps.values()),
         fields=sum(part.fields for part in parts),
         gaps=_gaps(parts),
+        bytes=sum(part.bytes for part in parts),
+        first_expiry=min(part.first_expiry for part in parts),
+        last_expiry=max(part.last_expiry for part in parts),
     )
 
 

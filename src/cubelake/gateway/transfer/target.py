@@ -57,8 +57,8 @@ class Copier:
             await self._declare(offers)
         # Steps that were written here come with no offer, and are to be kept as long.
         lengthen = Amend(steps, self._ingest.expiry(expires))
-        await self._routes.ask(self._routes.here, lengthen, expected=2.0)
-        done.left, done.finished = 0, True
+        kept = await self._routes.ask(self._routes.here, lengthen, expected=2.0)
+        done.left, done.finished, done.expires = 0, True, kept.first_expiry
 
     async def _next_offers(self, steps: StepQuery, done: Copied) -> dict[str, Offer]:
         """Returns what each site has next of one simulation. Only those that had any are asked."""
