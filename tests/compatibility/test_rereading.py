@@ -1,5 +1,7 @@
 """On upgrade, what an older release stored is named as if it had been ingested today."""
 
+import os
+
 import pytest
 
 from cubelake import grib
@@ -10,6 +12,24 @@ from tests.compatibility.store_a_cluster import SITE
 from tests.compatibility.store_misread_fields import ARCHIVE, EARLIER_ARCHIVE, cases, overrides
 from tests.compatibility.test_stored_clusters import GLOBE, canonical, unpacked
 from tests.lake import eventually
+
+# The first gateway to come to its second correction stops before it, until it is killed.
+HOLD = """
+import asyncio, os, pathlib
+from cubelake.gateway.upkeep.catalog.rereading import _Rereading
+
+gate, record, done = pathlib.Path(__file__).parent, _Rereading._record, []
+
+async def held(self):
+    while not (gate / "go").exists():
+        await asyncio.sleep(0.02)
+    if done and not (gate / "stopped").is_symlink():
+        (gate / "stopped").symlink_to(os.environ["HELD"])
+        await asyncio.Event().wait()
+    done.append(await record(self))
+
+_Rereading._record = held
+"""
 
 
 def is_done(lake):
@@ -32,12 +52,22 @@ def check(lake):
         assert {step.status for step in receipt.steps} == {"replayed"}
 
 
-def test_stored_fields_are_corrected_though_the_gateway_that_began_it_dies(make_cluster):
+def test_stored_fields_are_corrected_though_the_gateway_that_began_it_dies(make_cluster, tmp_path):
     cluster = unpacked(ARCHIVE, make_cluster)
     cluster.configure(gateways=2)
+    (gate := tmp_path / "gate").mkdir()
+    (gate / "sitecustomize.py").write_text(HOLD)
+    paths = os.pathsep.join(filter(None, [str(gate), os.environ.get("PYTHONPATH")]))
+    for name in cluster.names(SITE, "gateway"):
+        cluster.start(name, env={"PYTHONPATH": paths, "HELD": name}, wait=False)
     lake = cluster.up().connect()
+    assert {key["timespan"] for key in lake.keys({"case": "months"})} == {"fs"}
+    unread = lake.status()["catalog"]["streams_to_reread"]
     events = [(e.sequence, e.key["date"]) for e in lake.subscribe("winds", after=0, timeout=0)]
-    cluster.kill(f"{SITE}-gateway-1")
+    (gate / "go").touch()
+    eventually((gate / "stopped").is_symlink)
+    eventually(lambda: 0 < lake.status()["catalog"]["streams_to_reread"] < unread)
+    cluster.kill(os.readlink(gate / "stopped"))
     eventually(lambda: is_done(lake))
     check(lake)
     again = [(e.sequence, e.key["date"]) for e in lake.subscribe("winds", after=0, timeout=0)]
