@@ -30,12 +30,9 @@ def fill_site(blow: Blow) -> None:
     filler = new_writer(blow, bulky=True)
     refused = _send_until_full(filler)
     if blow.dice.random() < 0.5:  # Repair must find room too.
-        victim = blow.dice.choice(blow.victims)
-        (held,) = (node.used_bytes for node in site_status(lake).nodes if node.name == victim)
-        rig.cluster.kill(victim)
+        rig.cluster.kill(victim := blow.dice.choice(blow.victims))
         disks.wipe(rig.disk(victim))
         rig.start(victim)
-        time.sleep(held / rig.cluster.config.settings.repair_rate)  # No repair can be quicker.
         await_site(blow, repaired=True)
     time.sleep(max(0.0, expiry - time.monotonic()))
 
