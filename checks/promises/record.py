@@ -358,8 +358,6 @@ class Mend(Call, kw_only=True):
     hidden: int = 0  # fields, as the receipt says
     unasked: list[str] = []
     free_at: float | None = None
-    also_needs: list[str] = []  # other sites, without which it is refused
-    refused_at: list[float] = []  # when a try ended as unavailable
 
     @property
     def is_settled(self) -> bool:

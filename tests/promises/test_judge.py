@@ -449,16 +449,6 @@ def test_only_prompt_refusals_in_an_outage_excuse_a_change_that_needs_every_site
     assert ("a call takes too long" in progress_rules(*faults, change, send)) == too_long
 
 
-@pytest.mark.parametrize(
-    ("needs", "too_long"), [([], True), (["kestrel"], True), (["orca"], False)]
-)
-def test_a_correction_may_wait_only_for_a_site_that_must_hear_of_it(needs, too_long):
-    fault = r.Fault("kill-site", ["orca"], 0, 190, outage=True)
-    mend = r.Mend(run=0, kind="replace", day=1, site="lynx", start=0, end=200, also_needs=needs)
-    mend.refused_at = [*range(10, 200, 10)]
-    assert ("a call takes too long" in progress_rules(fault, mend)) == too_long
-
-
 @pytest.mark.parametrize("outage", [False, True])
 def test_only_an_outage_excuses_refusing_every_follower(outage):
     fault = r.Fault("kill", ["orca", "orca-node-1"], 25, 50, outage=outage)

@@ -20,7 +20,6 @@ from checks.promises.record import (
     JobFollow,
     Knock,
     Listen,
-    Mend,
     Pry,
     Read,
     Send,
@@ -62,18 +61,14 @@ def _breaches(history: History, call: Call) -> Iterator[str]:
 
 
 def _wait(history: History, call: Call) -> float:
-    """Some changes need several sites, and their outages can follow each other without a gap.
+    """Some changes need every site, and outages can follow each other without a gap.
 
-    So their tries do not count for as long as they were refused promptly, during such an outage.
+    So their tries do not count for as long as they were refused promptly, during an outage.
     """
     whole = call.end - call.start
-    if whole <= LONGEST_WAIT or not isinstance(call, Send | Mend):
+    if whole <= LONGEST_WAIT or not (isinstance(call, Send) and _needs_every_site(history, call)):
         return whole
-    outages = [
-        (fault.start, fault.end)
-        for fault in history.faults_near(call, 0)
-        if fault.outage and _holds_up(history, fault, call)
-    ]
+    outages = [(fault.start, fault.end) for fault in history.faults_near(call, 0) if fault.outage]
     return whole - sum(
         end - start - time_outside(start, end, outages)
         for start, end in pairwise([call.start, *call.refused_at])
@@ -81,13 +76,11 @@ def _wait(history: History, call: Call) -> float:
     )
 
 
-def _holds_up(history: History, outage: Fault, call: Send | Mend) -> bool:
-    if isinstance(call, Mend):
-        return any(outage.may_part(call.site, other) for other in call.also_needs)
+def _needs_every_site(history: History, send: Send) -> bool:
     return any(
         change.kind in ("withdrawal", "reinstatement", "publication") and not change.only_at_site
         for change in history.all(Change)
-        if (change.simulation, change.number) == (call.simulation, call.change)
+        if (change.simulation, change.number) == (send.simulation, send.change)
     )
 
 

@@ -6,7 +6,6 @@ Each call waits for the one before, so the judge knows what every answer must ho
 import contextlib
 import itertools
 import random
-import time
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -94,7 +93,7 @@ class _Modeller:
     def reinstate(self, day: int, site: str, last: int) -> None:
         def send(call: Mend) -> None:
             with contextlib.suppress(NotFound):
-                self._clients.lakes[site].reinstate(self._selector([day]), site=self._only(call))
+                self._clients.lakes[site].reinstate(self._selector([day]), site=self._only(site))
 
         self._insist(Mend(run=self._run, kind="reinstate", day=day, site=site), send)
         self.read(last)
@@ -122,7 +121,6 @@ class _Modeller:
             receipt = self._clients.lakes[site].ingest(grib, expires=f"{KEPT}s", **terms)
             call.hidden, call.unasked = sum(one.fields for one in receipt.hidden), receipt.unasked
             if until_heard_at in receipt.unasked:
-                call.also_needs = [until_heard_at]
                 raise Unavailable(f"{until_heard_at} has not heard of it")
 
         self._insist(Mend(run=self._run, kind=kind, day=day, site=site, messages=messages), send)
@@ -131,7 +129,7 @@ class _Modeller:
         def send(call: Mend) -> None:
             lake, selector = self._clients.lakes[site], self._selector([day])
             with contextlib.suppress(NotFound):  # An earlier try may have freed it by now.
-                done = lake.withdraw(selector, "a mistake", site=self._only(call), **terms)
+                done = lake.withdraw(selector, "a mistake", site=self._only(site), **terms)
                 call.hidden, call.free_at = sum(one.fields for one in done.hidden), done.free_at
 
         self._insist(Mend(run=self._run, kind=kind, day=day, site=site), send)
@@ -151,19 +149,14 @@ class _Modeller:
                 try:
                     send(call)
                     break
-                except (Overloaded, StorageFull, Unavailable) as error:
-                    if isinstance(error, Unavailable):
-                        call.refused_at.append(time.monotonic())
+                except (Overloaded, StorageFull, Unavailable):
                     if self._clients.final or not self._clients.rest(self._dice, RETRY_PAUSE):
                         raise
         if not call.is_settled:
             raise _Stopped
 
-    def _only(self, call: Mend) -> str | None:
-        if self._dice.random() < 0.6:
-            return call.site
-        call.also_needs = list(self._clients.lakes)
-        return None
+    def _only(self, site: str) -> str | None:
+        return site if self._dice.random() < 0.6 else None
 
     def _make(self, day: int, params: list[int]) -> Messages:
         return {
