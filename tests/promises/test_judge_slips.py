@@ -161,6 +161,20 @@ def test_a_disk_is_not_charged_with_an_outage_after_its_return(began, site, outa
     assert ("a disk that hangs or fails costs more than seconds" in found) == is_the_disks
 
 
+def test_a_short_outage_excuses_neither_a_long_write_nor_a_wait_for_a_third_disk():
+    rule, hung = "a disk that hangs or fails costs more than seconds", fault("hung-disk", end=32)
+    site = hung.targets[0]
+    blip = r.Fault("kill-site", [site], 33, 33.3, outage=True)
+    assert rule in rules(hung, blip, write(19, "replayed", took=110))
+
+    loss = r.Fault("spoil-shards", [site, "b", "c"], hung.start - 2, hung.start - 1)
+    outage = msgspec.structs.replace(blip, end=39)
+    resend = write(22.5, "replayed", took=18)
+    resend = msgspec.structs.replace(resend, refused_at=[33.1, *range(34, 41)])
+    assert rule not in rules(hung, outage, resend)
+    assert rule in rules(loss, hung, outage, resend)
+
+
 def test_a_hang_just_after_two_other_disks_were_lost_excuses_only_prompt_refusals():
     hung, held_up = fault("hung-disk"), write(13, "replayed", took=19)
     slow = msgspec.structs.replace(held_up, refused_at=[*range(21, 32)])

@@ -34,23 +34,21 @@ def judge_hardware(history: History) -> Iterator[Finding]:
 def _delays(history: History, fault: Fault) -> Iterator[Finding]:
     """The site was well when the fault began, and has enough other nodes.
 
-    A call may still be running when the disk is back and the whole site stops. If it had time left
-    then, the rest is that outage's doing, and other rules judge it.
+    A call may still be running when the disk is back and the whole site stops. That outage's own
+    time is not the disk's doing, but all the time before and after it is.
     """
-    stopped = min((outage.start for outage in _later_outages(history, fault)), default=math.inf)
+    outages = [(outage.start, outage.end) for outage in _later_outages(history, fault)]
     for call in history.calls():
         lingers = isinstance(call, Read) and call.first_values
         within = fault.start < call.start < fault.end
         if within and only_site(history, call) == fault.targets[0] and not lingers:
             served = is_served(history, call)
             early = call.start < fault.start + DISK_DEADLINE
-            if call.end - call.start <= DISK_DEADLINE and (early or served):
+            needs_it = _needs_third_disk(history, fault, call)
+            took = time_outside(call.start, call.end, [] if needs_it else outages)
+            if took <= DISK_DEADLINE and (early or served):
                 continue
-            if stopped < call.end and stopped - call.start <= DISK_DEADLINE:
-                continue
-            if not (
-                _needs_third_disk(history, fault, call) and _is_prompt(history, fault, call, served)
-            ):
+            if not (needs_it and _is_prompt(history, fault, call, served)):
                 rule = "a disk that hangs or fails costs more than seconds"
                 yield Finding(Promise.PROGRESS, rule, f"{fault.targets}: {call}", call.start)
 
