@@ -173,21 +173,21 @@ class Clients:
     ) -> T:
         """Of the entry site, in turn, for as long as the Python client would try them.
 
-        The run's end stops all but `writes`. One gateway may refuse those, but its site may not.
+        The run's end stops the tries at once, but `writes` only once each gateway has had one.
         """
         urls, deadline = self.lakes[entry].sites[entry], 0.0
         turns = itertools.cycle(dice.sample(urls, len(urls)))
+        untried = len(urls)
         while True:
+            untried -= 1
             try:
                 return attempt(next(turns))
             except cubelake.Unavailable:
                 deadline = deadline or time.monotonic() + cubelake.Timeouts().retry
                 if time.monotonic() > deadline:
                     raise
-                if not self.rest(dice, 0.3):
-                    if not writes:
-                        raise
-                    time.sleep(0.3)
+                if not self.rest(dice, 0.3) and not (writes and untried > 0):
+                    raise
 
     def rest(self, dice: random.Random, mean: float) -> bool:
         """False once it is time to stop."""
