@@ -44,6 +44,12 @@ The catalog had only the time of each subject's latest token. Each issued token'
 They could have gone among the revocations, which need no new format. But those are never pruned, and are summed for every heartbeat.
 Sign-ins are only in the gateways' memory, since recording them would make a read into a write. So the list asks every gateway, and names those that are silent.
 
+## ID tokens
+
+With the default audience an ID token passed as an access token. Demanding RFC 9068's type `at+jwt` would shut out Keycloak's default tokens.
+Refusing only known marks would miss an ID token of the device flow, which need have neither `nonce` nor `at_hash`.
+So a token that is addressed to the client must have that type, or a scope and no `at_hash`. A provider that gives neither needs another `audience`.
+
 ## The clients
 
 | | Chosen | Why |
