@@ -146,3 +146,19 @@ def test_calls_that_pile_up_excuse_a_node_only_while_it_answers_some(run, is_sil
         return await asyncio.gather(*(read() for _ in range(100)))
 
     assert Counter(run(crowd())) == {outcome: 100}
+
+
+def test_fewer_large_answers_run_while_a_crowd_is_slow(run):
+    async def scenario():
+        admission = Admission()
+
+        async def ask(analyst):
+            async with admission.opening(analyst):
+                await asyncio.sleep(1)
+
+        async with asyncio.TaskGroup() as asking:
+            for number in range(100):
+                asking.create_task(ask(f"analyst-{number}"))
+        return [admission.places["small"].take_if_free(f"analyst-{n}") for n in range(48)]
+
+    assert sum(map(bool, run(scenario()))) < 12

@@ -81,6 +81,9 @@ class Slots:
     def present(self) -> int:
         return self._queue.present
 
+    def resize(self, total: int) -> None:
+        self._queue.resize(total)
+
     def take_if_free(self, analyst: str) -> Turn | None:
         free = self._queue.has_room and self._queue.present_of(analyst) < self._each
         return self._queue.turn(analyst) if free else None
@@ -209,6 +212,8 @@ class Admission:
         """While most requests of a crowd are slow, more at once would only make them slower."""
         turns = self._opening.turns
         if not was_slow:
-            self._opening.resize(min(turns + 1, OPENING))
-        elif self._opening.present >= FEWEST_OPENING:
-            self._opening.resize(max(turns - 1, FEWEST_OPENING))
+            turns = min(turns + 1, OPENING)
+        elif self._opening.present >= FEWEST_OPENING or self.places["small"].present >= turns:
+            turns = max(turns - 1, FEWEST_OPENING)
+        self._opening.resize(turns)
+        self.places["small"].resize(LARGE_ANSWERS * turns // OPENING)
