@@ -2,7 +2,9 @@
 
 import random
 import time
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -167,6 +169,7 @@ class Author:
         self._saves: dict[int, Change] = {}  # by day, the latest
         self._reinstatable: dict[int, Change] = {}  # those that were withdrawn, and not replaced
         self._restarted_at: str | None = None
+        self._planned: list[Callable[[], Change]] = []
         # Every other simulation with the same habits numbers its attempts.
         self._attempt = 1 if sum(divmod(run.simulation.id, len(HABITS))) % 2 else None
 
@@ -179,10 +182,14 @@ class Author:
         return not call.error
 
     def next_change(self) -> Change:
+        if self._planned:
+            return self._planned.pop(0)()
         if len(self._live) < 3:
             return self._step()
-        choices = [self._step] * 4 + [self._move] * 2 + [self.withdraw, self._widen, self.precede]
+        choices: list[Callable[[], Change]] = [self._step] * 4 + [self._move] * 2
+        choices += [self.withdraw, self._widen, self.precede]
         choices += [self.restart] * 2 * self._run.simulation.restarts
+        choices += [self._mix_versions] * (self._dice.random() < 0.3)
         choices += [self.reinstate] * bool(self._reinstatable)
         return self._dice.choice(choices + [self._refill] * bool(self._holes))()
 
@@ -218,10 +225,10 @@ class Author:
         self._attempt = self._attempt and self._attempt + 1
         return self._save("restart", self._site, day, PARAMS, supersede=True)
 
-    def withdraw(self) -> Change:
+    def withdraw(self, days: list[int] | None = None) -> Change:
         """The last steps, or one from the middle."""
         later = sorted(self._live)[1:]
-        days = self._dice.choice([later[-2:], later[-1:], [self._dice.choice(later)]])
+        days = days or self._dice.choice([later[-2:], later[-1:], [self._dice.choice(later)]])
         sites = {day: self._live[day] for day in days}
         self._holes |= sites
         self._reinstatable |= {day: self._saves[day] for day in days}
@@ -249,10 +256,19 @@ class Author:
     def publish(self) -> Change:
         return self._change("publication", self._clients.pick_entry(self._dice), [])
 
-    def _widen(self) -> Change:
+    def _mix_versions(self) -> Change:
+        """Reinstates a step's second version, beside a variable that its first was given."""
+        if not (narrow := sorted(set(sorted(self._live)[1:-1]) - self._widened)):
+            return self._step()
+        day = self._dice.choice(narrow)
+        withdraw = partial(self.withdraw, [day])
+        self._planned = [withdraw, self._refill, withdraw, self.reinstate]
+        return self._widen(day)
+
+    def _widen(self, day: int | None = None) -> Change:
         if not (narrow := sorted(self._live.keys() - self._widened)):
             return self._step()
-        self._widened.add(day := self._dice.choice(narrow))
+        self._widened.add(day := day or self._dice.choice(narrow))
         self._widened_at.setdefault(day, set()).add(self._live[day])
         self._added[day] = self._save("backfill", self._live[day], day, [fields.EXTRA_PARAM])
         return self._added[day]
