@@ -81,6 +81,9 @@ Only a change of a record used to end a doubt. If the open record came between a
 The next commit then ended it before its own steps were appended, and those gave the run back to the stand-in, for good (seed 940643). Prints of each site's records showed both.
 Every commit now ends what doubt it can, after its steps. Runs that were saved under one name are settled together, since an open one would have opened the others.
 
+In seed 945013 a read found one step at two sites that were both in doubt. They exchanged the record in doubt, the bytes still differed, and the read got `Conflict`.
+Probably one site had ended its doubt meanwhile, so that this record hid nothing there. While attempts are in doubt, or if the exchange fails, the read now gets `Unavailable`, and the client repeats it.
+
 ## A part that formed a step alone
 
 Seed 941717 delivered half a step. A part was sent again and found its step saved, so it went to the commit as a replay. The step expired before that commit was decided,
@@ -98,8 +101,8 @@ Sites that both have a key now exchange the run's record first. If only one of t
 
 ## Subscribers
 
-The merge of [following](following.md) stays, with less to guess. While a site is silent, only the step that directly follows the last one in the same attempt is told.
-Waiting even for that would stop every subscriber in the lake during any outage.
+The merge of [following](following.md) stays, with less to guess. At first the step that directly followed the last one was told while a site was silent.
+Subscribers [now wait](order-near-faults.md#waiting-for-every-silent-site).
 
 Changes are sorted by the attempt that their site knew of. My first version labelled an attempt by the time at which a site first claimed something for it.
 Three of the first six simulator seeds failed. In the one that I traced, a job moved behind a cut, and two sites gave the same attempt different times.

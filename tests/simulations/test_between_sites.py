@@ -4,9 +4,11 @@ import asyncio
 import contextlib
 from types import SimpleNamespace
 
+import pytest
+
 from cubelake.catalog.records import Open
 from cubelake.config import Settings
-from cubelake.errors import Unavailable
+from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.coordinator import answer
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.histories import Lag
@@ -16,6 +18,7 @@ from cubelake.gateway.following.follower import Follower
 from cubelake.gateway.following.logs import Logs
 from cubelake.gateway.following.lookout import Lookout
 from cubelake.gateway.following.position import Position
+from cubelake.gateway.reading.calls import ResultHistory, RunHistory
 from cubelake.gateway.simulations.calls import Compare, Held, Run, Surveyed
 from cubelake.gateway.simulations.comparing import Comparer, Elsewhere
 from cubelake.gateway.simulations.reinstating import VersionChooser
@@ -25,9 +28,10 @@ from cubelake.gateway.writing.committing.commit import Committer, Order
 from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.committing.parts import Parts
 from cubelake.gateway.writing.fields import Terms, UploadedField
-from cubelake.model.moments import DAY
+from cubelake.model.moments import DAY, Moments
+from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.query import parse_request
-from tests.simulations.paper import NAME, RUN, Site, date
+from tests.simulations.paper import NAME, RUN, VARIABLES, Site, date
 
 
 class Catalog:
@@ -184,3 +188,31 @@ def test_a_site_that_dies_before_it_has_passed_on_its_news_is_the_one_left_out(m
     order = SiteOrder(request, "keys", "ana", partial=True)
     asyncio.run(answer.Answer(routes, None, None, Admission(), order).open())
     assert kept == ["lynx"]
+
+
+@pytest.mark.parametrize(
+    ("project", "is_cut", "error"),
+    [("", False, Conflict), ("?", False, Unavailable), ("", True, Unavailable)],
+)
+def test_two_attempts_are_rivals_only_once_their_sites_surely_share_one_record(
+    monkeypatch, project, is_cut, error
+):
+    """A site may end its doubt after it was read. The record in doubt then hides nothing there."""
+
+    async def relay(*_):
+        if is_cut:
+            raise Unavailable("it is silent")
+
+    monkeypatch.setattr(answer, "relay", relay)
+    monkeypatch.setattr(answer, "note_rivals", lambda *_: asyncio.sleep(0))
+    routes = Routes([Site("orca"), Site("lynx")])
+    routes.here, routes.ask = "orca", lambda site, *_, **__: asyncio.sleep(0, [site.encode()])
+    order = SiteOrder(parse_request({"expver": NAME}), "messages", "ana", partial=True)
+    asked = answer.Answer(routes, None, None, Admission(), order)
+    history = ResultHistory(runs=[RunHistory(RUN._replace(project=project), {"orca": 1.0}, b"")])
+    asked._streams = {"orca": SimpleNamespace(opened=SimpleNamespace(history=history))}
+    series = SeriesRows(VARIABLES[0], NAME, 0, 0, 0, 0)
+    result = SiteResult("orca", [series], [Moments.of([(DAY, 0)]).pack()])
+    both = SimpleNamespace(site_a="orca", site_b="lynx", series_a=0, rows_a=slice(None))
+    with pytest.raises(error):
+        asyncio.run(asked._compare(both, SimpleNamespace(site_results=[result])))

@@ -1,6 +1,5 @@
 """One request across all sites: gather their results, judge them, and relay the frames."""
 
-import contextlib
 import functools
 import itertools
 import logging
@@ -20,7 +19,7 @@ from cubelake.gateway.coordinator.judging import Evidence, Judge, Ruling
 from cubelake.gateway.coordinator.site_stream import FetchedCells, Outlet, SiteOrder, SiteStream
 from cubelake.gateway.coordinator.strays import stray_points
 from cubelake.gateway.other_sites.routes import Routes
-from cubelake.gateway.reading.calls import STRAYS, Digests
+from cubelake.gateway.reading.calls import STRAYS, Digests, RunHistory
 from cubelake.gateway.simulations.reconciling import note_rivals
 from cubelake.gateway.simulations.spreading import relay
 from cubelake.grib.naming.streams import simulation_name
@@ -34,6 +33,7 @@ from cubelake.protocol.delivery import Delivery, deliveries
 from cubelake.protocol.snapshot import NOT_HEARD
 from cubelake.query.completeness.gaps import LOST, UNREACHABLE
 from cubelake.query.parse.spelling import A_POINT
+from cubelake.simulations import doubt
 
 log = logging.getLogger(__name__)
 CATCH_UPS = 3  # rounds in which sites are told of attempts, since a running job goes on
@@ -297,7 +297,9 @@ class Answer:
                 return []
 
         first, second = await all_of([digests(duplicate.site_a), digests(duplicate.site_b)])
-        if first != second and not marks and await self._share_record(variable, duplicate):
+        runs = self._runs_of(variable) if first != second and not marks else []
+        if runs:
+            await self._share_records(runs, duplicate)
             first, second = await all_of([digests(duplicate.site_a), digests(duplicate.site_b)])
         pairs = zip(moments.pairs(), first, second, strict=False)
         differing = {
@@ -309,6 +311,8 @@ class Answer:
         key = key_text(series.variable.key_at(*next(iter(rivals or differing))))
         if not rivals:
             raise Unavailable(f"a copy of {key} expired or was replaced while it was being read")
+        if any(one.heeded and doubt.is_stand_in(one.run.project) for one in runs):
+            raise Unavailable(f"two attempts may have saved {key}, and its project is in doubt")
         if not marks:
             sites = duplicate.site_a, duplicate.site_b
             await note_rivals(self._routes, simulation_name(variable), sites, rivals)
@@ -317,17 +321,13 @@ class Answer:
             " add `site` to the request, or have a writer withdraw or supersede one of them"
         )
 
-    async def _share_record(self, variable: Variable, duplicate: query.Duplicate) -> bool:
-        """Gives both sites the same record of the simulation, if it has had attempts.
+    def _runs_of(self, variable: Variable) -> list[RunHistory]:
+        """Returns what the sites told of its simulation, which is nothing for a plain open run."""
+        known = (one for own in self._streams.values() for one in own.opened.history.runs)
+        return [one for one in known if one.run.name == simulation_name(variable)]
 
-        Two attempts that save a step at the same instant do not see each other until then.
-        """
-        known = (one.run for own in self._streams.values() for one in own.opened.history.runs)
-        runs = sorted({run for run in known if run.name == simulation_name(variable)})
-        ask = functools.partial(self._routes.ask, expected=1.0)
-        with contextlib.suppress(Unavailable):
-            for source, target in (
-                itertools.permutations((duplicate.site_a, duplicate.site_b)) if runs else ()
-            ):
-                await relay(ask, runs, source, target)
-        return bool(runs)
+    async def _share_records(self, runs: list[RunHistory], duplicate: query.Duplicate) -> None:
+        """Two attempts that saved a step unseen by each other look like rivals until then."""
+        ask, names = functools.partial(self._routes.ask, expected=1.0), {one.run for one in runs}
+        for source, target in itertools.permutations((duplicate.site_a, duplicate.site_b)):
+            await relay(ask, sorted(names), source, target)
