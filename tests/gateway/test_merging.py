@@ -7,9 +7,10 @@ from dataclasses import dataclass
 
 import pytest
 
+from cubelake.catalog.records import Expire
 from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.errors import Conflict
-from cubelake.gateway.following.calls import Followed
+from cubelake.gateway.following.calls import Entry, Followed, SiteSource
 from cubelake.gateway.following.merging import Log, Silence, merge
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.following.sources import SourceReader
@@ -469,3 +470,31 @@ def test_a_step_that_was_reinstated_since_is_first_told_where_it_was_saved():
             ("step", "lynx"),
             ("step", "orca"),
         ]
+
+
+@pytest.mark.parametrize("restart", [False, True])
+def test_the_last_live_copy_of_a_step_is_withdrawn_though_the_expired_original_is_not(restart):
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    orca.save(1, 1, attempt=1)
+    lynx.hear(orca)
+    lynx.save(1, 2, attempt=1)
+    orca.hear(lynx)
+    (live := Subscriber()).catch_up(sites)
+    orca.apply(Expire(2e9))
+    orca.save(1, 3, attempt=2) if restart else lynx.withdraw([1], 3)
+    for events in *heard_in_each_order(*sites), live.catch_up(sites):
+        assert [kind for kind, *_ in events] == ["step", "withdrawn", *["backfill"] * restart]
+
+
+def test_a_forgotten_step_is_told_by_its_copy_alone():
+    orca, lynx, position = Site("orca"), Site("lynx"), Position()
+    orca.save(1, 1)
+    lynx.hear(orca)
+    lynx.save(1, 2)
+    lynx.view.stream(NAME).note_copied(1)
+    forgotten = SiteSource(
+        NAME, NAME, Bookmark(), 2, [Entry(n, "step", {}, None, True) for n in (1, 2)]
+    )
+    logs = [Log("orca", forgotten, "", 2), lynx.log(position, 9)]
+    events = filter(None, merge(logs, position, Silence()))
+    assert [event.key.get("date") for event in events] == [None, date(1)]

@@ -1,5 +1,6 @@
 """`copy` takes a run from site to site, through real sites."""
 
+import contextlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -246,3 +247,34 @@ def test_a_copy_of_a_running_job_ends_though_new_steps_keep_coming(lake):
     run.check_readable(lake, range(day + 1))
     days = range(copying.result().steps)
     assert bytes_at(lake, run, "lynx") == lake.download(run.request(days, site="orca"))
+
+
+def told(lake, name, after=None):
+    events = list(lake.subscribe(name, after=after, timeout=0))
+    return [(one.kind, one.key.get("param")) for one in events], events[
+        -1
+    ].position if events else after
+
+
+@pytest.mark.parametrize(
+    ("expver", "site"), [("c101", "lynx"), ("c102", "orca"), ("c103", "kestrel")]
+)
+def test_corrections_of_a_copied_step_are_told_once_and_field_by_field(lake, expver, site):
+    versions = [Simulation(expver, seed=seed) for seed in range(4)]
+    name = lake.ingest(versions[0].steps([0]), "lynx").steps[0].stream
+    lake.copy(name, "kestrel")
+    events, position = told(lake, name)
+    for version, param, number in zip(
+        versions[1:], ["2t", "2t", "msl"], ["167", "167", "151"], strict=True
+    ):
+        lake.ingest(version.steps([0], [param]), site, replace=True)
+        with contextlib.suppress(cubelake.NotFound):  # In the end, only Orca may have any.
+            lake.copy(name, "orca")
+        news, position = told(lake, name, position)
+        assert news == [("withdrawn", number), ("backfill", number)]
+        events += news
+    late, standing = told(lake, name)[0], set()
+    for kind, param in late:
+        params = set(param.split("/")) if param else {"167", "151"}
+        standing = standing - params if kind == "withdrawn" else standing | params
+    assert standing == {"167", "151"} and len(late) <= len(events)

@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.catalog.simulations import epochs
 from cubelake.catalog.simulations.numbering import ChangeKind, log_rows
@@ -21,6 +22,7 @@ _KINDS: dict[int, Kind] = {
     ChangeKind.BACKFILL: "backfill",
     ChangeKind.ADDITION: "backfill",
     ChangeKind.WITHDRAWAL: "withdrawn",
+    ChangeKind.THINNING: "withdrawn",
     ChangeKind.STEP_AGAIN: "step",
     ChangeKind.BACKFILL_AGAIN: "backfill",
 }
@@ -35,6 +37,7 @@ class Change(msgspec.Struct, gc=False):
     hidden: bool = False  # by now withdrawn or superseded
     stream: Stream | None = None
     sequence: int = 0  # in the stream
+    is_thinning: bool = False
     hiding: Hiding | None = None  # of a withdrawal
     epoch: complex = 0  # that it was logged in
 
@@ -74,10 +77,23 @@ def read(tables: Tables, simulation: SimulationRow, numbers: Ints) -> list[Chang
     return changes
 
 
-def hiding_at(stream: Stream, sequence: int, entry: int) -> Hiding:
-    """What an entry did to a step. Before format 3 the entry was not kept: it is then 0."""
+def hiding_at(stream: Stream, sequence: int, entry: int, is_thinning: bool) -> Hiding:
+    """What an entry did to a step. Before format 3 the entry was not kept: it is then 0.
+
+    A thinning took all that this stream had left, and is given the names of those variables.
+    """
     hidings = stream.hidings_made_by(entry) if entry else stream.hidings
-    return next(h for h in reversed(hidings) if h.kind != "reinstated" and h.has_step(sequence))
+    last = next(h for h in reversed(hidings) if h.kind != "reinstated" and h.has_step(sequence))
+    return replace(last, variables=_last_variables(stream, sequence)) if is_thinning else last
+
+
+def _last_variables(stream: Stream, sequence: int) -> frozenset[int]:
+    """Returns the variables of a step that were not hidden apart from the others."""
+    partly = replace(stream, veils=tuple(one for one in stream.veils if one[0] is not None))
+    groups, step = partly.alike(stream.schema.variables.tolist()), np.array([sequence])
+    held = [own for own in groups if len(stream.steps_of(own[0], step))] or groups  # if it expired
+    shown = [own for own in held if not partly.is_hidden(own[0], sequence)] or held
+    return frozenset(number for own in shown for number in own)
 
 
 def _changes_in(tables: Tables, simulation: SimulationRow, row: list[int]) -> Iterator[Change]:
@@ -89,16 +105,22 @@ def _changes_in(tables: Tables, simulation: SimulationRow, row: list[int]) -> It
     shown, live = set(stream.unhidden(None, steps).tolist()), stream.are_live(steps).tolist()
     for more, moment in enumerate(stream.moments(steps).pairs()):
         own, step = key | time_key(stream.axes, *moment), sequence + more
+        gone, is_thinning = step not in shown, kind == ChangeKind.THINNING
         yield Change(
-            first + more, name, own, moment, not live[more], step not in shown, stream, step
+            first + more, name, own, moment, not live[more], gone, stream, step, is_thinning
         )
 
 
 def _add_hiding(tables: Tables, change: Change, entry: int) -> None:
     """Says why a step was withdrawn, and narrows its key to the variables that were."""
     assert change.stream
-    change.hidden, change.hiding = True, hiding_at(change.stream, change.sequence, entry)
-    if variables := change.hiding.variables:
+    change.hidden = True
+    change.hiding = hiding_at(change.stream, change.sequence, entry, change.is_thinning)
+    variables, stream = change.hiding.variables, change.stream
+    if not variables and any(own is not None for own, _ in stream.veils):
+        variables = _last_variables(stream, change.sequence)
+        variables = variables if len(variables) < len(stream.schema.variables) else None
+    if variables:
         keys = [tables.variables[n].variable.key for n in sorted(variables)]
         names = [name for name in keys[0] if name not in SOFT_KEYS and all(name in k for k in keys)]
         change.key = {n: "/".join(dict.fromkeys(k[n] for k in keys)) for n in names} | change.key

@@ -39,6 +39,7 @@ class ChangeKind(IntEnum):
     WITHDRAWAL = 3
     STEP_AGAIN = 4  # reinstated, and later than every other
     BACKFILL_AGAIN = 5
+    THINNING = 6  # a withdrawal that leaves fields of the step in other streams
 
 
 class Logged(NamedTuple):
@@ -106,9 +107,14 @@ def log_saved(state: State, name: str, steps: list[tuple[Moment, Stream, int]]) 
 def log_hidden(state: State, name: str, steps: Steps) -> None:
     """Logs one withdrawal for each moment, however many streams held it."""
     simulation, streams = state.tables.simulations[name], streams_of(state, name)
-    by_moment: dict[Moment, Logged] = {}
-    for moment, stream, sequence in _in_time_order(steps):
-        by_moment.setdefault(moment, Logged(ChangeKind.WITHDRAWAL, stream, sequence))
+    by_moment, hidden = dict[Moment, Logged](), _in_time_order(steps)
+    ends, left = (hidden[0][0], hidden[-1][0]), set[Moment]()
+    for stream in streams.reaching(*ends, HIDDEN) if state.tables.format >= 3 else ():
+        left.update(stream.moments(stream.readable(None, stream.steps_between(*ends))).pairs())
+    for moment, stream, sequence in hidden:
+        is_thinned = moment in left and stream.is_hidden(None, sequence)
+        kind = ChangeKind.THINNING if is_thinned else ChangeKind.WITHDRAWAL
+        by_moment.setdefault(moment, Logged(kind, stream, sequence))
     if not streams.any_terminated:
         simulation = _with_changes(simulation, list(by_moment.values()))
     state.put_simulation(name, replace(simulation, head=latest_step(streams, *ALL_TIME)))

@@ -15,12 +15,15 @@ from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Moments
 
 CHANGES_A_TURN = 500  # that need Python for each. A row of plain steps counts as one.
+MOST_TOUCHES = 16  # partial withdrawals of one step that are followed. Later ones are passed over.
+_WITHDRAWALS = ChangeKind.WITHDRAWAL, ChangeKind.THINNING
 _COLUMNS = {
     "slot": np.int64,  # of its stream, plus 1. Those of forgotten streams have 0.
     "sequence": np.int64,
     "time": complex,
     "withdraws": bool,
     "whole": bool,  # a withdrawal of every variable
+    "lost": np.int64,  # for any other withdrawal, the number of its set of variables
     "logged_in": complex,  # the epoch
     "since": complex,  # for a withdrawal, the epoch of its step's last change
     "epoch": complex,  # in which it is told, which for a withdrawal may be an earlier one
@@ -28,6 +31,7 @@ _COLUMNS = {
     "touched_by": np.int64,  # the step's next withdrawal, or 0
     "undone_by": np.int64,  # its next whole withdrawal, or 0
 }
+Losses = list[tuple[frozenset[int], Ints]]
 
 
 class WholeLog:
@@ -35,6 +39,7 @@ class WholeLog:
 
     def __init__(self, state: State) -> None:
         self._state, self.last, self._late_taken = state, 0, 0
+        self._sets: dict[frozenset[int], int] = {frozenset(): 0}
         self._columns: dict[str, np.ndarray] = {
             name: np.zeros(64, kind) for name, kind in _COLUMNS.items()
         }
@@ -79,15 +84,32 @@ class WholeLog:
             (stream, numbers[own]) for own in groups if (stream := spans.streams[slots[own[0]]])
         ]
 
+    def by_loss(self, withdrawals: Ints, counted: Flags | None = None) -> Losses:
+        """Groups places among these withdrawals by the variables that each takes.
+
+        With `counted` it adds those of the step's later partial withdrawals, and keeps to the
+        ones that are counted. A 0 stands for no withdrawal.
+        """
+        known, losses, at = list(self._sets), [frozenset[int]()], withdrawals
+        groups = np.zeros(len(at), np.int64)
+        for _ in range(1 if counted is None else MOST_TOUCHES):
+            if not (lost := self["lost"][at]).any():
+                break
+            more = lost if counted is None else lost * counted[at]
+            pairs, groups = np.unique(groups * len(known) + more, return_inverse=True)
+            losses = [losses[n // len(known)] | known[n % len(known)] for n in pairs.tolist()]
+            at = self["touched_by"][at] * (lost > 0)
+        return [(own, np.flatnonzero(groups == group)) for group, own in enumerate(losses)]
+
     def _read(self, simulation: SimulationRow) -> None:
         first, work = self.last + 1, 0
         for number, count, place, sequence, kind in log_rows(simulation, first, simulation.last):
-            withdraws = kind == ChangeKind.WITHDRAWAL
+            withdraws = kind in _WITHDRAWALS
             count = min(count, CHANGES_A_TURN) if withdraws else count
             self._grow(number + count - 1)
             if stream := self._state.tables.streams.get(simulation.streams[place]):
                 numbers = np.arange(number, number + count)
-                self._add(simulation, stream, numbers, numbers - number + sequence, withdraws)
+                self._add(simulation, stream, numbers, numbers - number + sequence, kind)
             if (work := work + (count if withdraws else 1)) >= CHANGES_A_TURN:
                 break
         else:
@@ -101,17 +123,19 @@ class WholeLog:
                 self._columns[name] = np.append(column, np.zeros(last, column.dtype))
 
     def _add(
-        self, row: SimulationRow, stream: Stream, numbers: Ints, steps: Ints, withdraws: bool
+        self, row: SimulationRow, stream: Stream, numbers: Ints, steps: Ints, kind: int
     ) -> None:
         logged = epochs.rows_for(row, numbers)
         self["slot"][numbers] = self._state.spans.slot_of(stream) + 1
         self["sequence"][numbers], self["time"][numbers] = steps, stream.moments(steps).sortable()
         self["logged_in"][numbers] = self["epoch"][numbers] = logged["epoch"]
-        if withdraws:
+        if kind in _WITHDRAWALS:
             causes = zip(steps.tolist(), logged["entry"].tolist(), strict=True)
-            hidings = [hiding_at(stream, *cause) for cause in causes]
+            hidings = [hiding_at(stream, *cause, kind == ChangeKind.THINNING) for cause in causes]
             self["withdraws"][numbers] = True
             self["whole"][numbers] = [one.variables is None for one in hidings]
+            named = (one.variables or frozenset() for one in hidings)
+            self["lost"][numbers] = [self._sets.setdefault(own, len(self._sets)) for own in named]
             self["opens"][numbers] = [one.kind == "superseded" for one in hidings]
 
     def _link_withdrawals(self, first: int) -> None:

@@ -55,6 +55,7 @@ class Entry(msgspec.Struct, array_like=True):
     rivalled: bool = False  # a withdrawal of other bytes than another site has
     named: int = 0
     saved_by: float | None = None  # no earlier than it was saved
+    lost: str = ""  # in full: names the variables that it withdraws, or that it later loses
 
     @property
     def epoch(self) -> Epoch:
@@ -81,9 +82,11 @@ class SiteSource(msgspec.Struct):
     written_at: list[str] = []  # sites
     began: float | None = None
     # Only if asked for in full. Moments are packed.
-    standing: dict[str, bytes] = {}  # by shape of stream: moments heard, and not withdrawn
+    variables: dict[str, bytes] = {}  # by the name of a set of them: a hash of each
+    standing: dict[str, bytes] = {}  # by their variables: moments heard, and not withdrawn
     withdrawing: bytes = b""  # the moments of unheard withdrawals
-    variables: dict[str, bytes] = {}  # by shape: a hash of each
+    losing: dict[str, bytes] = {}  # those of them that are partial, by the variables that they take
+    copied: int = 0  # steps that it has as copies from other sites
     readable: list[bytes] = []  # the moments of its live steps, if other sites have had steps too
 
 

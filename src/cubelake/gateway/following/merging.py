@@ -9,7 +9,7 @@ read is left untold only as the copy of one that stands, and that no log is abou
 import functools
 import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -22,6 +22,7 @@ from cubelake.protocol.api import Event, EventKind
 from cubelake.simulations.record import RunName, Versions
 
 Variables = frozenset[int]
+NONE = Variables()
 
 
 @dataclass(frozen=True)
@@ -46,6 +47,10 @@ class Log:
         self.entries, self.heard = deque(source.entries), source.heard
         self.is_short = False  # whether the merge needs a change beyond `entries`
         self.withdrawing = Counter[Moment | None](Moments.unpack(source.withdrawing).pairs())
+        self._losing = defaultdict[Moment | None, list[str]](list)  # the partial ones among those
+        for name, packed in source.losing.items():
+            for moment in Moments.unpack(packed).pairs():
+                self._losing[moment].append(name)
 
     @property
     def is_heard(self) -> bool:
@@ -64,6 +69,25 @@ class Log:
     def readable(self) -> set[Moment]:
         return {moment for own in self.source.readable for moment in Moments.unpack(own).pairs()}
 
+    def staying(self, moment: Moment | None, held: Variables) -> Variables | None:
+        """Returns the step's variables that no unheard change withdraws. None if it all goes."""
+        partial = self._losing.get(moment, ())
+        if self.withdrawing[moment] > len(partial):
+            return None
+        return held.difference(*(self.variables[name] for name in partial))
+
+    def unexpired(self, moment: Moment, held: Variables) -> Variables:
+        """Of a step's variables, any that is saved again with no withdrawal before had expired."""
+        source = self.source
+        if self.withdrawing[moment] > 0 or not (source.seen and source.written_at[1:]):
+            return held
+        again = (self.variables[e.stream] for e in self.entries if e.moment == moment)
+        return held.difference(*again) if moment in self.readable else NONE
+
+    def lasting(self, entry: Entry) -> Variables:
+        """Returns the variables that a change saves, and that no partial withdrawal takes later."""
+        return self.variables[entry.stream] - self.variables.get(entry.lost, NONE)
+
     def bring_forward(self, moment: Moment | None) -> bool:
         """Puts the next change of that step first. Returns False if the site has not sent it."""
         if change := next((one for one in self.entries if one.moment == moment), None):
@@ -76,6 +100,8 @@ class Log:
         self.heard = self.heard.adding(entry.number)
         if entry.kind == "withdrawn":
             self.withdrawing[entry.moment] -= 1
+            if entry.lost:
+                self._losing[entry.moment].remove(entry.lost)
         if with_withdrawal and entry.undone_by and not self.heard.has(entry.undone_by):
             self.heard = self.heard.adding(entry.undone_by)
             self.withdrawing[entry.moment] -= 1
@@ -117,39 +143,48 @@ class Told:
     def in_the_way_of(self, log: Log) -> Log | None:
         """Returns a log that has still to withdraw the step which this one's next replaces."""
         entry = log.entries[0]
-        others = () if entry.is_undone else self.others_with(log)
-        return next((other for other in others if other.withdrawing[entry.moment] > 0), None)
+        for other, held in {} if entry.is_undone else self.others_with(log).items():
+            stays = other.staying(entry.moment, held)
+            if stays is None or (held - stays) & log.lasting(entry):
+                return other
+        return None
 
     def take(self, log: Log, entry: Entry, moment: Moment) -> EventKind | None:
         """Notes a change. Returns its kind of event, or None if the subscriber needs none."""
         others = self.others_with(log)
         if entry.kind == "withdrawn":
             return self._withdraw(log, entry, moment, others)
-        is_held = any(own & log.variables[entry.stream] for own in others.values())
+        live = (other.unexpired(moment, own) for other, own in others.items())
+        is_held = any(own & log.variables[entry.stream] for own in live)
         if is_held and entry.undone_by and not self.has(log, moment):
             return None  # The subscriber has another version, which this one would only disturb.
         self._add(log, entry.stream, moment)
         if self.head is None or moment > self.head:
             self.head = moment
             return "step"
-        staying = {k: own for k, own in others.items() if k.withdrawing[moment] < 1}
-        return None if _covers(staying, log.variables[entry.stream]) else "backfill"
+        is_copy = _covers(others.values(), log.variables[entry.stream])
+        is_copy = is_copy and _covers(_staying(others, moment), log.lasting(entry))
+        return None if is_copy else "backfill"
 
     def _withdraw(
         self, log: Log, entry: Entry, moment: Moment, others: dict[Log, Variables]
     ) -> EventKind | None:
         if not self.has(log, moment):
             return None
-        if entry.partial:
-            self._steps[moment][log] = frozenset()
-            return "withdrawn"
-        own = self._steps[moment].pop(log)
-        if not others:
+        holders = self._steps[moment]
+        if entry.partial:  # A site of format 2 does not say which variables.
+            gone = holders[log] & log.variables.get(entry.lost, holders[log])
+            holders[log] -= gone
+            if not entry.lost:
+                return "withdrawn"
+        else:
+            gone = holders.pop(log)
+        if not holders:
             del self._steps[moment]
             self.head = max(self._steps, default=None) if moment == self.head else self.head
-        if not _covers(others, own):
+        if not _covers([other.unexpired(moment, own) for other, own in others.items()], gone):
             return "withdrawn"
-        stays = any(other.withdrawing[moment] < 1 for other in others)
+        stays = _covers(_staying(others, moment), gone)
         return "backfill" if entry.rivalled and stays else None  # These bytes may have been read.
 
     def _add(self, log: Log, stream: str, moment: Moment) -> None:
@@ -158,8 +193,13 @@ class Told:
         holders[log] = holders[log] | own if log in holders else own
 
 
-def _covers(holders: dict[Log, Variables], variables: Variables) -> bool:
-    return bool(holders) and variables <= frozenset().union(*holders.values())
+def _covers(held: Collection[Variables], variables: Variables) -> bool:
+    return bool(held) and variables <= NONE.union(*held)
+
+
+def _staying(holders: dict[Log, Variables], moment: Moment) -> list[Variables]:
+    left = (log.staying(moment, held) for log, held in holders.items())
+    return [own for own in left if own is not None]
 
 
 def merge(
@@ -184,7 +224,9 @@ def merge(
             entry.moment in other.readable for other in logs if other is not log
         ):
             entry.expired = False  # A copy has outlasted it.
-        yield _tell(log, told, position)
+        # A forgotten step has no date left. Its copy is told in its place.
+        is_copied = not entry.moment and entry.number <= sum(k.source.copied for k in logs)
+        yield _tell(log, told, position, quietly=is_copied)
 
 
 def differing_records(logs: list[Log]) -> list[RunName]:
@@ -199,11 +241,11 @@ def _differing(pairs: Iterable[tuple[str, Versions]]) -> set[str]:
     return {name for name, versions in pairs if first.setdefault(name, versions) != versions}
 
 
-def _tell(log: Log, told: Told | None, position: Position) -> Event | None:
+def _tell(log: Log, told: Told | None, position: Position, *, quietly: bool) -> Event | None:
     """Moves the position over the log's next change. Returns its event, if it has one."""
     entry = log.entries[0]
     moment = entry.moment if entry.selected else None
-    kind: EventKind | None = entry.kind
+    kind: EventKind | None = None if quietly else entry.kind
     if moment and told:
         kind = told.take(log, entry, moment)
     log.hear(entry, with_withdrawal=bool(moment and told and not told.has(log, moment)))
@@ -246,8 +288,10 @@ def _next_of(unread: list[Log]) -> Log:
     return min(free, key=lambda log: _without_clocks(log.entries[0]))
 
 
-def _without_clocks(entry: Entry) -> tuple[bool, Moment | None, bool]:
-    return entry.kind == "step", entry.moment, not entry.is_undone
+def _without_clocks(entry: Entry) -> tuple[bool, Moment | None, bool, float]:
+    """Only between copies of one step does the time decide, so that the original is told."""
+    lasts = not (entry.is_undone or entry.lost)
+    return entry.kind == "step", entry.moment, lasts, entry.saved_at or 0.0
 
 
 def _turn(entry: Entry) -> tuple[Epoch, bool]:
@@ -256,7 +300,7 @@ def _turn(entry: Entry) -> tuple[Epoch, bool]:
 
 def _is_plain_step(entry: Entry) -> bool:
     """Plain steps are told in the order of their moments, whenever they were saved."""
-    return entry.kind == "step" and not (entry.behind or entry.is_undone)
+    return entry.kind == "step" and not (entry.behind or entry.is_undone or entry.lost)
 
 
 def _event(log: Log, entry: Entry, kind: EventKind, sequence: int) -> Event:

@@ -15,6 +15,7 @@ from cubelake.catalog.simulations.whole_log import WholeLog
 from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.spans import ALL_TIME, BURIED
 from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.veils import sequences_in
 from cubelake.catalog.view import View
 from cubelake.gateway.following.calls import Entry, Followed, SiteSource, epoch_of
 from cubelake.model.arrays import Flags, Ints
@@ -59,7 +60,10 @@ class SourceReader:
         if log:
             self._add_past(source, log, unheard)
             self._place_entries(source, changes, log)
-            source.readable = self._readable(name) if source.written_at[1:] else []
+        if log and source.written_at[1:]:
+            source.readable = self._readable(name)
+            copies = (one.copied for one in view.streams_in(name) if one.copied)
+            source.copied = sum(len(sequences_in(own)) for own in copies)
         return source
 
     def _describe(self, name: str, heard: Bookmark) -> SiteSource:
@@ -105,19 +109,24 @@ class SourceReader:
         )
 
     def _add_past(self, source: SiteSource, log: WholeLog, unheard: Ints) -> None:
-        """Adds the steps that were heard and still stand, with the variables of each.
-
-        A step that has lost some variables is given none, so no other step passes for its copy.
-        """
+        """Adds the steps that were heard and still stand, with the variables that each has left."""
         heard = np.ones(source.last + 1, bool)
         heard[0] = heard[unheard] = False
         source.withdrawing = log.moments(log["withdraws"] & ~heard).pack()
-        standing, touched = heard & log.saves & ~heard[log["undone_by"]], heard[log["touched_by"]]
-        source.standing[""] = log.moments(standing & touched).pack()
-        for stream, numbers in log.by_shape(np.flatnonzero(standing & ~touched)):
-            moments = log.moments(numbers)
-            selected = self._selected_steps(stream, log["sequence"][numbers], moments)
-            source.standing[self._shape_of(source, stream)] = moments[selected].pack()
+        partial = np.flatnonzero((log["lost"] > 0) & ~heard)
+        for lost, places in log.by_loss(partial) if len(partial) else ():
+            source.losing[self._name_of(source, lost)] = log.moments(partial[places]).pack()
+        standing = np.flatnonzero(heard & log.saves & ~heard[log["undone_by"]])
+        for stream, numbers in log.by_shape(standing):
+            numbers = numbers[
+                self._selected_steps(stream, log["sequence"][numbers], log.moments(numbers))
+            ]
+            for lost, places in log.by_loss(log["touched_by"][numbers], heard):
+                name = self._shape_of(source, stream)
+                if lost:
+                    left = frozenset(stream.schema.variables.tolist()) - lost
+                    name = self._name_of(source, left, f"{name} {len(source.standing)}")
+                source.standing[name] = log.moments(numbers[places]).pack()
 
     def _readable(self, name: str) -> list[bytes]:
         found = []
@@ -134,6 +143,30 @@ class SourceReader:
             entry.stream = self._shape_of(source, change.stream) if change.stream else ""
             if entry.kind != "withdrawn":
                 entry.undone_by = int(log["undone_by"][entry.number])
+        for withdraws in False, True:
+            own = [entry for entry in source.entries if (entry.kind == "withdrawn") == withdraws]
+            numbers, later = np.array([entry.number for entry in own], int), log["withdraws"]
+            losses = (
+                log.by_loss(numbers)
+                if withdraws
+                else log.by_loss(log["touched_by"][numbers], later)
+            )
+            for lost, places in (loss for loss in losses if loss[0]):
+                name = self._name_of(source, lost)
+                for place in places.tolist():
+                    own[place].lost = name
+
+    def _name_of(self, source: SiteSource, numbers: frozenset[int], name: str = "") -> str:
+        """Returns a name under which the source has those of the variables that are followed."""
+        hashes = b"".join(
+            map(self._hash_of, sorted(numbers & self._selected if self._request else numbers))
+        )
+        name = name or xxhash.xxh3_64_hexdigest(str(sorted(numbers)).encode())
+        source.variables[name] = hashes
+        return name
+
+    def _hash_of(self, number: int) -> bytes:
+        return xxhash.xxh3_64_digest(msgspec.msgpack.encode(self._view.variable(number).identity))
 
     def _shape_of(self, source: SiteSource, stream: Stream) -> str:
         """Returns a name for the stream's shape, under which the source has its variables."""
@@ -144,9 +177,7 @@ class SourceReader:
     def _variable_hashes(self, stream: Stream) -> bytes:
         known = _hashes.setdefault(self._view.whole, weakref.WeakKeyDictionary())
         if stream.schema not in known:
-            variables = map(self._view.variable, stream.schema.variables.tolist())
-            names = (msgspec.msgpack.encode(one.identity) for one in variables)
-            known[stream.schema] = b"".join(map(xxhash.xxh3_64_digest, names))
+            known[stream.schema] = b"".join(map(self._hash_of, stream.schema.variables.tolist()))
         hashes = np.frombuffer(known[stream.schema], "<u8")
         if self._request:
             hashes = hashes[np.isin(stream.schema.variables, list(self._selected))]
