@@ -498,3 +498,19 @@ def test_a_forgotten_step_is_told_by_its_copy_alone():
     logs = [Log("orca", forgotten, "", 2), lynx.log(position, 9)]
     events = filter(None, merge(logs, position, Silence()))
     assert [event.key.get("date") for event in events] == [None, date(1)]
+
+
+@pytest.mark.parametrize("saved_again", [False, True])
+def test_a_move_is_no_news_though_no_clock_orders_it_but_a_copy_of_other_bytes_is(saved_again):
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    days = range(1, 40)
+    for day in days:
+        orca.save(day, 0)
+    orca.withdraw(days, 0)
+    for day in days if saved_again else ():
+        orca.save(day, 0)
+    for day in days:
+        lynx.save(day, 0)
+    lynx.view.stream(NAME).note_copied(1)
+    for events in *heard_in_each_order(*sites), Subscriber().catch_up(sites, 2):
+        assert len(events) == 39 * (1 + 2 * saved_again) and len(picture(events)) == 39

@@ -244,7 +244,7 @@ class View(StorageView):
         return 0 if hidden else forgetting.forgotten_steps(self._tables, name)
 
     def changes(self, name: str, numbers: Ints) -> list[Change]:
-        return changes.read(self._tables, self._logged(name), numbers)
+        return changes.read(self._tables, self._logged(name), self.streams_in(name), numbers)
 
     def whole_log(self, name: str) -> tuple[WholeLog, bool]:
         """Reads on in a simulation's log, and also says whether that has reached its end."""

@@ -278,3 +278,22 @@ def test_corrections_of_a_copied_step_are_told_once_and_field_by_field(lake, exp
         params = set(param.split("/")) if param else {"167", "151"}
         standing = standing - params if kind == "withdrawn" else standing | params
     assert standing == {"167", "151"} and len(late) <= len(events)
+
+
+def test_a_run_that_is_moved_by_a_copy_and_a_withdrawal_is_told_once(lake):
+    name = lake.ingest(Simulation("c104").steps(range(3)), "kestrel").steps[0].stream
+    steps, position = told(lake, name)
+    lake.copy(name, "lynx")
+    lake.withdraw(name, "moved", site="kestrel", free=True)
+    assert (told(lake, name, position)[0], told(lake, name)[0]) == ([], steps)
+
+
+@pytest.mark.parametrize(("expver", "site"), [("c105", "orca"), ("c106", "lynx")])
+def test_a_corrected_step_is_withdrawn_with_all_its_variables(lake, expver, site):
+    run, fixed = Simulation(expver), Simulation(expver, seed=1)
+    name = lake.ingest(run.steps([0])).steps[0].stream
+    lake.ingest(fixed.steps([0], ["2t"]), site, replace=True)
+    position = told(lake, name)[1]
+    lake.withdraw(name, "wrong")
+    withdrawn = sorted(str(param) for _, param in told(lake, name, position)[0])
+    assert withdrawn == (["None"] if site == "orca" else ["151", "167"])

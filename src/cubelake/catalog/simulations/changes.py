@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.simulations import epochs
 from cubelake.catalog.simulations.numbering import ChangeKind, log_rows
+from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import SimulationRow, Tables
 from cubelake.catalog.state.veils import Hiding, ranges_of
@@ -23,6 +24,7 @@ _KINDS: dict[int, Kind] = {
     ChangeKind.ADDITION: "backfill",
     ChangeKind.WITHDRAWAL: "withdrawn",
     ChangeKind.THINNING: "withdrawn",
+    ChangeKind.CLEARING: "withdrawn",
     ChangeKind.STEP_AGAIN: "step",
     ChangeKind.BACKFILL_AGAIN: "backfill",
 }
@@ -37,7 +39,7 @@ class Change(msgspec.Struct, gc=False):
     hidden: bool = False  # by now withdrawn or superseded
     stream: Stream | None = None
     sequence: int = 0  # in the stream
-    is_thinning: bool = False
+    logged: int = ChangeKind.STEP
     hiding: Hiding | None = None  # of a withdrawal
     epoch: complex = 0  # that it was logged in
 
@@ -64,7 +66,9 @@ def _shared_key(stream: Stream) -> dict[str, str]:
     return {name: value for name, value in stream.key.items() if name not in SOFT_KEYS}
 
 
-def read(tables: Tables, simulation: SimulationRow, numbers: Ints) -> list[Change]:
+def read(
+    tables: Tables, simulation: SimulationRow, streams: Streams, numbers: Ints
+) -> list[Change]:
     rows = (row for ends in ranges_of(np.sort(numbers)) for row in log_rows(simulation, *ends))
     found = {one.number: one for row in rows for one in _changes_in(tables, simulation, row)}
     changes, source = [], {"source": simulation.name}
@@ -73,18 +77,22 @@ def read(tables: Tables, simulation: SimulationRow, numbers: Ints) -> list[Chang
         changes.append(change := found.get(number) or Change(number, "step", source, None, True))
         change.epoch = epoch
         if change.kind == "withdrawn":
-            _add_hiding(tables, change, entry)
+            _add_hiding(tables, streams, change, entry)
     return changes
 
 
-def hiding_at(stream: Stream, sequence: int, entry: int, is_thinning: bool) -> Hiding:
+def hiding_at(stream: Stream, sequence: int, entry: int, kind: int) -> Hiding:
     """What an entry did to a step. Before format 3 the entry was not kept: it is then 0.
 
     A thinning took all that this stream had left, and is given the names of those variables.
     """
     hidings = stream.hidings_made_by(entry) if entry else stream.hidings
     last = next(h for h in reversed(hidings) if h.kind != "reinstated" and h.has_step(sequence))
-    return replace(last, variables=_last_variables(stream, sequence)) if is_thinning else last
+    return (
+        replace(last, variables=_last_variables(stream, sequence))
+        if kind == ChangeKind.THINNING
+        else last
+    )
 
 
 def _last_variables(stream: Stream, sequence: int) -> frozenset[int]:
@@ -105,19 +113,21 @@ def _changes_in(tables: Tables, simulation: SimulationRow, row: list[int]) -> It
     shown, live = set(stream.unhidden(None, steps).tolist()), stream.are_live(steps).tolist()
     for more, moment in enumerate(stream.moments(steps).pairs()):
         own, step = key | time_key(stream.axes, *moment), sequence + more
-        gone, is_thinning = step not in shown, kind == ChangeKind.THINNING
-        yield Change(
-            first + more, name, own, moment, not live[more], gone, stream, step, is_thinning
-        )
+        gone = step not in shown
+        yield Change(first + more, name, own, moment, not live[more], gone, stream, step, kind)
 
 
-def _add_hiding(tables: Tables, change: Change, entry: int) -> None:
-    """Says why a step was withdrawn, and narrows its key to the variables that were."""
+def _add_hiding(tables: Tables, streams: Streams, change: Change, entry: int) -> None:
+    """Says why a step was withdrawn, and fits its key to the variables that were."""
     assert change.stream
     change.hidden = True
-    change.hiding = hiding_at(change.stream, change.sequence, entry, change.is_thinning)
+    change.hiding = hiding_at(change.stream, change.sequence, entry, change.logged)
     variables, stream = change.hiding.variables, change.stream
-    if not variables and any(own is not None for own, _ in stream.veils):
+    if change.logged == ChangeKind.CLEARING:
+        for other in (k for k in streams.of_each_kind() if k.default_names == stream.default_names):
+            unlike = {name for name, value in stream.key.items() if other.key.get(name) != value}
+            change.key = {name: own for name, own in change.key.items() if name not in unlike}
+    elif not variables and any(own is not None for own, _ in stream.veils):
         variables = _last_variables(stream, change.sequence)
         variables = variables if len(variables) < len(stream.schema.variables) else None
     if variables:

@@ -5,6 +5,7 @@ Users see none of that. They see the log: rows of consecutive changes that are c
 one stream. A run that was written in order has one row.
 """
 
+import itertools
 import re
 import struct
 from collections.abc import Iterable
@@ -40,6 +41,7 @@ class ChangeKind(IntEnum):
     STEP_AGAIN = 4  # reinstated, and later than every other
     BACKFILL_AGAIN = 5
     THINNING = 6  # a withdrawal that leaves fields of the step in other streams
+    CLEARING = 7  # a withdrawal of the whole step from several streams
 
 
 class Logged(NamedTuple):
@@ -105,18 +107,25 @@ def log_saved(state: State, name: str, steps: list[tuple[Moment, Stream, int]]) 
 
 
 def log_hidden(state: State, name: str, steps: Steps) -> None:
-    """Logs one withdrawal for each moment, however many streams held it."""
+    """Logs one withdrawal for a step that goes whole, and otherwise one for each of its streams."""
     simulation, streams = state.tables.simulations[name], streams_of(state, name)
-    by_moment, hidden = dict[Moment, Logged](), _in_time_order(steps)
+    changes, hidden = list[Logged](), _in_time_order(steps)
     ends, left = (hidden[0][0], hidden[-1][0]), set[Moment]()
     for stream in streams.reaching(*ends, HIDDEN) if state.tables.format >= 3 else ():
         left.update(stream.moments(stream.readable(None, stream.steps_between(*ends))).pairs())
-    for moment, stream, sequence in hidden:
-        is_thinned = moment in left and stream.is_hidden(None, sequence)
-        kind = ChangeKind.THINNING if is_thinned else ChangeKind.WITHDRAWAL
-        by_moment.setdefault(moment, Logged(kind, stream, sequence))
+    for moment, own in itertools.groupby(hidden, lambda step: step[0]):
+        places = [(stream, sequence) for _, stream, sequence in own]
+        if moment in left:
+            for stream, at in places:
+                is_emptied = stream.is_hidden(None, at)
+                kind = ChangeKind.THINNING if is_emptied else ChangeKind.WITHDRAWAL
+                changes.append(Logged(kind, stream, at))
+        else:
+            is_spread = len(places) > 1 and state.tables.format >= 3
+            kind = ChangeKind.CLEARING if is_spread else ChangeKind.WITHDRAWAL
+            changes.append(Logged(kind, *places[0]))
     if not streams.any_terminated:
-        simulation = _with_changes(simulation, list(by_moment.values()))
+        simulation = _with_changes(simulation, changes)
     state.put_simulation(name, replace(simulation, head=latest_step(streams, *ALL_TIME)))
 
 

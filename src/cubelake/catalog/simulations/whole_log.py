@@ -11,16 +11,18 @@ from cubelake.catalog.simulations.numbering import ChangeKind, log_rows
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import SimulationRow
+from cubelake.catalog.state.veils import sequences_in
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Moments
 
 CHANGES_A_TURN = 500  # that need Python for each. A row of plain steps counts as one.
 MOST_TOUCHES = 16  # partial withdrawals of one step that are followed. Later ones are passed over.
-_WITHDRAWALS = ChangeKind.WITHDRAWAL, ChangeKind.THINNING
+_WITHDRAWALS = ChangeKind.WITHDRAWAL, ChangeKind.THINNING, ChangeKind.CLEARING
 _COLUMNS = {
     "slot": np.int64,  # of its stream, plus 1. Those of forgotten streams have 0.
     "sequence": np.int64,
     "time": complex,
+    "copied": bool,  # from another site
     "withdraws": bool,
     "whole": bool,  # a withdrawal of every variable
     "lost": np.int64,  # for any other withdrawal, the number of its set of variables
@@ -129,9 +131,11 @@ class WholeLog:
         self["slot"][numbers] = self._state.spans.slot_of(stream) + 1
         self["sequence"][numbers], self["time"][numbers] = steps, stream.moments(steps).sortable()
         self["logged_in"][numbers] = self["epoch"][numbers] = logged["epoch"]
+        if stream.copied and kind < ChangeKind.WITHDRAWAL:
+            self["copied"][numbers] = np.isin(steps, sequences_in(stream.copied))
         if kind in _WITHDRAWALS:
             causes = zip(steps.tolist(), logged["entry"].tolist(), strict=True)
-            hidings = [hiding_at(stream, *cause, kind == ChangeKind.THINNING) for cause in causes]
+            hidings = [hiding_at(stream, *cause, kind) for cause in causes]
             self["withdraws"][numbers] = True
             self["whole"][numbers] = [one.variables is None for one in hidings]
             named = (one.variables or frozenset() for one in hidings)

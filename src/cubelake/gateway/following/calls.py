@@ -56,6 +56,7 @@ class Entry(msgspec.Struct, array_like=True):
     named: int = 0
     saved_by: float | None = None  # no earlier than it was saved
     lost: str = ""  # in full: names the variables that it withdraws, or that it later loses
+    copied: bool = False  # in full: from another site
 
     @property
     def epoch(self) -> Epoch:
@@ -86,6 +87,8 @@ class SiteSource(msgspec.Struct):
     standing: dict[str, bytes] = {}  # by their variables: moments heard, and not withdrawn
     withdrawing: bytes = b""  # the moments of unheard withdrawals
     losing: dict[str, bytes] = {}  # those of them that are partial, by the variables that they take
+    saving: bytes = b""  # the moments of unheard steps that are no copies
+    copying: bytes = b""  # those of unheard copies that stand
     copied: int = 0  # steps that it has as copies from other sites
     readable: list[bytes] = []  # the moments of its live steps, if other sites have had steps too
 

@@ -1,9 +1,9 @@
 """Makes one order of the logs that several sites keep of a simulation. No I/O.
 
-The invariant: a subscriber has been told of a step, and not of its withdrawal, just when the
-changes that its position has heard leave that step standing in some log. That holds in whatever
-order the logs are read, so a wrong clock can cost only order. A step that can be
-read is left untold only as the copy of one that stands, and that no log is about to withdraw.
+The invariant: a subscriber has been told of a field, and not of its withdrawal, just when the
+changes that its position has heard leave that field standing in some log. That holds in whatever
+order the logs are read, so a wrong clock can cost only order. A field that can be read is left
+untold only as the copy of one that stands.
 """
 
 import functools
@@ -47,6 +47,7 @@ class Log:
         self.entries, self.heard = deque(source.entries), source.heard
         self.is_short = False  # whether the merge needs a change beyond `entries`
         self.withdrawing = Counter[Moment | None](Moments.unpack(source.withdrawing).pairs())
+        self._saves_heard = Counter[tuple[bool, Moment | None]]()  # by whether they are copies
         self._losing = defaultdict[Moment | None, list[str]](list)  # the partial ones among those
         for name, packed in source.losing.items():
             for moment in Moments.unpack(packed).pairs():
@@ -68,6 +69,17 @@ class Log:
     @functools.cached_property
     def readable(self) -> set[Moment]:
         return {moment for own in self.source.readable for moment in Moments.unpack(own).pairs()}
+
+    @functools.cached_property
+    def _saves(self) -> Counter[tuple[bool, Moment | None]]:
+        packed = {False: self.source.saving, True: self.source.copying}
+        return Counter((k, at) for k, own in packed.items() for at in Moments.unpack(own).pairs())
+
+    def will_save(self, moment: Moment | None, *, copied: bool) -> bool:
+        """Whether an unheard change saves that step, as a copy that stands or as an original."""
+        if not (self.source.copying if copied else self.source.saving):
+            return False
+        return self._saves[copied, moment] > self._saves_heard[copied, moment]
 
     def staying(self, moment: Moment | None, held: Variables) -> Variables | None:
         """Returns the step's variables that no unheard change withdraws. None if it all goes."""
@@ -102,6 +114,8 @@ class Log:
             self.withdrawing[entry.moment] -= 1
             if entry.lost:
                 self._losing[entry.moment].remove(entry.lost)
+        elif not (entry.copied and entry.undone_by):
+            self._saves_heard[entry.copied, entry.moment] += 1
         if with_withdrawal and entry.undone_by and not self.heard.has(entry.undone_by):
             self.heard = self.heard.adding(entry.undone_by)
             self.withdrawing[entry.moment] -= 1
@@ -116,6 +130,7 @@ class Told:
     """
 
     def __init__(self, logs: list[Log]) -> None:
+        self._logs = logs
         self._steps: defaultdict[Moment, dict[Log, Variables]] = defaultdict(dict)
         ahead = [entry.moment for log in logs for entry in log.entries if entry.moment]
         for log in logs if ahead else ():
@@ -141,13 +156,26 @@ class Told:
         return next(iter(self._steps[moment]))
 
     def in_the_way_of(self, log: Log) -> Log | None:
-        """Returns a log that has still to withdraw the step which this one's next replaces."""
+        """Returns a log with a change of the same step that must be told before this one's next.
+
+        That is the withdrawal of what it replaces, or a copy that makes its withdrawal no news.
+        """
         entry = log.entries[0]
+        if entry.kind == "withdrawn":
+            copies = (
+                k for k in self._logs if k is not log and k.will_save(entry.moment, copied=True)
+            )
+            first = next(copies, None) if entry.moment and self.has(log, entry.moment) else None
+            return first if first and self._has_every_original(entry.moment) else None
         for other, held in {} if entry.is_undone else self.others_with(log).items():
             stays = other.staying(entry.moment, held)
             if stays is None or (held - stays) & log.lasting(entry):
-                return other
+                return None if entry.copied and self._has_every_original(entry.moment) else other
         return None
+
+    def _has_every_original(self, moment: Moment | None) -> bool:
+        """If so, any copy of the step is of bytes that the subscriber has been told of."""
+        return not any(log.will_save(moment, copied=False) for log in self._logs)
 
     def take(self, log: Log, entry: Entry, moment: Moment) -> EventKind | None:
         """Notes a change. Returns its kind of event, or None if the subscriber needs none."""
@@ -162,9 +190,10 @@ class Told:
         if self.head is None or moment > self.head:
             self.head = moment
             return "step"
-        is_copy = _covers(others.values(), log.variables[entry.stream])
-        is_copy = is_copy and _covers(_staying(others, moment), log.lasting(entry))
-        return None if is_copy else "backfill"
+        if not _covers(others.values(), log.variables[entry.stream]):
+            return "backfill"
+        stays = log.lasting(entry) <= NONE.union(*_staying(others, moment))
+        return None if stays or (entry.copied and self._has_every_original(moment)) else "backfill"
 
     def _withdraw(
         self, log: Log, entry: Entry, moment: Moment, others: dict[Log, Variables]

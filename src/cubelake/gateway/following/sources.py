@@ -15,7 +15,6 @@ from cubelake.catalog.simulations.whole_log import WholeLog
 from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.spans import ALL_TIME, BURIED
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.veils import sequences_in
 from cubelake.catalog.view import View
 from cubelake.gateway.following.calls import Entry, Followed, SiteSource, epoch_of
 from cubelake.model.arrays import Flags, Ints
@@ -62,8 +61,12 @@ class SourceReader:
             self._place_entries(source, changes, log)
         if log and source.written_at[1:]:
             source.readable = self._readable(name)
-            copies = (one.copied for one in view.streams_in(name) if one.copied)
-            source.copied = sum(len(sequences_in(own)) for own in copies)
+            copied, saves = log["copied"], unheard[log.saves[unheard]]
+            source.copied = int(copied.sum())
+            source.saving = log.moments(saves[~copied[saves]]).pack()
+            source.copying = log.moments(
+                saves[copied[saves] & (log["undone_by"][saves] == 0)]
+            ).pack()
         return source
 
     def _describe(self, name: str, heard: Bookmark) -> SiteSource:
@@ -139,7 +142,7 @@ class SourceReader:
         """Adds what the merge needs to order the entries among those of other logs."""
         for entry, change in zip(source.entries, changes, strict=True):
             entry.named, entry.opened = epoch_of(log["epoch"][entry.number])
-            entry.opens = bool(log["opens"][entry.number])
+            entry.opens, entry.copied = (bool(log[n][entry.number]) for n in ("opens", "copied"))
             entry.stream = self._shape_of(source, change.stream) if change.stream else ""
             if entry.kind != "withdrawn":
                 entry.undone_by = int(log["undone_by"][entry.number])
