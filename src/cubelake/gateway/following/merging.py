@@ -175,7 +175,9 @@ class Told:
 
     def _has_every_original(self, moment: Moment | None) -> bool:
         """If so, any copy of the step is of bytes that the subscriber has been told of."""
-        return not any(log.will_save(moment, copied=False) for log in self._logs)
+        # A site of format 2 has no records, and does not say what it will save.
+        unsure = (k for k in self._logs if k.source.default_names and not k.source.seen)
+        return not any(unsure) and not any(k.will_save(moment, copied=False) for k in self._logs)
 
     def take(self, log: Log, entry: Entry, moment: Moment) -> EventKind | None:
         """Notes a change. Returns its kind of event, or None if the subscriber needs none."""

@@ -59,14 +59,8 @@ class SourceReader:
         if log:
             self._add_past(source, log, unheard)
             self._place_entries(source, changes, log)
-        if log and source.written_at[1:]:
-            source.readable = self._readable(name)
-            copied, saves = log["copied"], unheard[log.saves[unheard]]
-            source.copied = int(copied.sum())
-            source.saving = log.moments(saves[~copied[saves]]).pack()
-            source.copying = log.moments(
-                saves[copied[saves] & (log["undone_by"][saves] == 0)]
-            ).pack()
+            self._add_saves(source, log, unheard)
+            source.readable = self._readable(name) if source.written_at[1:] else []
         return source
 
     def _describe(self, name: str, heard: Bookmark) -> SiteSource:
@@ -130,6 +124,12 @@ class SourceReader:
                     left = frozenset(stream.schema.variables.tolist()) - lost
                     name = self._name_of(source, left, f"{name} {len(source.standing)}")
                 source.standing[name] = log.moments(numbers[places]).pack()
+
+    def _add_saves(self, source: SiteSource, log: WholeLog, unheard: Ints) -> None:
+        copied, saves = log["copied"], unheard[log.saves[unheard]]
+        source.copied = int(copied.sum())
+        source.saving = log.moments(saves[~copied[saves]]).pack()
+        source.copying = log.moments(saves[copied[saves] & (log["undone_by"][saves] == 0)]).pack()
 
     def _readable(self, name: str) -> list[bytes]:
         found = []
