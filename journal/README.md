@@ -128,6 +128,6 @@ Where a later decision replaced all or part of one, its row says so in bold.
 | [Tables in memory](chunk-table.md) | How a node came to hold only its own shard's chunk table, at a byte a chunk |
 | [Merging by copying](merging-by-copying.md) | A deep stripe is made a window at a time from shallow ones, and four variables share a lane to keep the catalog small |
 | [Judging attempts](judging-attempts.md) | Jobs side by side, joins, publishing and reinstating under faults |
-| [Order near faults](order-near-faults.md) | Sites exchange their records before a step passes for a copy, and subscribers wait for the site of their last step |
+| [Order near faults](order-near-faults.md) | Sites exchange their records before a step passes for a copy, and subscribers wait for every silent site |
 | [An independent audit](independent-audit.md) | A second reading of every change to a fault check, four excuses that were narrowed, and what is still not judged |
 | [Copying a run](copy.md) | The target draws it and saves it as an upload, and an order to hide fields carries their keys to reach copies on their way |

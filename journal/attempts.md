@@ -156,6 +156,16 @@ Reading all of those 10,000 streams at once takes 0.6 s. A read `as_of` an old s
 
 The review expected the area to shrink. It grew, from 4,056 lines to about 6,250, schedules aside. The guessing rules and the second implementation of subscriptions took only
 a few hundred lines with them. The record and its spreading, four new calls, the indexes, and format 2's rules, which stored logs still need, brought far more.
+Later rounds did not shrink it. These are the lines of each folder's Python, without the migration:
+
+| | `simulations` | `catalog/simulations` | `gateway/following` | `gateway/simulations` | `gateway/writing/committing` | `query/completeness` and `schedules` | All |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The release | 0 | 780 | 1,272 | 836 | 984 | 1,911 | 5,783 |
+| d38b8de | 489 | 1,228 | 1,370 | 1,532 | 1,504 | 2,414 | 8,537 |
+| With reserved keys, `copy` and the merge by fields | 529 | 1,369 | 1,469 | 1,690 | 1,592 | 2,571 | 9,220 |
+
+The guess at a subscriber's next step went, and no function in the first five has over 35 lines. The aim of a smaller area is missed.
+
 Records are never forgotten once they have an attempt or a withdrawal, and every site keeps all of them. Steps, reads and subscriptions look a record up by name,
 so the others cost them nothing. But a gateway that took over sent all of them to each site before it looked for news again. By the code, 10,000 records are 400 round trips,
 or 24 s at 60 ms. It now sends the newest first, 500 a round.

@@ -68,6 +68,5 @@ Small fields are bound by Python: 60,000 sealed ones of 1.5 kB took 6.6 s, and 3
 
 ## What is left
 
-- Once the source has forgotten an expired stream, a new subscriber by name gets an event without a date for each of its steps, as it always did, and then the copy's steps.
 - A copy of part of a run infers its schedule from that part, unless one was declared.
 - The next layer is not decoded while the last one is sent.

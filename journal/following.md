@@ -107,3 +107,22 @@ by sequence. Each heard about 70 events. All nine by position were right the fir
   still be wrong there. A position cannot.
 - With other seeds, two of nine by sequence were told that they were past the head, when the rest of the run
   was at a silent site that nobody knew to hold it. They now wait.
+
+## Copies and corrections
+
+The merge compared whole steps, which was enough while mirrors were rare. Once `copy` existed, an independent check found five faults without any outage.
+
+| Fault | Cause | Now |
+| --- | --- | --- |
+| A field that was corrected at two sites was withdrawn twice, or was last heard of as withdrawn | A step that had lost any variable counted as having none | Each log says which variables a withdrawal takes, and which a step has left. It follows 16 such withdrawals of one step |
+| A move, by a copy and a withdrawal at the source, told the whole run again | The copy passed for the withdrawn step's replacement | A log says which steps are copies. Once no original of a step is unheard, its copy goes before its withdrawal, and neither is told |
+| The last live copy was hidden without a word | The expired original seemed to cover it | An expired step covers no withdrawal |
+| A forgotten source's steps were told without dates, and then its copy's | Nothing linked them | As many dateless events are left out as there are copies. Which steps those were is not known |
+| A step's second correction passed for its whole withdrawal, and its real withdrawal named one variable | The log kept one change for all of a step's streams, with the first one's key | Two more kinds of change say that other streams keep fields, or that several lost all |
+
+Each has a test on real sites or real catalogs. The simulator's workload has no copies, and nobody there subscribes to a corrected run, so none of this has met random faults.
+
+## Catching up
+
+Each change went through three objects and its own look-ups. A row of the log is now read at once. For 100,800 steps on an idle VM, three alternating runs of three
+took 4.6 to 5.2 s before, and 3.6 to 3.8 s after. The first release took 1.3 s on another machine, and had no position to encode for each event. The rest is spread thinly over both ends.

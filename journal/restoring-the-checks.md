@@ -104,6 +104,20 @@ Two seeds with only `hung-disk` and `empty-two-disks` had 41 such faults, and pa
 A write that takes ten times as long as its fastest copy, and over 0.25 s, marks its node for a minute. With two of four nodes marked, too few were left, so the marks were ignored
 and steps stayed on a node that took 8 s. Raising the threshold, as the test did, only moves the problem. Ranking the marks needs no second threshold.
 
+## Subscribers, brief steps and reinstatements
+
+The [independent audit](independent-audit.md) still found three of these checks weaker than before.
+
+| Was weaker | Now |
+| --- | --- |
+| Row 9: a stream with a step that was saved twice was not extended, and its events' `expired` was not judged | It is extended by dates. Each saving has its own sequence, whose receipts say when it may expire, and a later saving proves that it has |
+| Row 10: a step that was saved and withdrawn behind a cut might go untold | The allowance is gone, since subscribers [now wait](order-near-faults.md#waiting-for-every-silent-site) |
+| 1aa0d10: no reinstatement brought back parts of two versions | The judge knows both parts, and writers do this on purpose. In 3,000 drawn runs, 804 of 1,394 reinstatements were such. 13 still name their variables, since the record cannot say whether an attempt replaced the older one |
+
+With these rules, 141 new seeds of 200 s broke none about records, projects or subscribers. One of them failed by a fault of the simulator's sockets.
+379 seeds of 80 s with only cuts, pauses and kills found [half a step](attempts.md#a-part-that-formed-a-step-alone) and [a wrong `Conflict`](attempts.md#a-record-that-comes-during-the-upload).
+Only the last 112 of those had the planned reinstatements. Short seeds with few kinds of fault ran about five times as fast, and found more.
+
 ## The size of an install
 
 Row 19's limit of 142 MiB stands, and `scripts/check-installs` fails it again. On the lowest declared versions a plain install takes 142.8 MiB, and on the newest 133.

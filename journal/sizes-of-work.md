@@ -63,5 +63,20 @@ How often an outline crosses itself cannot be counted cheaply, so there only the
 
 - No run of an hour has been made. A gateway's objects still grew by 3,000 to 6,000 a minute in the nineteenth minute. The 10,000 uploads that a catalog remembers explain about half, and end after 33 minutes.
 - The regions still stall the loop for 0.4 to 0.8 s. The ranges of a fine grid, up to 100 MB, are encoded there for each call to a node.
-- Why a point waits 200 ms beside subscribers is not known. Waking a poll's sharers one by one gave 206 to 291 ms in three runs, and was dropped.
+- Waking the 2,000 sharers of a poll still stops the loop for 40 ms. Waking them one by one gave a p99 of 206 to 291 ms in three runs, but that was before [the collector was tamed](#the-collector-and-a-crowd).
 - Subscribers who each extract their own point at every step are a burst of ordinary requests, which others queue among.
+
+## The collector and a crowd
+
+A point waited 200 ms beside 2,000 subscribers, and we did not know why. A callback on Python's collector showed it: at every step, one collection of young objects took 116 to 222 ms and freed nothing.
+The collector counts objects made less objects freed. A subscriber's next call replaces its last, so the objects of all 2,000 piled up as young ones without being counted.
+
+| Collect the young objects | A point's p99, in single runs on a busy machine |
+| --- | --- |
+| Never by hand | 208 ms |
+| At every 100th poll | 180. All calls have arrived before the first of them polls |
+| At every 100th arrival | 135. Answering and polling make objects too |
+| **At every 250th turn that had to wait at the turnstile** | 121. A lone subscriber never waits, so it causes none |
+
+On an idle VM of eight cores, three alternating runs of `benchmarks/neighbours.py DIR subscribers --seconds 45` gave 211, 197 and 203 ms before, and 114, 116 and 113 after.
+The longest wait, while the crowd arrives, stays at 0.4 to 0.5 s. Collecting now takes more time in all, and other requests' objects grow old sooner while a crowd passes.
