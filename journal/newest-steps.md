@@ -27,20 +27,22 @@ It fits how the load falls. Requests that are spread over many variables are spr
 ## Measured
 
 [points.py](newest-steps/points.py) asks for new places in 24 unsealed steps of four variables, with real 100 MB fields, and checks every value. The site had 14 nodes on VMs, whose disks were held
-to 150 operations and 200 MB a second, with `disk_operations` set. Each row is one run on d38b8de with that change, and began with empty caches. Figures are the range of the medians of 15 s spans, in seconds.
+to 150 operations and 200 MB a second, with `disk_operations` set. Each row is one run, on d38b8de with that change unless stated, and began with empty caches. Figures are the range of the medians of 15 s spans, in seconds.
 
 | | 10,000 an hour | 25,000 | 50,000 |
 | --- | --- | --- | --- |
 | Before | 2.2 to 4.4 | 6 to 22, and growing | |
 | Copies share, and hedges wait | 0.13 to 0.20 | 1.4 to 2.3 | 5 to 14, and growing |
 | Also, popular fields are read whole | | 3.2 for 15 s, and then 0.022 | 0.022 to 0.027 |
+| The same on 61c8bfe, for 105 s at the higher rate | | 5.4 and 2.0 in its only 30 s | 0.022 to 0.051 |
 
 The first 15 s are the price of starting cold with 96 fields at once. A running simulation adds them one step at a time.
 
 ## What went wrong
 
-- **Fields that had been read whole went cold again.** In the last 15 s at 50,000 an hour a point took 1.3 s, and 200,000 an hour was not held. We think that those machines' kernel,
-  which drops idle pages, had taken most of them. To skip parts that were still cached, we had asked for each part's last byte, and that alone kept this page. It now asks for a random byte. That change was not measured.
+- **The slowest points still take up to 1.9 s**, even when the median is 22 ms. After the last run, 95% of one node's share was cached, and those machines' kernel drops idle pages.
+  We first blamed our own test for a cached part, which asked for its last byte each time and so kept just that page. It now asks for a random byte, but the last row shows no gain from that.
+- **200,000 an hour could not be tried.** The script is one analyst, and a sixth of its requests met that analyst's limit.
 - **The small layout cannot show the gain.** Its fields are 98 kB, and it empties the cache five times a second. The rule multiplies a field's size by `piece_scale`, so it does not fire earlier there than it would at true size.
   With no page cache at all, the mix with one running simulation now holds 15,000 requests an hour, at a median of 0.06 s and a p99 of 0.8, where two thirds went unanswered.
   At 25,000 the p99 is 4.3 s. That gain includes reading all of a call's fields in rounds.
