@@ -110,7 +110,7 @@ Odd seeds send small fields straight to nodes, as large ones go.
 | `overlapping_repairs` | Two repairs of one volume store a field twice | `empty-two-disks`, `one-way-partition`, likewise |
 | `rollback` | An older copy of the catalog is believed | `old-machine` |
 | `last_copy_deletion` | A renamed node's copies are deleted unchecked | `rename-nodes` |
-| `clocks_vote_by_process` | One machine's wrong clock expires every field | `clock-jump`, with `--machines shared` |
+| `clocks_vote_by_process` | One machine's wrong clock expires every field | `clock-jump`, with `--machines crowded` |
 | `snapshots_are_believed` | A catalog that went back with a node's disk is believed | `snapshot-rollback` |
 | `no_room_to_reseal` | A full site keeps its expired fields for good | `fill-site` |
 | `unsynced_shards` | Copies are freed before their stripe is synced | `power-cut-site` |

@@ -45,8 +45,8 @@ class Plan:
 def check_locally(folder: Path, plan: Plan) -> Verdict:
     """Leaves `folder/record` and `folder/lake/logs`."""
     records = folder / "record"
-    shared = plan.setup.machines == "shared"
-    rig = Rig(folder / "lake", plan.environment, isolated=plan.isolated, shares_machines=shared)
+    machines = plan.setup.machines
+    rig = Rig(folder / "lake", plan.environment, isolated=plan.isolated, machines=machines)
     recorder, target = record.Recorder(records, "faults"), Target(str(rig.cluster.folder))
     workload = multiprocessing.get_context("spawn").Process(
         target=run_workload,

@@ -7,7 +7,7 @@ from typing import Any, Literal, Self, get_args
 
 from cubelake.config import LakeConfig
 
-Machines = Literal["apart", "shared"]
+Machines = Literal["apart", "shared", "crowded"]
 Timers = Literal["short", "unsealed", "default-brakes", "default"]
 MACHINES, TIMERS = get_args(Machines), get_args(Timers)
 
@@ -42,8 +42,9 @@ class Setup:
     def draw(cls, seed: int, machines: Machines | None, timers: Timers | None) -> Self:
         """The seed chooses whatever is None."""
         dice = random.Random(f"{seed}/setup")
-        drawn_machines = dice.choice(MACHINES)
+        shares = dice.choice([False, True])
         (drawn_timers,) = dice.choices(TIMERS, weights=[4, 1, 3, 2])
+        drawn_machines: Machines = dice.choice(MACHINES[1:]) if shares else "apart"
         return cls(machines or drawn_machines, timers or drawn_timers)
 
     def settings(self) -> dict[str, Any]:
@@ -59,14 +60,15 @@ class Setup:
         return f"--machines {self.machines} --timers {self.timers}"
 
 
-def share_machines(config: LakeConfig) -> None:
+def share_machines(config: LakeConfig, machines: Machines) -> None:
     """Gives each process the address of its machine, as `federation init` would.
 
-    The first machine has the gateways, the embedded catalog or an etcd member, and two of four
-    nodes or three of five. So it has most of the site's processes.
+    The first machine has the gateways, two nodes and the embedded catalog or an etcd member.
+    A fifth node shares the second machine, or the first if they are "crowded".
     """
+    fifth = 1 if machines == "crowded" else 2
     for site in config.sites.values():
-        for node, machine in zip(site.nodes, chain([1, 1, 2, 3, 1], count(4)), strict=False):
+        for node, machine in zip(site.nodes, chain([1, 1, 2, 3, fifth], count(4)), strict=False):
             node.host = node.domain = f"127.0.0.{machine}"
         for machine, member in enumerate(site.members, start=1):
             member.host = f"127.0.0.{machine}"

@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 
 from checks.promises.faults.disks import DiskState
 from checks.promises.faults.rig import Rig
+from checks.promises.setups import Machines
 from checks.simulation.machine.loop import Loop
 from checks.simulation.machine.network import network
 from checks.simulation.runtime import give_identity, identity_of
@@ -55,8 +56,8 @@ class Cluster(LocalCluster):
 class SimulatedRig(Rig):
     network: Any
 
-    def __init__(self, folder: Path, logs: Logs, *, shares_machines: bool) -> None:
-        self.shares_machines = shares_machines
+    def __init__(self, folder: Path, logs: Logs, *, machines: Machines) -> None:
+        self.machines = machines
         self.cluster = Cluster(folder, logs)
         self.cluster.folder.mkdir(parents=True)
         self.servers: Servers = self.cluster.processes

@@ -59,7 +59,7 @@ def simulate(
     logs, began = Logs(), world.now
     stripes = vary_sealing(began + seconds / 3 if seed % 4 == 3 else began)
     logging.basicConfig(level=logging.INFO, handlers=[logs], force=True)
-    rig = SimulatedRig(folder / "lake", logs, shares_machines=setup.machines == "shared")
+    rig = SimulatedRig(folder / "lake", logs, machines=setup.machines)
     disks.leave_room = rig.leave_room
     collect_garbage()
     watches: list[Watch] = []

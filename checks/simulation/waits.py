@@ -149,7 +149,7 @@ def measure(seed: int, folder: Path) -> Outcome:
     tempfile.tempdir = str(folder)
     logs, began = Logs(), world.now
     logging.basicConfig(level=logging.INFO, handlers=[logs], force=True)
-    rig = SimulatedRig(folder / "lake", logs, shares_machines=False)
+    rig = SimulatedRig(folder / "lake", logs, machines="apart")
     collect_garbage()
     rounds: dict[str, dict[str, list[float]]] = {}
     world.run(Thread(Process("operator"), lambda: _operate(rig, rounds)))

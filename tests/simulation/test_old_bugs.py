@@ -4,14 +4,14 @@ import pytest
 
 from tests.simulation.test_runs import PLAIN, simulate
 
-SHARED = "--machines shared --seconds 30"
+CROWDED = "--machines crowded --seconds 30"
 
 
 @pytest.mark.parametrize(
     ("bug", "fault", "options", "finding"),
     [
         ("no_room_to_reseal", "fill-site", "--seconds 2", "a site did not recover from fill-site"),
-        ("clocks_vote_by_process", "clock-jump", SHARED, "a step expires early"),
+        ("clocks_vote_by_process", "clock-jump", CROWDED, "a step expires early"),
         (
             "snapshots_are_believed",
             "snapshot-rollback",
@@ -39,6 +39,6 @@ def test_it_finds_the_deletion_of_a_last_copy():
 
 def test_with_the_fixes_those_faults_of_machines_break_nothing():
     faults = ["--fault=clock-jump", "--fault=snapshot-rollback", "--fault=fill-site"]
-    status, report = simulate(*faults, *PLAIN, *SHARED.split())
+    status, report = simulate(*faults, *PLAIN, *CROWDED.split())
     assert status == 0, report
     assert all(f"{fault.removeprefix('--fault=')} at " in report for fault in faults)

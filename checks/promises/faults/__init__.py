@@ -105,7 +105,7 @@ class Schedule:
         return f"{kind.name} of {', '.join(blow.victims)}"
 
     def _aims(self, kind: Kind) -> list[Aim]:
-        return [aim for aim in kind.aims if aim is not MACHINE or self._rig.shares_machines]
+        return [aim for aim in kind.aims if aim is not MACHINE or self._rig.machines != "apart"]
 
     def _as_aim(self, machine: list[str], site: str) -> Aim:
         """The gateways are all on one machine, and the catalog or a member of it is with them."""

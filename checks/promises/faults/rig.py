@@ -18,7 +18,7 @@ from checks.promises.faults.clocks import Clocks
 from checks.promises.faults.network import Network
 from checks.promises.faults.preloads import Preload
 from checks.promises.health import site_complaint
-from checks.promises.setups import share_machines
+from checks.promises.setups import Machines, share_machines
 from cubelake.catalog.supervisor import GetStatus
 from cubelake.config import LakeConfig, MemberConfig, NodeConfig, Settings, save_config
 from cubelake.host.files import write_private
@@ -36,9 +36,9 @@ class Rig:
     """`isolated` means that this process has network and mount namespaces of its own."""
 
     def __init__(
-        self, folder: Path, environment: Mapping[str, str], *, isolated: bool, shares_machines: bool
+        self, folder: Path, environment: Mapping[str, str], *, isolated: bool, machines: Machines
     ) -> None:
-        self.shares_machines = shares_machines
+        self.machines = machines
         self.cluster = LocalCluster(folder)
         self.cluster.folder.mkdir(parents=True)
         self.network = Network() if isolated else None
@@ -135,8 +135,8 @@ class Rig:
 
     def _configure(self, **shape: Any) -> LakeConfig:
         config = self.cluster.configure(**shape).config
-        if self.shares_machines:
-            share_machines(config)
+        if self.machines != "apart":
+            share_machines(config, self.machines)
             _save(config, self.cluster)
         return config
 
@@ -144,7 +144,7 @@ class Rig:
         """The processes on the same machine as this one, which is among them."""
         config = self.cluster.config
         site, _, section = config.locate(name)
-        if not self.shares_machines:
+        if self.machines == "apart":
             return [name]
         names = self.cluster.names(site)
         return [other for other in names if config.locate(other).section.host == section.host]
