@@ -129,5 +129,5 @@ Where a later decision replaced all or part of one, its row says so in bold.
 | [Merging by copying](merging-by-copying.md) | A deep stripe is made a window at a time from shallow ones, and four variables share a lane to keep the catalog small |
 | [Judging attempts](judging-attempts.md) | Jobs side by side, joins, publishing and reinstating under faults |
 | [Order near faults](order-near-faults.md) | Sites exchange their records before a step passes for a copy, and subscribers wait for every silent site |
-| [An independent audit](independent-audit.md) | A second reading of every change to a fault check, four excuses that were narrowed, and what is still not judged |
+| [An independent audit](independent-audit.md) | Two further readings of every change to a fault check, the excuses that were narrowed or undone, and what is still not judged |
 | [Copying a run](copy.md) | The target draws it and saves it as an upload, and an order to hide fields carries their keys to reach copies on their way |

@@ -91,3 +91,61 @@ Six cases were predicted from [the page](../docs/simulations.md) alone, and then
 The sixth saved days 1, 3 and 5, and then day 4. The page said that denser output narrows the schedule "from then on", but day 2 became due too,
 since the old spacing had not lasted four intervals. The page now says so. It also says what the reader had to guess: that attempts do not look at
 whether bytes are the same, and that `reinstate` goes field by field.
+
+# A second independent audit
+
+Another language model, which wrote none of the lake or its checks, read the 19 rows again in today's code, and every change to a fault check from d38b8de to 69c91c8f.
+It used the same test of "weaker". Verdicts come from reading, unless a run is named. No long run of either check was made for it.
+
+## The 19 rows
+
+| Rows | Verdict |
+| --- | --- |
+| 1, 3, 4, 8, 12, 16, 17, 19 | As strict as before, and as the audit asked. The limits on a call, on recovery and on the share served are those of 5a6c5d5 |
+| 13 | Unchanged, as the audit asked |
+| 2: the third disk | As the audit asked, and stricter than at the last reading: a resend that is served may no longer wait for the marked disk. **Not as strict as at first**, when there was no excuse, but no lake could meet that rule |
+| 5, 6, 7: refusals | As the audit asked. Each needs a cause. Those that an outage demands stay out of the 50% share |
+| 9: brief steps | Restored by 5b4b6616. A stream that was saved twice is extended, and its events' `expired` is judged |
+| 10: untold steps | Restored by a2c7d6b6. The judge of events no longer looks at faults at all |
+| 11: a lone reachable day | Restored by 3dbf0bbc. One verdict passes. Where the faults do not decide it, the judge believes the summaries that the answer carries |
+| 14, 15 | As the audit asked. Since db4ebe8c, runs with default timers judge space too |
+| 18: planted bugs | Restored by ecd41029. The workload meets the cut link again, on real processes |
+
+| Commit that was still weaker | Verdict |
+| --- | --- |
+| 8a49ee3 | Restored. Its first assertion holds for one to five early runs, and was also run in its old form. Its second demanded a refusal that is no longer meant |
+| 07fc6db | Restored by 3f4e0f26: a rolling upgrade from the first release, by way of the last |
+| 32f7e87 | Restored by 2678f638. No seed is chosen, only a layout in which one machine has most clocks |
+| 4f4f503 | **Nearly.** The bug is planted as it was, and each seed tried must break a rule. But up to eight seeds may be tried before one names the last copy |
+| 1aa0d10 | **Nearly.** Writers now reinstate parts of two versions on purpose (5b4b6616, 99822753). They still name the variables where an attempt may have replaced the added one, or it lies at another site |
+| 60a6c5b | **Still an excuse**, as narrowed above. A change that needs every site is not charged for prompt refusals during outages |
+
+## Changes since d38b8de
+
+Four commits made a check weaker, each after a seed had failed. All four were undone or narrowed.
+
+| Commit | Why it was weaker | Since |
+| --- | --- | --- |
+| 16cae8e5 | Any later outage excused the whole rest of a call. The old judge and the new were run on two records: a write of 110 s after an outage of 0.3 s, and a resend that waited 10 s for a marked third disk. Only the old one found them | aa4fec51 excuses only the outage's own time, and finds both. As strict |
+| e95f6309 | It gave late uploads the very 20 s that row 6 names | 982d7ee0 allows one try at each gateway, and no pause. As strict |
+| 1c5463f1 | It raised a limit of 120 s to as much as 230 s | Reverted by c76b2aa7, so seed 951300 is open again |
+| 98a8a43a | A new excuse for corrections. The sites that one try needed excused every other try too | Reverted by a782ddfd, so seed 951013 is open again |
+
+| Commits | Verdict |
+| --- | --- |
+| 2678f638's layout of machines | Weaker in coverage. To suit one planted bug, no run had two machines of two nodes any more. 69c91c8f draws both layouts |
+| f82c284e | **One demand is gone, on purpose.** A test demanded that subscribers hear the next steps of an attempt while another site is silent. They now wait, which is how row 10 was restored |
+| 95c370d9 | As strict. The fault destroys more, and a field is still excused only if none of its bytes is left |
+| 8c599f00 | Stricter for a served resend. Its 12 s after a power cut begin once the disk is back, so they hide no delay by the disk |
+| 0c731ab7 | As strict. The search for leaks is the same, for names that no answer holds by chance |
+| 7bf2ab80 | As strict for a site of format 1, which no longer serves. Its test of a dying gateway no longer forced the moment of the kill, which 7f09fc15 does |
+| 3dbf0bbc, a2c7d6b6, 5b4b6616, 99822753, db4ebe8c, ecd41029, 3f4e0f26, 7f09fc15, 6dbc08f7, dfcc5f85, d2e69fe7, efcfbc94 | Stricter |
+| d35721c0, a930b084, dfb7a8fe, 063f0c3c, 7a862a05, 73546155, 0f02b7ab, 39d526ed | As strict. They follow the code. The simulator has its own stand-in for the new threads, so it does not run those |
+
+## The rules of simulations, read cold again
+
+The reader wrote the rules down from [the page](../docs/simulations.md) alone, and then tried about 30 calls on a local cluster of two sites. They covered attempts, `supersede`,
+`replace`, withdrawing, reinstating, schedules, projects and a cut link. All came out as predicted.
+
+Two rules could not be learnt from the page: how a schedule is inferred, and that withdrawn and expired steps between live ones are missing.
+That a higher attempt hides even equal bytes had to be guessed. The page now says all three, in no more words.
