@@ -110,12 +110,13 @@ by sequence. Each heard about 70 events. All nine by position were right the fir
 
 ## Copies and corrections
 
-The merge compared whole steps, which was enough while mirrors were rare. Once `copy` existed, an independent check found five faults without any outage.
+The merge compared whole steps, which was enough while mirrors were rare. Once `copy` existed, an independent check found six faults without any outage.
 
 | Fault | Cause | Now |
 | --- | --- | --- |
 | A field that was corrected at two sites was withdrawn twice, or was last heard of as withdrawn | A step that had lost any variable counted as having none | Each log says which variables a withdrawal takes, and which a step has left. It follows 16 such withdrawals of one step |
 | A move, by a copy and a withdrawal at the source, told the whole run again | The copy passed for the withdrawn step's replacement | A log says which steps are copies. Once no original of a step is unheard, its copy goes before its withdrawal, and neither is told |
+| A copy that landed just after its original was withdrawn came as a backfill, and was withdrawn again | Nothing that stood covered it | A copy is told only once its sites have the same record, and not at all if that withdraws it |
 | The last live copy was hidden without a word | The expired original seemed to cover it | An expired step covers no withdrawal |
 | A forgotten source's steps were told without dates, and then its copy's | Nothing linked them | As many dateless events are left out as there are copies. Which steps those were is not known |
 | A step's second correction passed for its whole withdrawal, and its real withdrawal named one variable | The log kept one change for all of a step's streams, with the first one's key | Two more kinds of change say that other streams keep fields, or that several lost all |

@@ -514,3 +514,16 @@ def test_a_move_is_no_news_though_no_clock_orders_it_but_a_copy_of_other_bytes_i
     lynx.view.stream(NAME).note_copied(1)
     for events in *heard_in_each_order(*sites), Subscriber().catch_up(sites, 2):
         assert len(events) == 39 * (1 + 2 * saved_again) and len(picture(events)) == 39
+
+
+def test_a_copy_that_lands_just_after_its_original_was_withdrawn_is_never_told():
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    orca.save(1, 1)
+    orca.withdraw([1], 2)
+    (live := Subscriber()).catch_up([orca])
+    lynx.save(1, 3)
+    lynx.view.stream(NAME).note_copied(1)
+    live.catch_up(sites)  # Lynx has yet to hear the order.
+    lynx.withdraw([1], 4)
+    for events in *heard_in_each_order(*sites), live.catch_up(sites):
+        assert [kind for kind, *_ in events] == ["step", "withdrawn"]

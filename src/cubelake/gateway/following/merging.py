@@ -188,6 +188,9 @@ class Told:
         is_held = any(own & log.variables[entry.stream] for own in live)
         if is_held and entry.undone_by and not self.has(log, moment):
             return None  # The subscriber has another version, which this one would only disturb.
+        is_late = entry.copied and len(self._logs) > 1 and not (others or self.has(log, moment))
+        if is_late and entry.undone_by and self._has_every_original(moment):
+            return None  # It was on its way when its original was withdrawn.
         self._add(log, entry.stream, moment)
         if self.head is None or moment > self.head:
             self.head = moment
@@ -249,7 +252,7 @@ def merge(
         entry = log.entries[0]
         if entry.selected and not (log.is_settled and silence.spares(entry.saved_by)):
             return  # A site that has not answered since may have a change that belongs before it.
-        if told and told.others_with(log) and not agreed:
+        if told and (entry.copied or told.others_with(log)) and not agreed:
             return  # What looks like a copy may be another attempt's, and either may have to go.
         if entry.expired and any(
             entry.moment in other.readable for other in logs if other is not log
