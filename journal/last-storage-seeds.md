@@ -75,10 +75,10 @@ while the other machines' disks were full or had just failed a write. So could a
 | Spread every volume as widely as it can be | Not built. It would move a third of a small site's data back and forth around each outage |
 | **Act only if the loss of one domain would lose the volume** | Chosen. Repair takes that domain's extra disks as draining, for this volume alone, so it needs no new way to move data. Sealing waits |
 
-With only that change, the seed breaks no rule on its commit. Nor did 23 seeds of 90 s with only swapped, emptied and full disks, drains and lost machines.
+With only that change, the seed breaks no rule on its commit. On later ones it needs `--machines crowded` for that layout. Nor did 23 seeds of 90 s with only swapped, emptied and full disks, drains and lost machines.
 
 A new janitor goes through all volumes for this, 200 at each look. A wide stripe is left alone if the site has fewer domains than it has shards.
-Status counts such a volume only while its repair is queued, and not as a missing copy.
+Once the janitor has seen such a volume, status counts a missing copy for it until it is spread, even while no other machine has room.
 
 ## Spare copies that outlived their fields
 
@@ -97,17 +97,35 @@ Tokens already had the right rule: only a majority of machines can call a time p
 | --- | --- | --- | --- |
 | 870240 | A try began as the disk returned, and a second later the whole site lost power. The try waited 5 s on a dead connection, and the disk was charged | A power cut has the 12 s in which its connections are found dead | Excuses only time after the disk is back |
 | | A resend could wait up to 15 s for the marked disk, if it was then served | It has the 2 s of every other try | Stricter |
-| 940421, 940660, 951212 | A write began in a hang's last 1.3 s, and then its whole site stopped for up to 40 s | The disk's 15 s are counted up to that outage | Excuses only calls that still had time left |
-| 870245 | The run's end left a bare upload one try, at a gateway that was losing packets | It tries for 20 s, as every other write does, and must then be served | Late reads and subscriptions still get no further try |
-| 951300 | A full disk of 16.5 MB had 120 s to be refilled, at the seed's `repair_rate` of 150 kB/s. It was whole a few seconds too late | The 120 s begin after the time that the rate itself demands | Longer by 0.1 s at the default rate, and by 110 s at that one |
+| 940421, 940660, 951212 | A write began in a hang's last 1.3 s, and then its whole site stopped for up to 40 s | That outage's own time is taken off the call's, unless the call needs the hung third disk | Every second of the hang still counts |
+| 870245 | The run's end left a bare upload one try, at a gateway that was losing packets | It has one try at each of the site's gateways, and must then be served | The site may still refuse it for no time at all |
 | 952206, 952111 | A simulated read that must not wait timed out, where a real one says that it would block | It does as a real one | No rule changes |
-| 951013 | The workload repeats a correction until a second site has heard of it. That site or its link was down for 139 s on end | Prompt refusals during an outage between just those sites do not count, as for a withdrawal | A new excuse |
+
+## Four changes that were too lenient, and two open seeds
+
+An independent reading found four of our first changes less strict than the rules before them. Two became the rows above, and two were reverted.
+
+| Seed | The first change | What it let pass | On 982d7ee0, without it |
+| --- | --- | --- | --- |
+| 940421 | Any later outage excused the rest of a call | A write of 110 s, after an outage of 0.3 s | No rule breaks |
+| 870245 | A late bare upload tried for 20 s | A site that refused writes for that long | No rule breaks |
+| 951300 | The 120 s for a repair began after the time that `repair_rate` demands | A repair of 230 s | No rule breaks, but **it is open** |
+| 951013 | A correction's prompt refusals did not count while a site that it needed was away | Tries that needed no other site, once one try had | **Open.** A correction takes 133 s |
+
+Any change to the lake gives a seed another history, so a seed that passes now proves little.
+
+**Seed 951300** refilled a full disk of 16.5 MB at a `repair_rate` of 150 kB/s. That rate alone demands 110 of the 120 s, and the disk was whole a few seconds too late.
+Nothing was fixed, so a seed that draws that rate and a full site can fail again. We did not find where the other seconds went.
+One suspect is unmeasured: repair of copies sleeps for each batch's whole time after fetching it, while repair of shards counts the work as waiting.
+
+**Seed 951013** repeats a correction until a second site has heard of it. Where it first failed, that site or its link was down for 139 s on end.
+No change to the lake can reach such a site sooner, and the rule counts all the tries as one call. It stays open until a check that is as strict can tell the tries apart.
 
 ## Checks that were restored
 
 | Was | Now | Found by |
 | --- | --- | --- |
-| The clock's bug needed a seed with four nodes | The first machine has three of five nodes too, and the test names no seed | Seeds 1 to 4 |
+| The clock's bug needed a seed with four nodes | `--machines crowded` gives the first machine three of five nodes too, and the test names no seed. Runs draw that layout or the older one | Seeds 1 to 4 |
 | The deletion of a last copy was planted with repair's help | It is planted as it was. Every seed that the test tries must break a rule, and one must name the last copy | Seeds 1 to 4, of which three name it |
 | Runs with default timers did not judge space | They restore their copies as before. The timers are then shortened for the census of space, and put back | |
 | A scripted read met the bug of a silent site | The workload meets it, through a link that is cut under it | |
