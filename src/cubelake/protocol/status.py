@@ -91,7 +91,7 @@ class SiteStatus(msgspec.Struct):
     catalog: CatalogStatus
     nodes: list[NodeStatus]
     links: list[LinkStatus]
-    missing_copies: int  # of volumes: not placed, on a node that is down, or beyond repair
+    missing_copies: int  # of volumes: not placed, on a silent node, faulty, or all in one domain
     repairs_waiting: int  # volumes still to be checked or repaired
     since_last_step: float | None  # seconds since this gateway saw a step commit
     ingest_lag: float  # how long the oldest upload through this gateway has been running

@@ -132,3 +132,28 @@ def test_copies_that_have_come_to_share_one_machine_are_spread_again(make_cluste
     eventually(lambda: list(cluster.data(new.name).glob("v1/volumes/*")) and is_mended(lake), 30)
     cluster.kill(*(node.name for node in moved))
     RUN.check_readable(lake, range(3))
+
+
+def test_status_counts_a_missing_copy_while_all_share_one_machine(make_cluster):
+    """The only other machine is full, so that repair must wait."""
+    cluster = make_cluster(nodes=3, settings={"sealing": False})
+    cluster.connect().ingest(RUN.steps(range(3)))
+    cluster.down()
+    config = cluster.configure(nodes=4).config
+    *moved, new = config.sites["kestrel"].nodes
+    for node in moved:
+        node.domain = "one"
+    new.domain, new.capacity = "another", 1
+    save_config(config, cluster.config_path)
+    lake = cluster.up().connect()
+
+    def lacks_only_a_machine():
+        status = lake.status()
+        return all(node["up"] for node in status["nodes"]) and status["missing_copies"]
+
+    eventually(lacks_only_a_machine)
+    cluster.stop(new.name)
+    new.capacity = None
+    save_config(config, cluster.config_path)
+    cluster.start(new.name)
+    eventually(lambda: is_mended(lake), 30)

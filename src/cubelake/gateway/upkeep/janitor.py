@@ -307,12 +307,16 @@ class Janitor:
     def _look_for_room(self, health: SiteHealth) -> None:
         """For a few of the volumes that are short of disks, in turn."""
         short, repairs = self.repairer.short, self.scheduler.repairs
+        crowded = self.repairer.losses.crowded
         spare = {disk.name for disk in health.up() if disk.free and not disk.draining}
         for _ in range(min(len(short), SHORT_A_LOOK)):
             number, _ = short.popitem(last=False)
             layout = self._locator.layout_of(number)
+            crowded.discard(number)
             if layout and decisions.is_short(layout, health):
                 short[number] = None
+                if health.crowding(layout):
+                    crowded.add(number)
                 if spare.difference(layout.disks) and number not in repairs:
                     repairs.add([number], urgent=True)
 

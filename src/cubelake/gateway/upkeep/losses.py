@@ -12,6 +12,7 @@ class LossRecord:
     def __init__(self) -> None:
         self._found: dict[int, tuple[int, int]] = {}  # faulty copies and lost fields, by volume
         self._sealed: dict[int, tuple[int, int]] = {}  # its stripe and lost fields, by volume
+        self.crowded: set[int] = set()  # volumes that lack a copy outside one failure domain
 
     def note(self, volume: int, lacking: Sequence[int | None], *, all_asked: bool) -> None:
         """`lacking`: the fields that each holder still lacks, having tried all the others.
@@ -39,6 +40,7 @@ class LossRecord:
     def clear(self) -> None:
         self._found.clear()
         self._sealed.clear()
+        self.crowded.clear()
 
     def summary(self, view: View) -> Losses:
         volumes = view.volumes
@@ -53,7 +55,7 @@ class LossRecord:
         found = {number: (0, lost) for number, (_, lost) in self._sealed.items()} | self._found
         streams = {span[0] for n, (_, lost) in found.items() if lost for span in volumes[n].spans}
         return Losses(
-            faulty_copies=sum(faulty for faulty, _ in found.values()),
+            faulty_copies=sum(faulty for faulty, _ in found.values()) + len(self.crowded),
             fields=sum(lost for _, lost in found.values()),
             streams=sorted({own.source for own in map(view.stream, streams) if own})[:MOST_NAMED],
         )
