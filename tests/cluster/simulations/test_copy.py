@@ -297,3 +297,13 @@ def test_a_corrected_step_is_withdrawn_with_all_its_variables(lake, expver, site
     lake.withdraw(name, "wrong")
     withdrawn = sorted(str(param) for _, param in told(lake, name, position)[0])
     assert withdrawn == (["None"] if site == "orca" else ["151", "167"])
+
+
+def test_corrections_that_share_a_stream_at_another_site_name_only_their_fields(lake):
+    run, fixed = Simulation("c107"), Simulation("c107", seed=1)
+    name = lake.ingest(run.steps(range(2))).steps[0].stream
+    lake.ingest(fixed.steps([0], ["2t"]) + fixed.steps([1], ["msl"]), "lynx", replace=True)
+    events, position = told(lake, name)
+    assert [param for kind, param in events if kind == "backfill"] == ["167", "151"]
+    lake.withdraw(run.request([0], ["msl"]), "wrong")
+    assert told(lake, name, position)[0] == [("withdrawn", "151")]

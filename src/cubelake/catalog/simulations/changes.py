@@ -14,7 +14,7 @@ from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import SimulationRow, Tables
 from cubelake.catalog.state.veils import Hiding, ranges_of
 from cubelake.model.arrays import Ints
-from cubelake.model.field import SOFT_KEYS
+from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import Moment, time_key
 
 Kind = Literal["step", "backfill", "withdrawn"]
@@ -131,6 +131,13 @@ def _add_hiding(tables: Tables, streams: Streams, change: Change, entry: int) ->
         variables = _last_variables(stream, change.sequence)
         variables = variables if len(variables) < len(stream.schema.variables) else None
     if variables:
-        keys = [tables.variables[n].variable.key for n in sorted(variables)]
-        names = [name for name in keys[0] if name not in SOFT_KEYS and all(name in k for k in keys)]
-        change.key = {n: "/".join(dict.fromkeys(k[n] for k in keys)) for n in names} | change.key
+        change.key = narrowed_key(
+            change.key, [tables.variables[n].variable for n in sorted(variables)]
+        )
+
+
+def narrowed_key(key: dict[str, str], variables: list[Variable]) -> dict[str, str]:
+    """Adds the keys that tell these variables from the others of their stream."""
+    keys = [variable.key for variable in variables]
+    names = [name for name in keys[0] if name not in SOFT_KEYS and all(name in k for k in keys)]
+    return {name: "/".join(dict.fromkeys(k[name] for k in keys)) for name in names} | key

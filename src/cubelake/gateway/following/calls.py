@@ -56,6 +56,7 @@ class Entry(msgspec.Struct, array_like=True):
     named: int = 0
     saved_by: float | None = None  # no earlier than it was saved
     lost: str = ""  # in full: names the variables that it withdraws, or that it later loses
+    own_key: dict[str, str] | None = None  # in full: if it lacks variables of its stream
     copied: bool = False  # in full: from another site
 
     @property

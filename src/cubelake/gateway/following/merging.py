@@ -339,4 +339,5 @@ def _is_plain_step(entry: Entry) -> bool:
 
 def _event(log: Log, entry: Entry, kind: EventKind, sequence: int) -> Event:
     gone = entry.expired or entry.hidden
-    return Event(sequence, entry.key, log.source.name, log.site, gone, kind, entry.reason)
+    key = entry.own_key if entry.own_key and kind == "backfill" else entry.key
+    return Event(sequence, key, log.source.name, log.site, gone, kind, entry.reason)

@@ -1,5 +1,6 @@
 """What this site has of a name or a selector, read from its logs of changes. No I/O."""
 
+import itertools
 import weakref
 from collections import defaultdict
 
@@ -9,7 +10,7 @@ import xxhash
 
 from cubelake.catalog.records import OPEN
 from cubelake.catalog.simulations.bookmarks import Bookmark
-from cubelake.catalog.simulations.changes import Change
+from cubelake.catalog.simulations.changes import Change, narrowed_key
 from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.simulations.whole_log import WholeLog
 from cubelake.catalog.state.schema import Schema
@@ -24,6 +25,7 @@ from cubelake.simulations import doubt
 from cubelake.simulations.record import RunName
 
 Tracks = list[tuple[int, set[Timing]]]  # a selected variable of each track, and the track's timings
+Held = frozenset[int] | None  # the variables of a step. None for all of its stream's
 # By catalog, since a schema's numbers name other variables in another one.
 _hashes = weakref.WeakKeyDictionary[View, weakref.WeakKeyDictionary[Schema, bytes]]()
 
@@ -32,6 +34,20 @@ def names_of(view: View, followed: Followed) -> list[str]:
     if followed.request:
         return view.select(followed.request)
     return [followed.name] if followed.name and view.last_change(followed.name) else []
+
+
+def _by_variables(stream: Stream, steps: Ints) -> list[tuple[Held, Ints]]:
+    """Groups places among the steps by their variables. Those of an expired step are not known."""
+    if len(stream.tracks) < 2 or not len(steps):
+        return [(None, np.arange(len(steps)))]
+    groups, expired = stream.alike(stream.schema.variables.tolist()), ~stream.are_live(steps)
+    has = [np.isin(steps, stream.steps_of(own[0], np.sort(steps))) | expired for own in groups]
+    patterns, which = np.unique(has, axis=1, return_inverse=True)
+    held = (frozenset().union(*itertools.compress(groups, one)) for one in patterns.T)
+    return [
+        (None if pattern.all() else own, np.flatnonzero(which.ravel() == at))
+        for at, (pattern, own) in enumerate(zip(patterns.T, held, strict=True))
+    ]
 
 
 class SourceReader:
@@ -59,6 +75,7 @@ class SourceReader:
         if log:
             self._add_past(source, log, unheard)
             self._place_entries(source, changes, log)
+            self._narrow_entries(source, changes)
             self._add_saves(source, log, unheard)
             source.readable = self._readable(name) if source.written_at[1:] else []
         return source
@@ -118,12 +135,40 @@ class SourceReader:
             numbers = numbers[
                 self._selected_steps(stream, log["sequence"][numbers], log.moments(numbers))
             ]
-            for lost, places in log.by_loss(log["touched_by"][numbers], heard):
-                name = self._shape_of(source, stream)
-                if lost:
-                    left = frozenset(stream.schema.variables.tolist()) - lost
-                    name = self._name_of(source, left, f"{name} {len(source.standing)}")
-                source.standing[name] = log.moments(numbers[places]).pack()
+            for held, own in _by_variables(stream, log["sequence"][numbers]):
+                self._add_standing(source, log, stream, held, numbers[own], heard)
+
+    def _add_standing(
+        self,
+        source: SiteSource,
+        log: WholeLog,
+        stream: Stream,
+        held: Held,
+        numbers: Ints,
+        heard: Flags,
+    ) -> None:
+        for lost, places in log.by_loss(log["touched_by"][numbers], heard):
+            name = self._shape_of(source, stream)
+            if lost or held:
+                left = (held or frozenset(stream.schema.variables.tolist())) - lost
+                name = self._name_of(source, left, f"{name} {len(source.standing)}")
+            source.standing[name] = log.moments(numbers[places]).pack()
+
+    def _narrow_entries(self, source: SiteSource, changes: list[Change]) -> None:
+        """Names the variables of steps that lack some of their stream's, as corrections do."""
+        saves = defaultdict(list)
+        for entry, change in zip(source.entries, changes, strict=True):
+            if change.stream and entry.kind != "withdrawn" and len(change.stream.tracks) > 1:
+                saves[change.stream.name].append((entry, change))
+        for pairs in saves.values():
+            stream, steps = pairs[0][1].stream, np.array([change.sequence for _, change in pairs])
+            assert stream
+            for held, places in _by_variables(stream, steps):
+                if held and (own := held & self._selected if self._request else held):
+                    name = self._name_of(source, held)
+                    keys = narrowed_key({}, [*map(self._view.variable, sorted(own))])
+                    for entry, change in (pairs[place] for place in places.tolist()):
+                        entry.stream, entry.own_key = name, self._keys | keys | change.key
 
     def _add_saves(self, source: SiteSource, log: WholeLog, unheard: Ints) -> None:
         copied, saves = log["copied"], unheard[log.saves[unheard]]
