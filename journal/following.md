@@ -121,7 +121,12 @@ The merge compared whole steps, which was enough while mirrors were rare. Once `
 | A forgotten source's steps were told without dates, and then its copy's | Nothing linked them | As many dateless events are left out as there are copies. Which steps those were is not known |
 | A step's second correction passed for its whole withdrawal, and its real withdrawal named one variable | The log kept one change for all of a step's streams, with the first one's key | Two more kinds of change say that other streams keep fields, or that several lost all |
 
-Each has a test on real sites or real catalogs. The simulator's workload has no copies, and nobody there subscribes to a corrected run, so none of this has met random faults.
+Each has a test on real sites or real catalogs. The simulator's workload has no copies, so only `promise-check/copies.py` meets these under faults.
+Its first run showed one more cause: a stream's variables stood for those of each of its steps, so a correction's event named unchanged fields. Each step now has its own.
+
+**Still wrong.** In one further run of 45 s (seed 3233), 5 of about 27 simulations told some field once too often, in 22 findings, to live or late subscribers.
+No field went untold, and none was last told wrongly. In the histories that we read, the run had been copied and also corrected or reinstated, and most had then moved.
+Probably the source's changes of a step are all told before the target's, where no clock orders them. A log would have to say which change each copy follows.
 
 ## Catching up
 
