@@ -224,7 +224,7 @@ class Run:
 
 
 def check(folder, seed, seconds, catalog):
-    rig, runs = Rig(folder / "lake", {}, isolated=False, shares_machines=False), []
+    rig, runs = Rig(folder / "lake", {}, isolated=False, machines="apart"), []
     with rig.cluster, (folder / "calls.jsonl").open("w") as log:
         rig.up(**SHAPE | {"catalog": catalog, "settings": Setup().settings()})
         rig.cluster.links.restore({"delay": 0.03})
