@@ -90,3 +90,31 @@ def test_shards_that_were_checked_and_fall_short_are_not_asked_again(sound, call
 
     asyncio.run(scene())
     assert asked == [False, True, True, True][:calls]
+
+
+def test_a_node_rebuilds_for_only_so_many_reads_at_once_and_areas_hold_up_no_point():
+    """Each rebuild here asks one shard, since the stripe has one for data and one for parity."""
+    info = msgspec.structs.replace(INFO, parity_shards=1)
+    holders = Holders([1], [None, SourceNode("own", "", 0)], [])
+
+    async def scene():
+        asked, disk = [], asyncio.Event()
+
+        async def read_own(call):
+            asked.append(call.bulk)
+            await disk.wait()
+            return Reply(b"\1", [bytes(10)])
+
+        peers = Peers(None, "own", read_own)
+        groups = [
+            gathering.StripeGroup(peers, holders, info, verify=False, bulk=bulk)
+            for bulk in [True] * 30 + [False]
+        ]
+        rebuilds = asyncio.gather(*(own.rebuild(0, np.array([[1, 0, 10]])) for own in groups))
+        for _ in range(10):
+            await asyncio.sleep(0)
+        assert asked == [True] * gathering.MOST_REBUILDS + [False]
+        disk.set()
+        assert all(got.sound.all() for got in await rebuilds)
+
+    asyncio.run(scene())

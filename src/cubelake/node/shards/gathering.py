@@ -47,6 +47,9 @@ MOST_SHARDS = 256
 # Gathering for bulk reads starts only while less is under way, and so does rebuilding for any read.
 MOST_BYTES = 128 << 20
 QUEUED_FROM = 16 << 20  # Less does not wait.
+# Small rebuilds at once, for small answers and for others. With hundreds, a node's loop fell so far
+# behind that it passed for down, and others had to rebuild its shards too.
+MOST_REBUILDS = 8
 code_of = cache(sealed.Code)
 _decode_holders = msgspec.msgpack.Decoder(list[Holders]).decode
 
@@ -64,6 +67,7 @@ class Peers:
         self.hedges, self.stragglers = HedgeBudget(REBUILD_COST), Stragglers[str]()
         self.readers = RightOfWay()  # at this node
         self.gathering, self.rebuilding = FairQueue(MOST_BYTES), FairQueue(MOST_BYTES)
+        self.small_rebuilds = {bulk: asyncio.Semaphore(MOST_REBUILDS) for bulk in (False, True)}
         self.shared = SharedWork()
         self._paces = Pace(), Pace()  # of small calls, and of large
         self._credentials, self._read_own = credentials, read_own
@@ -189,14 +193,18 @@ class StripeGroup:
 
     async def rebuild(self, index: int, ranges: Ints) -> Got:
         size = int(ranges[:, LENGTH].sum())
-        if size < BULK_BYTES // 16:
-            return self._decode(index, ranges, await self._gather(index, ranges))
-        held = size * self._needed
-        is_queued = held >= QUEUED_FROM and not self._haste  # Upkeep has limits of its own.
-        turn = self._peers.rebuilding.turn(str(self._bulk), held, held) if is_queued else None
-        async with turn or contextlib.nullcontext():
+        async with self._turn_to_rebuild(size * self._needed):
             answers = await self._gather(index, ranges)
+            if size < BULK_BYTES // 16:
+                return self._decode(index, ranges, answers)
             return await asyncio.to_thread(self._decode, index, ranges, answers)
+
+    def _turn_to_rebuild(self, held: int) -> contextlib.AbstractAsyncContextManager[object]:
+        if self._haste:  # Upkeep has limits of its own.
+            return contextlib.nullcontext()
+        if held < QUEUED_FROM:
+            return self._peers.small_rebuilds[self._bulk]
+        return self._peers.rebuilding.turn(str(self._bulk), held, held)
 
     async def data_shards(self, ranges: Ints) -> list[Got]:
         """Rebuilds these ranges of all data shards from one fetch."""
