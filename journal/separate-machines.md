@@ -243,3 +243,31 @@ The census came 130 to 150 s after the sweep. No log held a traceback. That supp
 
 The forecast shape ran at a10d337 and the climate shape at 370ddec. A first try of that one failed when a gateway's port was in use: these VMs give outgoing
 connections ports from the range that a local cluster draws on.
+
+## 300 nodes in the true-size layout
+
+Commit de88362 ran on 39 VMs of eight cores. Each site had 13, each with a gateway and seven or eight nodes on one disk, so stripes were 9+3. The links had a 60 ms round trip, 0.1% loss and MTU 9000.
+The archive was 30 years at nside 32, and `cubelake bench evict` kept it cold. Fifteen generators ran `bench mix --ingest 40` with one running simulation, and checked every answer. None was wrong.
+They had 100 or 300 identities and not 2,000, because a site issued only about 25 tokens a second: each takes two log entries, for which 13 gateways raced.
+
+At 50,000 an hour, over 1,282 requests, p50 was 0.13, 0.58 and 2.9 s, and p99 0.24, 1.6 and 6.0. The network explains most of the basins: [plain TCP](earlier-capacity.md) needed 0.42 and 3.2 s for their last hop on such VMs,
+though we did not repeat that here. A request made over 100 calls to nodes. Eight nodes that load through one disk measure as slow, so we think that their stripes had turned.
+
+At 500,000 an hour, one VM after another failed. These are p99 in seconds, by the 10 s in which a request was due.
+
+| From | What happened | Point | Small | Full | A step |
+| --- | --- | --- | --- | --- | --- |
+| 0 to 30 s | Nothing | 0.33 to 0.46 | 1.5 to 2.2 | 3.5 to 7.2 | 0.4 to 2.1 |
+| 40 s | A janitor's VM is paused for 10 s | 0.71 | 1.9 | 4.8 | 4.1 |
+| 60 and 70 s | An etcd member's VM is cut off for 10 s | 2.8, 1.5 | 3.1, 2.3 | 5.5, 5.0 | 4.2, 9.5 |
+| 90 s on | A VM at the running simulation's site loses power for 8 s | Unanswered | Unanswered | Unanswered | Up to 90 |
+
+**That site collapsed, and stayed so for the remaining 80 s, though the VM was back after 10.** Two fifths of the run's requests were never answered. A VM at another site was destroyed meanwhile, which the collapse hid.
+The site's busiest nodes used a whole core each. A lost VM has a shard of nearly every stripe, and each is rebuilt by nine calls from Python. Nodes took on hundreds of rebuilds, answered heartbeats late,
+and passed for down, so that their own shards had to be rebuilt too. The gateways shed nothing, since they judge by their own queues and those were short.
+
+A node now runs at most eight small rebuilds at once for points, and eight for areas. With that, on the same lake and with the same power cut, every request was answered or refused, and 2% were refused.
+But the median was 4.2 s, requests that were due just after the cut waited up to 71 s, and the site again recovered only when the load ended. **So this is still open.** We had time for one run, and did not find what those requests waited for.
+A site should refuse by how far behind its nodes are, and a rebuild should take one call to each node for all of a request's stripes.
+
+Not run: 100 MB fields at 40 MB/s a node beside the mix.
