@@ -267,7 +267,8 @@ The site's busiest nodes used a whole core each. A lost VM has a shard of nearly
 and passed for down, so that their own shards had to be rebuilt too. The gateways shed nothing, since they judge by their own queues and those were short.
 
 A node now runs at most eight small rebuilds at once for points, and eight for areas. With that, on the same lake and with the same power cut, every request was answered or refused, and 2% were refused.
-But the median was 4.2 s, requests that were due just after the cut waited up to 71 s, and the site again recovered only when the load ended. **So this is still open.** We had time for one run, and did not find what those requests waited for.
-A site should refuse by how far behind its nodes are, and a rebuild should take one call to each node for all of a request's stripes.
+But the median was 4.2 s, requests that were due just after the cut waited up to 71 s, and the site again recovered only when the load ended. **So this is still open.** That was one run. In it, three nodes of 100 had queues of 49 to 72 s, and about ten more of over 10 s.
+Routing gives a lost shard's work to whichever node can take the most of it, at the price of an ordinary read, so we think that a few nodes got nearly all rebuilds and hedges.
+Routing should price a rebuild as one, a site should refuse by how far behind its nodes are, and a rebuild should take one call to each node for all of a request's stripes.
 
 Not run: 100 MB fields at 40 MB/s a node beside the mix.
