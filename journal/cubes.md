@@ -71,3 +71,24 @@ The price is a whole field, which takes a sweep through a stripe three times as 
 The limit of 32 lanes is now 1,024, for both forms. With records that alone takes a point among 256 variables from 5,695 reads to 431. The
 price is that such a run keeps up to 347 steps unsealed, and not 44, as a run of few variables always did. Its newest steps then cost
 eight times the reads, and eight times as much of it lies in three copies. Its first step also opened 256 volumes. Later, [four variables came to share a lane](merging-by-copying.md#the-catalog-paid-for-shallow-volumes).
+
+## Disk for each real field
+
+[Performance](../docs/performance.md#disk) has the method.
+
+| Bytes of disk for each byte of CCSDS | In its own pieces | In those of true size | Records, 347 steps |
+| --- | --- | --- | --- |
+| N512 temperature | 1.28 | 1.28 | 1.39 |
+| DMI 2 m temperature | 1.18 | 1.18 | 1.37 |
+| COSMO precipitation | 1.12 | 1.11 | 1.40 |
+| IFS precipitation rate | 1.24 | 1.23 | 1.41 |
+| AIFS temperature | 1.26 | 1.24 | 1.42 |
+| GDAS height | 1.26 | 1.26 | 1.50 |
+| IFS cloud cover | 1.31 | 1.29 | 1.42 |
+| IFS snow albedo | 1.30 | 1.29 | 1.54 |
+| IFS snow density | 1.06 | 1.05 | 1.48 |
+| IFS snow depth | 1.13 | 1.12 | 1.50 |
+| IFS precipitation type | 0.22 | 0.21 | 1.40 |
+| ERA5 2 m temperature, a real series: every 1, 6 and 23 hours | 0.79, 0.93, 0.87 | the same | 1.34, 1.33, 1.33 |
+| ERA5 members at 3°: geopotential, temperature | 1.05, 1.19 | the same | 1.40, 1.40 |
+| All, with as many bytes of each | 1.07 | 1.07 | 1.41 |
