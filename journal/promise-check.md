@@ -731,3 +731,31 @@ In the last two, no read had wrong bytes, half a step, or a doubled or hidden fi
 | Signing in | All of it: grants, renewal, changed keys, and a provider that is down |
 | Requests | `nearest`, water years, portfolios, grid files and the lazy view |
 | Limits | Refusals under a lasting overload, since the workload is too light |
+
+## The last runs before the release with copies
+
+Every run is listed, and no seed ran twice. Each had all kinds of fault for 240 s, with 12 analysts, on four cores of a machine whose load was about 25.
+
+| Seed | Commit | Lake | Faults | Calls | Steps | Verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3260 | 89047fdf | etcd, TLS, isolated, apart, default timers | 44 | 8,450 | 1,494 | Passed |
+| 3261 | 89047fdf | etcd, crowded, default brakes | 43 | 7,668 | 1,215 | **Failed** on progress, once |
+
+`checks.upgrade --from-release` passed on 89047fdf, from 5957533 with etcd in shuffled order (seed 3262). It made 1,639 calls, of at most 1.8 s, and killed a node three times while stripes were rewritten.
+The check also passed [under real power cuts](separate-machines.md#three-machines-a-site).
+
+### Seed 3261
+
+The judge charged a write of 19.2 s to a hung disk, which may cost 15. The write was saved, and no other rule was broken. The record and the logs show another cause.
+
+| Seconds into the write | What happened at Lynx |
+| --- | --- |
+| 0.6 | The disk's fault ended. Other writes took under 1.5 s. |
+| 2.0 to 8.7 | `clock-jump` struck the machine with both gateways, two nodes and an etcd member. It restarted them, as it does three times in ten. |
+| 2.8 to 13.8 | No gateway listened, and all 33 tries failed. Every other write to the site waited too. |
+| 13.8 to 19.2 | The last try was served. Orca had lost its catalog, and a wait of `site_deadline` for that site probably took 4 s of this. |
+
+The judge takes a later outage's time off such a call, which here would leave 12.5 s. But `clock-jump` and `clock-skew` are `mild`, so they never count as an outage, even when they restart every gateway.
+So this is a gap in the check, and it is still there. The cure is to record that restart as an outage. That excuses more, so it needs a review of its own.
+
+One gateway logged a traceback as it was stopped: an `InvalidStateError` inside aiohttp, for a request that the shutdown had cancelled.

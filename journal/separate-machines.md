@@ -235,9 +235,21 @@ That fits the timers, but we did not wait to see them go. Next time, give the la
 
 Large fields were few: the nodes counted three deposits since their last restarts, and 54 reads of such fields were checked.
 
-The second run, of 58a00e8 with the short timers, passed every rule, those on space too: [Capacity](../docs/capacity.md#power-loss) has its figures.
+The second run, of 58a00e8 with the short timers, passed every rule, those on space too. It took 180 s with `--seed 7`, and had 18,476 calls, 2,723 steps and 12 disks.
 Each site was one VM of eight cores, with no delay between them. The draw cut one site nine times, another seven, and the third never; each was started again after 2 s.
 The census came 130 to 150 s after the sweep. No log held a traceback. That supports blaming the timers, but the first run's layout and cuts were not repeated.
+
+### Three machines a site
+
+Each site had three VMs of eight cores. Each VM held two nodes and an etcd member, and two of the three a gateway. A tenth held the clients, with 12 analysts. There was TLS, the short timers, and no delay between sites.
+In 220 s there were 11 cuts: six of one machine, one of two machines at different sites, one of each site, and one of all nine. Processes were started again after 3 to 8 s.
+The machines of one cut went down in turn, about 0.5 s apart, so no site lost all its power in the same instant.
+
+| Commit | Seed | Calls | Steps | Fields | Events | Disks | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 89047fdf | 3250 | 29,472 | 6,850 | 388,007 | 18,857 | 18 | Passed |
+
+The census came about 135 s after the sweep. No log held a traceback. A remote run counts as one endless fault, so it judges no rule that needs calm.
 
 ## The catalog
 
