@@ -4,6 +4,7 @@ Nothing is kept of a copy but its steps. So any gateway can go on with it, and o
 again passes over what is here.
 """
 
+import asyncio
 import contextlib
 from collections import defaultdict
 
@@ -29,6 +30,7 @@ from cubelake.query import Schedule
 from cubelake.simulations.record import RunName
 
 ROUNDS_AT_ONCE = 2  # Each holds up to a gigabyte.
+PAUSES = 0.1, 0.3, 1.0  # seconds before each further try at a round that met other bytes
 
 
 class Copier:
@@ -48,12 +50,22 @@ class Copier:
         """Goes on from `done.after`, and keeps `done` up to date."""
         self._ingest.expiry(expires)
         await self._catalog.require_format(3, "to take a copy, the site")
+        pauses = list(PAUSES)
         while offers := await self._next_offers(steps, done):
             if (name := next(iter(offers.values())).simulation) not in done.simulations:
                 await self._prepare(offers, analyst)
                 done.simulations.append(name)
-            async with self._turns.turn(analyst):
-                await self._round(offers, _terms(offers, expires), analyst, done)
+            terms = _terms(offers, expires)
+            try:
+                async with self._turns.turn(analyst):
+                    await self._round(offers, terms, analyst, done)
+            except Conflict:  # A correction or a restart may have overtaken the offers.
+                if not pauses:
+                    raise
+                done.arrived = 0
+                await asyncio.sleep(pauses.pop(0))
+                continue
+            pauses = list(PAUSES)
             await self._declare(offers)
         # Steps that were written here come with no offer, and are to be kept as long.
         lengthen = Amend(steps, self._ingest.expiry(expires))

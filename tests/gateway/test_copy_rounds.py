@@ -1,0 +1,30 @@
+"""A copy plans a round again when a correction has overtaken it."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from cubelake.errors import Conflict
+from cubelake.gateway.simulations.calls import StepQuery
+from cubelake.gateway.transfer import target
+from cubelake.protocol.api import Copied
+
+
+@pytest.mark.parametrize("conflicts", [2, 9])
+def test_only_other_bytes_that_stay_end_a_copy(monkeypatch, conflicts):
+    monkeypatch.setattr(target, "PAUSES", (0, 0), raising=False)
+    copier, done = target.Copier(AsyncMock(), AsyncMock(), None, None, Mock()), Copied("lynx")
+    offers = [{"orca": SimpleNamespace(simulation="run", project="", turn=n)} for n in range(3)]
+    copier._next_offers = AsyncMock(side_effect=[*offers, {}])
+    copier._round = AsyncMock(side_effect=[*[Conflict("other bytes")] * conflicts, None])
+    copier._prepare = copier._declare = AsyncMock()
+    work = copier.copy(StepQuery("run"), None, "ana", done)
+    if conflicts == 2:
+        asyncio.run(work)
+    else:
+        with pytest.raises(Conflict):
+            asyncio.run(work)
+    assert done.finished == (conflicts == 2)
+    assert [call.args[0] for call in copier._round.call_args_list] == offers
