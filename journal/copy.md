@@ -66,6 +66,32 @@ A copy uses the eight connections that two gateways have, so more than their rat
 Each run has only 25 to 90 points, so its p99 is its slowest. Basins beside a copy were not timed.
 Small fields are bound by Python: 60,000 sealed ones of 1.5 kB took 6.6 s, and 3.7 s to pass over again.
 
+## Copies of corrected steps
+
+The [script of copies under faults](promise-check/copies.py) still heard some field twice in 5 of 28 runs (seed 3233). Every one had been moved: copied, and then withdrawn at its source.
+Random histories on three real catalogs without servers reduced these to a few changes each, and showed five causes in the merge.
+
+| Cause | Rule now |
+| --- | --- |
+| A copy counted as known only once no original of its *step* was to come. So a correction held back the copy of the other fields | Only originals of the fields that the copy keeps count |
+| A move's withdrawal was told ahead of a correction of fields that its site no longer had | A log is in the way only with the same fields |
+| A change that was brought forward was told without asking what was in its own way | The merge follows that chain, and passes each log once |
+| A correction that was later moved did not wait for the withdrawal of what it corrected | It waits |
+| A withdrawal was passed over with one version of a step, and a second version was then told and never withdrawn | That version is passed over too |
+
+The first four apply only to runs that have copies. In 1,500 histories of up to 18 changes, a late subscriber heard a field twice in 39, against 96 before. Its last event for some field was wrong in 4, against 18. One of those 4 was right before.
+Histories without copies gave the same events as before. Ordering the fourth case by the writers' clocks lost the correction's withdrawal, and was dropped.
+
+A copy that met a correction or a restart ended in `Conflict` about once in 100 calls. It now lists the steps again, up to three times in 1.4 s. Other bytes that stay are still a `Conflict`.
+
+These faults remain.
+
+- **A reinstated copy counts as an original.** A step that is copied, withdrawn, reinstated and moved is withdrawn and told once more. Counting it as a copy would hide the return of an older version. The logs would have to say which version each holds, which would also replace the rules above.
+- **A withdrawal's key can be too wide.** If a site loses all that it has of a step, the key names the whole step, though another site may keep some fields. That gives the wrong last events above, and needs no copy: only corrections at two sites. The merge would need each variable's key to narrow it.
+- Which fields an expired correction had is not known, so its event can name its whole stream.
+- The first rule sees only the changes of one look, so a correction more than 1,000 changes ahead is told as before. A step that is moved twice, or is saved again after a move, can be told twice too.
+- A copy can commit old bytes just as they are corrected, unseen by the correction. Its site hides them when it hears of the order. One read there got them 0.14 s after the correction's receipt, and subscribers then hear that copy.
+
 ## What is left
 
 - A copy of part of a run infers its schedule from that part, unless one was declared.

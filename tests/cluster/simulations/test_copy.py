@@ -307,3 +307,20 @@ def test_corrections_that_share_a_stream_at_another_site_name_only_their_fields(
     assert [param for kind, param in events if kind == "backfill"] == ["167", "151"]
     lake.withdraw(run.request([0], ["msl"]), "wrong")
     assert told(lake, name, position)[0] == [("withdrawn", "151")]
+
+
+@pytest.mark.parametrize(("expver", "site"), [("c120", "orca"), ("c121", "kestrel")])
+def test_a_run_that_is_copied_corrected_and_moved_is_told_once(lake, expver, site):
+    run = Simulation(expver)
+    name = lake.ingest(run.steps(range(2))).steps[0].stream
+    lake.copy(name, to="lynx")
+    lake.ingest(Simulation(expver, seed=1).field(0, "2t"), site, replace=True)
+    for target in "lynx", "kestrel":
+        lake.copy(name, to=target)
+    lake.withdraw(name, "moved", site="orca")
+    events = [one for one in lake.subscribe(name, timeout=0) if one.key["date"] == date(0)]
+    assert [(one.kind, one.key.get("param")) for one in events] == [
+        ("step", None),
+        ("withdrawn", "167"),
+        ("backfill", "167"),
+    ]

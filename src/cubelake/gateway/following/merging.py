@@ -81,6 +81,21 @@ class Log:
             return False
         return self._saves[copied, moment] > self._saves_heard[copied, moment]
 
+    def may_write(self, moment: Moment | None, variables: Variables) -> bool:
+        """Whether an unheard original may have any of these variables of the step."""
+        if not self.will_save(moment, copied=False):
+            return False
+        sent = [e for e in self._changes_of(moment) if e.kind != "withdrawn" and not e.copied]
+        if len(sent) < self._saves[False, moment] - self._saves_heard[False, moment]:
+            return True
+        return any(variables & self.variables[entry.stream] for entry in sent)
+
+    def next_change_of(self, moment: Moment | None) -> Entry | None:
+        return next(self._changes_of(moment), None)
+
+    def _changes_of(self, moment: Moment | None) -> Iterator[Entry]:
+        return (e for e in self.entries if e.moment == moment and not self.heard.has(e.number))
+
     def staying(self, moment: Moment | None, held: Variables) -> Variables | None:
         """Returns the step's variables that no unheard change withdraws. None if it all goes."""
         partial = self._losing.get(moment, ())
@@ -102,7 +117,7 @@ class Log:
 
     def bring_forward(self, moment: Moment | None) -> bool:
         """Puts the next change of that step first. Returns False if the site has not sent it."""
-        if change := next((one for one in self.entries if one.moment == moment), None):
+        if change := self.next_change_of(moment):
             self.entries.remove(change)
             self.entries.appendleft(change)
         self.is_short = change is None
@@ -131,6 +146,9 @@ class Told:
 
     def __init__(self, logs: list[Log]) -> None:
         self._logs = logs
+        # A site of format 2 has no records, and does not say what it will save.
+        self._is_sure = not any(k.source.default_names and not k.source.seen for k in logs)
+        self.has_copies = any(log.source.copied for log in logs)
         self._steps: defaultdict[Moment, dict[Log, Variables]] = defaultdict(dict)
         ahead = [entry.moment for log in logs for entry in log.entries if entry.moment]
         for log in logs if ahead else ():
@@ -162,28 +180,45 @@ class Told:
         """
         entry = log.entries[0]
         if entry.kind == "withdrawn":
-            copies = (
-                k for k in self._logs if k is not log and k.will_save(entry.moment, copied=True)
-            )
-            first = next(copies, None) if entry.moment and self.has(log, entry.moment) else None
-            return first if first and self._has_every_original(entry.moment) else None
-        for other, held in {} if entry.is_undone else self.others_with(log).items():
+            copies = (k for k in self._logs if k is not log and self._copies_next(k, entry.moment))
+            return next(copies, None) if entry.moment and self.has(log, entry.moment) else None
+        is_correction = self.has_copies and entry.moment and self.has(log, entry.moment)
+        if entry.is_undone and (entry.copied or not is_correction):
+            return None
+        for other, held in self.others_with(log).items():
+            if self.has_copies and not held & log.variables[entry.stream]:
+                continue  # Its withdrawal may be a move, which a later copy makes no news.
             stays = other.staying(entry.moment, held)
             if stays is None or (held - stays) & log.lasting(entry):
-                return None if entry.copied and self._has_every_original(entry.moment) else other
+                return None if self._is_old_news(log, entry) else other
         return None
+
+    def _copies_next(self, log: Log, moment: Moment | None) -> bool:
+        """Whether the log is about to copy fields of the step that the subscriber knows."""
+        if not log.will_save(moment, copied=True):
+            return False
+        if self._has_every_original(moment):
+            return True
+        change = log.next_change_of(moment)
+        return bool(change and self._is_old_news(log, change))
+
+    def _is_old_news(self, log: Log, entry: Entry) -> bool:
+        """Whether it is a copy, and no original of the fields that it keeps is still to come."""
+        if not (entry.copied and self._is_sure):
+            return False
+        return not any(k.may_write(entry.moment, log.lasting(entry)) for k in self._logs)
 
     def _has_every_original(self, moment: Moment | None) -> bool:
         """If so, any copy of the step is of bytes that the subscriber has been told of."""
-        # A site of format 2 has no records, and does not say what it will save.
-        unsure = (k for k in self._logs if k.source.default_names and not k.source.seen)
-        return not any(unsure) and not any(k.will_save(moment, copied=False) for k in self._logs)
+        return self._is_sure and not any(k.will_save(moment, copied=False) for k in self._logs)
 
     def take(self, log: Log, entry: Entry, moment: Moment) -> EventKind | None:
         """Notes a change. Returns its kind of event, or None if the subscriber needs none."""
         others = self.others_with(log)
         if entry.kind == "withdrawn":
             return self._withdraw(log, entry, moment, others)
+        if entry.undone_by and log.heard.has(entry.undone_by):
+            return None  # Its withdrawal was passed over, with an earlier version of the step.
         live = (other.unexpired(moment, own) for other, own in others.items())
         is_held = any(own & log.variables[entry.stream] for own in live)
         if is_held and entry.undone_by and not self.has(log, moment):
@@ -198,7 +233,7 @@ class Told:
         if not _covers(others.values(), log.variables[entry.stream]):
             return "backfill"
         stays = log.lasting(entry) <= NONE.union(*_staying(others, moment))
-        return None if stays or (entry.copied and self._has_every_original(moment)) else "backfill"
+        return None if stays or self._is_old_news(log, entry) else "backfill"
 
     def _withdraw(
         self, log: Log, entry: Entry, moment: Moment, others: dict[Log, Variables]
@@ -300,8 +335,14 @@ def _next_log(logs: list[Log], told: Told | None) -> Log | None:
         return None
     log = _next_of(unread)
     # Jobs side by side can each replace a step of the other before their sites hear of it.
-    if told and (other := told.in_the_way_of(log)):
-        return other if other.bring_forward(log.entries[0].moment) else None
+    passed: list[Log] = []
+    while told and (other := told.in_the_way_of(log)) and other not in passed:
+        if not other.bring_forward(log.entries[0].moment):
+            return None
+        if not told.has_copies:  # Only with copies can a third log be in the way of that one.
+            return other
+        passed.append(log)
+        log = other
     return log
 
 
