@@ -84,11 +84,13 @@ Histories without copies gave the same events as before. Ordering the fourth cas
 
 A copy that met a correction or a restart ended in `Conflict` about once in 100 calls. It now lists the steps again, up to three times in 1.4 s. Other bytes that stay are still a `Conflict`.
 
+With both changes, the same seed had no `Conflict` in 347 copies. In 2 of its 29 runs, a late subscriber still heard a field twice. The cause is probably the expired correction below, since their moved sources were freed.
+
 These faults remain.
 
 - **A reinstated copy counts as an original.** A step that is copied, withdrawn, reinstated and moved is withdrawn and told once more. Counting it as a copy would hide the return of an older version. The logs would have to say which version each holds, which would also replace the rules above.
 - **A withdrawal's key can be too wide.** If a site loses all that it has of a step, the key names the whole step, though another site may keep some fields. That gives the wrong last events above, and needs no copy: only corrections at two sites. The merge would need each variable's key to narrow it.
-- Which fields an expired correction had is not known, so its event can name its whole stream.
+- Which fields an expired correction had is not known, so its event can name its whole stream. A copy that is made after a restart can also be told again once its original is moved.
 - The first rule sees only the changes of one look, so a correction more than 1,000 changes ahead is told as before. A step that is moved twice, or is saved again after a move, can be told twice too.
 - A copy can commit old bytes just as they are corrected, unseen by the correction. Its site hides them when it hears of the order. One read there got them 0.14 s after the correction's receipt, and subscribers then hear that copy.
 
