@@ -734,12 +734,13 @@ In the last two, no read had wrong bytes, half a step, or a doubled or hidden fi
 
 ## The last runs before the release with copies
 
-Every run is listed, and no seed ran twice. Each had all kinds of fault for 240 s, with 12 analysts, on four cores of a machine whose load was about 25.
+Every run is listed, and no seed ran twice. Each had all kinds of fault for 240 s, with 12 analysts. The first two had four cores each, on a machine whose load was about 25, and the last had ten.
 
 | Seed | Commit | Lake | Faults | Calls | Steps | Verdict |
 | --- | --- | --- | --- | --- | --- | --- |
 | 3260 | 89047fdf | etcd, TLS, isolated, apart, default timers | 44 | 8,450 | 1,494 | Passed |
 | 3261 | 89047fdf | etcd, crowded, default brakes | 43 | 7,668 | 1,215 | **Failed** on progress, once |
+| 3263 | 0833147f | etcd, TLS, isolated, shared, short | 70 | 16,852 | 3,200 | Passed |
 
 `checks.upgrade --from-release` passed on 89047fdf, from 5957533 with etcd in shuffled order (seed 3262). It made 1,639 calls, of at most 1.8 s, and killed a node three times while stripes were rewritten.
 The check also passed [under real power cuts](separate-machines.md#three-machines-a-site).
@@ -759,3 +760,12 @@ The judge takes a later outage's time off such a call, which here would leave 12
 So this is a gap in the check, and it is still there. The cure is to record that restart as an outage. That excuses more, so it needs a review of its own.
 
 One gateway logged a traceback as it was stopped: an `InvalidStateError` inside aiohttp, for a request that the shutdown had cancelled.
+
+### Simulated seed 1200609
+
+It failed on progress, and gives the same history on 0833147f. A one-field correction took 122.3 s, where a call may take 120. No other rule was broken.
+
+The workload sends the correction at Lynx again and again, until Kestrel, which holds the step, has heard of it. For all but 2 s of the first 121.2, one of the two sites' gateways were down or cut off, or their link was cut.
+Those 2 s began as Kestrel's gateways were started again. The correction was heard 1.1 s after the last cut ended.
+
+This too is a gap in the check, and is still there. `_wait` in `judge/progress.py` discounts prompt refusals during an outage for a `Send` that needs every site, but not for a `Mend`.

@@ -248,8 +248,9 @@ The machines of one cut went down in turn, about 0.5 s apart, so no site lost al
 | Commit | Seed | Calls | Steps | Fields | Events | Disks | Verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 89047fdf | 3250 | 29,472 | 6,850 | 388,007 | 18,857 | 18 | Passed |
+| 0833147f | 3251 | 27,843 | 6,521 | 337,917 | 18,936 | 18 | Passed |
 
-The census came about 135 s after the sweep. No log held a traceback. A remote run counts as one endless fault, so it judges no rule that needs calm.
+Both runs had the same cuts. The census came 120 to 135 s after the sweep. No log held a traceback. A remote run counts as one endless fault, so it judges no rule that needs calm.
 
 ## The catalog
 
