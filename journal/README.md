@@ -55,7 +55,7 @@ Where a later decision replaced all or part of one, its row says so in bold.
 | [Read cost](read-cost.md) | Where a gateway's CPU goes, what was cut, and why a third of it was not reached |
 | [Planning](planning.md) | Requests with new dates, and what the mix costs at true size |
 | [TLS on the loop](tls-on-the-loop.md) | A faster OpenSSL under calls and HTTP, a slice a turn, and why a point gets little cheaper |
-| [Final timings](final-timings.md) | The second release beside the first, the baseline and array stores: faster, but short of its aims |
+| [Final timings](final-timings.md) | The second and third releases, each beside the one before and the baseline: faster, but short of their aims |
 | [Fresh reads](fresh-reads.md) | A read asks the gateways that the catalog lists. Asking those of the config could miss a step |
 | [Flow control](flow-control.md) | Fair queues whose turns lapse, in place of feedback from the event loop. **Partly replaced:** a lasting [overload](overload.md) is now refused |
 | [The calls of a read](calls-of-a-read.md) | What gateways spend at true size, the little that could be cut, and the table over real TCP |

@@ -1,6 +1,6 @@
-# The final timings of the second release
+# The final timings
 
-First 54962c7 was timed. After work on what that showed came 9b5bf98 and, a few small fixes later, ebaa6d7. Each alternated with an older version,
+All but [the last section](#the-third-release) are of the second release. First 54962c7 was timed. After work on what that showed came 9b5bf98 and, a few small fixes later, ebaa6d7. Each alternated with an older version,
 three rounds each, on a 32-vCPU AMD EPYC VM that ran nothing else. The processor was a Zen 3, **without AVX-512**;
 [with it the nodes cost less](cutting.md). Figures are the median and range of the rounds, in ms unless stated. Later commits were not timed.
 
@@ -207,3 +207,62 @@ The targets hold, but the start and planning read slower than before. These runs
 
 The forecast shape was not timed at 100 million fields. Its run was stopped after 290 s, having printed only the catalog's size.
 Building 50 of its 1,000 streams takes 18 s, so the building probably took nearly all of that.
+
+## The third release
+
+Commit 89047fdf alternated three times with the second release, and then three times with the baseline, on a 32-vCPU AMD EPYC VM without AVX-512 that ran nothing else.
+Later commits were not timed. Lakes were loaded once and started anew for each round. Every answer was checked, and none was wrong, partial or refused.
+Figures are in ms unless stated: the median, and then each round in order. Cold means evicted from the VM's page cache, and the host may still cache.
+
+### Beside the second release, in the true-size layout
+
+The release is 5dacf7c, which is 5957533 with `piece_scale`. It was given `src/cubelake/bench` and `src/cubelake/cli/trying/bench.py` from 89047fdf, so both had one benchmark tool.
+[`true_size.py`](final-timings/true_size.py) has every command: `load L` once, and then `round L`. Each of three sites has two gateways, four nodes, TLS and etcd, at nside 32.
+A round sends nine single cold requests of each class with no simulation running. Then the mix runs for 15 s at 200,000 an hour, with one simulation running and 40 new fields a second at each site.
+
+| | The release | 89047fdf | Gain |
+| --- | --- | --- | --- |
+| A cold point | 85 (62, 85, 91) | 23 (25, 21, 23) | 3.7 |
+| 125 cells | 153 (136, 153, 167) | 92 (92, 85, 98) | 1.7 |
+| 1,000 cells | 464 (396, 464, 477) | 437 (437, 438, 434) | Level |
+| Disk reads and MB: a point | 321 and 100 | 102 and 4.8 | |
+| 125 cells | 546 and 183 | 390 and 34 | |
+| 1,000 cells | 1,121 and 460 | 922 and 164 | |
+| The lake's CPU a request in the mix (the aim is 30) | 416 (384, 462, 416) | **136** (144, 125, 136) | 3.1 |
+| Of which gateways | 86 (76, 105, 86) | 51 (55, 48, 51) | 1.7 |
+| Of which nodes | 319 (298, 342, 319) | 76 (80, 69, 76) | 4.2 |
+| Of which etcd | 11.4 (9.7, 14.7, 11.4) | 8.5 (8.9, 8.4, 8.5) | |
+| p50 of about 720 points | 10,800 (7,410, 22,600, 10,800) | 41 (42, 37, 41) | |
+| Their p99 | 15,600 (13,800, 36,600, 15,600) | 136 (174, 117, 136) | |
+| p99 of about 85 small basins | 4,120 (4,120, 9,700, 2,600) | 311 (306, 357, 311) | |
+| p99 of 8 to 15 full basins | 13,900 (13,900, 15,900, 13,700) | 1,120 (1,670, 1,120, 898) | |
+| p99 of 225 ingested steps | 13,000 (11,900, 13,600, 13,000) | 624 (624, 698, 554) | |
+| Calls to nodes a request | 17.2, 16.1, 17.1 | 18.2, 17.0, 17.8 | |
+| Seconds that the VM's CPUs waited for the host's | 10, 65, 50 | 5, 2, 1 | |
+
+- **The aim of 30 ms is missed by 4.5 times.** The CPU is within the range of the [earlier runs](planning.md#the-lakes-cpu), 133 to 166, so we claim no gain since then.
+- **The gain of 3.1 flatters us.** The release did not keep up with this rate, so its waits measure a queue, and the host held back two of its rounds.
+  In the earlier runs it took 213 to 254 ms, against whose median the gain is 1.9. We did not find out why it cost more here.
+- **A single full basin is no faster than on the release,** though it reads a third of the bytes. It also takes 2.7 times the 163 ms of
+  [the comparison with other stores](../docs/performance.md#beside-other-stores), whose lake has six nodes a site, no TLS and only smooth 16-bit fields. We did not separate those causes.
+- **Stripes were probably not turned,** as is intended on flash. A point made 12 calls, a small basin 20 to 27 and a full basin 184 to 189.
+  [With turned stripes](calls-of-a-read.md#each-change) a small basin made 36. We did not look at the placement itself.
+- Loading 1.5 GB took 24 s on the release and 33 s now, once each. Sealing then took another 4 and 18 s.
+
+### Beside the baseline, 62a4641
+
+This is `rounds.py baseline`, [as before](#ebaa6d7-beside-the-baseline-62a4641): nside 64, one copy and the embedded catalog, which is **not the true-size layout**.
+89047fdf was given those same two paths from 5957533, whose benchmark tool reads the baseline's files. So both ingested the same 60 GRIB files, of 6.2 GB, through the client.
+
+| | Baseline | 89047fdf | Gain |
+| --- | --- | --- | --- |
+| Point, warm | 120 (114, 149, 120) | 10.7 (15.0, 9.3, 10.7) | 11 |
+| 125 cells, warm | 123 (119, 155, 123) | 47 (51, 42, 47) | 2.6 |
+| 1,000 cells, warm | 303 (339, 303, 298) | 163 (208, 129, 163) | 1.9 |
+| Point, cold | 6,530 (7,320, 6,530, 5,520) | 12.4 (14.8, 10.1, 12.4) | 530 |
+| 1,000 cells, cold | 4,130 (4,670, 3,790, 4,130) | 141 (156, 130, 141) | 29 |
+| CPU a request at 50,000 an hour | 425 (430, 414, 425) | 34 (44, 30, 34) | 12 |
+| p99 of 184 points in that mix | 258 (327, 232, 258) | 23 (30, 19, 23) | 11 |
+| Seconds that the VM's CPUs waited for the host's | 40, 10, 0 | 8, 0, 0 | |
+
+In this layout the warm medians and the CPU are 13 to 20% above those of ebaa6d7, on another day. The best round matches them, and the two were not alternated.
