@@ -84,9 +84,9 @@ def test_copy_and_ls_show_how_long_each_site_keeps_the_run(lake, shared_cluster,
 
 
 def test_a_correction_lasts_as_long_as_the_copy_that_it_hides(lake):
-    name = lake.ingest(Simulation("c120").steps([0]), "orca", expires="1h").steps[0].stream
+    name = lake.ingest(Simulation("c140").steps([0]), "orca", expires="1h").steps[0].stream
     lake.copy(name, to="lynx", expires="1y")
-    fixed = lake.ingest(Simulation("c120", seed=1).steps([0]), "orca", replace=True, expires="1h")
+    fixed = lake.ingest(Simulation("c140", seed=1).steps([0]), "orca", replace=True, expires="1h")
     assert fixed.steps[0].expires > time.time() + 300 * 86400
 
 
