@@ -98,6 +98,7 @@ Where a later decision replaced all or part of one, its row says so in bold.
 | [Interpolation](interpolation.md) | The site picks cells and weights, and the client applies them |
 | [Tests that failed by chance](steady-tests.md) | Pauses and stalls that make rare failures common, and a cure for each kind |
 | [Caveats](caveats.md) | Each caveat of the manual with a verdict, and the five that excused a fault |
+| [Open seeds](open-seeds.md) | What the last 1,600 seeds and one test found, none of which is fixed |
 | [The newest steps](newest-steps.md) | On hard disks, copies share a running simulation's unsealed fields, and popular ones are read whole into the page cache |
 | [Sharing a hard disk](sharing-disks.md) | One queue for each disk, stripes that turn, and the rules that took a busy disk for an ill one |
 | [A true-size benchmark](true-size-benchmark.md) | Small grids that are cut as large ones, with real texture, cold reads and new dates |
