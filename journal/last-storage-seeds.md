@@ -134,3 +134,5 @@ We tried to make the simulator find the two old bugs of repair in every seed, wi
 Each bug has a test of its own, and we took each fix out to see it fail. That of dropped repairs passed all the same: its repairs were by now retried late enough to succeed. It fails again.
 
 The same trial held for the causes of seeds 701309 and 714. For 52007 and 53938, only the scrub itself had a test. One now shows that a gateway runs it.
+
+The allowances for 870240, 870245 and 940421 were [taken back afterwards](open-seeds.md#three-excuses-that-were-taken-back), so those seeds are open again.

@@ -29,3 +29,14 @@ A seed repeats only on its own commit. Those that begin with 11 or 12 are of the
 A disk of version 0.1 has no label, so it is recognised by comparing its fields with other disks' copies of the same volumes. A site used to stay in format 1, and so seal nothing, while a node was away.
 Since 7bf2ab8 it moves to format 2 at once, and seals. In the failed run, sealing had begun when the foreign disk arrived, and the disk was accepted, we think because the copies that differed had gone.
 Some of its fields were then put aside. An unlabelled disk whose journal is of another catalog should be refused unless something proves that it belongs.
+
+## Three excuses that were taken back
+
+Each was added after a seed had failed, and each let a record pass that had failed before. An independent reader had judged them as strict, but a new excuse is a weakening however well it is argued.
+The seeds above ran with them, so without them a few more would have failed.
+
+| Commit | What it allowed | Open again |
+| --- | --- | --- |
+| 8c599f0 | 12 s after a power cut, for a write that a hung third disk had delayed. Its stricter half stays | 870240 |
+| aa4fec5, which had narrowed 16cae8e | A later outage's time did not count against a hung disk | 940421, 940660, 951212 |
+| 982d7ee, which had narrowed e95f630 | An upload that the run's end caught could try the site's other gateway | 870245 |

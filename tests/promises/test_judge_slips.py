@@ -146,19 +146,14 @@ def test_a_hung_disk_may_cost_seconds_and_must_be_marked():
 
 
 @pytest.mark.parametrize(
-    ("began", "site", "outage", "is_the_disks"),
-    [
-        (31, None, True, False),
-        (17, None, True, True),
-        (31, None, False, True),
-        (31, "far", True, True),
-    ],
+    ("began", "site", "outage"),
+    [(31, None, True), (17, None, True), (31, None, False), (31, "far", True)],
 )
-def test_a_disk_is_not_charged_with_an_outage_after_its_return(began, site, outage, is_the_disks):
+def test_no_later_outage_excuses_a_write_that_began_beside_a_hung_disk(began, site, outage):
     hung = fault("hung-disk", end=32)
     later = r.Fault(kind="kill", targets=[site or hung.targets[0]], start=33, end=60, outage=outage)
     found = rules(hung, later, write(began, "replayed", took=61 - began))
-    assert ("a disk that hangs or fails costs more than seconds" in found) == is_the_disks
+    assert "a disk that hangs or fails costs more than seconds" in found
 
 
 def test_a_short_outage_excuses_neither_a_long_write_nor_a_wait_for_a_third_disk():
@@ -171,7 +166,7 @@ def test_a_short_outage_excuses_neither_a_long_write_nor_a_wait_for_a_third_disk
     outage = msgspec.structs.replace(blip, end=39)
     resend = write(22.5, "replayed", took=18)
     resend = msgspec.structs.replace(resend, refused_at=[33.1, *range(34, 41)])
-    assert rule not in rules(hung, outage, resend)
+    assert rule in rules(hung, outage, resend)
     assert rule in rules(loss, hung, outage, resend)
 
 
@@ -201,9 +196,9 @@ def test_a_hang_just_after_two_other_disks_were_lost_excuses_only_prompt_refusal
     for end, outage, excused in (38, True, True), (36, True, False), (38, False, False):
         pause = r.Fault(kind="pause", targets=[site], start=33, end=end, outage=outage)
         assert (rule not in rules(*ended, pause, late)) == excused
-    for kind, excused in ("power-cut-site", True), ("kill-site", False):
+    for kind in "power-cut-site", "kill-site":
         brief = r.Fault(kind=kind, targets=[site], start=33, end=33.3, outage=True)
-        assert (rule not in rules(*ended, brief, late)) == excused
+        assert rule in rules(*ended, brief, late)
     served_by_waiting = msgspec.structs.replace(slow, end=33, refused_at=[*range(21, 25)])
     assert rule in rules(*ended, served_by_waiting)
     never_refused = msgspec.structs.replace(late, refused_at=[39])

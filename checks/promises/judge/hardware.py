@@ -14,7 +14,6 @@ LOSSES = ("empty-two-disks", "spoil-shards", "foreign-disk")  # which may strike
 REPAIR_WITHIN = 20.0
 MARKED_WITHIN = 10.0  # seconds from when a disk hangs
 AT_ONCE = 2.0  # seconds, of which the client may pause for one before it tries again
-FOUND_DEAD = 12.0  # seconds from a power cut until a keepalive probe has ended each connection
 
 
 def judge_hardware(history: History) -> Iterator[Finding]:
@@ -32,30 +31,20 @@ def judge_hardware(history: History) -> Iterator[Finding]:
 
 
 def _delays(history: History, fault: Fault) -> Iterator[Finding]:
-    """The site was well when the fault began, and has enough other nodes.
-
-    A call may still be running when the disk is back and the whole site stops. That outage's own
-    time is not the disk's doing, but all the time before and after it is.
-    """
-    outages = [(outage.start, outage.end) for outage in _later_outages(history, fault)]
+    """The site was well when the fault began, and has enough other nodes."""
     for call in history.calls():
         lingers = isinstance(call, Read) and call.first_values
         within = fault.start < call.start < fault.end
         if within and only_site(history, call) == fault.targets[0] and not lingers:
             served = is_served(history, call)
             early = call.start < fault.start + DISK_DEADLINE
-            needs_it = _needs_third_disk(history, fault, call)
-            took = time_outside(call.start, call.end, [] if needs_it else outages)
-            if took <= DISK_DEADLINE and (early or served):
+            if call.end - call.start <= DISK_DEADLINE and (early or served):
                 continue
-            if not (needs_it and _is_prompt(history, fault, call, served)):
+            if not (
+                _needs_third_disk(history, fault, call) and _is_prompt(history, fault, call, served)
+            ):
                 rule = "a disk that hangs or fails costs more than seconds"
                 yield Finding(Promise.PROGRESS, rule, f"{fault.targets}: {call}", call.start)
-
-
-def _later_outages(history: History, fault: Fault) -> list[Fault]:
-    own = (f for f in history.all(Fault) if f.may_be_inside(fault.targets[0]))
-    return [f for f in own if f.outage and f.start > fault.end and f.kind != "hung-third-disk"]
 
 
 def _needs_third_disk(history: History, fault: Fault, call: Call) -> bool:
@@ -91,9 +80,8 @@ def _is_prompt(history: History, fault: Fault, call: Call, served: bool) -> bool
             return False
     own = [f for f in history.all(Fault) if f.may_be_inside(fault.targets[0])]
     excused = [(f.start, f.start + MARKED_WITHIN) for f in own if f.kind == fault.kind]
-    stops = _later_outages(history, fault)
+    stops = [f for f in own if f.outage and f.start > fault.end and f.kind != "hung-third-disk"]
     excused += [(f.start, f.end + AT_ONCE) for f in stops]
-    excused += [(f.start, f.start + FOUND_DEAD) for f in stops if f.kind.startswith("power-cut")]
     return all(
         end <= start + AT_ONCE
         or (

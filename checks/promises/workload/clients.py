@@ -168,25 +168,16 @@ class Clients:
     def pick_entry(self, dice: random.Random) -> str:
         return dice.choice(list(self.lakes))
 
-    def at_any_gateway(
-        self, dice: random.Random, entry: str, attempt: Callable[[str], T], *, writes: bool = False
-    ) -> T:
-        """Of the entry site, in turn, for as long as the Python client would try them.
-
-        The run's end stops the tries at once, but `writes` only once each gateway has had one.
-        """
+    def at_any_gateway(self, dice: random.Random, entry: str, attempt: Callable[[str], T]) -> T:
+        """Of the entry site, in turn, for as long as the Python client would try them."""
         urls, deadline = self.lakes[entry].sites[entry], 0.0
         turns = itertools.cycle(dice.sample(urls, len(urls)))
-        untried = len(urls)
         while True:
-            untried -= 1
             try:
                 return attempt(next(turns))
             except cubelake.Unavailable:
                 deadline = deadline or time.monotonic() + cubelake.Timeouts().retry
-                if time.monotonic() > deadline:
-                    raise
-                if not self.rest(dice, 0.3) and not (writes and untried > 0):
+                if time.monotonic() > deadline or not self.rest(dice, 0.3):
                     raise
 
     def rest(self, dice: random.Random, mean: float) -> bool:

@@ -86,7 +86,7 @@ class Writer:
 
         with self.clients.calling(call):
             answer = self.clients.at_any_gateway(
-                self.dice, self.stream.site, _noting(call, attempt), writes=True
+                self.dice, self.stream.site, _noting(call, attempt)
             )
             call.receipt = _steps(msgspec.json.decode(answer, type=Receipt))
         return call
