@@ -33,6 +33,8 @@ def test_a_site_leaves_format_1_before_it_serves_and_then_writes_format_2(tmp_pa
             await replica.checkpoint()
             assert msgspec.msgpack.decode(log_replicas.checkpoint.state)["rest"][0] == 2
             with pytest.raises(Unavailable, match="needs format 3"):
+                await replica.propose(records.Retire([]))
+            with pytest.raises(Unavailable, match="needs format 4"):
                 await replica.propose(Novel())
 
     asyncio.run(main())
@@ -41,21 +43,23 @@ def test_a_site_leaves_format_1_before_it_serves_and_then_writes_format_2(tmp_pa
 def test_a_later_type_is_noticed_inside_a_record():
     assert format_needed(records.Commit([], [records.Lengthen("a", 1, 2, 3.0)], {})) == 2
     assert format_needed(records.Commit([], [], {}, at=1.0)) == 2
-    assert format_needed(records.Commit([], [Novel()], {})) == 3
+    assert format_needed(records.Commit([], [], {}, copied=True)) == 3
+    assert format_needed(records.Commit([], [Novel()], {})) == 4
 
 
-def test_a_later_field_needs_format_3_if_it_is_set_and_is_left_out_before():
+def test_a_later_field_needs_the_newest_format_if_it_is_set_and_is_left_out_before():
     class Drain(records.Drain):
         why: str = ""
 
     assert format_needed(Drain("a", True)) == 2
-    assert format_needed(Drain("a", True, "old")) == 3
-    assert as_written_in(2, [Drain("a", True)]) == [["Drain", "a", True]]
+    assert format_needed(Drain("a", True, "old")) == 4
+    for version in 2, 3:
+        assert as_written_in(version, [Drain("a", True)]) == [["Drain", "a", True]]
 
 
 @pytest.mark.parametrize(
     ("version", "record"),
-    [(4, ["Drain", "a", True]), (2, ["Drain", "a", True, "more"]), (2, ["Unheard", 1])],
+    [(5, ["Drain", "a", True]), (2, ["Drain", "a", True, "more"]), (2, ["Unheard", 1])],
 )
 def test_an_entry_that_is_not_wholly_understood_is_refused(version, record):
     with pytest.raises(CubelakeError, match="this release"):
@@ -76,8 +80,8 @@ def test_a_call_of_a_newer_format_cannot_be_read_as_an_older_one():
         msgspec.msgpack.decode(encode_call(Pulse(2)), type=Pulse)
     head = without_format(memoryview(encode_call(Pulse(2))))
     assert msgspec.msgpack.decode(head, type=Pulse) == Pulse(2)
-    with pytest.raises(Unavailable, match="format 4"):
-        without_format(memoryview(encode_call(Pulse(4))))
+    with pytest.raises(Unavailable, match="format 5"):
+        without_format(memoryview(encode_call(Pulse(5))))
 
 
 @pytest.mark.parametrize("site_format", [2, 3])

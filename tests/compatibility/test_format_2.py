@@ -100,7 +100,7 @@ def test_its_stripes_are_rewritten_as_cubes_in_the_background(make_cluster):
 
 def test_its_restarts_withdrawals_and_projects_become_records(make_cluster):
     lake = unpacked(ARCHIVE, make_cluster).up().connect()
-    eventually(lambda: lake.status()["catalog"]["format"] == 3)
+    eventually(lambda: lake.status()["catalog"]["format"] == 4)
     heard = list(lake.subscribe("climate", timeout=0))[-1].position
     assert lake.reinstate(NEW.request([7, 8])).shown[0].steps == 1
     NEW.check_readable(lake, range(5, 9))

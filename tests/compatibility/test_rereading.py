@@ -34,7 +34,7 @@ _Rereading._record = held
 
 def is_done(lake):
     catalog = lake.status()["catalog"]
-    return catalog["format"] == 3 and not catalog["streams_to_reread"]
+    return catalog["format"] == 4 and not catalog["streams_to_reread"]
 
 
 def check(lake):

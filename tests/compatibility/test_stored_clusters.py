@@ -174,11 +174,11 @@ def test_it_moves_to_the_newest_format_only_once_every_process_is_there(cluster)
     call.request("POST", "/v1/ingest?attempt=2", RUN.steps([30]), bearer)
     assert "needs format 3" in call.getresponse().read().decode()
     call.close()
-    assert not list(cluster.folder.glob("data/*/v3"))
+    assert not list(cluster.folder.glob("data/*/v4"))
     cluster.start(late)
-    eventually(lambda: lake.status()["catalog"]["format"] == 3)
+    eventually(lambda: lake.status()["catalog"]["format"] == 4)
     eventually(
-        lambda: len(list(cluster.folder.glob("data/*/v3"))) == len(cluster.names(role="node"))
+        lambda: len(list(cluster.folder.glob("data/*/v4"))) == len(cluster.names(role="node"))
     )
 
 

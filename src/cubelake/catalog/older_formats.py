@@ -1,4 +1,4 @@
-"""What the catalog's format 2 can hold, so that a site writes no more until it has moved on.
+"""What the catalog's older formats can hold, so that a site writes no more until it has moved on.
 
 A new type needs no entry here, and neither does a new field, which goes last and has a default.
 Both then belong to the newest format.
@@ -29,43 +29,57 @@ _TABLES_IN_FORMAT_2 = (
     "mixable", "cursors", "own_cursors", "unread", "outdated", "staged_by_older", "draining",
     "revoked",
 )
+_IN_FORMAT_3 = _IN_FORMAT_2 | {
+    "AcceptGridFile": 3, "AddFacts": 4, "ClockNote": 4, "Commit": 14, "Copies": 3, "Hiding": 7,
+    "Identity": 9, "Known": 4, "Lapsed": 5, "Learn": 1, "ListGateways": 2, "NoteClock": 1,
+    "NoteToken": 2, "Retire": 1, "RunRecord": 11, "Seal": 9, "SimulationRow": 10, "StagePart": 13,
+    "Stream": 25, "Stripe": 9, "Withdrawal": 9,
+}
+_TABLES_IN_FORMAT_3 = (
+    *_TABLES_IN_FORMAT_2, "retired", "clock", "tokens", "runs", "runs_changed", "grid_files",
+    "heeded", "last_stamp", "jobs", "makers", "lapsed",
+)
 # fmt: on
+_FIELDS = {2: _IN_FORMAT_2, 3: _IN_FORMAT_3}
+_TABLES = {2: _TABLES_IN_FORMAT_2, 3: _TABLES_IN_FORMAT_3}
 
 
 def format_needed(record: Any) -> int:
     """Returns the oldest format whose readers would miss nothing of the record."""
-    return OLDEST_FORMAT if _fits(record) else NEWEST_FORMAT
+    return next((version for version in _FIELDS if _fits(version, record)), NEWEST_FORMAT)
 
 
-def _fits(value: Any) -> bool:
+def _fits(version: int, value: Any) -> bool:
     if isinstance(value, dict):
         value = list(value.values())
-    if isinstance(value, list | tuple):
-        return all(_fits(item) for item in value)
+    if isinstance(value, list | tuple | set | frozenset):
+        return all(_fits(version, item) for item in value)
     if not isinstance(value, msgspec.Struct):
         return True
-    known = _IN_FORMAT_2.get(type(value).__name__)
+    known = _FIELDS[version].get(type(value).__name__)
     if known is None:
         return False
     fields = msgspec.structs.astuple(value)
     later_fields_unset = len(fields) == known or value == type(value)(*fields[:known])
-    return later_fields_unset and _fits(fields[:known])
+    return later_fields_unset and _fits(version, fields[:known])
 
 
 def as_written_in(version: int, value: Any) -> Any:
-    """Returns records or tables without the later fields, which readers of format 2 refuse."""
-    return value if version >= NEWEST_FORMAT else _trimmed(value)
+    """Returns records or tables without the later fields, which that format's readers refuse."""
+    return value if version >= NEWEST_FORMAT else _trimmed(max(version, OLDEST_FORMAT), value)
 
 
-def _trimmed(value: Any) -> Any:
-    if isinstance(value, list | tuple):
-        return [_trimmed(item) for item in value]
+def _trimmed(version: int, value: Any) -> Any:
+    if isinstance(value, list | tuple | set | frozenset):
+        return [_trimmed(version, item) for item in value]
     if isinstance(value, dict):
-        return {key: _trimmed(item) for key, item in value.items()}
+        return {key: _trimmed(version, item) for key, item in value.items()}
     if not isinstance(value, msgspec.Struct):
         return value
-    name, tag = type(value).__name__, value.__struct_config__.tag
+    name, config = type(value).__name__, value.__struct_config__
     if name == "Tables":
-        return {table: _trimmed(getattr(value, table)) for table in _TABLES_IN_FORMAT_2}
-    fields = _trimmed(msgspec.structs.astuple(value)[: _IN_FORMAT_2.get(name)])
-    return fields if tag is None else [tag, *fields]
+        return {table: _trimmed(version, getattr(value, table)) for table in _TABLES[version]}
+    fields = _trimmed(version, msgspec.structs.astuple(value)[: _FIELDS[version].get(name)])
+    if not config.array_like:
+        return dict(zip(value.__struct_encode_fields__, fields, strict=False))
+    return fields if config.tag is None else [config.tag, *fields]
