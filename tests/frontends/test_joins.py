@@ -78,3 +78,23 @@ def test_the_page(browser, cluster):  # noqa: F811
         type_place(page)
         [curve] = plotted(page).values()
         assert len(curve) == len(DAYS)
+
+
+def test_edr_joins_only_the_collections_that_it_names(cluster, http):
+    def generation(number, experiment, days):
+        keys = {"experiment": experiment, "generation": number}
+        return [climate_field("ifs-nemo", "2t", d, nside=2, seed=number, keys=keys) for d in days]
+
+    def values(name, **more):
+        asked = {"coords": f"POINT({PARIS[1]} {PARIS[0]})", **more}
+        [coverage] = http.get(f"/edr/collections/{name}/position", params=asked).json()["coverages"]
+        return coverage["ranges"]["2t"]["values"]
+
+    for own in ((1, "hist", DAYS[:3]), (1, "ssp3-7.0", DAYS[3:]), (2, "ssp3-7.0", DAYS[3:])):
+        cluster.connect().ingest(generation(*own), "kestrel")
+    names = [each["id"] for each in http.get("/edr/collections").json()["collections"]]
+    history, older, newer = sorted(name for name in names if "ifs-nemo" in name)
+    assert values(history, join=newer) == values(history) + values(newer)
+    assert values(history, join=f"{newer},{older}") == values(history) + values(newer)
+    assert values(history, join=f"{older},{newer}") == values(history) + values(older)
+    assert values(older) != values(newer)

@@ -260,3 +260,34 @@ def test_models_on_different_grids(lake, feature, area):
     assert np.array_equal(series.values, np.median(each, axis=0)) and series.whole.all()
     with pytest.raises(cubelake.BadRequest, match="different grids"):
         lake.extract(request | {"feature": BOX}, reduce="model-mean")
+
+
+def constant(value, keys, *, mars):
+    return gribs.message(keys, grid="global_ll", values=np.full(684, value), mars=mars)
+
+
+def test_a_statistic_of_members_counts_all_of_them_and_nothing_else(lake):
+    roles = {280: (1, 0), 282: (3, 1), 284: (3, 2), 278: (2, 1), 271: (2, 2)}
+    names = "productDefinitionTemplateNumber", "typeOfEnsembleForecast", "perturbationNumber"
+    stored = {value: dict(zip(names, (1, *own), strict=True)) for value, own in roles.items()}
+    stored[2] = {names[0]: 2, "derivedForecast": 2}
+    stored[300] = {names[0]: 2, "derivedForecast": 0}
+    stored[400] = {names[0]: 0}  # the deterministic run
+    fields = [constant(value, keys, mars=False) for value, keys in stored.items()]
+    lake.ingest(fields, stream="roles", set={"case": "roles"})
+    every_key = next(key for key in lake.keys({"case": "roles", "number": 0}))
+    for request in ({"case": "roles"}, {"case": "roles", "ensemble": "all"}, every_key):
+        result = lake.extract(request | {"number": "all"}, feature=POINTS, reduce="ensemble-mean")
+        assert [series.values.tolist() for series in result.series()] == [[[279] * 3]]
+
+
+def test_a_stored_spread_that_is_asked_for_stays_apart_from_the_members(lake):
+    member = {"productDefinitionTemplateNumber": 1, "stream": "enfo"}
+    stored = {280: member | {"type": "cf"}, 283: member | {"type": "pf", "number": 1}}
+    stored[2] = {"productDefinitionTemplateNumber": 2, "stream": "enfo", "type": "es"}
+    fields = [constant(value, keys, mars=True) for value, keys in stored.items()]
+    lake.ingest(fields, stream="products", set={"case": "products"})
+    for types, expected in (("all", {None: 281.5}), ("cf/pf/es", {None: 281.5, "es": 2})):
+        request = {"case": "products", "number": "all", "type": types}
+        result = lake.extract(request, feature=POINTS, reduce="ensemble-mean")
+        assert {each.key.get("type"): each.values[0, 0] for each in result.series()} == expected

@@ -166,6 +166,13 @@ class Format3Basis(Basis, tag="basis of format 3, which needs a newer cubelake")
     """One from which an older process would make another plan. Its error shows the tag."""
 
 
+class Format4Basis(Format3Basis, tag="basis of format 4, which needs a newer cubelake"):
+    """Likewise for a process of format 3."""
+
+
+BASES = {2: Basis, 3: Format3Basis, 4: Format4Basis}  # by the format that their plan needs
+
+
 class End(msgspec.Struct, tag="end"):
     sites: list[str]
     missing: list[Missing] = []
@@ -182,7 +189,15 @@ class Failure(msgspec.Struct, tag="failure"):
 Frame = SiteResult | Basis | Values | Partials | Messages | End | Failure
 decode_series = msgspec.msgpack.Decoder(list[SeriesRows]).decode
 _decode = msgspec.msgpack.Decoder(
-    PackedResult | Basis | Format3Basis | Values | Partials | Messages | End | Failure
+    PackedResult
+    | Basis
+    | Format3Basis
+    | Format4Basis
+    | Values
+    | Partials
+    | Messages
+    | End
+    | Failure
 ).decode
 _decode_known = functools.lru_cache(16)(decode_series)
 KNOWN_BYTES = 1 << 19

@@ -1,26 +1,31 @@
 """`join`: several values of a key, such as a historical run and its scenario, as one series.
 
 Sites give their variables all the joined values as the key's value. So the judge, reductions and
-every front end see one variable. Where two hold a time, the value that was listed first wins.
+every front end see one variable. Where two hold a time, the run that was listed first wins.
 """
 
 from collections.abc import Mapping
-from typing import NamedTuple
+from itertools import combinations
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
-from cubelake.errors import Missing
+from cubelake.errors import BadRequest, Missing, Unavailable
 from cubelake.model.dating import RUN_KEYS
-from cubelake.model.field import SOFT_KEYS, Variable
+from cubelake.model.field import SOFT_KEYS, Variable, key_text
 from cubelake.model.moments import TIME_AXES
-from cubelake.protocol.answer import SiteResult
+from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.protocol.api import LastKnownVariable
+from cubelake.query.limits import check_limit
+from cubelake.query.match.timelines import Timelines
+from cubelake.query.parse.lists import read_values, split_items
 from cubelake.query.parse.spelling import bad_value, canonical_key, fold, shorten
 from cubelake.query.request import Request
 
 # Keys that change with another, and so are joined with it.
 FOLLOWERS = {"experiment": ("activity",)}
 _NEVER_JOINED = ("param", "levelist", "levtype", *TIME_AXES, *SOFT_KEYS, *RUN_KEYS)
+_MOST_RUNS = 100
 
 
 class Joined(NamedTuple):
@@ -29,17 +34,81 @@ class Joined(NamedTuple):
     own_keys: dict[str, str] | None = None  # that were replaced
 
 
-def read_join(names: list[str], request: Request) -> tuple[str, ...]:
-    keys = list(dict.fromkeys(map(canonical_key, names)))
-    if not keys:
-        return ()
+def read_join(join: Any, request: Request) -> None:
+    """From the names of keys, or from a list of runs that gives those keys' values for each."""
+    if isinstance(join, list) and join and all(isinstance(run, Mapping) for run in join):
+        check_limit(len(join), _MOST_RUNS, "runs to join")
+        runs = [{canonical_key(str(name)): own for name, own in run.items()} for run in join]
+        request.runs = tuple({k: read_values(k, own) for k, own in run.items()} for run in runs)
+        if not runs[0] or any(run.keys() != runs[0].keys() for run in runs):
+            raise BadRequest("the runs under `join` must all give the same keys")
+        join = list(runs[0])
+    keys = list(dict.fromkeys(map(canonical_key, split_items("join", join))))
     if fixed := [key for key in keys if key in _NEVER_JOINED]:
         raise bad_value("join", fixed[0], "only runs can be joined, as by experiment or expver")
     asked = request.keys.get(keys[0])
     if not asked or asked.spans or not asked.listed:
         why = f"list the values of {shorten(keys[0])} that are to be joined, the preferred first"
         raise bad_value("join", keys[0], why)
-    return (*dict.fromkeys([*keys, *FOLLOWERS.get(keys[0], ())]),)
+    request.join = (*dict.fromkeys([*keys, *FOLLOWERS.get(keys[0], ())]),)
+
+
+def is_named(request: Request, key: Mapping[str, str]) -> bool:
+    """A request asks for every combination of its values, which may be more than its runs."""
+    return not request.runs or _place_of_run(request, key) is not None
+
+
+def _place_of_run(request: Request, key: Mapping[str, str]) -> int | None:
+    for at, run in enumerate(request.runs):
+        if all(name in key and own.terms_met(fold(name, key[name])) for name, own in run.items()):
+            return at
+    return None
+
+
+def ranked(request: Request, results: list[SiteResult]) -> list[SiteResult]:
+    """With each series' precedence by all joined keys. Sites give it by the first alone."""
+    if len(request.join) < 2 and not request.runs:
+        return results
+    ranks = [[_rank(request, result.site, own) for own in result.series] for result in results]
+    places = {rank: at for at, rank in enumerate(sorted({rank for own in ranks for rank in own}))}
+    found = []
+    for result, own in zip(results, ranks, strict=True):
+        pairs = zip(result.series, own, strict=True)
+        found.append(replace(result, series=[replace(s, precedence=places[r]) for s, r in pairs]))
+    _refuse_ties(found)
+    return found
+
+
+def _rank(request: Request, site: str, series: SeriesRows) -> tuple[int, ...]:
+    key, rank = series.own_keys or {}, []
+    if request.runs:
+        if (place := _place_of_run(request, key)) is None:
+            raise Unavailable(f"{site} must be upgraded to join these runs and no others")
+        rank.append(place)
+    for name in request.join:
+        asked = request.keys.get(name)
+        met = asked.terms_met(fold(name, key[name])) if asked and name in key else ()
+        rank.append(asked.terms.index(met[0]) if asked and met else 0)
+    return tuple(rank)
+
+
+def _refuse_ties(results: list[SiteResult]) -> None:
+    """Of two runs that the request does not put in order, neither may be taken for a time."""
+    tied: dict[object, dict[str, list[bytes]]] = {}
+    for result in results:
+        for own in result.series:
+            hard = {pair for pair in own.variable.key.items() if pair[0] not in SOFT_KEYS}
+            runs = tied.setdefault((frozenset(hard), own.variable.axes, own.precedence), {})
+            runs.setdefault(key_text(own.own_keys or {}), []).append(result.timelines[own.timeline])
+    timelines = Timelines()
+    for runs in tied.values():
+        for (one, first), (other, second) in combinations(runs.items(), 2):
+            held = (timelines.union(tuple(own)).pack() for own in (first, second))
+            if timelines.overlaps(tuple(held)):
+                raise BadRequest(
+                    f"`join` cannot choose between {one} and {other}, which hold the same times:"
+                    " list the values of the key that tells them apart, the preferred first"
+                )
 
 
 def joined(request: Request, variable: Variable) -> Joined:
@@ -61,7 +130,9 @@ def as_joined(
     keys = {name: values for name, values in request.keys.items() if name not in request.join}
     return replace(request, keys=keys), {
         site: [
-            LastKnownVariable(joined(request, seen.variable).variable, seen.cadence) for seen in own
+            LastKnownVariable(joined(request, seen.variable).variable, seen.cadence)
+            for seen in own
+            if is_named(request, seen.variable.key)
         ]
         for site, own in silent.items()
     }

@@ -48,6 +48,8 @@ class Request(msgspec.Struct, omit_defaults=True):
     join: tuple[str, ...] = ()  # a key whose values make one series, and keys that change with it
     interpolation: Interpolation | None = None
     as_of: dict[str, str] | None = None  # a mark for each site
+    runs: tuple[dict[str, KeyValues], ...] = ()  # if any, `join` takes only these, in this order
+    pooled: tuple[str, ...] = ()  # keys whose `all` means the members, for a statistic over them
 
     @property
     def effort(self) -> int:

@@ -16,14 +16,17 @@ from cubelake.client.result import Result
 from cubelake.client.results.memory import Budget
 from cubelake.errors import BadRequest, Incomplete, TooLarge
 from cubelake.model.arrays import Floats, Ints
+from cubelake.model.dating import dating_of
 from cubelake.model.field import Variable, key_text
 from cubelake.model.meaning import meaning_of
 from cubelake.model.moments import DAY, Moments, time_key
 from cubelake.protocol.api import Query
 from cubelake.protocol.simulations import Simulations
 from cubelake.query.selection import column
+from cubelake.reductions.planning.tracks import PERIOD_KEYS, Times, stored_tracks
 
 MOST_VALUES = 10_000_000_000  # in one read, as in one request
+_COMBINING = {"mean": (0.0, np.add), "min": (np.inf, np.minimum), "max": (-np.inf, np.maximum)}
 
 
 class Reader(Protocol):
@@ -48,8 +51,7 @@ class LazySource:
 
     def extract(self, keys: dict[str, Any], where: dict[str, Any]) -> Result:
         """Partial, since a request is a cross product and a view need not be one."""
-        exact = {} if "join" in self.always else {"match": "exact"}
-        return self.lake.extract(Query(keys | where | exact | self.always, True))
+        return self.lake.extract(Query(keys | where | {"match": "exact"} | self.always, True))
 
 
 class Timeline(NamedTuple):
@@ -65,9 +67,9 @@ class LazySeries(NamedTuple):
 
 class _Wanted(NamedTuple):
     variable: Variable
+    slot: tuple[int, ...]  # on the answer's axes of keys
     moments: Moments
-    plane: Floats  # [time, place] of the answer
-    rows: Ints | slice  # of the plane, for each moment
+    rows: Ints | slice  # on its axis of time, for each moment
     skips: bool  # whether the selection leaves out most moments between its first and last
 
 
@@ -114,8 +116,8 @@ class Fields(LazyArray):
     def values_at(self, times: Ints, keys: list[Ints], places: Ints) -> Floats:
         """[time, *keys, place]"""
         out = _nans(len(times), keys, places)
-        for group in self._groups(keys, times, np.moveaxis(out, 0, -2)):
-            self._fill(group, places)
+        for group in self._groups(keys, times):
+            self._fill(group, places, np.moveaxis(out, 0, -2))
         return out
 
     def weighs_equally(self, times: Ints) -> bool:
@@ -136,31 +138,53 @@ class Fields(LazyArray):
 
     def statistic_at(self, statistic: str, times: Ints, keys: list[Ints], places: Ints) -> Floats:
         """[*keys, place]. It is NaN wherever the lake does not give it over just these times."""
-        out = _nans(1, keys, places)
-        how = {"reduce": {"time": statistic, "period": "all"}}
-        for group in self._groups(keys, times, np.moveaxis(out, 0, -2)):
-            way = next(self._ground.ways(places))
-            try:
-                result = self._source.extract(_request_for(group) | how, way.keys)
-            except (BadRequest, Incomplete):
-                continue
-            got = {frozenset(series.key.items()): series for series in result.series()}
-            for own in group:
-                series = got.get(frozenset(own.variable.key.items()))
-                if series is None or series.steps is None or series.steps.sum() != len(own.moments):
-                    continue
-                if (values := way.pick(series)) is not None:
-                    own.plane[:] = values
-        return out[0]
+        shape = [*map(len, keys), len(places)]
+        start, combine = _COMBINING[statistic]
+        out, counts = np.full(shape, start), np.zeros(shape[:-1], np.int64)
+        way = next(self._ground.ways(places))
+        for group in self._groups(keys, times):
+            taken = self._statistics_of(group, statistic, way)
+            for own, values in zip(group, taken, strict=True):
+                counts[own.slot] += len(own.moments)
+                share = len(own.moments) if statistic == "mean" else 1
+                out[own.slot] = combine(out[own.slot], np.nan if values is None else values * share)
+        out[counts == 0] = np.nan
+        return out / counts[..., None].clip(1) if statistic == "mean" else out
 
-    def _groups(self, keys: list[Ints], times: Ints, planes: Floats) -> Iterable[list[_Wanted]]:
+    def _statistics_of(self, group: list[_Wanted], statistic: str, way: Way) -> list[Floats | None]:
+        """Without a window of valid times, a statistic takes dates for whole days."""
+        valid = np.concatenate([dating_of(own.variable).valid_times(own.moments) for own in group])
+        window = "/to/".join(
+            f"{np.datetime64(int(end), 's')}" for end in (valid.min(), valid.max())
+        )
+        how = {"valid": window, "reduce": {"time": statistic, "period": "all"}}
+        try:
+            result = self._source.extract(_request_for(group) | how, way.keys)
+        except (BadRequest, Incomplete):
+            return [None] * len(group)
+        assert result.basis
+        inputs = {
+            own.variable.identity: own for own in stored_tracks(result.basis, over_time=False)
+        }
+        got = {_along_time(series.variable): series for series in result.series()}
+
+        def of(own: _Wanted) -> Floats | None:
+            series, track = got.get(_along_time(own.variable)), inputs.get(own.variable.identity)
+            if not (series and track and series.steps is not None and _are_just(own, track.times)):
+                return None
+            values = way.pick(series) if series.steps.tolist() == [len(own.moments)] else None
+            return None if values is None else values[0]
+
+        return list(map(of, group))
+
+    def _groups(self, keys: list[Ints], times: Ints) -> Iterable[list[_Wanted]]:
         """The series that one request can name together."""
         alike: dict[tuple, list[_Wanted]] = {}
-        for own in self._wanted(keys, times, planes):
+        for own in self._wanted(keys, times):
             alike.setdefault((*sorted(own.variable.key), own.variable.axes), []).append(own)
         return alike.values()
 
-    def _wanted(self, keys: list[Ints], times: Ints, planes: Floats) -> Iterator[_Wanted]:
+    def _wanted(self, keys: list[Ints], times: Ints) -> Iterator[_Wanted]:
         row_of = np.full(math.prod(self._times), -1)
         row_of[times] = np.arange(len(times))
         places = [{label: at for at, label in enumerate(own.tolist())} for own in keys]
@@ -170,14 +194,13 @@ class Fields(LazyArray):
                 if id(timeline) not in cuts:
                     cuts[id(timeline)] = _cut(timeline, row_of, len(times))
                 if cut := cuts[id(timeline)]:
-                    plane = planes[tuple(map(dict.__getitem__, places, slot))]
-                    yield _Wanted(variable, cut[0], plane, *cut[1:])
+                    yield _Wanted(variable, tuple(map(dict.__getitem__, places, slot)), *cut)
 
-    def _fill(self, group: list[_Wanted], places: Ints) -> None:
+    def _fill(self, group: list[_Wanted], places: Ints, planes: Floats) -> None:
         keys = _request_for(group)
         for way in self._ground.ways(places):
             result = self._source.extract(keys, way.keys)
-            if (lacking := _copy(result, way, group)) is None:
+            if (lacking := _copy(result, way, group, planes)) is None:
                 return
         assert lacking
         reasons = "".join(f"\n  {missing}" for missing in result.missing[:20])
@@ -202,16 +225,31 @@ def _cut(timeline: Timeline, row_of: Ints, count: int) -> tuple[Moments, Ints | 
     return timeline.moments[kept], slice(None) if whole else rows[kept], skips
 
 
-def _copy(result: Result, way: Way, group: list[_Wanted]) -> Variable | None:
+def _along_time(variable: Variable) -> frozenset[tuple[str, str]]:
+    """Its keys, without those that a statistic over time drops."""
+    return frozenset(pair for pair in variable.key.items() if pair[0] not in PERIOD_KEYS)
+
+
+def _are_just(own: _Wanted, times: Times) -> bool:
+    """Whether a statistic's inputs are these fields and no others, and all as long."""
+    has_all = _rows_of(times.moments, own.moments) is not None and len(times) == len(own.moments)
+    return has_all and not np.ptp(times.end - times.begin)
+
+
+def _copy(result: Result, way: Way, group: list[_Wanted], planes: Floats) -> Variable | None:
     """Returns a variable that the result has too little of, if there is one."""
-    got = {series.variable.identity: series for series in result.series()}
+    got = {
+        variable.identity: (series, rows)
+        for series in result.series()
+        for variable, rows in series.stored_variables()
+    }
     for own in group:
-        series = got.get(own.variable.identity)
-        if series is None or (rows := _rows_of(own.moments, series.moments)) is None:
+        series, held = got.get(own.variable.identity, (None, slice(0)))
+        if series is None or (rows := _rows_of(own.moments, series.moments[held])) is None:
             return own.variable
         if (values := way.pick(series)) is None:
             return own.variable
-        own.plane[own.rows] = values[rows]
+        planes[own.slot][own.rows] = values[held][rows]
     return None
 
 

@@ -1,6 +1,6 @@
 """Lists a selector's fields once, and labels them as `to_xarray` would."""
 
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from hashlib import sha256
 from itertools import chain
 from typing import Any
@@ -29,7 +29,7 @@ from cubelake.protocol.api import Query
 
 _OF_THE_GROUND = ("feature", "area", "grid", "interpolation")
 _SMALLEST_TILE, _MOST_TILES = 32, 768  # cells along its side; tiles in a grid
-_OF_EVERY_READ = ("site", "source", "join")
+_OF_EVERY_READ = ("site", "source")
 
 
 class LazyView:
@@ -66,7 +66,7 @@ class LazyView:
         timelines: dict[bytes, Timeline] = {}
 
         def fill(cube: Cube, axes: list[KeyAxis], variable: list[Series]) -> LazilyIndexedArray:
-            tracks = [_track(cube, axes, each, timelines) for each in variable]
+            tracks = [own for each in variable for own in _tracks(cube, axes, each, timelines)]
             keys = tuple(len(axis.labels) for axis in axes)
             return LazilyIndexedArray(Fields(self._source, ground, tracks, keys, cube.time.shape))
 
@@ -120,7 +120,7 @@ class LazyView:
 
     def _probe(self, series: Series, cut: dict[str, Any]) -> Cells | None:
         """One field tells which cells a feature takes from its grid."""
-        result = self._source.extract(next(series.keys()) | series.key, cut)
+        result = self._source.extract(next(series.keys()), cut)
         if not result.series():
             raise Incomplete(
                 f"the view cannot be opened: {result.missing[0]}", missing=result.missing
@@ -150,13 +150,18 @@ def _several(grids: Mapping[str, Series]) -> BadRequest:
     )
 
 
-def _track(
+def _tracks(
     cube: Cube, axes: list[KeyAxis], series: Series, known: dict[bytes, Timeline]
-) -> LazySeries:
-    """Members and levels share their timeline, which keeps a pickle small."""
-    own = Timeline(series.moments, cube.time.positions(series))
-    name = np.stack([own.moments.base, own.moments.lead, own.positions]).tobytes()
-    return LazySeries(series.variable, slot(axes, series), known.setdefault(name, own))
+) -> Iterator[LazySeries]:
+    """One for each stored variable, so that a read names the very fields that were listed.
+
+    Members and levels share their timeline, which keeps a pickle small.
+    """
+    positions = cube.time.positions(series)
+    for variable, rows in series.stored_variables():
+        own = Timeline(series.moments[rows], positions[rows])
+        name = np.stack([own.moments.base, own.moments.lead, own.positions]).tobytes()
+        yield LazySeries(variable, slot(axes, series), known.setdefault(name, own))
 
 
 def _tiles(places: Places) -> dict[str, int]:

@@ -27,7 +27,7 @@ from cubelake.client.results.regions import Region
 from cubelake.client.results.statistics import Reduced, relabelled
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.dating import Dating
-from cubelake.model.field import key_text
+from cubelake.model.field import Variable, key_text
 from cubelake.model.meaning import Meaning, meaning_of
 from cubelake.model.measures import Measure, duration_words, may_change_units, measure_of
 from cubelake.model.moments import Moments
@@ -208,6 +208,19 @@ class Series:
             fragments, self.moments.base.tolist(), self.moments.lead.tolist(), strict=True
         ):
             yield self.variable.key_at(base, lead) | (fragment.own_keys or {})
+
+    def stored_variables(self) -> Iterator[tuple[Variable, Ints | slice]]:
+        """Each with its rows. Joined runs, and a forecast's first period, have their own keys."""
+        alike: dict[tuple[tuple[str, str], ...], list[int]] = {}
+        for at, fragment in enumerate(self.fragments):
+            alike.setdefault(tuple((fragment.own_keys or {}).items()), []).append(at)
+        for own, places in alike.items():
+            stored = self.fragments[0].variable
+            variable = msgspec.structs.replace(stored, key=stored.key | dict(own))
+            if len(alike) == 1:
+                yield variable, slice(None)
+            else:
+                yield variable, np.flatnonzero(np.isin(self._interleaving[0], places))
 
     def fields(self) -> Iterator[Field]:
         rows = (row for _, block in self.blocks() for row in block)

@@ -6,6 +6,7 @@ OWSLib cannot send MARS keys, so a collection's id stands for all but those that
 import functools
 import re
 from dataclasses import dataclass, field
+from typing import Any
 
 from cachetools import TTLCache
 
@@ -25,7 +26,7 @@ REUSE_FOR = 5.0  # seconds for which a listing may name the collection of a quer
 @dataclass
 class Collection:
     id: str
-    keys: dict[str, str]
+    keys: dict[str, Any]
     axes: tuple[str, ...]
     parameters: dict[str, Variable] = field(default_factory=dict)  # by id
     levels: set[str] = field(default_factory=set)

@@ -67,8 +67,9 @@ def joined(first: Collection, others: list[Collection]) -> Collection:
     values = {k: dict.fromkeys(each.keys[k] for each in [first, *others]) for k in first.keys}
     differing = sorted((k for k in values if len(values[k]) > 1), key=lambda k: -len(values[k]))
     differing.sort(key=lambda name: name != "experiment")
-    keys = {name: "/".join(own) for name, own in values.items()}
-    return replace(first, keys=keys | ({"join": "/".join(differing)} if differing else {}))
+    keys: Json = {name: "/".join(own) for name, own in values.items()}
+    runs = [{name: each.keys[name] for name in differing} for each in [first, *others]]
+    return replace(first, keys=keys | ({"join": runs} if differing else {}))
 
 
 def _position(given: Given, crop: Crop) -> Json:

@@ -23,7 +23,7 @@ from cubelake.gateway.reading.masks import Collector, pack_ranges
 from cubelake.gateway.reading.planning.plans import selection_key
 from cubelake.geometry import is_points
 from cubelake.model.reduction import Mask, Reduction
-from cubelake.protocol.answer import Basis, Format3Basis, SiteResult, frame_head
+from cubelake.protocol.answer import BASES, Basis, SiteResult, frame_head
 from cubelake.protocol.api import Cost
 from cubelake.query.completeness.runs import untold
 from cubelake.query.limits import MAX_UNFINISHED, check_limit
@@ -183,8 +183,8 @@ def _checked_and_packed(request: query.Request, basis: Basis, settled: bool) -> 
 
 def _plan_round(request: query.Request, basis: Basis, packed: bytes) -> _Round:
     plan = plan_from(packed)
-    if plan.needs_format_3:
-        basis = Format3Basis(*msgspec.structs.astuple(basis))
+    if plan.format > 2:
+        basis = BASES[plan.format](*msgspec.structs.astuple(basis))
         packed = pack_basis(basis)
     names = getattr(request.feature, "regions", None)
     missing = [*incomplete_results(plan), *uncovered_regions(plan, basis, names)]

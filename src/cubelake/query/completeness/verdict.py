@@ -28,7 +28,7 @@ from cubelake.query.completeness.members import Families, holes
 from cubelake.query.completeness.runs import LiveSpan, live_spans
 from cubelake.query.completeness.timetable import Timetable
 from cubelake.query.completeness.unbroken import is_unbroken
-from cubelake.query.joins import as_joined, unjoined
+from cubelake.query.joins import as_joined, ranked, unjoined
 from cubelake.query.limits import A_MOMENT, A_SERIES
 from cubelake.query.match.candidates import Candidate, RowCodes, Terms, VariableStock
 from cubelake.query.match.choice import (
@@ -93,6 +93,8 @@ def judge(
     charge(_effort(request, results, sum(map(len, unreachable.values()))))
     if not unreachable:
         check_keys_known(request, results)
+    missing = [] if listing else unjoined(request, results, sorted(unreachable))
+    results, inferred = ranked(request, results), False
     asked, (request, by_site) = request, as_joined(request, {} if listing else unreachable)
     timelines = Timelines()
     if listing:
@@ -101,7 +103,6 @@ def judge(
         table = _table_with_holes(request, results, by_site, timelines)
     sorting, ledger = RowCodes(request, table), RowLedger(table, timelines)
     families, runs = Families(request, sorting, timelines), live_spans(table, results)
-    missing, inferred = [] if listing else unjoined(asked, results, sorted(unreachable)), False
     declarations: list[tuple[dict[str, str], str]] = []
     for part in request.parts:
         judged = _PartJudge(

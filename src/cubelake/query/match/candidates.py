@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.model.arrays import Flags, Ints
+from cubelake.model.ensembles import are_members
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.query.match.table import Column, SeriesTable, combine, encode, first_rows, like_groups
 from cubelake.query.parse.spelling import canonical_key, fold
@@ -72,6 +73,8 @@ class RowCodes:
         firsts = first_rows(self.candidates)
         self._terms = [_terms_met(request, name, table, firsts) for name in self.asked]
         self.wanted, self.slots = self._wanted_rows(), self._slots()
+        for name in request.pooled:
+            self.wanted &= ~self._beside_members(name)
         self.groups = table.alike(self.ranged, self.slots)  # Ranges divide a slot further.
         self._traits = table.alike(SOFT_KEYS, table.stocks.codes, shapes)
 
@@ -88,6 +91,14 @@ class RowCodes:
             if not all(terms.values):
                 wanted &= np.array(list(map(bool, terms.values)), bool)[terms.codes]
         return wanted
+
+    def _beside_members(self, over: str) -> Flags:
+        """Flags the rows that are no members, unless the request has singled them out."""
+        if None not in self.table.column(over).values:
+            return np.zeros(self.table.size, bool)
+        members = np.array(are_members(over, [own.key for own in self.table.variables]))
+        asked = combine(self.table.size, *(terms.codes for terms in self._terms))
+        return ~members & np.isin(asked, asked[members & self.wanted])
 
     def cases(self, rows: Ints, *traits: Ints) -> list[Ints]:
         """Matrices of these rows, with a line for each group. Further `traits` set cases apart."""

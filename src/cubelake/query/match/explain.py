@@ -17,7 +17,7 @@ from cubelake.query.request import Request
 
 _MARS_KEYS = NUMERIC_KEYS | {
     *("class", "dataset", "activity", "experiment", "model", "expver", "stream", "type"),
-    *("resolution", "levtype", "param", "domain", "origin", "hdate", *SOFT_KEYS),
+    *("resolution", "levtype", "param", "domain", "origin", "hdate", "ensemble", *SOFT_KEYS),
 }
 _OTHER_KEYS = {*TIME_AXES, *KEY_ALIASES}
 _OTHER_KEYS |= {"valid", "match", "join", "feature", "area", "site", "source", "reduce", "format"}

@@ -88,13 +88,14 @@ def _take_options(given: dict[str, Any], request: Request, today: date | None) -
 def _take_variable_keys(given: dict[str, Any], request: Request) -> None:
     """Takes `join`, and every key that is left except those of time."""
     join = given.pop("join", None)
-    joined, combinations = [] if join is None else split_items("join", join), 1
+    combinations = 1
     for key in [key for key in given if key not in TIME_AXES]:
         request.keys[key] = values = read_values(key, given.pop(key))
         combinations *= len(values.terms)
         # Each time, since one key can take a while to spell out.
         check_limit(combinations, limits.MAX_COMBINATIONS, _COMBINATIONS)
-    request.join = read_join(joined, request)
+    if join is not None:
+        read_join(join, request)
 
 
 def _read_time_keys(given: dict[str, Any], request: Request, today: date | None) -> None:

@@ -11,6 +11,7 @@ import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.geometry import Feature, Polygons, Trajectory, is_points
+from cubelake.model.ensembles import ROLE_KEY
 from cubelake.model.reduction import (
     COUNTS,
     MEMBER_KEYS,
@@ -91,6 +92,10 @@ def reduction_of(stages: tuple[Stage, ...], request: Request) -> Reduction:
     first = reduction.first_period
     if first and {*first.statistics} <= {"sum", "total"} and request.parts == (StepPart(),):
         request.keys.setdefault("timespan", KeyValues())
+    pooled = {s.over: request.keys[s.over] for s in stages if s.over in listed}
+    request.pooled = tuple(name for name, asked in pooled.items() if asked.every)
+    if "number" in pooled and not (pooled["number"].listed or request.exact):
+        request.keys.setdefault(ROLE_KEY, KeyValues())
     return reduction
 
 

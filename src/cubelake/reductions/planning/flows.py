@@ -78,7 +78,7 @@ class ReductionPlan:
     distributed: list[Flow]  # from the stored fields, on nodes and at sites
     local: list[Flow]  # what needs all their results in one place, in the order to be run
     results: list[InputSeries]
-    needs_format_3: bool  # A process of format 2 would make another plan from the same basis.
+    format: int  # A process of an older one would make another plan from the same basis.
 
 
 class _Level(NamedTuple):
@@ -124,7 +124,10 @@ def make_plan(basis: Basis) -> ReductionPlan:
     local = [flow for phase in phases[1:] for flow in phase]
     steps = (step for flow in phases[0] + local for step in flow.program.steps)
     is_new = reduction.blended or any(step.stage.needs_format_3 for step in steps)
-    return ReductionPlan(phases[0], local, tracks, is_new or planner.has_new_factors)
+    pooled = (stage.over for stage in reduction.stages if stage.over in MEMBER_KEYS)
+    if any(members.are_mixed(over, (own for own, _ in known_variables(basis))) for over in pooled):
+        return ReductionPlan(phases[0], local, tracks, 4)
+    return ReductionPlan(phases[0], local, tracks, 3 if is_new or planner.has_new_factors else 2)
 
 
 class _Planner:

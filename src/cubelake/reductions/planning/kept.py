@@ -6,13 +6,13 @@ import msgspec
 from cachetools import LRUCache, cached
 
 from cubelake.errors import Unavailable
-from cubelake.protocol.answer import Basis, Format3Basis, SiteResult
+from cubelake.protocol.answer import BASES, Basis, Format3Basis, Format4Basis, SiteResult
 from cubelake.query.completeness.runs import untold
 from cubelake.reductions.planning.flows import ReductionPlan, make_plan
 
 KEPT_FIELDS = 500_000  # Each takes about 150 bytes.
 A_SERIES, A_PLAN = 20, 1000  # take as much memory as so many fields
-_decode = msgspec.msgpack.Decoder(Basis | Format3Basis).decode
+_decode = msgspec.msgpack.Decoder(Basis | Format3Basis | Format4Basis).decode
 
 
 def plan_reduction(basis: Basis) -> ReductionPlan:
@@ -23,8 +23,10 @@ def plan_reduction(basis: Basis) -> ReductionPlan:
 def agreed_plan(packed_basis: bytes) -> ReductionPlan:
     """As `plan_from`, for a basis from another process, which must have made the same plan."""
     plan = plan_from(packed_basis)
-    if plan.needs_format_3 and not isinstance(_decode(packed_basis), Format3Basis):
-        raise Unavailable("this statistic needs format 3: the gateway asked must be upgraded")
+    if plan.format > 2 and not isinstance(_decode(packed_basis), BASES[plan.format]):
+        raise Unavailable(
+            f"this statistic needs format {plan.format}: the gateway asked must be upgraded"
+        )
     return plan
 
 

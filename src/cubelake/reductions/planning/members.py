@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from cubelake.errors import BadRequest
+from cubelake.model.ensembles import ROLE_KEY, are_members, product_of
 from cubelake.model.field import SOFT_KEYS, Identity, Variable
 from cubelake.model.moments import Moments
 from cubelake.model.reduction import MEMBER_KEYS, Stage
@@ -16,6 +17,7 @@ from cubelake.reductions.planning.tracks import Grouping, InputSeries, Times, wi
 
 # These tell quantities apart, even if each member has one of them.
 _OWN_KEYS = {"param", "levtype", "levelist", "experiment", *MEMBER_KEYS, *SOFT_KEYS} - {"gridspec"}
+Member = tuple[str | None, ...]  # its number and its role, or else its model or realization
 
 
 class Speed(NamedTuple):
@@ -46,25 +48,57 @@ class Team(NamedTuple):
 
 def ensembles(tracks: list[InputSeries], stage: Stage, known: Iterable[Variable]) -> list[Team]:
     """`known` are all variables that matched the request, so absent members are missed."""
-    member = stage.over
-    if not any(member in track.variable.key for track in tracks):
-        raise BadRequest(f"reduce: the fields asked for have no key {member} to reduce over")
-    dropped = {member} | _following(member, [track.variable.key for track in tracks])
+    if not any(stage.over in track.variable.key for track in tracks):
+        raise BadRequest(f"reduce: the fields asked for have no key {stage.over} to reduce over")
+    keys = [variable.key for variable in known]
+    kinds = _kinds(stage.over, [*(track.variable.key for track in tracks), *keys])
+    alike: dict[object, tuple[list[InputSeries], list[dict[str, str]]]] = {}
+    for track, kind in zip(tracks, kinds, strict=False):
+        alike.setdefault(kind, ([], []))[0].append(track)
+    for key, kind in zip(keys, kinds[len(tracks) :], strict=True):
+        if kind in alike:
+            alike[kind][1].append(key)
+    return [team for own in alike.values() for team in _ensembles_of(stage, *own)]
+
+
+def are_mixed(over: str, known: Iterable[Variable]) -> bool:
+    """Whether they are more than the members of one role."""
+    keys = [variable.key for variable in known]
+    has_roles = over == "number" and len({key.get(ROLE_KEY) for key in keys}) > 1
+    return has_roles or len(set(_kinds(over, keys))) > 1
+
+
+def _kinds(over: str, keys: list[dict[str, str]]) -> list[object]:
+    """Only series of one kind are pooled, so a stored spread never counts as a member."""
+    return list(zip(are_members(over, keys), map(product_of, keys), strict=True))
+
+
+def _ensembles_of(
+    stage: Stage, tracks: list[InputSeries], known: list[dict[str, str]]
+) -> list[Team]:
+    naming = (stage.over, ROLE_KEY) if stage.over == "number" else (stage.over,)
+
+    def member(key: dict[str, str]) -> Member:
+        return (*map(key.get, naming),)
+
+    keys = [track.variable.key for track in tracks]
+    is_one_role = len({member(key)[1:] for key in [*keys, *known]}) == 1
+    dropped = {*naming[: 1 if is_one_role else 2]} | _following(list(map(member, keys)), keys)
     kept = {name for track in tracks for name in track.variable.key} - dropped
     every, names = sorted(kept), sorted(kept - {"param", *SOFT_KEYS})
     teams: dict[object, list[InputSeries]] = {}
     for track in tracks:
         teams.setdefault((*map(track.variable.key.get, every),), []).append(track)
-    seen: dict[object, set[str]] = {}
-    for key in (variable.key for variable in known):
+    seen: dict[object, set[Member]] = {}
+    for key in known:
         speed, others = _SPEED_OF.get(key["param"]), (*map(key.get, names),)
         for param in (key["param"], speed.param) if speed else (key["param"],):
-            seen.setdefault((param, others), set()).add(key.get(member, ""))
+            seen.setdefault((param, others), set()).add(member(key))
     found = []
     for own in teams.values():
         key = own[0].variable.key
         members = seen.get((key["param"], (*map(key.get, names),)), set())
-        members = members | {track.variable.key.get(member, "") for track in own}
+        members = members | {member(track.variable.key) for track in own}
         grids = "/".join(dict.fromkeys(track.variable.key["gridspec"] for track in own))
         variable = without_keys(own[0].variable, dropped)
         variable = msgspec.structs.replace(variable, key=variable.key | {"gridspec": grids})
@@ -117,12 +151,12 @@ def side_by_side(members: Sequence[Times], due: int, *, by_run: bool) -> Groupin
     return Grouping(replace(every[takes[starts]], steps=steps, whole=whole), takes, sizes, {})
 
 
-def _following(member: str, keys: list[dict[str, str]]) -> set[str]:
+def _following(members: list[Member], keys: list[dict[str, str]]) -> set[str]:
     """The keys that a member decides, as its number does whether it is a control run."""
-    members = len({key.get(member) for key in keys})
     return {
         name
         for name in {name for key in keys for name in key} - _OWN_KEYS
         if len({key.get(name) for key in keys}) > 1
-        and len({(key.get(member), key.get(name)) for key in keys}) == members
+        and len(set(zip(members, (key.get(name) for key in keys), strict=True)))
+        == len(set(members))
     }

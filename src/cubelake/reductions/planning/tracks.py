@@ -20,7 +20,7 @@ from cubelake.query.match.timelines import Timelines
 from cubelake.reductions.aggregator import Factors
 from cubelake.reductions.planning.calendar import Unit
 
-_DATING_KEYS = set(SOFT_KEYS) - {"gridspec"}  # which may change along a series
+PERIOD_KEYS = set(SOFT_KEYS) - {"gridspec"}  # which may change along a series
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -85,8 +85,8 @@ def stored_tracks(basis: Basis, *, over_time: bool) -> list[InputSeries]:
 
     def identity_of(stored: Variable) -> Identity:
         if id(stored) not in identities:
-            joins = over_time and not _DATING_KEYS.isdisjoint(stored.key)
-            variable = without_keys(stored, _DATING_KEYS) if joins else stored
+            joins = over_time and not PERIOD_KEYS.isdisjoint(stored.key)
+            variable = without_keys(stored, PERIOD_KEYS) if joins else stored
             identities[id(stored)] = variable.identity
             variables.setdefault(identities[id(stored)], variable)
         return identities[id(stored)]

@@ -30,7 +30,7 @@ from cubelake.protocol.api import LastKnownVariable
 from cubelake.query import Request, Schedule, Timing
 from cubelake.query.completeness import runs
 from cubelake.query.completeness.members import holes_beside, with_siblings
-from cubelake.query.joins import joined
+from cubelake.query.joins import is_named, joined
 
 BYTES_A_TURN = 400_000  # of slices and extents
 ROW_BYTES = 6 * 8  # of a slice, and of an extent
@@ -68,6 +68,8 @@ class Planner:
         self._site_result = SiteResult(site)
         self._plan = Plan(self._site_result, {})
         matches = view.match(request)
+        if request.runs:
+            matches = [own for own in matches if is_named(request, own.known.variable.key)]
         wider = None if request.streams else with_siblings(request)
         siblings = view.match(wider) if wider else []  # They include the matches.
         whole_runs = runs.whole_runs(request, listing=listing)
