@@ -10,6 +10,7 @@ import pytest
 
 from cubelake.client.inputs.features import load_feature
 from cubelake.errors import BadRequest
+from cubelake.geometry import parse_feature
 from tests.lake import Simulation
 
 ASSETS = pd.DataFrame(
@@ -71,6 +72,26 @@ def test_an_id_keeps_the_zeros_that_its_format_shows(tmp_path):
     book.active["A2"].number_format, book.active["F3"] = "000000", "a note beside the table"
     book.save(path)
     assert load_feature(path) == CLEAN | {"ids": ["001001", *IDS[1:]]}
+
+
+def test_a_format_that_shows_a_hemisphere_gives_it(tmp_path):
+    rows = rows_of(ASSETS.assign(Longitude=[2.35, 46.63, -2.5e-05]))
+    book = openpyxl.load_workbook(path := workbook(tmp_path / "a.xlsx", A=rows))
+    book.active["D3"].number_format = '0.00"°W"'
+    book.active["C2"].number_format = book.active["C3"].number_format = '0.0"°N";0.0"°S"'
+    book.save(path)
+    assert load_feature(path) == CLEAN
+
+
+@pytest.mark.parametrize("lost", [None, {"type": "Point", "coordinates": []}])
+def test_an_asset_without_a_geometry_is_refused_by_name(lost):
+    places = {"Depot": {"type": "Point", "coordinates": [2, 48]}, "Mill": lost}
+    features = [
+        {"type": "Feature", "properties": {"name": name}, "geometry": geometry}
+        for name, geometry in places.items()
+    ]
+    with pytest.raises(BadRequest, match=r"feature 2 \('Mill'\) has no geometry"):
+        parse_feature(load_feature({"type": "FeatureCollection", "features": features}))
 
 
 def test_an_index_of_texts_names_the_points():

@@ -120,7 +120,7 @@ def test_bending_long_edges_is_bounded():
 def test_a_geopackage_of_several_layers_needs_one_named(tmp_path):
     path = tmp_path / "two layers?.gpkg"
     TOWNS.to_file(path, layer="towns")
-    geopandas.GeoSeries([shapely.box(0, 0, 2, 2), None], crs=4326).to_file(path, layer='a "box"')
+    geopandas.GeoSeries([shapely.box(0, 0, 2, 2)], crs=4326).to_file(path, layer='a "box"')
     with pytest.raises(BadRequest, match='a "box", towns; name one'):
         parsed(path)
     assert cells(f'{path}:a "box"') == 9
@@ -128,6 +128,23 @@ def test_a_geopackage_of_several_layers_needs_one_named(tmp_path):
     path.write_bytes(path.read_bytes()[:20000])
     with pytest.raises(BadRequest, match="not a readable GeoPackage"):
         parsed(f"{path}:towns")
+
+
+def test_a_region_without_a_shape_is_refused(tmp_path):
+    shapes = [shapely.box(0, 0, 2, 2), None]
+    regions = geopandas.GeoDataFrame({"name": ["Rhine", "Meuse"]}, geometry=shapes, crs=4326)
+    for name in ("regions.gpkg", "regions.shp", "regions.geojson"):
+        regions.to_file(tmp_path / name)
+        with pytest.raises(BadRequest, match=r"feature 2 .*has no geometry"):
+            parsed(tmp_path / name)
+
+
+def test_a_geopackage_behind_a_link_has_its_saved_edits(tmp_path):
+    TOWNS.to_file(path := tmp_path / "towns.gpkg", SPATIAL_INDEX="NO")
+    (tmp_path / "link.gpkg").symlink_to(path)
+    with contextlib.closing(sqlite3.connect(path)) as editor:
+        editor.executescript("PRAGMA journal_mode=WAL; UPDATE towns SET city='Hof' WHERE fid=1")
+        assert parsed(tmp_path / "link.gpkg").names == ["Hof", "Łódź"]
 
 
 def test_a_geopackage_may_be_on_a_rotated_pole(tmp_path):

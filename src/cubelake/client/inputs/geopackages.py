@@ -23,7 +23,7 @@ _LAYERS = """
 
 def read_geopackage(path: Path, layer: str | None) -> Layer:
     # To read a file in WAL mode, SQLite writes beside it. Only an open editor's log needs that.
-    mode = "mode=ro" if Path(f"{path}-wal").exists() else "immutable=1"
+    mode = "mode=ro" if Path(f"{path.resolve()}-wal").exists() else "immutable=1"
     try:
         with contextlib.closing(
             sqlite3.connect(f"{path.resolve().as_uri()}?{mode}", uri=True)

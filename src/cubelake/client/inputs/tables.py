@@ -1,14 +1,18 @@
 """Turns a DataFrame, a Parquet file or a workbook into rows of text, as a CSV would have them."""
 
 import contextlib
+import re
 import zipfile
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
-from cubelake.client.inputs.stations import UNSAVED, Rows, has_header
+from cubelake.client.inputs.angles import UNSAVED
+from cubelake.client.inputs.stations import Rows, has_header
 from cubelake.errors import BadRequest
 from cubelake.host.extras import naming_extras
+
+_SIDE_IN_FORMAT = re.compile(r'"[° ]*([NSEW])"|\\([NSEW])')
 
 
 def is_frame(value: Any) -> bool:
@@ -49,7 +53,7 @@ def rows_of_workbook(path: Path, sheet: str | None) -> Rows:
     else:
         shown = {title: [list(map(_shown, row)) for row in own] for title, own in sheets.items()}
     tables = {title: _as_text(rows, first=1) for title, rows in shown.items()}
-    fitting = [title for title, rows in tables.items() if has_header(rows, str(path))]
+    fitting = [title for title, rows in tables.items() if has_header(rows)]
     if len(fitting) > 1:
         sheets_named, example = ", ".join(fitting), f"{path}:{fitting[0]}"
         raise BadRequest(f"{path} has points in the sheets {sheets_named}: name one, as {example}")
@@ -93,7 +97,13 @@ def _calculated(formulas: list[tuple], saved: list[tuple]) -> list[list[Any]]:
 
 
 def _shown(cell: Any) -> Any:
-    """An id such as 007 may be the number 7, in the format 000."""
+    """An id such as 007 may be the number 7, in the format 000, and 74°W the number 74."""
+    if type(cell.value) in (int, float) and re.search(r"[°.]", cell.number_format):
+        sections = cell.number_format.split(";")
+        has_own = cell.value < 0 and len(sections) > 1  # A section for negatives shows no minus.
+        side = _SIDE_IN_FORMAT.search(sections[has_own])
+        if side and (has_own or cell.value > 0):
+            return f"{abs(cell.value)}°{side[1] or side[2]}"
     if type(cell.value) is int and not cell.number_format.strip("0"):
         return f"{cell.value:0{len(cell.number_format)}}"
     return cell.value

@@ -144,7 +144,10 @@ def _shapes(raw: Any, properties: Mapping, nesting: int) -> Iterator[tuple[str, 
             yield from _shapes(raw["geometry"], _properties_of(raw, properties), nesting + 1)
     elif kind in _MEMBERS:
         members = _listed(raw, _MEMBERS[kind])
-        found = [shape for each in members for shape in _shapes(each, properties, nesting + 1)]
+        shapes = [list(_shapes(each, properties, nesting + 1)) for each in members]
+        if kind == "featurecollection" and any(shapes) and not all(shapes):
+            raise _without_geometry(members, shapes.index([]))
+        found = list(chain.from_iterable(shapes))
         if kind == "geometrycollection" and any(single == "polygon" for single, _, _ in found):
             # Mending or clipping a polygon leaves its spikes as lines, which enclose nothing.
             found = [shape for shape in found if shape[0] != "linestring"]
@@ -153,6 +156,13 @@ def _shapes(raw: Any, properties: Mapping, nesting: int) -> Iterator[tuple[str, 
         yield from ((single, shape, properties) for shape in _coordinates_of(raw, kind))
     else:
         raise BadRequest(f"unknown GeoJSON type {shown(raw.get('type'))}")
+
+
+def _without_geometry(features: Any, at: int) -> BadRequest:
+    """Left out, it would be missing from the answer with no mark."""
+    names = _labels([_properties_of(as_mapping(features[at]), {})]).names
+    called = f" ({shown(names[0])})" if names else ""
+    return BadRequest(f"feature {at + 1}{called} has no geometry: give it one, or remove it")
 
 
 def _listed(raw: Mapping[str, Any], member: str) -> Any:
