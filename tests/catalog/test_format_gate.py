@@ -89,7 +89,9 @@ def test_a_heartbeat_has_newer_fields_only_once_every_node_can_read_them(site_fo
     async def ask(call, timeout):
         return msgspec.to_builtins(call)
 
-    register = SimpleNamespace(pulse=lambda: Pulse(site_format), damaged_strays=lambda _: [])
+    register = SimpleNamespace(
+        pulse=lambda accepted: Pulse(site_format), damaged_strays=lambda _: []
+    )
     clock = SimpleNamespace(expiry_limit=lambda: 5.0)
     nodes = SimpleNamespace(_register=register, clock=clock, _time_for_nodes=4.0)
     node = SimpleNamespace(refusal=None, serial="s", vitals=True, pulse=SimpleNamespace(ask=ask))

@@ -49,6 +49,9 @@ class LogReplicas:
     def check_owner(self, state):
         pass
 
+    def refuse_forked(self, standings, state):
+        pass
+
     def outside(self, state):
         return []
 

@@ -4,6 +4,7 @@ import pytest
 
 from cubelake.gateway.upkeep.decisions import names_by_contents
 from cubelake.membership.belonging import (
+    CatalogEvidence,
     CatalogIdentity,
     DiskEvidence,
     judge_clones,
@@ -68,6 +69,26 @@ def test_the_first_of_these_disks_is_judged_by_its_contents(owner, disks, agrees
     compared = {f"n{at}": same for at, same in enumerate(agrees, 1) if same is not None}
     named = {f"n{at}": disk for at, disk in enumerate(disks)}
     assert bool(judge_contents("n0", named, compared, owner)) == refused
+
+
+@pytest.mark.parametrize(
+    ("disk", "agrees", "catalog", "refused"),
+    [
+        (TRIMMED, {}, CatalogEvidence(), True),
+        (TRIMMED, {"unlabelled": True}, CatalogEvidence(), True),
+        (TRIMMED, {"labelled": True}, CatalogEvidence(), False),
+        (TRIMMED, {"labelled": True}, CatalogEvidence(sealed_alike=False), True),
+        (TRIMMED, {}, CatalogEvidence(sealed_alike=True), False),
+        (TRIMMED, {}, CatalogEvidence(sole_holder=True), False),
+        (OLDER, {}, CatalogEvidence(sealed_alike=True), False),
+        (THEIRS, {}, CatalogEvidence(sealed_alike=True), True),
+        (DiskEvidence(logged=5), {}, CatalogEvidence(), False),
+    ],
+)
+def test_once_the_site_has_labels_a_disk_without_one_needs_proof(disk, agrees, catalog, refused):
+    disks = {"n0": disk, "labelled": DiskEvidence("a", logged=20), "unlabelled": TRIMMED}
+    owner = CatalogIdentity("a", 1, True, next_volume=5)
+    assert bool(judge_contents("n0", disks, agrees, owner, catalog)) == refused
 
 
 def test_of_clones_the_one_that_the_catalog_knows_serves():

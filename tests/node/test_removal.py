@@ -32,6 +32,7 @@ MAY_DESTROY = {
     "catalog/supervisor/directory.py": "etcd's folder, which the other members or nodes rebuild",
     "catalog/stores/sqlite.py": "a damaged embedded catalog, which is renamed and kept",
     "frontends/conversion/converter.py": "answers that were spooled",
+    "node/storage/history.py": "an empty file, which it renames",
     "frontends/polytope/regridding.py": "an answer's scratch file",
 }
 

@@ -14,7 +14,7 @@ from cubelake.catalog.state.tables import Span, Staged, Volume, Writer
 from cubelake.membership.clocks import ClockNote
 from cubelake.membership.register import Enrolled
 from cubelake.model.arrays import Flags, Ints
-from cubelake.node.calls import Vitals
+from cubelake.node.calls import NO_HISTORY, HistoryMark, Vitals
 
 SAMPLED_VOLUMES = 1000  # Of more, a sample tells what share has expired.
 
@@ -37,6 +37,11 @@ class StorageView:
     @property
     def format(self) -> int:
         return self._tables.format
+
+    @property
+    def history(self) -> HistoryMark:
+        """What disks note, to be told from those of a copy of the lake. Older nodes refuse it."""
+        return self._state.mark() if self.format >= 4 else NO_HISTORY
 
     @property
     def lake(self) -> str:

@@ -75,7 +75,9 @@ class Gateway:
         self._upload_threads = uploading = Threads(settings.threads, "upload")
 
         # The site, and the other sites.
-        catalog, nodes = open_storage(config, name, credentials, background)
+        catalog, nodes = open_storage(
+            config, name, credentials, background, lambda addresses: reader.digests(addresses)
+        )
         self.catalog, self.nodes, section = catalog, nodes, config.sites[site]
         self.gateways = gateways = Gateways(config, name, credentials, background, self._greeting)
         self.isolation = Isolation(nodes, gateways, settings)

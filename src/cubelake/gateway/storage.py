@@ -1,6 +1,8 @@
 """Joins a site's catalog and its nodes. The nodes copy its log, and it names their disks."""
 
-from collections.abc import Callable, Container, Iterable, Mapping
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Container, Iterable, Mapping
 
 from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.log.replica import Replica
@@ -8,21 +10,31 @@ from cubelake.catalog.stores import open_store
 from cubelake.catalog.supervisor.coordinator import name_awaited, supervisors_of
 from cubelake.catalog.supervisor.witness import ASK_EVERY, Supervisors
 from cubelake.config import LakeConfig
+from cubelake.errors import Unavailable
 from cubelake.host.process import Background
 from cubelake.membership.belonging import CatalogIdentity
 from cubelake.membership.clocks import ClockNote
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import Enrolled, Register
+from cubelake.model.arrays import Ints
+from cubelake.model.slices import Address
 from cubelake.node.calls import Pulse, Vitals
 from cubelake.transport import Credentials
 
+SYNC_WAIT = 1.0  # within a heartbeat
+ReadDigests = Callable[[list[Address]], Awaitable[list[bytes | None]]]
+
 
 def open_storage(
-    config: LakeConfig, gateway: str, credentials: Credentials, background: Background
+    config: LakeConfig,
+    gateway: str,
+    credentials: Credentials,
+    background: Background,
+    read_digests: ReadDigests | None = None,
 ) -> tuple[Replica, Nodes]:
     site, settings = config.locate(gateway).site, config.settings
     store = open_store(config, site, gateway)
-    register = _Register(site, lambda: catalog)
+    register = _Register(site, lambda: catalog, read_digests)
     nodes = Nodes(site, credentials, settings, background, register, gateway)
     log_replicas = LogReplicas(nodes, lambda: catalog.view, settings.repair_after)
     catalog: Replica = Replica(store, log_replicas, settings.site_deadline)
@@ -34,22 +46,63 @@ def open_storage(
 
 
 class _Register(Register):
-    def __init__(self, site: str, catalog: Callable[[], Replica]) -> None:
+    def __init__(
+        self, site: str, catalog: Callable[[], Replica], read_digests: ReadDigests | None
+    ) -> None:
         self._site, self._catalog = site, catalog
+        self._read_digests = read_digests or super().digests
 
     def owner(self) -> CatalogIdentity:
         view, trusted = self._catalog().view, self._catalog().ready
         other_site = "" if view.site == self._site else view.site
         return CatalogIdentity(view.lake, view.generation, trusted, view.next_volume, other_site)
 
-    def pulse(self) -> Pulse:
-        return Pulse(self._catalog().format, self._catalog().fresh_index)
+    def pulse(self, accepted: Vitals | None) -> Pulse:
+        catalog = self._catalog()
+        pulse = Pulse(catalog.format, catalog.fresh_index)
+        if catalog.format >= 4 and accepted:
+            pulse.accepted_history = accepted.history
+            if pulse.index and not catalog.view.disowns(accepted):
+                pulse.history = catalog.view.history
+        return pulse
 
     def clock(self) -> ClockNote | None:
         return self._catalog().view.clock if self._catalog().ready else None
 
-    def disowns(self, vitals: Vitals) -> bool:
-        return self._catalog().view.disowns(vitals)
+    async def disowns(self, vitals: Vitals) -> bool:
+        catalog, (served, _) = self._catalog(), vitals.history
+        if catalog.ready and served > catalog.view.index:  # Another gateway may have told it.
+            with contextlib.suppress(Unavailable, TimeoutError):
+                async with asyncio.timeout(SYNC_WAIT):
+                    if served > (await catalog.sync()).index:
+                        return True
+        return catalog.view.disowns(vitals)
+
+    def is_sealed(self, number: int) -> bool:
+        volume = self._catalog().view.volumes.get(number)
+        return bool(volume and (volume.sealed_in or self.stripe_mark(number)))
+
+    def stripe_mark(self, number: int) -> int:
+        volume = self._catalog().view.volumes.get(number)
+        return volume.stripe.mark if volume and volume.stripe else 0
+
+    def sealed_fields(self, number: int) -> Ints:
+        view = self._catalog().view
+        if (volume := view.volumes.get(number)) and volume.sealed_in:
+            return view.contents(number)[0]
+        return super().sealed_fields(number)
+
+    async def digests(self, addresses: list[Address]) -> list[bytes | None]:
+        return await self._read_digests(addresses)
+
+    def lacks_known_holder(self, number: int) -> bool:
+        view = self._catalog().view
+        volume = view.volumes.get(number)
+        if not volume or volume.stripe or not volume.disks:
+            return False
+        return len(volume.disks) == 1 or all(
+            d.name not in volume.disks for d in view.disks.values()
+        )
 
     def disks(self) -> Mapping[str, Enrolled]:
         return self._catalog().view.disks

@@ -9,6 +9,16 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import dataclass
 
+FORKED = (
+    "its disk is of another history of the catalog, which parted from this one when the site was"
+    " restored or copied. It is left as it is, and may hold acknowledged steps that the site lacks"
+)
+UNPROVEN = (
+    "its disk has no label, and may belong to another lake: no node that answers has any of its"
+    " fields. Start the site's other nodes. If they are up and `status` shows nothing lost, the"
+    " site needs nothing on it, and the node can start on an empty folder"
+)
+
 
 @dataclass(frozen=True, slots=True)
 class DiskEvidence:
@@ -18,6 +28,17 @@ class DiskEvidence:
     generations: frozenset[int] = frozenset()  # of the catalog, in its journal
     volumes: frozenset[int] = frozenset()
     logged: int = 0  # the highest index in its journal
+
+
+@dataclass(frozen=True, slots=True)
+class CatalogEvidence:
+    """What the catalog and its stripes say of one disk's volumes."""
+
+    sealed_alike: bool | None = None  # None if the stripes have none of its addresses
+    sole_holder: bool = False  # of a live volume, so that there can be nothing to compare with
+
+
+NO_EVIDENCE = CatalogEvidence()
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,12 +87,17 @@ def is_proven(disk: DiskEvidence, owner: CatalogIdentity) -> bool:
 
 
 def judge_contents(
-    node: str, disks: Mapping[str, DiskEvidence], agrees: Mapping[str, bool], owner: CatalogIdentity
+    node: str,
+    disks: Mapping[str, DiskEvidence],
+    agrees: Mapping[str, bool],
+    owner: CatalogIdentity,
+    catalog: CatalogEvidence = NO_EVIDENCE,
 ) -> str | None:
     """Why a disk without a label is refused, if it is.
 
     `agrees` has the other nodes that hold some of the same addresses, and whether the fields there
-    are the same.
+    are the same. Until some disk or the catalog has a label, the disks can only vouch for each
+    other. From then on a disk with fields needs proof.
     """
     if is_proven(disks[node], owner):
         return None
@@ -80,15 +106,20 @@ def judge_contents(
     proven = [name for name in agrees if is_proven(disks[name], owner)]
     if not set(proven).isdisjoint(rivals) or (not proven and len(rivals) > len(allies)):
         return f"its disk belongs to another lake: its fields differ from those of {rivals[0]}"
-    if owner.trusted and not allies and max(disks[node].volumes, default=0) >= owner.next_volume:
+    if catalog.sealed_alike is False:
+        return "its disk belongs to another lake: its fields differ from those that were sealed"
+    is_unmatched = not (allies or catalog.sealed_alike)
+    if owner.trusted and is_unmatched and max(disks[node].volumes, default=0) >= owner.next_volume:
         return "its disk belongs to another lake: it holds volumes that this one never had"
-    strangers = _strangers(disks, owner)
-    if node not in strangers:
-        return None
-    # It may be ours, from before the catalog was rebuilt. Then its log is the shorter one.
-    ours = max((disk.logged for name, disk in disks.items() if name not in strangers), default=0)
-    if set(allies) <= strangers or disks[node].logged >= ours:
-        return "its disk belongs to another lake: its journal is of another catalog"
+    if node in (strangers := _strangers(disks, owner)):
+        # It may be ours, from before the catalog was rebuilt. Then its log is the shorter one.
+        ours = max((one.logged for name, one in disks.items() if name not in strangers), default=0)
+        if (set(allies) <= strangers and not catalog.sealed_alike) or disks[node].logged >= ours:
+            return "its disk belongs to another lake: its journal is of another catalog"
+    labelled = owner.lake or any(disk.lake for disk in disks.values())
+    has_proof = catalog.sealed_alike or any(name in proven or disks[name].lake for name in allies)
+    if labelled and disks[node].volumes and not (has_proof or catalog.sole_holder):
+        return UNPROVEN
     return None
 
 

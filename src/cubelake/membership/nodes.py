@@ -16,6 +16,7 @@ from cubelake.flow.stragglers import Stragglers
 from cubelake.host.process import Background
 from cubelake.layout import DiskHealth, SiteHealth
 from cubelake.layout.health import WAITED_FOR
+from cubelake.membership.belonging import FORKED
 from cubelake.membership.clocks import SiteClock
 from cubelake.membership.link import look_for_restarts
 from cubelake.membership.node_link import NodeLink, UsualDisk
@@ -24,11 +25,6 @@ from cubelake.membership.register import Claim, Enrolled, Register, assign_disks
 from cubelake.node.calls import Vitals
 from cubelake.runtime import runtime
 from cubelake.transport import Credentials
-
-FORKED = (
-    "its disk is of another history of the catalog, which parted from this one at a restore."
-    " It is left as it is, and may hold acknowledged steps that the site lacks"
-)
 
 
 class Nodes:
@@ -242,19 +238,21 @@ class Nodes:
         if is_new := not node.has_accepted(vitals):
             node.disconnect()
         refusal = await self._recogniser.refusal(node, vitals)
-        if refusal := refusal or (FORKED if self._register.disowns(vitals) else None):
+        if refusal := refusal or (FORKED if await self._register.disowns(vitals) else None):
             node.refuse(refusal)
             raise Unavailable(refusal)
         self._require_current(node)
         if node.vitals and not node.is_for(vitals):
             await self._link_anew(node).check()
             raise Unavailable(f"{node.name} has another disk now")
+        was_unheeded = node.vitals is not None and node.vitals.history != vitals.history
         node.accept(vitals)
         node.usual_disk = self.usual_disk
-        if is_new:
-            if vitals.is_blank:
-                self.name_disk(node, node.name)
-            if node.has_accepted(told := await self._ask_vitals(node, timeout)):
+        if is_new and vitals.is_blank:
+            self.name_disk(node, node.name)
+        if is_new or was_unheeded:
+            told = await self._ask_vitals(node, timeout)
+            if node.has_accepted(told) and told.incarnation == vitals.incarnation:
                 node.accept(told)
         if not node.up:
             self._assigned_from = None
@@ -283,7 +281,7 @@ class Nodes:
 
     async def _pulse(self, node: NodeLink, lake: str, timeout: float) -> Vitals:
         accepted = "" if node.refusal else node.serial
-        pulse = self._register.pulse()
+        pulse = self._register.pulse(node.vitals)
         call = replace(pulse, accepted=accepted, lake=lake, now=self._time_for_nodes)
         if call.format >= 3:  # An older node refuses a heartbeat with these.
             call.damaged_strays = (

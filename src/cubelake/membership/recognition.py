@@ -3,25 +3,26 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Mapping
-from dataclasses import dataclass
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from cubelake.errors import Unavailable
 from cubelake.membership import belonging
-from cubelake.membership.belonging import DiskEvidence
+from cubelake.membership.belonging import CatalogEvidence, DiskEvidence
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.register import Register
 from cubelake.model.arrays import Ints
-from cubelake.model.slices import table_of
-from cubelake.node.calls import Contents, DumpLog, Inventory, Vitals
+from cubelake.model.slices import expand, table_of
+from cubelake.node.calls import Contents, DumpLog, InspectShard, Inventory, Vitals
 from cubelake.node.table import AT_COLUMN, AT_POSITION, DIGEST, ENTRY_WIDTH
 from cubelake.runtime import runtime
 
 CALL_WAIT = 10.0
 SAMPLED_VOLUMES = 8
 SUSPECT_VOLUMES = 512  # of a disk with another journal: two lakes may have been fed much alike
+SAMPLED_FIELDS = 256  # of each volume that is compared with its stripe
 HOLDS_FOR = 5.0  # evidence about a disk, and a refusal, before the nodes are asked again
 POLL = 0.02
 
@@ -86,7 +87,7 @@ class Recogniser:
         grounds = (
             owner.lake,
             owner.trusted,
-            [(name, one.incarnation) for name, one in answering.items()],
+            [(name, one.incarnation, one.lake) for name, one in answering.items()],
         )
         before, when, why = self._refused.get(node.name, (None, 0.0, ""))
         if before == grounds and runtime().monotonic() < when + HOLDS_FOR:
@@ -94,11 +95,15 @@ class Recogniser:
         found = await asyncio.gather(
             *[self._survey(self._nodes[n], v) for n, v in answering.items()]
         )
-        disks = {name: one for name, one in zip(answering, found, strict=True) if one}
+        surveyed = zip(answering.items(), found, strict=True)
+        disks = {name: replace(one, lake=said.lake) for (name, said), one in surveyed if one}
         disks[node.name] = own
-        refusal = belonging.judge_contents(
-            node.name, disks, await self._compare(node, disks), owner
+        # In this order, since copies that have gone meanwhile are in a stripe by then.
+        agrees = await self._compare(node, disks)
+        catalog = CatalogEvidence(
+            await self._compare_with_stripes(node, own), self._is_sole_holder(node, disks)
         )
+        refusal = belonging.judge_contents(node.name, disks, agrees, owner, catalog)
         if refusal:
             self._refused[node.name] = grounds, runtime().monotonic(), refusal
         return refusal
@@ -106,16 +111,42 @@ class Recogniser:
     async def _compare(self, node: NodeLink, disks: dict[str, DiskEvidence]) -> dict[str, bool]:
         """For each other node with an address in common, whether the fields there are the same."""
         others = {name: disk.volumes for name, disk in disks.items() if name != node.name}
-        shared = sorted(disks[node.name].volumes & frozenset().union(*others.values()))
+        shared = disks[node.name].volumes & frozenset().union(*others.values())
         agrees: dict[str, bool] = {}
-        wanted = SUSPECT_VOLUMES if disks[node.name].generations else SAMPLED_VOLUMES
-        for number in shared[:: -max(1, math.ceil(len(shared) / wanted))]:
+        for number in _sample(shared, disks[node.name]):
             for name in [name for name, volumes in others.items() if number in volumes]:
                 with contextlib.suppress(Unavailable, KeyError):
                     same = await hold_same_fields(node, self._nodes[name], number)
                     if same is not None:
                         agrees[name] = agrees.get(name, True) and same
         return agrees
+
+    async def _compare_with_stripes(self, node: NodeLink, own: DiskEvidence) -> bool | None:
+        """Whether its copies and shards are what the site has sealed. None if that has none."""
+        register, alike = self._register, list[bool]()
+        for number in _sample(filter(register.is_sealed, own.volumes), own):
+            if mark := register.stripe_mark(number):
+                report = await node.inquiry.ask(InspectShard(number, reread=False), CALL_WAIT)
+                if report.info:
+                    alike.append(report.info.mark == mark)
+            elif len(live := register.sealed_fields(number)):
+                entries = await _contents(node, number)
+                entries = entries[np.isin(_address_keys(entries), expand(live).address_keys())]
+                entries = entries[:: len(entries) // SAMPLED_FIELDS + 1]
+                places = entries[:, [AT_COLUMN, AT_POSITION]].tolist()
+                addresses = [(number, column, position) for column, position in places]
+                for entry, digest in zip(entries, await register.digests(addresses), strict=True):
+                    if digest:
+                        alike.append(entry[DIGEST:].tobytes() == digest)
+            if not all(alike):
+                return False
+        return True if alike else None
+
+    def _is_sole_holder(self, node: NodeLink, disks: dict[str, DiskEvidence]) -> bool:
+        others = [one.volumes for name, one in disks.items() if name != node.name and one.lake]
+        return any(
+            map(self._register.lacks_known_holder, disks[node.name].volumes.difference(*others))
+        )
 
     async def _survey(self, node: NodeLink, vitals: Vitals) -> DiskEvidence | None:
         """One serves all who ask at about the same time, as a starting gateway's heartbeats do."""
@@ -137,6 +168,16 @@ class Recogniser:
         return {name: node.reported for name, node in self._nodes.items() if node.reported}
 
 
+def _sample(volumes: Iterable[int], disk: DiskEvidence) -> list[int]:
+    """Evenly spread, and the newest first."""
+    ordered, wanted = sorted(volumes), SUSPECT_VOLUMES if disk.generations else SAMPLED_VOLUMES
+    return ordered[:: -max(1, math.ceil(len(ordered) / wanted))]
+
+
+def _address_keys(entries: Ints) -> Ints:
+    return entries[:, AT_COLUMN] << 32 | entries[:, AT_POSITION]
+
+
 async def _evidence(node: NodeLink, vitals: Vitals) -> DiskEvidence | None:
     try:
         dump = await node.inquiry.ask(DumpLog(), CALL_WAIT)
@@ -154,6 +195,6 @@ async def _contents(node: NodeLink, volume: int) -> Ints:
 async def hold_same_fields(node: NodeLink, peer: NodeLink, volume: int) -> bool | None:
     """At the addresses that both have. None if there are none."""
     one, other = await _contents(node, volume), await _contents(peer, volume)
-    keys = [entries[:, AT_COLUMN] << 32 | entries[:, AT_POSITION] for entries in (one, other)]
+    keys = _address_keys(one), _address_keys(other)
     common, here, there = np.intersect1d(keys[0], keys[1], return_indices=True)
     return bool((one[here, DIGEST:] == other[there, DIGEST:]).all()) if len(common) else None

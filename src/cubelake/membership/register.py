@@ -7,6 +7,8 @@ import msgspec
 
 from cubelake.membership.belonging import CatalogIdentity
 from cubelake.membership.clocks import ClockNote
+from cubelake.model.arrays import Ints
+from cubelake.model.slices import Address, table_of
 from cubelake.node.calls import Pulse, Vitals
 
 
@@ -24,16 +26,36 @@ class Register:
     def owner(self) -> CatalogIdentity:
         return CatalogIdentity()
 
-    def pulse(self) -> Pulse:
-        """The heartbeat, with the catalog's format and index."""
+    def pulse(self, accepted: Vitals | None) -> Pulse:
+        """The heartbeat for a node that last said that, with the catalog's format and index."""
         return Pulse()
 
     def clock(self) -> ClockNote | None:
         """The last note of the site's time, once the catalog is trusted."""
         return None
 
-    def disowns(self, vitals: Vitals) -> bool:
-        """Whether the node has logged entries of another history of the catalog."""
+    async def disowns(self, vitals: Vitals) -> bool:
+        """Whether the node's disk has served another history of the catalog."""
+        return False
+
+    def is_sealed(self, number: int) -> bool:
+        """Whether it is a stripe, or a volume in one."""
+        return False
+
+    def stripe_mark(self, number: int) -> int:
+        """What the shards of that stripe bear. 0 if there is no such stripe."""
+        return 0
+
+    def sealed_fields(self, number: int) -> Ints:
+        """The live slices of a volume that is in a stripe."""
+        return table_of(b"")
+
+    async def digests(self, addresses: list[Address]) -> list[bytes | None]:
+        """Of the fields that the site serves there."""
+        return [None] * len(addresses)
+
+    def lacks_known_holder(self, number: int) -> bool:
+        """Whether the volume is live, and no second disk with a label could have a copy."""
         return False
 
     def disks(self) -> Mapping[str, Enrolled]:

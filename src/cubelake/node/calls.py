@@ -19,6 +19,9 @@ from cubelake.transport import Call
 
 # Heartbeats
 
+HistoryMark = tuple[int, int]  # the index of a committed entry of the catalog, and its era
+NO_HISTORY: HistoryMark = (0, 0)
+
 
 def digest_volumes(numbers: Iterable[int]) -> int:
     """A digest of a set of volumes. Exclusive or adds a volume's digest, or takes it away."""
@@ -59,6 +62,7 @@ class Vitals(msgspec.Struct):
     longest_wait: float = 0.0
     expiry_limit: float | None = None  # the last heartbeat's, counted on by the monotonic clock
     damaged_strays: list[int] = []  # as the last heartbeat said
+    history: HistoryMark = NO_HISTORY  # of the latest era in which its disk has served
 
     @property
     def is_blank(self) -> bool:
@@ -77,6 +81,9 @@ class Pulse(Call[Vitals]):
     now: float | None = None  # a time that most of the site's clocks have passed
     expiry_limit: float | None = None  # The node keeps it for a gateway that starts.
     damaged_strays: list[int] | None = None  # They need no repair, which only the catalog can tell.
+    # From format 4 on. A disk takes `history` only if the caller has seen and accepts its own.
+    history: HistoryMark = NO_HISTORY
+    accepted_history: HistoryMark = NO_HISTORY
 
     def needs_format(self) -> int:
         return max(self.format, OLDEST_FORMAT)
@@ -90,6 +97,7 @@ class AppendFields(Call[None], tag="Append"):
 
     volume: int
     entries: bytes  # rows of table.ENTRY_WIDTH
+    history: HistoryMark = NO_HISTORY  # which the disk notes first. From format 4 on.
 
 
 class Restore(Call[None]):
@@ -206,6 +214,7 @@ class AppendDeposit(Call[None]):
     volume: int
     entries: bytes  # one row
     keep: bool = False  # until DropDeposit, since another volume may need it. From format 3 on.
+    history: HistoryMark = NO_HISTORY  # as in AppendFields
 
 
 class DropDeposit(Call[None]):

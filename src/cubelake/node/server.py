@@ -35,6 +35,7 @@ from cubelake.node.shards.reading import drive, fetch_sealed
 from cubelake.node.shards.repairing import ShardRepairer
 from cubelake.node.shards.store import ShardStore
 from cubelake.node.storage.disk import Disk
+from cubelake.node.storage.history import DiskHistory
 from cubelake.node.storage.label import DiskLabel
 from cubelake.node.storage.removal import Remover
 from cubelake.node.storage.room import Reserves, Room
@@ -78,6 +79,7 @@ class Node:
     def __init__(self, config: LakeConfig, section: NodeConfig) -> None:
         self.disk = Disk(Path(section.data), section.capacity)
         self.label = DiskLabel(self.disk.root, config.locate(section.name).site)
+        self._history = DiskHistory(self.disk.root)
         self._reserves = Reserves.of(config, section)
         self._unfit = unfit_for_data(self.disk.root)
         self.accepted = asyncio.Event()  # by a gateway, as a disk of its lake
@@ -190,7 +192,8 @@ class Node:
             return self._label_only()
         if self._journal is None:
             await asyncio.to_thread(lambda: self.journal)
-        if call.accepted in (None, self.label.serial):
+        is_judged = call.format < 4 or call.accepted_history == self._history.mark
+        if call.accepted in (None, self.label.serial) and is_judged:
             await self._heed(call)
         # In this order, since the journal's thread notes a new era before the entry.
         logged, (era_seen, era) = self.journal.highest, self.journal.era
@@ -222,6 +225,7 @@ class Node:
             longest_wait=self._disk_queue.longest_wait,
             expiry_limit=None if lead is None else lead + runtime().monotonic(),
             damaged_strays=self._damaged_strays,
+            history=self._history.mark,
         )
 
     def _room(self) -> Room:
@@ -244,6 +248,8 @@ class Node:
             self._damaged_strays = call.damaged_strays
         if call.format > self.disk.format:
             await asyncio.to_thread(self.disk.upgrade, call.format)
+        if self._history.is_news(call.history):
+            await asyncio.to_thread(self._history.note, call.history)
         if call.lake and not self.label.lake:
             with contextlib.suppress(OSError):  # A full disk serves without, and is asked again.
                 await asyncio.to_thread(self.label.write, call.lake)
@@ -322,6 +328,7 @@ class Node:
             raise Unavailable("the volume was closed")
         if len(body) + len(index) > self._room().for_ingest:
             raise StorageFull("the node's disk is full")
+        self._history.note(call.history)
         self.disk.append(call.volume, table_of(call.entries, ENTRY_WIDTH), body, index)
 
     async def _append_deposit(self, call: calls.AppendDeposit, body: memoryview) -> None:

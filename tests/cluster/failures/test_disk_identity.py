@@ -50,14 +50,20 @@ def contents(folder, but=()):
 
 def strip_label(folder):
     """As a disk of the first release is."""
-    for label in folder.glob("v1/disk.*"):
+    for label in [*folder.glob("v1/disk.*"), *folder.glob("v1/era.*")]:
         label.unlink()
+
+
+def strip_journal(folder):
+    """In a large site, most journals hold no entry."""
+    for path in folder.glob("v1/journal*"):
+        path.unlink()
 
 
 @pytest.fixture(scope="module")
 def other_lake(make_module_cluster):
     """Its site, nodes and keys are named as ours. It has other values, and a longer log."""
-    cluster = make_module_cluster()
+    cluster = make_module_cluster(settings=COPIES)
     with cluster.connect() as lake:
         for day in range(12):
             lake.ingest(Simulation("0001", seed=9).steps([day]))
@@ -107,6 +113,59 @@ def test_another_lake_s_disk_is_refused_and_left_as_it_is(make_cluster, other_la
     eventually(lambda: lake.status()["catalog"]["available"])
     assert lake.status()["missing_copies"] == 2
     assert contents(cluster.data(THREE), opened) == before
+
+
+def test_a_disk_without_a_label_is_held_to_what_was_sealed_meanwhile(
+    make_cluster, other_lake, tmp_path
+):
+    cluster, run = make_cluster(settings=COPIES), RUNS[0]
+    lake = cluster.connect()
+    lake.ingest(run.steps(range(3)))
+    eventually(lambda: is_mended(lake))
+    cluster.down()
+    own = shutil.copytree(cluster.data(THREE), tmp_path / "own")
+    cluster.up(settings={"sealing": True})
+    lake.seal()
+    eventually(lambda: not any(volume_files(cluster, node) for node in (ONE, TWO)))
+
+    def start_on(folder):
+        cluster.stop(THREE)
+        put_in(cluster, THREE, folder)
+        strip_label(cluster.data(THREE))
+        strip_journal(cluster.data(THREE))
+        before = contents(cluster.data(THREE) / "v1" / "volumes")
+        cluster.start(THREE, wait=False)
+        return before
+
+    sealed = shutil.copytree(cluster.data(THREE), tmp_path / "sealed")
+    before = start_on(other_lake.data(ONE))
+    assert "another lake" in eventually(lambda: nodes_of(lake)[THREE]["refused"], timeout=20)
+    assert contents(cluster.data(THREE) / "v1" / "volumes") == before
+    for folder in sealed, own:
+        start_on(folder)
+        eventually(lambda: list(cluster.data(THREE).glob("v1/disk.*")))
+    run.check_readable(lake, range(3))
+
+
+def test_a_disk_of_a_copy_of_the_lake_is_refused(make_cluster):
+    ours, copy = make_cluster(settings=COPIES), make_cluster(settings=COPIES, start=False)
+    with ours.connect() as lake:
+        lake.ingest(RUNS[0].steps([0]))
+    ours.down()
+    shutil.copytree(ours.folder / "data", copy.folder / "data", dirs_exist_ok=True)
+    with copy.up().connect() as lake:
+        lake.ingest(Simulation(RUNS[1].expver, seed=9).steps(range(3)))
+    copy.down()
+    lake = ours.up().connect()
+    lake.ingest(RUNS[1].steps(range(3)))
+    ours.stop(THREE)
+    put_in(ours, THREE, copy.data(THREE))
+    strip_journal(ours.data(THREE))
+    before = contents(ours.data(THREE), ("journal", "stamp"))
+    ours.start(THREE, wait=False)
+    assert "another history" in eventually(lambda: nodes_of(lake)[THREE]["refused"], timeout=20)
+    RUNS[1].check_readable(lake, range(3))
+    assert contents(ours.data(THREE), ("journal", "stamp")) == before
 
 
 def test_another_lake_s_catalog_is_refused_and_deletes_nothing(make_cluster, other_lake):

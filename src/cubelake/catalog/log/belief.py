@@ -43,6 +43,7 @@ class ReplicaStanding(NamedTuple):
     blank: bool = False  # it has no records for a rebuild
     serial: str = ""  # of its disk
     retired: bool = False
+    served: int = 0  # an index that had been committed in its disk's history
 
     @property
     def sound(self) -> bool:

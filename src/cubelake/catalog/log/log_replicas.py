@@ -16,6 +16,7 @@ from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.tasks import abandon
 from cubelake.layout.health import WAITED_FOR
 from cubelake.layout.placement import spread
+from cubelake.membership.belonging import FORKED
 from cubelake.membership.node_link import NodeLink, lag_limit
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import DumpLog, LogDump, Recall, SaveLog, Trim
@@ -168,6 +169,12 @@ class LogReplicas:
                     f" to {node.vitals.lake}"
                 )
 
+    def refuse_forked(self, standings: Sequence[ReplicaStanding], state: State) -> None:
+        """Before a state is first used. The nodes were heard before its last entry was read."""
+        ahead = [one.name for one in standings if one.served > state.index]
+        for name in sorted({*ahead, *self.outside(state)}.intersection(self._nodes.all)):
+            self._nodes.all[name].refuse(FORKED)
+
     def outside(self, state: State) -> list[str]:
         """The nodes that answer and hold entries of another history."""
         return [n.name for n in self._nodes.up() if n.vitals and state.disowns(n.vitals)]
@@ -202,6 +209,7 @@ class LogReplicas:
             confirmed=vitals.told > 0,
             blank=not vitals.logged,
             serial=vitals.serial,
+            served=vitals.history[0],
         )
 
     def _with_retirements(

@@ -400,6 +400,7 @@ class Replica:
         if self.state is not state or state.index < page.head:
             return False
         self._require_no_doubt(state, standings)  # That entry may have taken a retired node back.
+        self.log_replicas.refuse_forked(standings, state)
         self._trusted = self._owes_era = True
         self._believed = state
         return True

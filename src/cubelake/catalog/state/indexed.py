@@ -116,7 +116,10 @@ class State:
         return mark.entry <= self.index and not contradicts(self.tables.eras, mark)
 
     def disowns(self, vitals: Vitals) -> bool:
-        """Whether the node has logged entries of a history that parted from this one."""
+        """Whether the node's disk has served a history that parted from this one."""
+        served = Mark(*vitals.history)
+        if self.tables.rescued <= served.entry <= self.index and not self.has_passed(served):
+            return True
         # Its last entry may never have been committed. Those before it were.
         reached = min(vitals.logged - 1, self.index)
         comparable = reached >= max(vitals.era_seen, self.tables.rescued)

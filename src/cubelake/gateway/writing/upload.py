@@ -361,13 +361,14 @@ class Upload:
         """Returns whether every node of the volume has synced them."""
         entries = [slot.prepared.summary.entry(slot.column, slot.position) for slot in slots]
         rows = np.array(entries, "<i8").tobytes()
+        history = self._catalog.view.history
         if not deposit:
             body = [part for slot in slots for part in slot.prepared.record]
             body = [b"".join(body)] if len(body) > MANY_PARTS else body
-            fields = AppendFields(volume.number, rows)
+            fields = AppendFields(volume.number, rows, history)
             return await self._append_copies(volume, fields, body, sum(map(len, body)), may_leave)
         size, keep = slots[0].received.size, self._catalog.format >= 3
-        call = AppendDeposit(deposit.ticket, volume.number, rows, keep)
+        call = AppendDeposit(deposit.ticket, volume.number, rows, keep, history)
         if not await deposit.copy_to(volume.nodes, _time_limit(size), may_leave):
             return False
         if keep:
