@@ -1,0 +1,49 @@
+"""No certificate ends without a warning, and one that has ended is named as the cause."""
+
+from datetime import timedelta
+
+import pytest
+
+from cubelake.security import certificates
+
+NODE = "kestrel-node-3"
+SOON = timedelta(days=10)
+
+
+def reissue(cluster, monkeypatch, file, **lifetimes):
+    """Replaces a file of the TLS folder, and whatever depends on it."""
+    (cluster.folder / "tls" / file).unlink()
+    for name, lifetime in lifetimes.items():
+        monkeypatch.setattr(certificates, name, lifetime)
+    certificates.issue_federation(cluster.config, cluster.folder / "tls")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="status looks only at the gateway's certificate"
+)
+def test_status_warns_of_a_node_s_certificate(make_cluster, monkeypatch, run_cli):
+    cluster = make_cluster(tls=True, start=False)
+    reissue(cluster, monkeypatch, f"{NODE}.pem", PROCESS_LIFETIME=SOON)
+    assert "RENEW" in run_cli("status", cluster.up()).stdout
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing looks at the end of the authority"
+)
+def test_status_warns_of_the_authority_s_end(make_cluster, monkeypatch, run_cli):
+    cluster = make_cluster(tls=True, start=False)
+    reissue(cluster, monkeypatch, "ca.pem", AUTHORITY_LIFETIME=SOON)
+    assert "RENEW" in run_cli("status", cluster.up()).stdout
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a failed handshake reads as a dead node"
+)
+def test_status_and_health_name_an_expired_certificate(make_cluster, monkeypatch, run_cli):
+    cluster = make_cluster(tls=True)
+    cluster.stop(NODE)
+    reissue(cluster, monkeypatch, f"{NODE}.pem", PROCESS_LIFETIME=timedelta(hours=-1))
+    cluster.start(NODE)  # It waits until the gateway has tried the node many times.
+    health = run_cli("health", cluster.config_path, NODE, check=False)
+    assert "certificate" in health.stderr
+    assert "certificate" in run_cli("status", cluster).stdout
