@@ -1,0 +1,15 @@
+# A published run is private again once it is forgotten
+
+**Status:** open.
+
+**Found by:** a model testing the storage core.
+
+**How it showed:** A project's run is published. Its steps expire, and about 1,250 other streams expire after them, so the site forgets it. The run then goes on with the same keys and project. Its new steps are private, and an outsider is told that nothing has those keys. The receipt does say `open=False`. If another site still has steps of the run, it stays published.
+
+The promise: publishing is for the whole run, and for good.
+
+**Cause:** `forget` in `catalog/rules/forgetting.py` drops the simulation's row, which has the mark `published`. The new row takes its owner from the upload and the other sites. The run's record is kept, but `learn` in `catalog/simulations/recording.py` applies only publications that are new to it.
+
+**Fix:** none yet. Take `published` from the run's record when a simulation's row is made.
+
+**Tests:** `tests/cluster/simulations/test_forgotten_runs.py::test_a_published_run_stays_published`.

@@ -1,0 +1,100 @@
+"""What subscribers and readers get of a run whose expired stream a site has forgotten."""
+
+import time
+
+import pytest
+
+from tests.lake import BOX, Simulation
+from tests.skipping import BELIEVE_SKIPS, BRIEF, SkippingCluster
+
+PRIVATE, COPIED, WITHDRAWN, PUBLISHED = RUNS = [Simulation(f"f00{n}") for n in range(4)]
+REMEMBER_ONE = """
+from cubelake.catalog.rules import forgetting
+forgetting.SPENT_KEPT = forgetting.FORGOTTEN_AT_ONCE = 1
+"""
+
+
+class ForgetfulCluster(SkippingCluster):
+    """Its sites remember one expired stream, not a thousand."""
+
+    def __init__(self, folder):
+        super().__init__(folder)
+        (hooks := self.folder / "hooks").mkdir()
+        (hooks / "sitecustomize.py").write_text(BELIEVE_SKIPS + REMEMBER_ONE)
+
+
+def hear(lake, followed):
+    """Returns what is new to a named cursor, and moves it."""
+    heard = []
+    for event in lake.subscribe(followed, cursor="analyst", timeout=0):
+        heard.append((event.kind, event.key.get("date")))
+        event.ack()
+    return heard
+
+
+def named(run):
+    return {"expver": run.expver}
+
+
+def wait_until_forgotten(orca):
+    """Has other runs expire. It asserts nothing, lest its failure pass for an expected one."""
+    for number in range(100):
+        orca.ingest(Simulation(f"{number:04d}").field(0), expires="1s")
+        requests = (run.request([0], site="orca", feature=BOX) for run in RUNS)
+        answers = (orca.extract(request, partial=True) for request in requests)
+        if all({one.reason for one in answer.missing} == {"absent"} for answer in answers):
+            return
+        time.sleep(1)
+    raise TimeoutError("the runs were never forgotten")
+
+
+@pytest.fixture(scope="module")
+def orca(make_module_cluster):
+    """A site that has forgotten each run's first days, of which a cursor had heard."""
+    settings = {"seal_after": 0.5, "keep_aside": 1.0}
+    cluster = make_module_cluster(ForgetfulCluster, ("orca", "lynx"), settings=settings)
+    orca = cluster.connect("orca")
+    orca.ingest(WITHDRAWN.steps([0, 1]))
+    orca.ingest(WITHDRAWN.steps([2]), "lynx")
+    orca.ingest(PRIVATE.steps([0, 1]), project="p1", expires=BRIEF)
+    orca.ingest(PUBLISHED.steps([0, 1]), project="p1", expires=BRIEF)
+    orca.publish(named(PUBLISHED))
+    orca.ingest(COPIED.steps([0, 1]), expires=BRIEF)
+    orca.copy(named(COPIED), to="lynx", expires="1y")
+    for run in RUNS:
+        hear(orca, named(run))
+    orca.withdraw(named(WITHDRAWN), reason="wrong forcing", site="orca", free=True)
+    cluster.expire_brief_steps()
+    wait_until_forgotten(orca)
+    return orca
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a project's forgotten run is numbered from 1 again"
+)
+def test_a_cursor_gets_every_new_step_of_a_projects_run(orca):
+    orca.ingest(PRIVATE.steps([2, 3, 4]), project="p1")
+    assert hear(orca, named(PRIVATE)) == [("step", f"1990010{day}") for day in (3, 4, 5)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a forgotten original's copy is announced as new"
+)
+def test_a_copy_is_not_announced_once_its_original_is_forgotten(orca):
+    assert hear(orca, named(COPIED)) == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a forgotten stream's withdrawals are never told"
+)
+def test_a_late_subscriber_hears_that_its_steps_were_withdrawn(orca):
+    assert {kind for kind, _ in hear(orca, named(WITHDRAWN))} == {"withdrawn"}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a forgotten run is no longer published"
+)
+def test_a_published_run_stays_published(orca):
+    orca.ingest(PUBLISHED.steps([2]), project="p1")
+    outsider = orca.with_token(orca.issue_token("outsider", "read")["token"])
+    assert not outsider.extract(PUBLISHED.request([2], feature=BOX), partial=True).missing
