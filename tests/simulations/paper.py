@@ -13,6 +13,7 @@ from cubelake.gateway.writing.committing.steps import appends_for, number_steps
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, by_run
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import DAY, time_key
+from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.query import parse_request
 from cubelake.simulations.record import RunName, RunRecord, Withdrawal, news_since
 
@@ -31,10 +32,10 @@ def date(day):
 class Site:
     """Each variable is an ensemble member, and every upload has new bytes."""
 
-    def __init__(self, name, skew=0.0, variables=VARIABLES):
+    def __init__(self, name, skew=0.0, variables=VARIABLES, version=NEWEST_FORMAT):
         self.name, self.skew, self.state = name, skew, State()
         self.view = View(self.state)
-        self.apply(records.Upgrade(3))
+        self.apply(records.Upgrade(version))
         self.apply(records.Identify("lake", name))
         self.apply(records.Define(variables, [GridSpec("g", "healpix", 12)]))
 

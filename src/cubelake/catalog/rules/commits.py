@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from cubelake.catalog import records as r
 from cubelake.catalog.rules import filling, migration, revising, scheduling, staging
 from cubelake.catalog.rules.forgetting import forgotten_steps
-from cubelake.catalog.simulations import epochs, numbering, projects, recording, stamps
+from cubelake.catalog.simulations import epochs, hiding, numbering, projects, recording, stamps
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import SAVING, Stream
@@ -20,6 +20,7 @@ from cubelake.model.moments import Moment, Moments
 from cubelake.simulations.record import FieldSelection
 
 UPLOADS_KEPT = 10_000
+SAVED_AGAIN = "withdrawn, and then saved again"
 
 
 def lengthen(state: State, record: r.Lengthen) -> bool:
@@ -56,6 +57,8 @@ def commit(state: State, record: r.Commit) -> bool:
         migration.apply_restart(state, restart)
     for added in record.facts:
         recording.add_facts(state, added)
+    for append in record.appends if tables.format >= 4 else ():
+        _supersede_earlier_versions(state, append)
     newcomers = {append.stream: _append(state, append) for append in record.appends}
     for append in record.appends if record.copied else ():
         tables.streams[append.stream].note_copied(append.after + 1)
@@ -72,6 +75,18 @@ def commit(state: State, record: r.Commit) -> bool:
     for lengthening in record.lengthen:
         lengthen(state, lengthening)
     return True
+
+
+def _supersede_earlier_versions(state: State, append: r.Append) -> None:
+    """A withdrawn field whose key is saved again stays hidden, even once the new one has gone."""
+    moments, alike = Moments.unpack(append.moments), defaultdict(list)
+    steps = moments.pairs()
+    for variable, first, length, spacing in _extents(append):
+        latest, start = state.tables.variables[variable].latest, first - append.after - 1
+        if latest is not None and steps[start] <= latest:
+            alike[start, start + length * spacing, spacing].append(variable)
+    for places, variables in alike.items():
+        hiding.supersede_withdrawn(state, variables, moments[slice(*places)], SAVED_AGAIN)
 
 
 def _add_to_simulations(

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.records import Restart
 from cubelake.catalog.rules import scheduling
-from cubelake.catalog.simulations import epochs, hiding, numbering
+from cubelake.catalog.simulations import epochs, hiding, numbering, older_hiding
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import NO_STREAMS
 from cubelake.catalog.state.tables import Restarted, SimulationRow, Tables
@@ -43,6 +43,8 @@ def upgrade(state: State, newer: int) -> None:
     if tables.format < 3 <= newer:
         _make_records(state)
         scheduling.migrate(state)
+    if tables.format < 4 <= newer:
+        _give_fields_their_states(state)
     tables.format = max(tables.format, newer)
     _drop_unmoved_cursors(tables)
 
@@ -84,6 +86,15 @@ def _number_changes(state: State) -> None:
             state.note_change(stream)
         numbering.share_expiry(state, stream, np.arange(stream.first_kept, stream.last + 1))
     state.index_streams()
+
+
+def _give_fields_their_states(state: State) -> None:
+    older_hiding.migrate(state)
+    runs = state.tables.runs
+    for record in (runs[name][project] for name in sorted(runs) for project in sorted(runs[name])):
+        for _, orders in sorted(record.withdrawals.items()):
+            for order in orders:
+                hiding.supersede_corrected(state, record.run, order)
 
 
 def _make_records(state: State) -> None:

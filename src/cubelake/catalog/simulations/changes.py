@@ -12,7 +12,7 @@ from cubelake.catalog.simulations.numbering import ChangeKind, log_rows
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import SimulationRow, Tables
-from cubelake.catalog.state.veils import Hiding, ranges_of
+from cubelake.catalog.state.veils import SHOWN, Hiding, ranges_of
 from cubelake.model.arrays import Ints
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import Moment, time_key
@@ -86,17 +86,27 @@ def hiding_at(stream: Stream, sequence: int, entry: int, kind: int) -> Hiding:
 
     A thinning took all that this stream had left, and is given the names of those variables.
     """
+    last = _last_hiding(stream, sequence, entry)
+    if kind == ChangeKind.THINNING:
+        return replace(last, variables=_last_variables(stream, sequence, last))
+    return last if last.leaves == SHOWN else replace(last, variables=None)
+
+
+def _last_hiding(stream: Stream, sequence: int, entry: int) -> Hiding:
     hidings = stream.hidings_made_by(entry) if entry else stream.hidings
-    last = next(h for h in reversed(hidings) if h.kind != "reinstated" and h.has_step(sequence))
-    return (
-        replace(last, variables=_last_variables(stream, sequence))
-        if kind == ChangeKind.THINNING
-        else last
-    )
+    own = (h for h in reversed(hidings) if h.kind != "reinstated" and not h.again)
+    # None has the step if its fields have since been given to other variables. See relabelling.py.
+    unknown = Hiding(((sequence, sequence),), None, entry, "withdrawn", "")
+    return next((hiding for hiding in own if hiding.has_step(sequence)), unknown)
 
 
-def _last_variables(stream: Stream, sequence: int) -> frozenset[int]:
-    """Returns the variables of a step that were not hidden apart from the others."""
+def _last_variables(stream: Stream, sequence: int, hiding: Hiding) -> frozenset[int]:
+    """Returns the variables that a step had left until that hiding.
+
+    Before format 4 those are taken to be the ones that were not hidden apart from the others.
+    """
+    if hiding.leaves != SHOWN and hiding.variables:
+        return hiding.variables
     partly = replace(stream, veils=tuple(one for one in stream.veils if one[0] is not None))
     groups, step = partly.alike(stream.schema.variables.tolist()), np.array([sequence])
     held = [own for own in groups if len(stream.steps_of(own[0], step))] or groups  # if it expired
@@ -128,7 +138,8 @@ def _add_hiding(tables: Tables, streams: Streams, change: Change, entry: int) ->
             unlike = {name for name, value in stream.key.items() if other.key.get(name) != value}
             change.key = {name: own for name, own in change.key.items() if name not in unlike}
     elif not variables and any(own is not None for own, _ in stream.veils):
-        variables = _last_variables(stream, change.sequence)
+        last = _last_hiding(stream, change.sequence, entry)
+        variables = _last_variables(stream, change.sequence, last)
         variables = variables if len(variables) < len(stream.schema.variables) else None
     if variables:
         change.key = narrowed_key(

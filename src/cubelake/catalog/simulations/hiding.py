@@ -11,9 +11,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.simulations import epochs, numbering, stamps
+from cubelake.catalog.simulations import epochs, numbering, older_hiding, stamps
+from cubelake.catalog.simulations.field_states import change_fields, steps_in, variables_in
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.spans import HIDDEN
+from cubelake.catalog.state.spans import HIDDEN, NO_STREAMS
+from cubelake.catalog.state.spans import SUPERSEDED as SUPERSEDED_STREAM
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.veils import (
     KINDS,
@@ -24,12 +26,11 @@ from cubelake.catalog.state.veils import (
     ranges_of,
     sequences_in,
 )
-from cubelake.model.arrays import Flags, Ints, distinct, without
+from cubelake.model.arrays import Flags, Ints, without
 from cubelake.model.moments import Moment, Moments
 from cubelake.simulations import copies
 from cubelake.simulations.record import FieldSelection, RunName, Withdrawal
 
-NO_STEPS = np.zeros(0, np.int64)
 ByStream = list[tuple[Stream, list[FieldSelection]]]
 
 
@@ -40,10 +41,12 @@ def obey(state: State, order: Withdrawal, epoch: complex) -> None:
     if order.kind == "reinstated":
         _reinstate(state, order.fields, mark.entry, epoch, order.stamp)
         return
+    # A withdrawal spares what was reinstated after its caller had looked. A correction does not.
+    seen = state.index if order.kind == "superseded" and state.tables.format >= 4 else mark.entry
     selections = [
         FieldSelection(stream.name, ranges_of(steps), frozenset(alike))
         for stream, alike, asked in groups_in(state, order.fields)
-        if len(steps := asked[~_changed_since(stream, alike[0], asked, SHOWN, mark.entry)])
+        if len(steps := asked[~_changed_since(stream, alike[0], asked, SHOWN, seen)])
     ]
     _carry_out(state, selections, order, epoch)
 
@@ -60,6 +63,29 @@ def obey_for_copies(state: State, run: RunName, order: Withdrawal, epoch: comple
             steps = steps[steps > stream.last_at(Mark.parse(mark).entry)] if mark else steps
             selections += _with_keys(state, stream, steps, meant.keys)
     _carry_out(state, selections, order, epoch)
+    if state.tables.format >= 4:
+        supersede_corrected(state, run, order)
+
+
+def supersede_corrected(state: State, run: RunName, order: Withdrawal) -> None:
+    """Supersedes the fields with a correction's keys that had been withdrawn here before it."""
+    if order.kind != "superseded" or not order.copies:
+        return
+    keys, streams = order.copies.keys, state.by_default_name.get(run.name, NO_STREAMS)
+    times = [at for one in keys for at in _ends(Moments.unpack(one.moments))]
+    for stream in streams.reaching(min(times), max(times), SUPERSEDED_STREAM):
+        if not stream.veils or state.tables.simulations[stream.source].project != run.project:
+            continue
+        named = _with_keys(state, stream, stream.steps_between(min(times), max(times)), keys)
+        selections = []
+        for _, alike, asked in groups_in(state, named):
+            steps = stream.in_state(WITHDRAWN, alike[0], asked)
+            hidings, places = stream.hidings_of(alike[0], steps)
+            steps = steps[np.array([one.at for one in hidings])[places] < order.stamp]
+            selections.append(FieldSelection(stream.name, ranges_of(steps), frozenset(alike)))
+        blank = Hiding((), None, state.index, "superseded", order.reason, at=order.stamp)
+        if change_fields(stream, selections, WITHDRAWN, blank):
+            state.note_change(stream)
 
 
 def _with_keys(
@@ -79,7 +105,7 @@ def _carry_out(
     assert order.kind != "reinstated"
     hide(state, selections, order.kind, order.reason, epoch, order.stamp)
     for stream, own in _by_stream(state, selections) if order.free_at else ():
-        steps = _steps_in(own)
+        steps = steps_in(own)
         stream.shorten(without(steps, stream.unhidden(None, steps)), order.free_at)
         state.note_change(stream)
 
@@ -97,19 +123,44 @@ def hide(
     for stream, own in _by_stream(state, selections):
         rivalled = _rivalled(state, stream) if kind == "withdrawn" else ()
         blank = Hiding((), None, state.index, kind, reason, rivalled, at)
-        final = _for_good(stream, own, blank) if state.tables.format >= 3 else ()
-        hidings = _hidings(stream, own, blank)
-        if final or hidings:
-            stream.hide(final + hidings)
+        before = len(stream.hidings)
+        if state.tables.format >= 4:
+            hidings = _hide_in(stream, own, blank)
+        else:
+            hidings = older_hiding.hide_in(stream, own, blank, state.tables.format)
+        if len(stream.hidings) > before:
             state.note_change(stream)
         if hidings:
-            hidden[stream.simulation].append((stream, _steps_in(hidings)))
+            hidden[stream.simulation].append((stream, steps_in(hidings)))
     for name, steps in hidden.items():
         last = _begin_changes(state, name, epoch)
         numbering.log_hidden(state, name, steps)
         stamps.stamp(state, name, last, at)
     ends = (stream.moment(int(steps[-1])) for own in hidden.values() for stream, steps in own)
     return max(ends, default=None)
+
+
+def _hide_in(stream: Stream, selections: list[FieldSelection], blank: Hiding) -> tuple[Hiding, ...]:
+    """Returns the hidings that took out readable fields. Withdrawn ones are superseded for good."""
+    if blank.kind == "superseded" and stream.veils:
+        change_fields(stream, selections, WITHDRAWN, blank)
+    asked = ((sequences_in(one.steps), one) for one in selections)
+    live = [replace(one, steps=ranges_of(steps[stream.are_live(steps)])) for steps, one in asked]
+    return change_fields(stream, live, SHOWN, blank)
+
+
+def supersede_withdrawn(state: State, variables: list[int], moments: Moments, reason: str) -> None:
+    """Makes sure that no withdrawn field with these keys comes back."""
+    first, last = _ends(moments)
+    groups = dict.fromkeys(state.streams_of[variable] for variable in variables)
+    near = {one.name: one for own in groups for one in own.reaching(first, last, SUPERSEDED_STREAM)}
+    for stream in (near[name] for name in sorted(near) if near[name].veils):
+        steps = stream.steps_between(first, last)
+        steps = steps[np.isin(stream.moments(steps).sortable(), moments.sortable())]
+        selection = FieldSelection(stream.name, ranges_of(steps), frozenset(variables))
+        blank = Hiding((), None, state.index, "superseded", reason)
+        if len(steps) and change_fields(stream, [selection], WITHDRAWN, blank):
+            state.note_change(stream)
 
 
 def groups_in(
@@ -119,7 +170,7 @@ def groups_in(
     for stream, own in _by_stream(state, selections):
         for selection in own:
             asked = sequences_in(selection.steps)
-            for alike in stream.alike(sorted(_variables_in(stream, selection))):
+            for alike in stream.alike(sorted(variables_in(stream, selection))):
                 yield stream, alike, stream.steps_of(alike[0], asked)
 
 
@@ -151,7 +202,9 @@ def _reinstate(
             shown[stream.simulation].append(own)
     for name, some in shown.items():
         last = _begin_changes(state, name, epoch)
-        steps = [(stream, _steps_in(own)) for stream, own in _by_stream(state, some)]
+        steps = [(stream, steps_in(own)) for stream, own in _by_stream(state, some)]
+        for stream, sequences in steps if state.tables.format >= 4 else ():
+            numbering.share_expiry(state, stream, sequences)
         numbering.log_reinstated(state, name, steps)
         stamps.stamp(state, name, last, at)
 
@@ -165,12 +218,16 @@ def _begin_changes(state: State, name: str, epoch: complex) -> int:
 
 
 def _are_saved(state: State, variable: int, moments: Moments) -> Flags:
-    (first,), (last,) = moments[:1].pairs(), moments[-1:].pairs()
+    first, last = _ends(moments)
     saved = np.zeros(len(moments), bool)
     for stream in state.streams_of[variable].reaching(first, last, HIDDEN):
         own = stream.readable(variable, stream.steps_between(first, last))
         saved |= np.isin(moments.sortable(), stream.moments(own).sortable())
     return saved
+
+
+def _ends(moments: Moments) -> tuple[Moment, Moment]:
+    return moments[:1].pairs()[0], moments[-1:].pairs()[0]
 
 
 def _changed_since(stream: Stream, variable: int, steps: Ints, kind: int, entry: int) -> Flags:
@@ -187,53 +244,7 @@ def _by_stream(state: State, selections: Iterable[FieldSelection]) -> ByStream:
     return [(streams[name], own) for name, own in grouped.items() if name in streams]
 
 
-def _variables_in(stream: Stream, selection: FieldSelection) -> frozenset[int]:
-    if selection.variables is None:
-        return frozenset(stream.schema.variables.tolist())
-    return selection.variables
-
-
-def _steps_in(some: Iterable[FieldSelection | Hiding]) -> Ints:
-    return distinct(np.concatenate([NO_STEPS, *(sequences_in(one.steps) for one in some)]))
-
-
 def _rivalled(state: State, stream: Stream) -> Ranges:
     noted = (own for (name, _), own in state.tables.rivals.items() if name in stream.default_names)
     steps = {stream.find(moment) for own in noted for moment in Moments.unpack(own).pairs()}
     return ranges_of(np.array(sorted(filter(None, steps)), np.int64))
-
-
-def _hidings(stream: Stream, selections: list[FieldSelection], blank: Hiding) -> tuple[Hiding, ...]:
-    """Returns the hidings that take out those of the selected fields which can still be read.
-
-    Steps that are left with no field get one that names no variables, and so hides them whole.
-    """
-    partial = []
-    for selection in selections:
-        chosen, asked = _variables_in(stream, selection), sequences_in(selection.steps)
-        shown = [stream.readable(alike[0], asked) for alike in stream.alike(chosen)]
-        if len(own := distinct(np.concatenate([NO_STEPS, *shown]))):
-            partial.append(replace(blank, steps=ranges_of(own), variables=chosen))
-    steps, after = _steps_in(partial), replace(stream)
-    after.hide(tuple(partial))
-    groups = after.alike(after.schema.variables.tolist())
-    left = np.concatenate([NO_STEPS, *(after.readable(alike[0], steps) for alike in groups)])
-    whole = without(steps, left)
-    rest = [(without(sequences_in(one.steps), whole), one.variables) for one in partial]
-    kinds = [(whole, None), *rest]
-    return tuple(replace(blank, steps=ranges_of(s), variables=v) for s, v in kinds if len(s))
-
-
-def _for_good(
-    stream: Stream, selections: list[FieldSelection], blank: Hiding
-) -> tuple[Hiding, ...]:
-    """Returns the hidings that supersede withdrawn fields, which can then not be reinstated."""
-    hidings = []
-    for selection in selections if blank.kind == "superseded" and stream.veils else ():
-        asked, chosen = sequences_in(selection.steps), _variables_in(stream, selection)
-        groups: list[frozenset[int] | None] = [*map(frozenset, stream.alike(chosen))]
-        for group in groups + [None] * (len(chosen) == len(stream.schema.variables)):
-            codes = stream.veil_codes(min(group) if group else None, asked)
-            if len(steps := asked[codes % KINDS == WITHDRAWN]):
-                hidings.append(replace(blank, steps=ranges_of(steps), variables=group))
-    return tuple(hidings)

@@ -100,11 +100,6 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         later = savings[np.searchsorted(savings["entry"], entry, "right") :]
         return int(later["first"][0]) - 1 if len(later) else self.last
 
-    def entry_of(self, sequence: int) -> int:
-        """The entry that saved a step, or 0 if that is no longer known."""
-        savings = np.frombuffer(self.savings, SAVING)
-        return int(savings["entry"][savings["first"] <= sequence].max(initial=0))
-
     def as_of(self, entry: int) -> "Stream":
         """A copy without the steps and hidings of later entries. What has expired stays so."""
         earlier = copy.copy(self)
@@ -134,6 +129,11 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         """What hides each of the variable's fields, or with None each whole step. See veils.py."""
         return veils.codes_at(self.veils, variable, sequences)
 
+    def hidings_of(self, variable: int, sequences: Ints) -> tuple[list[Hiding], Ints]:
+        """The hidings of these hidden fields, and each field's place among them."""
+        codes, places = np.unique(self.veil_codes(variable, sequences), return_inverse=True)
+        return [self.hidings[code // KINDS - 1] for code in codes.tolist()], places
+
     def veiled_with(self, variable: int) -> list[bool]:
         """Equal for variables whose fields have always been hidden together."""
         return [own is None or variable in own for own, _ in self.veils]
@@ -159,6 +159,11 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         if not self.veils:
             return sequences
         return sequences[self.veil_codes(variable, sequences) % KINDS == SHOWN]
+
+    def in_state(self, kind: int, variable: int, sequences: Ints) -> Ints:
+        """The steps, live or not, whose field of the variable is SHOWN, WITHDRAWN or SUPERSEDED."""
+        own = self.steps_of(variable, sequences)
+        return own[self.veil_codes(variable, own) % KINDS == kind]
 
     def readable(self, variable: int | None, sequences: Ints) -> Ints:
         """The steps in which the variable is live and not hidden. With None, any may be."""

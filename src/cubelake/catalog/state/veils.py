@@ -3,6 +3,9 @@
 A stream keeps a list of its hidings, for snapshots and reasons. Beside it are its veils: for each
 set of variables, an array that gives the last hiding of each step. Reads use only those, so they
 cost the same however many hidings there have been.
+
+From format 4 on, a hiding names exactly the fields whose state it changes, so each hidden field has
+a code of its own. The veil of whole steps then says only that none of a step's fields can be read.
 """
 
 import bisect
@@ -41,12 +44,16 @@ class Hiding(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkn
     """Fields that answers leave out from some entry on, or that they have again."""
 
     steps: Ranges
-    variables: Variables
+    variables: Variables  # None only before format 4
     entry: int
     kind: Literal["withdrawn", "superseded", "reinstated"]
     reason: str
     rivalled: Ranges = ()  # steps of the stream for which another site had other bytes then
     at: float = 0.0  # the stamp of the order that made it, which other sites can compare
+    # The state in which it leaves the steps: the first of SHOWN, WITHDRAWN and SUPERSEDED that any
+    # of their fields is in.
+    leaves: int = SHOWN
+    again: bool = False  # whether the fields were hidden already, so that answers lose nothing
 
     def has_step(self, sequence: int) -> bool:
         at = bisect.bisect_right(self.steps, (sequence, math.inf))
@@ -57,14 +64,18 @@ def drawn(veils: Veils, hidings: Iterable[Hiding], earlier: int) -> Veils:
     """Returns the veils after these further hidings, which so many came before."""
     packed, codes = dict(veils), dict[Variables, np.ndarray]()
     for number, hiding in enumerate(hidings, earlier + 1):
-        if (own := codes.get(hiding.variables)) is None:
-            own = np.frombuffer(packed.get(hiding.variables, b""), "<i4").copy()
-        # The last code stays 0, and stands for all later steps.
-        if (lacking := hiding.steps[-1][1] + 2 - len(own)) > 0:
-            own = np.append(own, np.zeros(lacking, "<i4"))
-        for first, last in hiding.steps:
-            own[first : last + 1] = number * KINDS + _KIND[hiding.kind]
-        codes[hiding.variables] = own
+        kinds = {hiding.variables: _KIND[hiding.kind]}
+        if hiding.leaves != SHOWN:
+            kinds[None] = hiding.leaves
+        for variables, kind in kinds.items():
+            if (own := codes.get(variables)) is None:
+                own = np.frombuffer(packed.get(variables, b""), "<i4").copy()
+            # The last code stays 0, and stands for all later steps.
+            if (lacking := hiding.steps[-1][1] + 2 - len(own)) > 0:
+                own = np.append(own, np.zeros(lacking, "<i4"))
+            for first, last in hiding.steps:
+                own[first : last + 1] = number * KINDS + kind
+            codes[variables] = own
     return tuple((packed | {variables: own.tobytes() for variables, own in codes.items()}).items())
 
 

@@ -100,20 +100,47 @@ def is_whole(view: View, chosen: list[Chosen]) -> bool:
 
 
 def saved_by(chosen: list[Chosen], mark: Mark) -> list[Chosen]:
-    """Returns the steps that had been saved by the mark, the latest first."""
+    """Returns the steps that had been saved by the mark."""
     then = (c._replace(steps=c.steps[c.steps <= c.stream.last_at(mark.entry)]) for c in chosen)
-    left = (one for one in then if len(one.steps))
-    return sorted(left, key=lambda one: -one.stream.entry_of(int(one.steps[-1])))
+    return [one for one in then if len(one.steps)]
 
 
 def fields_for(
     view: View, chosen: list[Chosen], purpose: Purpose, mark: Mark
 ) -> list[FieldSelection]:
-    """Returns the fields that an order names. Of several with one key, the first is reinstated."""
+    """Returns the fields that an order names."""
     fields = [FieldSelection(c.stream.name, ranges_of(c.steps), c.variables) for c in chosen]
     if purpose == "reinstate":
-        return [own for one in fields for own in view.reinstatable(one, mark.entry)]
+        return _last_withdrawn(
+            view, [own for one in fields for own in view.reinstatable(one, mark.entry)]
+        )
     return view.readable_among(fields) if purpose == "withdraw" else fields
+
+
+def _last_withdrawn(view: View, fields: list[FieldSelection]) -> list[FieldSelection]:
+    """Keeps one version of each key. Only fields that were saved before format 4 can have more."""
+    versions: defaultdict[int, list[int]] = defaultdict(list)
+    for place, one in enumerate(fields):
+        for variable in one.variables or ():
+            versions[variable].append(place)
+    alike: defaultdict[tuple[int, ...], list[int]] = defaultdict(list)
+    for variable, places in versions.items():
+        alike[*places].append(variable)
+    kept = []
+    for group, variables in alike.items():
+        parts = [(view.stream_of(fields[at]), sequences_in(fields[at].steps)) for at in group]
+        times = np.concatenate([stream.moments(steps).sortable() for stream, steps in parts])
+        hidings = (stream.hidings_of(variables[0], steps) for stream, steps in parts)
+        entries = np.concatenate([np.take([h.entry for h in own], at) for own, at in hidings])
+        order, is_last = np.argsort(-entries, kind="stable"), np.zeros(len(times), bool)
+        is_last[order[np.unique(times[order], return_index=True)[1]]] = True
+        flags = np.split(is_last, np.cumsum([len(steps) for _, steps in parts])[:-1])
+        kept += [
+            FieldSelection(stream.name, ranges_of(steps[own]), frozenset(variables))
+            for (stream, steps), own in zip(parts, flags, strict=True)
+            if own.any()
+        ]
+    return kept
 
 
 def describe(
@@ -125,8 +152,10 @@ def describe(
     site: str,
 ) -> StepCounts:
     """Tells what an order that names these fields would change."""
-    found = count(view, chosen)
-    found.mark, found.meant = str(mark), found.live + found.withdrawn
+    found = then = count(view, chosen)
+    if mark.entry < view.index:  # The order may be a repeat, whose fields have been saved again.
+        then = count(view, [one._replace(stream=one.stream.as_of(mark.entry)) for one in chosen])
+    found.mark, found.meant = str(mark), then.live + then.withdrawn
     if purpose == "publish":
         found.whole = is_whole(view, chosen)
         streams = {(name, one.stream.source) for one in chosen for name in one.stream.default_names}
