@@ -121,14 +121,12 @@ def test_a_cut_message_before_a_whole_one_is_refused():
         split(TWO[500:] + TWO)
 
 
-def test_the_tail_of_an_overwritten_file_is_reported(caplog):
-    assert list(scan(ONE + TWO[500:])) == [ONE]
-    assert f"ignored {len(TWO) - 500} bytes" in caplog.text
-
-
-def test_a_last_message_whose_start_was_blanked_is_refused():
-    with pytest.raises(BadGrib, match="start is damaged"):
-        list(scan(ONE + bytes(500) + TWO[500:]))
+@pytest.mark.parametrize("start", [b"", bytes(500), b"\xff" * 500, b"text " * 100, TWO[-900:-400]])
+def test_a_last_message_without_its_start_is_refused_with_the_place_to_cut(start):
+    content = ONE + start + TWO[500:]
+    with pytest.raises(BadGrib, match=f"start is damaged.*`head -c {len(ONE)}`"):
+        list(scan(content))
+    assert list(scan(content[: len(ONE)])) == [ONE]
 
 
 def test_a_reused_bitmap_needs_an_earlier_one():

@@ -3,7 +3,6 @@
 import sys
 import time
 from collections.abc import Iterable, Sequence
-from datetime import UTC, datetime
 from typing import TYPE_CHECKING
 
 import click
@@ -17,6 +16,7 @@ if TYPE_CHECKING:
 __all__ = ["counted", "describe_link", "print_table", "size_text", "time_text", "warn_missing"]
 
 MISSING_SHOWN = 20
+END_OF_CALENDAR = 253_402_300_800  # seconds since 1970
 UNWRAPPED = 10_000  # columns, for a pipe: names must stay whole for grep
 
 
@@ -26,12 +26,14 @@ def counted(count: int, noun: str) -> str:
 
 def time_text(moment: float) -> str:
     """Such as `2027-02-02 12:00:00 UTC (in 28 days)`."""
+    if not moment < END_OF_CALENDAR:
+        return "the end of the year 9999 or later"
     gap = moment - time.time()
     units = ((86400, "day"), (3600, "hour"), (60, "minute"))
     unit, name = next((each for each in units if abs(gap) >= 2 * each[0]), (1, "second"))
     span = counted(round(abs(gap) / unit), name)
-    when = datetime.fromtimestamp(moment, UTC)
-    return f"{when:%Y-%m-%d %H:%M:%S} UTC ({f'in {span}' if gap >= 0 else f'{span} ago'})"
+    when = time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(moment))
+    return f"{when} UTC ({f'in {span}' if gap >= 0 else f'{span} ago'})"
 
 
 def describe_link(delay: float, loss: float, rate: float, cut_from: list[str]) -> str:

@@ -120,6 +120,11 @@ def duration_text(seconds: int) -> str:
     return f"{seconds // 60}m" if seconds % 60 == 0 else f"{seconds}s"
 
 
+def iso_time(seconds: int) -> str:
+    """Such as 2030-01-31T12:00:00. Unlike `datetime`, it takes any year."""
+    return str(np.datetime64(seconds, "s"))
+
+
 def time_key(axes: tuple[str, ...], base: int, lead: int) -> dict[str, str]:
     """One moment as MARS strings, for the axes that a variable has."""
     date, year, month = _day_texts(base // DAY)

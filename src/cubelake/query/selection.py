@@ -10,6 +10,7 @@ import numpy as np
 from cubelake.flow.effort import charge
 from cubelake.model.arrays import Flags, Ints, distinct, ramps
 from cubelake.model.moments import Moments
+from cubelake.query.limits import MAX_MOMENTS, check_limit
 from cubelake.query.parse.spelling import DAY, axis_text, parse_number
 
 ALL = "all"
@@ -68,12 +69,18 @@ class Axis(msgspec.Struct, frozen=True, array_like=True, dict=True):
         return sum((last - first) // stride + 1 for first, last, stride in self.progressions)
 
     @cached_property
+    def columns(self) -> Ints:
+        """The firsts, the lasts and the strides of its progressions."""
+        return np.array(self.progressions, np.int64).reshape(-1, 3).T.copy()
+
+    @cached_property
     def listed(self) -> Ints:
+        check_limit(self.listed_count, MAX_MOMENTS, "values of one time key to go through")
         charge(self.listed_count / 4)
         if len(self.progressions) == 1:
             first, last, stride = self.progressions[0]
             return np.arange(first, last + 1, stride)
-        firsts, lasts, strides = np.array(self.progressions, np.int64).reshape(-1, 3).T
+        firsts, lasts, strides = self.columns
         counts = (lasts - firsts) // strides + 1
         return distinct(np.repeat(firsts, counts) + ramps(counts) * np.repeat(strides, counts))
 
@@ -92,11 +99,20 @@ class Axis(msgspec.Struct, frozen=True, array_like=True, dict=True):
             self.spans or self.progressions[0][2] == 1
         ):
             return (values >= low) & (values <= high)
-        found = np.isin(values, self.listed)
+        found = self._lists(values) if self.progressions else np.zeros(len(values), bool)
         if self.spans:
             edges = (np.array(self.spans) + np.array([0, 1])).ravel()
             found |= np.searchsorted(edges, values, "right") % 2 == 1
         return found
+
+    def _lists(self, values: Ints) -> Flags:
+        """Expands its progressions only if they overlap."""
+        firsts, lasts, strides = self.columns
+        if (firsts[1:] <= lasts[:-1]).any():
+            return self.listed[self.listed.searchsorted(values, "right") - 1] == values
+        at = (firsts.searchsorted(values, "right") - 1).clip(min=0)
+        beyond = values - firsts[at]
+        return (beyond >= 0) & (values <= lasts[at]) & (beyond % strides[at] == 0)
 
     def holds_all(self, first: int, last: int) -> bool:
         """Whether one of its ranges has every value from `first` to `last`."""

@@ -1,6 +1,5 @@
 """What a request asks of valid time, whichever runs and steps hold it."""
 
-from datetime import timedelta
 from functools import cached_property
 
 import msgspec
@@ -8,7 +7,7 @@ import numpy as np
 
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.dating import Dating
-from cubelake.model.moments import EPOCH, Moments
+from cubelake.model.moments import Moments, iso_time
 from cubelake.query.parse.spelling import DAY, FIRST_DAY, LAST_DAY
 
 OPEN = ".."
@@ -57,6 +56,4 @@ class Window(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
 
 def time_text(seconds: int) -> str:
-    if seconds in (EARLIEST, LATEST):
-        return OPEN
-    return (EPOCH + timedelta(seconds=seconds)).isoformat()
+    return OPEN if seconds in (EARLIEST, LATEST) else iso_time(seconds)

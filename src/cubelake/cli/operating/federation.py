@@ -2,7 +2,7 @@
 
 import contextlib
 import json
-from datetime import UTC, datetime
+import time
 from pathlib import Path
 from typing import Any
 
@@ -72,8 +72,8 @@ def issue(
     """Print a token for SUBJECT. Its id and expiry go to standard error."""
     with open_lake(lake) as admin:
         issued = admin.issue_token(subject, role, site=site, lifetime=lifetime, projects=projects)
-    expires = datetime.fromtimestamp(issued["expires"], UTC)
-    click.echo(f"Token {issued['id']} expires on {expires:%Y-%m-%d at %H:%M} UTC.", err=True)
+    expires = time.strftime("%Y-%m-%d at %H:%M", time.gmtime(issued["expires"]))
+    click.echo(f"Token {issued['id']} expires on {expires} UTC.", err=True)
     click.echo(issued["token"])
 
 

@@ -9,7 +9,8 @@ from cubelake.frontends.edr.queries import FEATURES, KILOMETRES, OUTPUT_FORMATS
 from cubelake.gateway.listing.directory import LiveFields
 from cubelake.gateway.listing.summaries import names_of, natural
 from cubelake.model.field import Variable, key_text
-from cubelake.query.window import time_text
+from cubelake.model.moments import iso_time
+from cubelake.query.window import EARLIEST, LATEST
 
 Json = dict[str, Any]
 CRS84 = "http://www.opengis.net/def/crs/OGC/1.3/CRS84"
@@ -99,7 +100,8 @@ def _query_link(url: str, kind: str) -> Json:
 def _extent(collection: Collection) -> Json:
     extent: Json = {"spatial": {"bbox": [[-180, -90, 180, 90]], "crs": CRS84}}
     if collection.dated:
-        interval = [time_text(end) + "Z" for end in collection.interval]
+        ends = (min(max(end, EARLIEST), LATEST) for end in collection.interval)
+        interval = [iso_time(end) + "Z" for end in ends]
         times = {"interval": [interval], "values": ["/".join(interval)]}
         extent["temporal"] = times | {"trs": GREGORIAN}
     if collection.levels:

@@ -10,6 +10,7 @@ from cubelake.query.completeness.timetable import ANY, Timetable, days_between
 from cubelake.query.match.table import Stock
 from cubelake.query.match.timelines import Timelines
 from cubelake.query.schedules.schedule import LONGEST_MONTH, SHORTEST_MONTH
+from cubelake.query.schedules.steps import least_distance
 from cubelake.query.selection import Axis, column
 
 # The shortest that each calendar period can be.
@@ -67,5 +68,5 @@ def _spacing(group: VariableGroup) -> int:
     runs = 0 if group.by_run else group.schedule.stride
     if rule.months and len(rule.times) == 1:
         runs = rule.months * SHORTEST_MONTH
-    least = min(filter(None, [runs, *np.diff(rule.steps.listed).tolist()]), default=0)
+    least = min(filter(None, [runs, least_distance(rule.steps)]), default=0)
     return min(least, SHORTEST_MONTH) if least <= LONGEST_MONTH else least

@@ -1,6 +1,5 @@
 """Cuts a stream of bytes into whole single-field messages, and never skips a damaged one."""
 
-import logging
 import os
 import re
 from collections.abc import Iterator
@@ -10,8 +9,6 @@ from cubelake.grib.messages.files import READ_BYTES, files_within
 from cubelake.grib.messages.sections import END, message_length, standalone
 from cubelake.host import buffers
 from cubelake.model.arrays import Buffer
-
-_log = logging.getLogger(__name__)
 
 Source = str | os.PathLike[str] | Buffer
 
@@ -29,13 +26,7 @@ _OTHER_FORMATS = {
     rb"(?i)\s*<(!doc|html|head|\?xml)": "HTML or XML (a failed download?)",
     rb"version https": "a Git LFS pointer",
 }
-# What a header looks like without its 'GRIB': the edition and first section of either
-# edition, or GRIB2's sections 6 and 7.
-_HEADER_TRACES = re.compile(
-    rb"\x01\0\0[\x1c-\xff].{4}[\0\x40\x80\xc0]|\x02\0{4}.{4}\0\0\0.\x01|\0\0\0\x06\x06\xff", re.S
-)
 _LOST_START = "a message's end has no 'GRIB' before it: its start is damaged"
-_BLANK_SECTOR = bytes(16)
 _SIGNATURE_BYTES = 16
 _FILLER = bytes(range(0x20, 0x7F)) + b"\0\x01\x03\t\n\r"
 
@@ -47,17 +38,15 @@ class _Gap:
     """
 
     MARKER_BYTES = 8  # two Fortran record markers
-    KEPT_BYTES = 1 << 16
 
     def __init__(self) -> None:
         self.length = 0
         self.holds_an_end = False
         self._binary = 0
-        self._start = self._tail = b""
+        self._tail = b""
 
     def skip(self, skipped: memoryview) -> None:
         self.length += len(skipped)
-        self._start += bytes(skipped[: self.KEPT_BYTES - len(self._start)])
         for at in range(0, len(skipped), READ_BYTES):
             piece = bytes(skipped[at : at + READ_BYTES])
             before, found, _ = (self._tail + piece).rpartition(END)
@@ -65,10 +54,6 @@ class _Gap:
             self.holds_an_end |= bool(found) and binary_before > self.MARKER_BYTES
             self._binary += len(piece.translate(None, _FILLER))
             self._tail = (self._tail + piece)[-3:]
-
-    def may_be_leftover(self) -> bool:
-        """What writing over a longer file leaves: no header, and no blank where one was."""
-        return not (_HEADER_TRACES.search(self._start) or self._start.startswith(_BLANK_SECTOR))
 
 
 class Splitter:
@@ -106,20 +91,19 @@ class Splitter:
         except BadGrib as error:
             raise self._error(f"at byte {self._offset}: {error}") from None
 
-    def finish(self, *, allow_leftover: bool = False) -> None:
-        """Allow it only where the data's owner sees the warning: it may be a lost field."""
+    def finish(self) -> None:
         if self._body is not None:
             had = f"after {self._filled} of its {len(self._body)} bytes"
             raise self._error(f"at byte {self._offset}: the message is cut {had}")
         if self._head and (self._found or len(self._head) == self._fed or len(self._head) >= 4):
             start = self._fed - len(self._head)
             raise self._error(f"at byte {start}: the message is cut inside its header")
-        gap = self._gap
-        if gap.holds_an_end and (not gap.may_be_leftover() or (self._found and not allow_leftover)):
-            raise self._error(f"at byte {self._offset}: {_LOST_START}")
-        if gap.holds_an_end and self._found:
-            leftover = f"ignored {gap.length} bytes after the last message: the end of another one"
-            _log.warning("%s", self._error(leftover))
+        if self._gap.holds_an_end and self._found:
+            raise self._error(
+                f"at byte {self._offset}: {_LOST_START}. If you know that these last"
+                f" {self._gap.length} bytes are only left over from an older file, cut them off"
+                f" with `head -c {self._offset}`"
+            )
         if not self._found:
             raise self._error(
                 f"not GRIB: no message in {self._fed} bytes" if self._fed else "empty: no GRIB"
@@ -183,4 +167,4 @@ def locate(source: Source) -> Iterator[tuple[int, int, list[Buffer]]]:
         splitter = Splitter(name)
         for chunk in chunks:
             yield from splitter.messages(chunk)
-        splitter.finish(allow_leftover=True)  # Some centres publish such files.
+        splitter.finish()

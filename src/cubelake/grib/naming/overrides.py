@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from cubelake.errors import BadRequest
 from cubelake.grib.naming.keys import RESERVED_KEYS
 from cubelake.grib.naming.parameters import look_up, names_along_grid
-from cubelake.model.field import Variable
+from cubelake.model.field import UNDATED_KEY, Variable
 from cubelake.model.moments import EPOCH, TIME_AXES
 from cubelake.query.parse.spelling import (
     AXIS_PARSERS,
@@ -33,7 +33,7 @@ class Overrides(NamedTuple):
         keys, times = {}, {}
         for typed, value in pairs:
             name = canonical_key(typed)
-            if name in (*RESERVED_KEYS, "gridspec") or not _NAME.fullmatch(name):
+            if name in (*RESERVED_KEYS, "gridspec", UNDATED_KEY) or not _NAME.fullmatch(name):
                 raise bad_value(typed, value, "this key cannot be set")
             text = canonical_value(name, value)
             if not _VALUE.fullmatch(text) or text in ("all", "to", "by"):

@@ -82,6 +82,6 @@ def _set_param(handle: Handle, param: str) -> bool:
             handle.set("paramId", int(param))
         else:
             handle.set("shortName", param)
-    except (library().CodesInternalError, OverflowError, UnicodeError):
+    except (library().CodesInternalError, OverflowError, ValueError):
         return False
     return True

@@ -24,6 +24,7 @@ from cubelake.query.schedules.rules import Rule
 from cubelake.query.schedules.steps import (
     REPEATS,
     finest_stride,
+    has_steps_between,
     inferred_steps,
     pack_set,
     unite,
@@ -283,8 +284,7 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
         where it widens, so its finest spacing must be the wider too.
         """
         own, denser = (inferred_steps(one.packed_leads, False) for one in (self, later))
-        (first, last), leads = own.bounds, denser.listed
-        if self.empty or own.contains(leads[(first < leads) & (leads < last)]).all():
+        if self.empty or not has_steps_between(denser, own):
             return False
         runs = len(range(self.first, min(self.last + 1, until), self.stride or 1))
         is_wider = finest_stride(own) > finest_stride(denser)

@@ -61,6 +61,28 @@ def finest_stride(steps: Axis) -> int:
     return min(stride for _, _, stride in steps.progressions)
 
 
+def least_distance(steps: Axis) -> int:
+    """From one step to the next, or 0 if there is only one."""
+    firsts, lasts, strides = steps.columns
+    return min([*strides[firsts < lasts].tolist(), *(firsts[1:] - lasts[:-1]).tolist()], default=0)
+
+
+def has_steps_between(steps: Axis, other: Axis) -> bool:
+    """Whether `steps` has any that `other` lacks, from the other's first to its last.
+
+    Either may be far too long to list. But between the ends of their progressions both are even,
+    so the first two steps after each end speak for the rest.
+    """
+    firsts, lasts, strides = steps.columns
+    ends = np.concatenate([firsts, other.columns[0], other.columns[1] + 1])
+    at = (firsts.searchsorted(ends, "right") - 1).clip(min=0)
+    starts = np.maximum(ends, firsts[at])
+    starts += (firsts[at] - starts) % strides[at]
+    probes, (first, last) = np.stack([starts, starts + strides[at]]), other.bounds
+    probes = probes[(probes <= lasts[at]) & (first < probes) & (probes < last)]
+    return not other.contains(probes).all()
+
+
 def _distances(packed: bytes) -> tuple[Ints, Ints, Ints]:
     """Each stretch of equally distant leads: where it starts, the distance, and its repeats."""
     counts, firsts, strides = np.frombuffer(packed, "<i8").reshape(-1, 5).T[:3]

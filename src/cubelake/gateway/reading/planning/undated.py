@@ -1,5 +1,6 @@
 """Keeps an extraction from passing in silence over fields that are not on the calendar."""
 
+import re
 from calendar import monthrange
 from datetime import date
 
@@ -57,6 +58,8 @@ def _ranges_of_days(request: Request, day: tuple[int, int] | None) -> list[list[
 
 def _crosses(request: Request, stated: str) -> bool:
     """Whether a range holds that YYYYMMDD. A 30 February lies just after the month's last day."""
+    if not re.fullmatch("[0-9]{8}", stated):  # such as a negative year
+        return False
     year, month, day = int(stated[:4]), int(stated[4:6]), int(stated[6:])
     if not (year and 1 <= month <= 12):
         return False
