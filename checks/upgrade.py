@@ -1,15 +1,16 @@
-"""Upgrades a running site from the first release, a process at a time, while it is in use.
+"""Upgrades a running site from earlier releases, a process at a time, while it is in use.
 
-    python -m checks.upgrade [--catalog etcd] [--order nodes-first] [--seed 1] [--release DIR]
+    python -m checks.upgrade [--formats 1,2] [--catalog etcd] [--order nodes-first] [--seed 1]
 
-The first release writes the lake. Each process is restarted as the last release, which seals the
-lake, and then as this one. All the while a writer saves steps, short streams expire, a reader
-compares what it gets and a subscriber counts. That load goes on, and nodes are killed in turn,
-until every stripe is rewritten as cubes. It exits with 1 if any call failed, any answer was wrong,
-or the upgraded site lacks anything.
+The release of the first of the `--formats` writes the lake. Each process is restarted as each later
+one, and then as this checkout. The last release seals the lake. All the while a writer saves steps,
+short streams expire, a reader compares what it gets and a subscriber counts. If the lake begins in
+format 3, a run is also restarted, corrected, withdrawn and reinstated. That load goes on, and nodes
+are killed in turn, until every stripe is rewritten as cubes. It exits with 1 if any call failed,
+any answer was wrong, or the upgraded site lacks anything.
 
 With `--order all-at-once` the whole site goes from the first release straight to this one, and the
-same load then runs on that. With `--from-release` the last release writes the lake.
+same load then runs on that.
 """
 
 import contextlib
@@ -35,7 +36,7 @@ from cubelake.local import LocalCluster
 from cubelake.node.shards.file import DamagedShard, Shard
 from cubelake.protocol.formats import NEWEST_FORMAT
 
-FIRST_RELEASE, RELEASE = "5a6c5d5", "5957533"
+RELEASES = {1: "5a6c5d5", 2: "5957533", 3: "69555ef5"}  # by format
 SETTLE_WAIT, REWRITE_WAIT = 120.0, 600.0
 BOX = {"type": "boundingbox", "points": [[10, 10], [40, 60]]}
 ORDERS = {
@@ -49,8 +50,9 @@ def when(day: int) -> datetime:
 
 
 @functools.cache
-def field(run: str, day: int) -> bytes:
-    return climate_field("icon", "2t", when(day), nside=16, seed=int(run), keys={"expver": run})
+def field(run: str, day: int, version: int = 0) -> bytes:
+    seed = int(run) + version
+    return climate_field("icon", "2t", when(day), nside=16, seed=seed, keys={"expver": run})
 
 
 def request(run: str, days: int) -> dict[str, str]:
@@ -69,7 +71,9 @@ def check_run(lake: cubelake.Lake, run: str, days: int) -> None:
 class Load:
     """Each job runs over and over in a thread, with a client that has the default timeouts."""
 
-    def __init__(self, cluster: LocalCluster, seed: int, streams: int, steps: int) -> None:
+    def __init__(
+        self, cluster: LocalCluster, seed: int, streams: int, steps: int, *, amends: bool
+    ) -> None:
         self.saved = {f"{number:04}": steps for number in range(1, streams + 1)}
         self.old_steps = steps
         self.heard: list[int] = []
@@ -79,7 +83,8 @@ class Load:
         self._cluster = cluster
         self._dice = random.Random(seed)
         self._stopped = threading.Event()
-        jobs = (self._write, self._write_short_lived, self._read, self._listen)
+        jobs = [self._write, self._write_short_lived, self._read, self._listen]
+        jobs += [self._amend] * amends
         self._threads = [threading.Thread(target=self._repeat, args=[job]) for job in jobs]
 
     def write_old_streams(self) -> None:
@@ -116,6 +121,24 @@ class Load:
     def _write_short_lived(self, lake: cubelake.Lake) -> None:
         lake.ingest(field("9999", self.done["write_short_lived"]), expires="3s")
 
+    def _amend(self, lake: cubelake.Lake) -> None:
+        run, attempt = "9998", self.done["amend"] + 1
+        sent = [field(run, day, 2 * attempt) for day in range(3)]
+
+        def check(days: int) -> None:
+            got = lake.download(request(run, 3), partial=True)
+            assert isinstance(got, bytes) and got == b"".join(sent[:days]), f"attempt {attempt}"
+
+        lake.ingest(sent, attempt=attempt, supersede=True)
+        check(3)
+        sent[1] = field(run, 1, 2 * attempt + 1)
+        lake.ingest(sent[1], replace=True)
+        last = {"expver": run, "date": f"{when(2):%Y%m%d}"}
+        lake.withdraw(last, "a trial")
+        check(2)
+        lake.reinstate(last)
+        check(3)
+
     def _read(self, lake: cubelake.Lake) -> None:
         check_run(lake, *self._dice.choice(list(self.saved.items())))
 
@@ -138,10 +161,10 @@ def build_release(folder: Path, commit: str) -> Path:
     return folder / "release"
 
 
-def running(checkout: Path | None, commit: str, scratch: Path) -> dict[str, str]:
-    """Returns the environment in which a process runs that release."""
-    source = (checkout or build_release(scratch / commit, commit)).resolve() / "src"
-    return {"PYTHONPATH": str(source)}
+def running(stored_format: int, scratch: Path) -> dict[str, str]:
+    """Returns the environment in which a process runs the release of that format."""
+    commit = RELEASES[stored_format]
+    return {"PYTHONPATH": str(build_release(scratch / commit, commit).resolve() / "src")}
 
 
 def settle(cluster: LocalCluster) -> None:
@@ -170,12 +193,13 @@ def upgrade(cluster: LocalCluster, names: list[str], env: dict[str, str]) -> Non
             click.echo(f"upgraded {name}")
 
 
-def seal_as_records(cluster: LocalCluster) -> None:
+def seal(cluster: LocalCluster, stored_format: int) -> None:
     settle(cluster)
     with cluster.connect() as lake:
-        assert format_of(lake) == 2, "the site is not at the last release's format"
+        assert format_of(lake) == stored_format, "the site is not at the last release's format"
         lake.seal()
-    assert stripes_of_records(cluster), "the last release sealed nothing"
+    assert list(cluster.folder.glob("data/*/v1/volumes/*.shard")), "the last release sealed nothing"
+    assert stored_format > 2 or stripes_of_records(cluster), "format 2 has no cubes"
 
 
 def stripes_of_records(cluster: LocalCluster) -> set[str]:
@@ -225,41 +249,32 @@ def check_afterwards(cluster: LocalCluster, load: Load) -> None:
 @click.option("--seed", default=0)
 @click.option("--streams", default=12, help="That the earlier release writes.")
 @click.option("--steps", default=20, help="Of each. With more, kills meet more of the rewriting.")
-@click.option("--from-release", is_flag=True, help="Begin at the last release.")
-@click.option("--first", type=Path, help="A built checkout.  [default: builds the first release]")
-@click.option("--release", type=Path, help="Likewise, of the last release.")
+@click.option("--formats", default="1,2", help="Those of the releases that it goes through.")
 def main(
-    catalog: str,
-    order: str,
-    nodes: int,
-    seed: int,
-    streams: int,
-    steps: int,
-    from_release: bool,
-    first: Path | None,
-    release: Path | None,
+    catalog: str, order: str, nodes: int, seed: int, streams: int, steps: int, formats: str
 ) -> None:
     with tempfile.TemporaryDirectory() as scratch, LocalCluster(Path(scratch, "lake")) as cluster:
-        rolling = order != "all-at-once"
-        last = running(release, RELEASE, Path(scratch)) if rolling or from_release else {}
-        earliest = last if from_release else running(first, FIRST_RELEASE, Path(scratch))
+        rolling, through = order != "all-at-once", [int(one) for one in formats.split(",")]
+        earliest, *later = (
+            running(one, Path(scratch)) for one in through[: None if rolling else 1]
+        )
         cluster.configure(sites=["kestrel"], nodes=nodes, catalog=catalog)
         names = [name for role in ORDERS.get(order, [None]) for name in cluster.names(role=role)]
         if order == "shuffled":
             random.Random(seed).shuffle(names)
         cluster.start(*names, env=earliest)
         with cluster.connect() as lake:
-            assert format_of(lake) <= 1 + from_release, f"{earliest} is not that release"
-        load = Load(cluster, seed, streams, steps)
+            assert format_of(lake) == through[0], f"{earliest} is not that release"
+        load = Load(cluster, seed, streams, steps, amends=through[0] >= 3)
         load.write_old_streams()
         if not rolling:
             cluster.down()
             cluster.up()
         with load:
             if rolling:
-                if not from_release:
-                    upgrade(cluster, names, last)
-                seal_as_records(cluster)
+                for release in later:
+                    upgrade(cluster, names, release)
+                seal(cluster, through[-1])
                 upgrade(cluster, names, {})
             kill_nodes_until_rewritten(cluster, random.Random(seed))
             time.sleep(5)

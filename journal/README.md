@@ -4,6 +4,9 @@ A file for each design decision: the problem, the options with their measurement
 Figures here date from the decision. Current ones are in [docs](../README.md#documentation).
 Where a later decision replaced all or part of one, its row says so in bold.
 
+[`bugs/`](bugs) has a file for each bug that testers have found: how it showed, its cause, its fix, what that cost, and its tests.
+The files named `limit-` argue why something has no fix.
+
 | Decision | In a line |
 | --- | --- |
 | [Baseline](baseline.md) | The first working version, with one read a field, timed beside its peers. **Replaced** by the [byte index](byte-index.md) and [sealing](sealing.md) |

@@ -10,6 +10,7 @@ from cubelake.local import LocalCluster
 
 LONGEST_FILES = {
     "test_old_bugs.py",
+    "test_rolling_upgrade.py",
     "test_runs.py",
     "test_promise_bugs.py",
     "test_manual.py",
