@@ -4,7 +4,7 @@
 
 **Found by:** a model testing the storage core.
 
-**How it showed:** A run has been written at two sites, 20 ms apart. Two writers send other bytes for one step, one to each site, at the same moment. Both get `saved`, in 10 of 10 tries, and every request for that step then gets `Conflict`. It happens with plain uploads, with `replace`, and with the same `attempt`. A resend of old bytes that races a correction at the other site can do it too. Different attempts, and races within one site, ended rightly.
+**How it showed:** A run has been written at two sites, 20 ms apart. Two writers send other bytes for one step, one to each site, at the same moment. Both get `saved`, in 10 of 10 tries, and every request for that step then gets `Conflict`. It happens with plain uploads, with `replace`, and with the same `attempt`. A resend that races a correction at the other site can do it too, and so can an upload that races `reinstate`. Different attempts, and races within one site, ended rightly.
 
 The promise: other bytes for a saved key get `Conflict`, or replace it. The manual allows two versions only behind a cut link.
 
