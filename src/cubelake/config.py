@@ -69,6 +69,13 @@ class SiteConfig(Section):
         """Those that must have done so. It is what a rebuilt catalog counts on."""
         return min(2, self.log_copies)
 
+    @property
+    def store(self) -> str:
+        """Says where the catalog is kept. Gateways that agree on this share one store."""
+        if self.members:
+            return "etcd at " + ", ".join(sorted(f"{m.host}:{m.port}" for m in self.members))
+        return f"{self.sqlite} on {self.gateways[0].host}"
+
     def processes(self) -> list[GatewayConfig | NodeConfig | MemberConfig]:
         return [*self.gateways, *self.nodes, *self.members]
 
@@ -151,6 +158,11 @@ class Settings(Section):
     spool_bytes: int = 16 << 30  # of such answers, on a gateway's disk
     result_lifetime: float = 3600.0  # a Polytope result can be fetched for this long
 
+    @property
+    def lease(self) -> float:
+        """For how long a node's answer to a heartbeat lets a gateway rely on its catalog store."""
+        return self.silence + 2 * self.heartbeat
+
     def seals_cubes(self, site_format: int) -> bool:
         return self.sealing and site_format >= 3
 
@@ -174,6 +186,8 @@ class LakeConfig(Section):
     # Spares admins from handing out tokens. It is off since it needs a provider: set it if the
     # centre has one. See journal/sign-in.md.
     sign_in: SignInConfig | None = None
+    # Of two configs, the later has the higher. See security/federation/changes.py.
+    revision: int = 0
 
     def url(self, gateway: GatewayConfig) -> str:
         return f"{'https' if self.tls else 'http'}://{gateway.host}:{gateway.port}"

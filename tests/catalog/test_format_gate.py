@@ -1,6 +1,7 @@
 """Nothing is written that an older process would misread, and nothing newer is passed over."""
 
 import asyncio
+from functools import partial
 from types import SimpleNamespace
 
 import msgspec
@@ -13,7 +14,7 @@ from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.tables import Tables
 from cubelake.errors import CubelakeError, Unavailable
 from cubelake.membership.nodes import Nodes
-from cubelake.node.calls import Pulse
+from cubelake.node.calls import Pulse, StoreClaim
 from cubelake.transport.call import encode_call, without_format
 from tests.catalog.test_replica import LogReplicas, gateway
 
@@ -94,7 +95,9 @@ def test_a_heartbeat_has_newer_fields_only_once_every_node_can_read_them(site_fo
     )
     clock = SimpleNamespace(expiry_limit=lambda: 5.0)
     nodes = SimpleNamespace(_register=register, clock=clock, _time_for_nodes=4.0)
+    nodes.claim, nodes.claim_for = StoreClaim(1, "etcd", 0), partial(Nodes.claim_for, nodes)
     node = SimpleNamespace(refusal=None, serial="s", vitals=True, pulse=SimpleNamespace(ask=ask))
+    node.reads_format = 3
     sent = asyncio.run(Nodes._pulse(nodes, node, "lake", 1))
     newer = sent.keys() - {"type", "format", "index", "accepted", "lake", "now"}
     assert newer == ({"expiry_limit", "damaged_strays"} if site_format == 3 else set())

@@ -16,6 +16,7 @@ from playwright.sync_api import expect
 
 import cubelake
 from cubelake.client.net.login import Login, login_path
+from cubelake.config import save_config
 from cubelake.errors import Forbidden, Unauthorized
 from tests.frontends.browser import browser, card, visiting  # noqa: F401
 from tests.frontends.conftest import PATIENT, SHAPE, Http
@@ -361,3 +362,26 @@ def test_the_page_takes_no_code_that_it_did_not_ask_for(browser, cluster, provid
         page.goto(f"{cluster.url()}/?code=abc&state=another")
         expect(page.locator("#sign-in-error")).to_contain_text("state")
         assert token_in(page) is None
+
+
+def test_a_result_cannot_be_fetched_once_its_grant_has_gone(cluster, provider):
+    order = {"verb": "retrieve", "request": PRIVATE.request([0], feature=POINT)}
+    before, after = cluster.config, cluster.config
+    for grant in after.sign_in.grants:
+        grant.projects = []
+    with Http(cluster, provider.token("max")) as http:
+        job = http.request("POST", "/api/v1/requests/cubelake", json=order).headers["Location"]
+        job = job[job.index("/api/") :]
+
+        def poll():
+            return http.request("GET", job, allow_redirects=False).headers["Location"]
+
+        link = eventually(lambda: poll().partition("../")[2])
+        assert http.request("GET", f"/api/v1/{link}").status_code == 200
+        try:
+            save_config(after, cluster.config_path)
+            cluster.reload()
+            assert http.request("GET", f"/api/v1/{link}").status_code in (400, 404)
+        finally:
+            save_config(before, cluster.config_path)
+            cluster.reload()

@@ -43,12 +43,9 @@ def test_a_revoked_token_is_refused(shared_cluster, run_cli, by):
             lake.ls()
 
 
-def test_a_folder_s_token_is_not_used_silently_in_place_of_another(
-    shared_cluster, run_cli, monkeypatch
-):
+def test_a_folder_s_token_is_not_used_in_place_of_another(shared_cluster, run_cli, monkeypatch):
     outsider = run_cli("token", "issue", shared_cluster, "outsider").stdout.strip()
     monkeypatch.setenv("CUBELAKE_TOKEN", outsider)
-    assert "token, not CUBELAKE_TOKEN" in run_cli("ls", shared_cluster).stderr
-    assert not run_cli("ls", shared_cluster, "--token", outsider).stderr
-    monkeypatch.setenv("CUBELAKE_TOKEN", shared_cluster.token)
-    assert not run_cli("ls", shared_cluster).stderr
+    assert "needs the admin role" in run_cli("token", "list", shared_cluster, check=False).stderr
+    assert "needs the admin role" in run_cli("reload", shared_cluster, check=False).stdout
+    run_cli("token", "list", shared_cluster, "--token", shared_cluster.token)

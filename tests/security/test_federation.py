@@ -247,3 +247,29 @@ def test_a_site_keeps_the_catalog_that_it_has(tmp_path, first, members):
 def test_a_domain_that_one_node_names_is_that_of_its_whole_machine(tmp_path):
     site = init(tmp_path).config.sites["orca"]
     assert [site.domain_of(node) for node in site.nodes] == ["a.test", "rack-2", "rack-2"]
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "revision"),
+    [
+        ("nodes: [", "nodes: [c.test, ", 0),
+        ("sites:", "sites:\n  lynx: {gateways: [c.test], nodes: [c.test], copies: 1}", 0),
+        ("[a.test, b.test, 10.0.0.3]", "[]", 1),
+        ("10.0.0.3", "10.0.0.4", 1),
+        ("orca:", "lynx:", 1),
+        ("sites:", "sign_in: {issuer: 'https://id.test', client_id: lake, grants: []}\nsites:", 1),
+    ],
+)
+def test_the_revision_rises_with_each_change_that_no_gateway_may_miss(tmp_path, old, new, revision):
+    init(tmp_path)
+    for _ in range(2):
+        assert init(tmp_path, HOSTS.replace(old, new)).config.revision == revision
+
+
+def test_a_node_is_given_another_folder_only_by_name(tmp_path):
+    hosts = "sites: {orca: {gateways: [a.test], nodes: [a.test], copies: 1}}"
+    before = init(tmp_path, hosts).config
+    with pytest.raises(BadRequest, match="would start empty in /srv"):
+        init(tmp_path, f"data: /srv\n{hosts}")
+    assert load_config(tmp_path / "out" / "lake.yaml") == before
+    init(tmp_path, hosts.replace("nodes: [a.test]", "nodes: [{host: a.test, data: /srv/moved}]"))

@@ -19,7 +19,7 @@ folder_argument = click.argument(
     "folder", metavar="DIR", type=click.Path(file_okay=False, path_type=Path)
 )
 config_argument = click.argument("config", type=click.Path(dir_okay=False, path_type=Path))
-TOKEN_HELP = "The token.  [default: DIR/token, CUBELAKE_TOKEN, or what `login` saved]"
+TOKEN_HELP = "The token.  [default: CUBELAKE_TOKEN, or else DIR/token or what `login` saved]"
 token_option = click.option("--token", help=TOKEN_HELP)
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 partial_option = click.option(

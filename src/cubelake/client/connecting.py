@@ -1,7 +1,6 @@
 """Finds a lake's gateways, by a URL or by a local cluster's folder."""
 
 import contextlib
-import logging
 import os
 from pathlib import Path
 
@@ -13,9 +12,6 @@ from cubelake.client.net.tokens import given_or_set
 from cubelake.config import load_config
 from cubelake.errors import BadRequest
 from cubelake.protocol.access import SignIn
-
-log = logging.getLogger(__name__)
-IGNORED = "Using the admin's token in %s, not CUBELAKE_TOKEN. Pass --token or token= for another."
 
 
 def connect(
@@ -29,16 +25,17 @@ def connect(
 ) -> Lake:
     """Open a lake by a gateway's URL, or by the folder of a local cluster.
 
-    A URL is opened with `token`, or else CUBELAKE_TOKEN, or else what `cubelake login` saved.
+    It is opened with `token`, or else CUBELAKE_TOKEN. Without either, a URL is opened with what
+    `cubelake login` saved, and a folder with the admin's token that it holds.
     `site` is the site to enter by. An answer of more than `memory_limit` bytes (a
     quarter of the machine's memory by default) is backed by a temporary file.
     """
     address, timeouts = os.fspath(lake), timeouts or Timeouts()
     authority = Path(ca) if ca else None
+    has_token = token or os.environ.get("CUBELAKE_TOKEN")
     if "://" in address:
         if not authority and (named := os.environ.get("CUBELAKE_CA")):
             authority = Path(named)
-        has_token = token or os.environ.get("CUBELAKE_TOKEN")
         if not has_token and (login := Login.find(login_path(address))):
             gateways = Endpoints(login, authority or login.saved.authority, timeouts)
         else:
@@ -50,10 +47,8 @@ def connect(
             raise BadRequest(f"{address} is neither an http(s):// URL nor a local cluster's folder")
         config = load_config(folder / "lake.yaml")
         address = str(folder.resolve())
-        if not token and os.access(folder / "token", os.R_OK):
+        if not has_token and os.access(folder / "token", os.R_OK):
             token = (folder / "token").read_text()
-            if os.environ.get("CUBELAKE_TOKEN", "").strip() not in ("", token.strip()):
-                log.warning(IGNORED, folder / "token")
         if not authority and config.tls:
             authority = folder / "tls" / "ca.pem"
         gateways = Endpoints(given_or_set(token), authority, timeouts)

@@ -38,7 +38,7 @@ def tour(cluster: LocalCluster, archive: Archive, plot: Path) -> None:
         f"Started {', '.join(cluster.config.sites)}: {len(cluster.names())} processes"
         f" in {time.monotonic() - began:.1f} s."
     )
-    with _workers() as pool, cluster.connect() as lake:
+    with _workers() as pool, cluster.connect(token=cluster.token) as lake:
         _ingest(archive, lake, pool, cluster.folder)
         results = {place: _extract(archive, lake, place) for place in FEATURES}
         _check(archive, results, pool, cluster.folder)

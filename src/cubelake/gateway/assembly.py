@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import logging
 from pathlib import Path
 
 from cubelake.catalog.log.siblings import STORE_READ_EVERY, Siblings
+from cubelake.catalog.log.tenure import Tenure
 from cubelake.config import load_config
-from cubelake.errors import BadRequest
+from cubelake.errors import BadRequest, Unavailable
 from cubelake.flow.threads import Threads
 from cubelake.flow.workshop import Workshop
 from cubelake.gateway.coordinator.admission import Admission
@@ -58,6 +60,7 @@ from cubelake.runtime import runtime
 from cubelake.security.tokens import Identity
 from cubelake.transport import Credentials
 
+log = logging.getLogger(__name__)
 PROBE_PAUSE = 0.5
 
 
@@ -80,6 +83,11 @@ class Gateway:
         )
         self.catalog, self.nodes, section = catalog, nodes, config.sites[site]
         self.gateways = gateways = Gateways(config, name, credentials, background, self._greeting)
+        self._store, self._config_text = section.store, b""
+        self.must_restart = asyncio.Event()  # to take up another catalog store
+        catalog.tenure = self._tenure = Tenure(
+            nodes, section.store, lambda: gateways.config.revision, settings
+        )
         self.isolation = Isolation(nodes, gateways, settings)
         self._siblings = siblings = Siblings(catalog, gateways)
         if catalog.store.is_remote:
@@ -175,7 +183,7 @@ class Gateway:
         repeat(self.spreader.send_changes, 2 * beat)
         repeat(self._reconciler.look_for_rivals, 2 * beat)
         repeat(self._reconciler.recheck_rivals, 10 * beat)
-        repeat(self._reload_if_behind, 10 * beat)
+        repeat(self._reload_if_behind, beat)
         repeat(self.access.spread_revocations, 2 * beat)
 
     async def stop(self) -> None:
@@ -185,21 +193,46 @@ class Gateway:
     async def status(self, reader: Identity) -> SiteStatus:
         return await self._reporter.status(self._janitor, self.ingest.lag(), reader)
 
-    def reload(self) -> None:
-        """Take up changed nodes, gateways, sites, routes and sign-in. Settings need a restart."""
+    def reload(self) -> int:
+        """Takes up all of a changed config but its settings. Returns its fingerprint."""
         config, name = load_config(self._config_path), self.gateways.name
         entry = config.locate(name)
         if (entry.site, entry.role) != (self.site_name, "gateway"):
             raise BadRequest(f"the config no longer has {name} as a gateway of {self.site_name}")
-        self.access.configure(config, self.background)
-        self.nodes.configure(config.sites[self.site_name])
-        self.gateways.configure(config)
+        if (store := config.sites[self.site_name].store) != self._store:
+            log.warning("restarting, since the catalog has moved to %s", store)
+            self.must_restart.set()
+        else:
+            self.access.configure(config, self.background)
+            self.nodes.configure(config.sites[self.site_name])
+            self.gateways.configure(config)
+        return config.fingerprint()
 
     async def _reload_if_behind(self) -> None:
         """A gateway that was paused or cut off may have missed the order to reload."""
-        if not self.gateways.siblings_agree():
-            with contextlib.suppress(BadRequest):  # Status shows the disagreement meanwhile.
-                self.reload()
+        gateways = self.gateways
+        if self._tenure.is_contested() or gateways.is_outdated or not gateways.siblings_agree():
+            with contextlib.suppress(
+                BadRequest, OSError
+            ):  # Status shows the disagreement meanwhile.
+                if (text := self._config_path.read_bytes()) != self._config_text:
+                    self._config_text = text
+                    self.reload()
+
+    def require_healthy(self) -> None:
+        """Raises Unavailable unless this gateway can serve. It waits for nothing."""
+        if not all(node.tried.is_set() for node in self.nodes.all.values()) or self.nodes.unnamed():
+            raise Unavailable("starting")
+        self.catalog.require_working()
+        self.gateways.require_up_to_date()
+        self.isolation.require_over()
+
+    def _trouble(self) -> str | None:
+        try:
+            self.require_healthy()
+        except Unavailable as error:
+            return str(error)
+        return None
 
     async def _probe_loop(self) -> None:
         pause = until_tick(PROBE_PAUSE)
@@ -213,10 +246,11 @@ class Gateway:
         return self._janitor.hurry_sealing(call.before)
 
     def _greeting(self) -> Greet:
-        return Greet(self.gateways.name, self.catalog.view.index)
+        return Greet(self.gateways.name, self.catalog.view.index, self.gateways.edition)
 
     async def _greet(self, call: Greet, body: memoryview) -> Presence:
         catalog = self.catalog
+        self.gateways.note_edition(call.caller, call.edition)
         if any(link.name == call.caller for link in self.gateways.siblings):
             catalog.committed_elsewhere = max(catalog.committed_elsewhere, call.index)
         # Only a site's own status uses the janitor's findings, which take a while to sum up.
@@ -229,6 +263,8 @@ class Gateway:
         return Presence(
             incarnation=self.gateways.incarnation,
             ready=catalog.ready,
+            edition=self.gateways.edition,
+            trouble=self._trouble(),
             oldest_pin=catalog.oldest_pin(),
             revocations=self.access.fingerprint(),
             repairs_waiting=self._janitor.repairs_waiting,

@@ -22,7 +22,7 @@ from cubelake.membership.link import look_for_restarts
 from cubelake.membership.node_link import NodeLink, UsualDisk
 from cubelake.membership.recognition import POLL, Recogniser
 from cubelake.membership.register import Claim, Enrolled, Register, assign_disks, new_disk_name
-from cubelake.node.calls import Vitals
+from cubelake.node.calls import StoreClaim, Vitals
 from cubelake.runtime import runtime
 from cubelake.transport import Credentials
 
@@ -47,6 +47,7 @@ class Nodes:
         self.all: dict[str, NodeLink] = {}
         self.copies = self.least_copies = 1  # of a field
         self.log_copies = self.log_quorum = 1  # of an entry of the catalog's log
+        self.claim: StoreClaim | None = None  # that heartbeats make. See catalog/log/tenure.py.
         self.gone_since: dict[str, float] = {}  # by disk, as of the last heartbeat
         self.arrived = asyncio.Event()  # a node has come up; whoever waits for that clears it
         self._credentials = credentials
@@ -89,6 +90,16 @@ class Nodes:
 
     def up(self) -> list[NodeLink]:
         return [node for node in self.all.values() if node.up]
+
+    def claim_for(self, node: NodeLink) -> StoreClaim | None:
+        """None for a node of an earlier release."""
+        return self.claim if node.reads_format >= 4 else None
+
+    def is_claimed(self, node: NodeLink) -> bool:
+        """Whether it refuses the entries of every store that this gateway's has replaced."""
+        if self.claim is None or self.claim.term == 1:
+            return True
+        return not self.claim.outranks(node.vitals.claim if node.vitals else None)
 
     @property
     def usual_disk(self) -> UsualDisk:
@@ -283,6 +294,7 @@ class Nodes:
         accepted = "" if node.refusal else node.serial
         pulse = self._register.pulse(node.vitals)
         call = replace(pulse, accepted=accepted, lake=lake, now=self._time_for_nodes)
+        call.claim = self.claim_for(node)
         if call.format >= 3:  # An older node refuses a heartbeat with these.
             call.damaged_strays = (
                 self._register.damaged_strays(node.vitals) if node.vitals else None

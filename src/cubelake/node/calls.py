@@ -4,7 +4,7 @@ import functools
 import math
 import operator
 from collections.abc import Iterable
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 import xxhash
@@ -34,6 +34,17 @@ def addressee(node: str, serial: str) -> str:
     return f"{node} {serial}" if serial else node
 
 
+class StoreClaim(NamedTuple):
+    """Which store a site's catalog is in. See catalog/log/tenure.py."""
+
+    term: int  # It begins at 1, and rises whenever another store takes over.
+    store: str
+    revision: int  # of the config that named it
+
+    def outranks(self, other: "StoreClaim | None") -> bool:
+        return other is None or (self.term, self.store) > (other.term, other.store)
+
+
 class Vitals(msgspec.Struct):
     incarnation: int  # new at each start, since the disk may have been swapped
     clock: float
@@ -58,6 +69,7 @@ class Vitals(msgspec.Struct):
     for_sealing: int = 0
     stripe_bytes: int = 0  # the size of the stripes for which it keeps that room
     unfit: str | None = None  # why its file system cannot be trusted to keep data
+    claim: StoreClaim | None = None  # the highest that it has seen
     seconds_a_read: float = 0.0  # These two are as its DiskQueue has measured them.
     longest_wait: float = 0.0
     expiry_limit: float | None = None  # the last heartbeat's, counted on by the monotonic clock
@@ -84,6 +96,7 @@ class Pulse(Call[Vitals]):
     # From format 4 on. A disk takes `history` only if the caller has seen and accepts its own.
     history: HistoryMark = NO_HISTORY
     accepted_history: HistoryMark = NO_HISTORY
+    claim: StoreClaim | None = None  # only where the receiver reads format 4
 
     def needs_format(self) -> int:
         return max(self.format, OLDEST_FORMAT)
@@ -479,6 +492,7 @@ class SaveLog(Call[None], tag="Witness"):
     index: int
     checkpoint: bool = False
     era: int = 0  # of the entry before it
+    claim: StoreClaim | None = None  # only where the receiver reads format 4
 
 
 class Trim(Call[None]):
@@ -486,6 +500,7 @@ class Trim(Call[None]):
 
     index: int
     era: int = 0  # of the entry before it
+    claim: StoreClaim | None = None  # only where the receiver reads format 4
 
 
 class LogDump(msgspec.Struct):

@@ -2,15 +2,18 @@
 
 import contextlib
 import logging
+import math
 import os
 import sqlite3
 import zlib
 from pathlib import Path
 from typing import Any
 
+import msgspec
+
 from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.disk_queue import pace_sync
-from cubelake.node.calls import LogDump
+from cubelake.node.calls import LogDump, StoreClaim
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
@@ -29,7 +32,9 @@ CREATE TABLE IF NOT EXISTS stamp (one INTEGER PRIMARY KEY, files TEXT);
 """
 # `floor` has no body. A `fence` is the catalog index at which a volume (its generation) came here.
 # An `era` is the first index that is known here to lie in that era (its generation).
+# The one `claim` says which store's entries are taken.
 ENTRY, CHECKPOINT, FLOOR, FENCE, ERA = "entry", "checkpoint", "floor", "fence", "era"
+CLAIM = "claim"
 FULL = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN)
 NO_DAMAGE = (*FULL, sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED, sqlite3.SQLITE_TOOBIG)
 
@@ -62,6 +67,8 @@ class Journal:
         self.highest = 0
         self.floor = 0
         self.era = 0, 0  # the latest: its first known index, and its name
+        self.claim: StoreClaim | None = None
+        self._moved_at = -math.inf  # when that replaced another store's
         self.resets = 0
         self.restored = True  # from a copy, and so perhaps older, until the next checkpoint
         found = self._files()  # Opening the database makes a write-ahead log, if it has none.
@@ -71,6 +78,27 @@ class Journal:
             stamps = self._run("SELECT files FROM stamp")
             self.restored = any(str(files).split()[: len(found)] != found for (files,) in stamps)
             self._stamp()
+
+    def note_claim(self, claim: StoreClaim) -> None:
+        with self._lock:
+            if claim.outranks(self.claim):
+                self.save(0, 0, CLAIM, msgspec.json.encode(claim))
+                if claim.term > 1 and self.claim:
+                    self._moved_at = runtime().monotonic()
+                self.claim = claim
+
+    def admit(self, claim: StoreClaim | None, handover: float) -> None:
+        """Raises Unavailable unless the log may be changed under this claim.
+
+        A store that takes over waits for `handover` seconds, in which the old one's reads end.
+        An earlier release makes no claim, and is admitted until the catalog has moved.
+        """
+        if claim:
+            self.note_claim(claim)
+        if self.claim and self.claim.outranks(claim) and (claim or self.claim.term > 1):
+            raise Unavailable(f"the site's catalog has moved to {self.claim.store}")
+        if runtime().monotonic() < self._moved_at + handover:
+            raise Unavailable("the site's catalog is moving to another store")
 
     def take(self, generation: int, index: int, kind: str, body: bytes, era: int = 0) -> None:
         """An entry or a checkpoint. `era` is that of the index before it."""
@@ -100,8 +128,8 @@ class Journal:
             self.floor = max(self.floor, index)
         self._run(
             "DELETE FROM records WHERE kind != ? AND number < ? + (kind = ?)"
-            " AND NOT (kind = ? AND number = ?)",
-            *(FENCE, index, ENTRY, ERA, self.era[0]),
+            " AND NOT (kind = ? AND number = ?) AND kind != ?",
+            *(FENCE, index, ENTRY, ERA, self.era[0], CLAIM),
         )
         if self.restored:
             self.restored = False
@@ -162,6 +190,8 @@ class Journal:
                 self._reset()
                 return []
             self.highest, self.floor, self.era = highest, floor, era
+            for body in [body for _, _, kind, body, _ in rows if kind == CLAIM]:
+                self.claim = self.claim or msgspec.json.decode(body, type=StoreClaim)
             return [row[:4] for row in rows]
 
     def _note_era(self, index: int, era: int) -> None:
@@ -239,7 +269,7 @@ class Journal:
             self._database.executescript(SCHEMA)
         except (OSError, sqlite3.Error) as error:
             raise Unavailable(f"the node's journal failed: {error}") from error
-        self.highest, self.floor, self.era = 0, 0, (0, 0)
+        self.highest, self.floor, self.era, self.claim = 0, 0, (0, 0), None
         self.resets += 1
 
     def _keep_ballast(self) -> None:

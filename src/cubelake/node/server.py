@@ -54,6 +54,7 @@ log = logging.getLogger(__name__)
 SLOW_READ = 0.25  # seconds, from which a read is logged
 # The disk's deadlines, in units of `silence`. One sync may rightly take many seconds.
 READ_SILENCES, SYNC_SILENCES = 2, 3
+HANDOVER_MARGIN = 4.0  # seconds. A gateway's reads can go on for 3 after it last read its store.
 # What one node may ask of another. None of it changes or removes what a disk holds.
 FOR_NODES = (
     calls.FetchDeposit,
@@ -162,9 +163,7 @@ class Node:
             calls.Inventory: threaded(self._inventory, None),
             calls.Contents: threaded(self._contents, None),
             calls.SaveLog: threaded(self._save, self._log_writer),
-            calls.Trim: threaded(
-                lambda call, _: self.journal.trim(call.index, call.era), self._log_writer
-            ),
+            calls.Trim: threaded(self._trim, self._log_writer),
             calls.DumpLog: threaded(lambda *_: self.journal.dump(len(disk.numbers())), None),
             calls.Recall: threaded(
                 lambda call, _: Reply(None, [self.journal.recall(call.generation, call.index)]),
@@ -195,7 +194,8 @@ class Node:
         is_judged = call.format < 4 or call.accepted_history == self._history.mark
         if call.accepted in (None, self.label.serial) and is_judged:
             await self._heed(call)
-        # In this order, since the journal's thread notes a new era before the entry.
+        # In this order, since `logged` must cover what came before the claim, and `era` that entry.
+        claim = self.journal.claim
         logged, (era_seen, era) = self.journal.highest, self.journal.era
         room, lead = self._room(), self._expiry_lead
         return calls.Vitals(
@@ -221,6 +221,7 @@ class Node:
             for_sealing=room.for_sealing,
             stripe_bytes=room.stripe_bytes,
             unfit=self._unfit,
+            claim=claim,
             seconds_a_read=self._disk_queue.seconds_a_read,
             longest_wait=self._disk_queue.longest_wait,
             expiry_limit=None if lead is None else lead + runtime().monotonic(),
@@ -246,6 +247,9 @@ class Node:
             self._expiry_lead = call.expiry_limit - runtime().monotonic()
         if call.damaged_strays is not None:
             self._damaged_strays = call.damaged_strays
+        if call.claim and call.claim.outranks(self.journal.claim):
+            with contextlib.suppress(Unavailable):  # Its vitals show that, and it is asked again.
+                await self._log_writer.run(self.journal.note_claim, call.claim)
         if call.format > self.disk.format:
             await asyncio.to_thread(self.disk.upgrade, call.format)
         if self._history.is_news(call.history):
@@ -373,7 +377,12 @@ class Node:
 
     def _save(self, call: calls.SaveLog, body: memoryview) -> None:
         kind = CHECKPOINT if call.checkpoint else ENTRY
+        self.journal.admit(call.claim, self._settings.lease + HANDOVER_MARGIN)
         self.journal.take(call.generation, call.index, kind, bytes(body), call.era)
+
+    def _trim(self, call: calls.Trim, body: memoryview) -> None:
+        self.journal.admit(call.claim, 0.0)
+        self.journal.trim(call.index, call.era)
 
 
 async def serve(config_path: Path, name: str) -> None:

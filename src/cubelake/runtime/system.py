@@ -45,10 +45,10 @@ class Runtime:
     random: Random = SystemRandom()
     shows_cache = True  # What the page cache has may decide how a read is done.
 
-    def run(self, server: Coroutine[Any, Any, None]) -> None:
+    def run(self, server: Coroutine[Any, Any, T]) -> T:
         _current.set(self)
         with asyncio.Runner(loop_factory=self.event_loop) as runner:
-            runner.run(server)
+            return runner.run(server)
 
     def exit(self, status: int) -> NoReturn:
         """At once: as with a kill, nothing else runs."""

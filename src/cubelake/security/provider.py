@@ -137,9 +137,8 @@ class Provider:
                 self._adopt(published)
                 await self._save(published)
             self._trouble = ""
-        except (aiohttp.ClientError, OSError, msgspec.MsgspecError, BadRequest) as error:
-            reason = str(error) or "it does not answer"
-            self._trouble = f"cannot read the keys of {self.config.issuer}: {reason}"
+        except (aiohttp.ClientError, OSError, ValueError, BadRequest) as error:
+            self._trouble = f"cannot read the keys of {self.config.issuer}: {_reason(error)}"
             log.warning("%s", self._trouble)
 
     async def _save(self, published: Published) -> None:
@@ -151,16 +150,39 @@ class Provider:
     def _adopt(self, published: Published) -> None:
         if published.addresses.issuer != self.config.issuer:
             raise BadRequest(f"the provider calls itself {published.addresses.issuer!r}")
-        try:
-            signing = [key for key in published.key_set.keys if key.get("use", "sig") == "sig"]
-            self._keys = jwt.PyJWKSet(signing).keys
-        except jwt.PyJWTError as error:
-            raise BadRequest(str(error)) from error
+        signing = [key for key in published.key_set.keys if key.get("use", "sig") == "sig"]
+        self._keys = list(filter(None, map(_usable, signing)))
         self._published = published
         self._verified.cache_clear()
 
     def _verify(self, token: str) -> Identity:
         return claims.verify(self.config, self._keys, self._site, token)
+
+
+def _usable(key: dict[str, Any]) -> jwt.PyJWK | None:
+    """One key that cannot be read must not keep the others from being replaced."""
+    try:
+        return jwt.PyJWK(key)
+    except (jwt.PyJWTError, ValueError, TypeError, LookupError):
+        return None
+
+
+def _reason(error: Exception) -> str:
+    """Says why a fetch failed, to anyone. A library's own words may quote the proxy's password."""
+    match error:
+        case BadRequest() | msgspec.MsgspecError():
+            return str(error)
+        case aiohttp.ClientHttpProxyError():
+            return f"the proxy answers {error.status}"
+        case aiohttp.ClientResponseError():
+            return f"it answers {error.status}"
+        case aiohttp.ClientConnectorError():  # It gives only a host and a port.
+            return str(error)
+        case TimeoutError():
+            return "it does not answer"
+        case ValueError():
+            return "its address, or that of the proxy, is malformed"
+    return f"the connection failed ({type(error).__name__})"
 
 
 async def _fetch_published(issuer: str) -> Published:

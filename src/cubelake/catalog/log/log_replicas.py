@@ -7,6 +7,8 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Container, Sequence
 from typing import Any, NamedTuple
 
+from msgspec.structs import replace
+
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.belief import Quorum, ReplicaStanding, doubt, list_names
 from cubelake.catalog.state.indexed import State
@@ -77,8 +79,8 @@ class LogReplicas:
     async def hear(self) -> Sequence[ReplicaStanding]:
         """Asks the nodes, and returns what each of them can vouch for."""
         await self._nodes.look_for_restarts()
-        nodes = self._nodes.all.values()
-        return [self._standing(node, node.up and not node.trouble) for node in nodes]
+        heard = {node for node in self._claimed() if not node.trouble}
+        return [self._standing(node, node in heard) for node in self._nodes.all.values()]
 
     async def refresh(self) -> None:
         """Sends heartbeats now, since the last ones may be from before a restore."""
@@ -119,8 +121,10 @@ class LogReplicas:
         """`before`: the mark of the last entry but one that it covers."""
         call = SaveLog(checkpoint.generation, checkpoint.index, checkpoint=True, era=before.era)
         await self._spread(call, checkpoint.state)
-        trim = Trim(checkpoint.index, before.era)
-        trims = [node.control.ask(trim, SAVE_WAIT) for node in self._nodes.up()]
+        trims = [
+            node.control.ask(Trim(call.index, call.era, self._nodes.claim_for(node)), SAVE_WAIT)
+            for node in self._nodes.up()
+        ]
         await asyncio.gather(*trims, return_exceptions=True)
 
     async def recover(self) -> Recovered:
@@ -180,7 +184,7 @@ class LogReplicas:
         return [n.name for n in self._nodes.up() if n.vitals and state.disowns(n.vitals)]
 
     async def dumps(self) -> dict[NodeLink, LogDump]:
-        nodes = self._nodes.up()
+        nodes = self._claimed()
         asked = [node.writes.ask(DumpLog(), DUMP_WAIT) for node in nodes]
         answers = await asyncio.gather(*asked, return_exceptions=True)
         return {n: a for n, a in zip(nodes, answers, strict=True) if isinstance(a, LogDump)}
@@ -196,6 +200,10 @@ class LogReplicas:
                     reply = await node.writes.call(Recall(*name), timeout=DUMP_WAIT)
                     return Checkpoint(*name, bytes(reply.body))
         raise Unavailable("no node gave up the catalog's checkpoint")
+
+    def _claimed(self) -> list[NodeLink]:
+        """The nodes that are up, but for those that may still take another store's entries."""
+        return list(filter(self._nodes.is_claimed, self._nodes.up()))
 
     def _standing(self, node: NodeLink, heard: bool) -> ReplicaStanding:
         if not (heard and (vitals := node.vitals)):
@@ -239,6 +247,7 @@ class LogReplicas:
 
         A node that lags far behind the fastest gets a stand-in, so a hung disk holds up no commit.
         """
+        claim = self._nodes.claim  # A later one is for a log that has been read anew.
         await self._nodes.recheck()
         wanted = self._nodes.log_copies
         candidates = self._in_turn(call.index // ENTRIES_A_TURN)
@@ -250,7 +259,8 @@ class LogReplicas:
             while len(saved) < wanted:
                 counted = saved + prompt
                 for node in spread(self._best_first(candidates), counted, wanted - len(counted)):
-                    saving = node.race(node.log.call(call, [body], SAVE_WAIT), finishes)
+                    own = replace(call, claim=self._nodes.claim_for(node) and claim)
+                    saving = node.race(node.log.call(own, [body], SAVE_WAIT), finishes)
                     running[asyncio.ensure_future(saving)] = node
                     candidates.remove(node)
                     prompt.append(node)

@@ -22,6 +22,7 @@ from cubelake.catalog.eras import new_era
 from cubelake.catalog.log.belief import ReplicaStanding
 from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.log.rebuilding import rebuild_store, replay, snapshot
+from cubelake.catalog.log.tenure import Tenure
 from cubelake.catalog.log.waiting import Waiter, WaitingLine, still_waiting
 from cubelake.catalog.older_formats import format_needed
 from cubelake.catalog.records import Record
@@ -85,9 +86,11 @@ class Replica:
         self.store_read_at = -math.inf  # when the last read of it that succeeded began
         self.shortcut: Shortcut | None = None
         self.witness: Witness | None = None
+        self.tenure: Tenure | None = None
         self.explain_silence: Callable[[], Awaitable[str | None]] | None = None  # of the store
         self._read_wait = read_wait
         self._trusted = False  # until the store has been compared with the nodes
+        self._is_failing = False  # from a sync that gives up, until one succeeds
         self._believed: State | None = None  # Its past stays sound when the store restarts.
         self._compared_at = -math.inf  # when the comparison that made it trusted began
         self._nodes_are_stale = False  # what they last said may be from before the store restarted
@@ -127,6 +130,20 @@ class Replica:
         fresh = self.ready and runtime().monotonic() - self._current_at < FRESH_FOR
         return self.state.index if fresh else 0
 
+    def require_ready(self) -> None:
+        if not self.ready:
+            raise self._unavailable()
+
+    def require_working(self) -> None:
+        """Raises Unavailable if a read would fail, as far as that is known without trying one."""
+        if self._is_failing or not self.ready:
+            raise self._unavailable()
+        if self.tenure:
+            self.tenure.require_current()
+
+    def _unavailable(self) -> Unavailable:
+        return Unavailable(f"the site's catalog is not available: {self.trouble}")
+
     async def require_format(self, needed: int, feature: str) -> None:
         if self.format < needed:
             await self.sync()
@@ -141,7 +158,8 @@ class Replica:
         try:
             await self._readers.ask(None, self._read_wait)
         except TimeoutError:
-            raise Unavailable(f"the site's catalog is not available: {self.trouble}") from None
+            self._is_failing = True
+            raise self._unavailable() from None
         return self.view
 
     async def current(self) -> View:
@@ -168,7 +186,7 @@ class Replica:
         state, page = self.state, self.store.glance() if self.ready else None
         settled = Page(state.generation, state.index, state.index, self.checkpointed)
         sound = state.generation != self._refuted and self.log_replicas.highest() <= state.index
-        return sound and page == settled
+        return sound and page == settled and (not self.tenure or self.tenure.is_current())
 
     async def propose(self, record: Record) -> int:
         """The record's outcome, once committed. After Unavailable it may still take effect."""
@@ -252,6 +270,7 @@ class Replica:
         except Exception as error:
             return await self._note(error)
         self.store_read_at, self._current_at = began, max(self._current_at, began)
+        self._is_failing = False
         for reader in still_waiting(readers):
             reader.answer.set_result(None)
 
@@ -345,6 +364,7 @@ class Replica:
             if self._nodes_are_stale:
                 await self.log_replicas.refresh()
                 self._nodes_are_stale = False
+            await self._claim_nodes()
             began = runtime().monotonic()
             standings = None if self._trusted else await self.log_replicas.hear()
             state, after, logged = self.state, self.state.index, self.log_replicas.highest()
@@ -381,8 +401,15 @@ class Replica:
             # 6. Use a new generation only once the nodes have its checkpoint, and a lake of
             # format 1 only once it is migrated. One entry does both.
             if _is_open(state):
+                if self.tenure:
+                    self.tenure.require_current()
                 return page
             await self._anchor(state, page)
+
+    async def _claim_nodes(self) -> None:
+        if self.tenure and (not self._trusted or self.tenure.is_contested()):
+            self._trusted = False
+            await self.tenure.secure()
 
     def _apply_page(self, state: State, after: int, page: Page) -> None:
         if page.checkpoint > self.checkpointed:
@@ -408,7 +435,8 @@ class Replica:
     def _require_no_doubt(self, state: State, standings: Sequence[ReplicaStanding]) -> None:
         if state.index == state.tables.rescued != 0:
             return  # A rescue is the operator's word.
-        if self.witness and self.witness.is_confirmed():
+        has_moved = self.tenure and self.tenure.has_taken_over
+        if self.witness and self.witness.is_confirmed() and not has_moved:
             return
         if reason := self.log_replicas.doubt(standings, state):
             raise Unavailable(reason)

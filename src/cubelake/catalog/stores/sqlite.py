@@ -11,7 +11,7 @@ import sqlite3
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 from pathlib import Path
-from typing import TypeVar
+from typing import NoReturn, TypeVar
 
 from cubelake.catalog.stores.base import STOPPED, Checkpoint, LogStore, Page, check_entry
 from cubelake.errors import CubelakeError, Unavailable
@@ -22,7 +22,6 @@ log = logging.getLogger(__name__)
 FORMAT_VERSION = 1
 STUCK_AFTER, LEAST_ROOM = 3.0, 64 << 20  # A full disk gives I/O errors too.
 SIDE_FILES = ("-wal", "-shm")
-SMALLEST_PAGE = 512  # a file of any other size than a multiple was never a database
 ODD_VALUES = (TypeError, ValueError, IndexError)  # from rows that are not as they were written
 NO_DAMAGE = (
     *(sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED, sqlite3.SQLITE_PROTOCOL, sqlite3.SQLITE_NOMEM),
@@ -270,8 +269,7 @@ class _Handle:
     def put_aside(self, reason: str) -> None:
         """The file last opened, if it still has the path. Nodes then rebuild the catalog."""
         with self._alone():
-            in_place = self._tried is not None and self._tried == _inode(self._files[0])
-            if in_place and not self._path.stat().st_size % SMALLEST_PAGE:
+            if self._tried is not None and self._tried == _inode(self._files[0]):
                 log.error("putting the catalog %s aside: %s", self._path, reason)
                 aside = f"{self._path}.aside-{runtime().wall_time():.6f}"
                 for suffix in (*SIDE_FILES, ""):
@@ -290,6 +288,10 @@ class _Handle:
         with open(f"{self._path}-wal", "rb", buffering=0) as file:
             runtime().flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             yield
+
+    def is_writable(self) -> bool:
+        paths = [str(self._path.parent), *filter(os.path.exists, self._files)]
+        return all(os.access(path, os.W_OK) for path in paths)
 
     def _inodes(self) -> list[int | None]:
         return [*map(_inode, self._files)]
@@ -315,17 +317,26 @@ class _Handle:
 
         db.execute(f"PRAGMA synchronous = {'FULL' if self._synced else 'NORMAL'}")
         db.execute(f"PRAGMA journal_size_limit = {64 << 20}")
+        if version() not in (0, FORMAT_VERSION):
+            self._refuse_version(db, version())
+        # A copy may have another mode, as one made by VACUUM INTO does.
+        if db.execute("PRAGMA journal_mode = WAL").fetchall() != [("wal",)]:
+            raise ValueError("it takes no write-ahead log")
         if version() == 0:
-            db.execute("PRAGMA journal_mode = WAL").fetchall()
             db.execute("BEGIN IMMEDIATE")
             if version() == 0:
                 for statement in SCHEMA:
                     db.execute(statement)
             db.execute("COMMIT")
-        if (found := version()) != FORMAT_VERSION:
-            raise CubelakeError(
-                f"the catalog {self._path} has version {found}; this release reads {FORMAT_VERSION}"
-            )
+
+    def _refuse_version(self, db: sqlite3.Connection, found: int) -> NoReturn:
+        """A later release's file has other tables too. With these, only the number is damaged."""
+        tables = {sql for (sql,) in db.execute("SELECT sql FROM sqlite_master").fetchall()}
+        if tables == {statement for statement in SCHEMA if statement.startswith("CREATE")}:
+            raise ValueError(f"its tables are of version {FORMAT_VERSION}, but it says {found}")
+        raise CubelakeError(
+            f"the catalog {self._path} has version {found}; this release reads {FORMAT_VERSION}"
+        )
 
 
 class _Worker:
@@ -378,6 +389,8 @@ class _Worker:
             except (sqlite3.DatabaseError, OSError, *ODD_VALUES) as error:
                 code = getattr(error, "sqlite_errorcode", 0) & 0xFF
                 damaged = code not in NO_DAMAGE and not isinstance(error, OSError)
+                # Its header can call a file read-only that the system lets this process write.
+                damaged |= code == sqlite3.SQLITE_READONLY and self._handle.is_writable()
                 if damaged or (code == sqlite3.SQLITE_IOERR and self._is_stuck()):
                     with contextlib.suppress(OSError):
                         self._handle.put_aside(str(error))

@@ -1,5 +1,6 @@
 """`reload`: bringing a changed list of processes to every gateway."""
 
+import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -7,6 +8,7 @@ import click
 
 from cubelake.cli.display import print_table
 from cubelake.cli.options import folder_argument
+from cubelake.client.net.tokens import checked_token
 from cubelake.config import GatewayConfig, TlsConfig, load_config
 from cubelake.errors import CubelakeError
 from cubelake.local.control import call_gateway
@@ -18,7 +20,8 @@ CURRENT = "current"
 @folder_argument
 def reload(folder: Path) -> None:
     """Have every gateway reread its config, and check that it now matches DIR's."""
-    config, token = load_config(folder / "lake.yaml"), (folder / "token").read_text().strip()
+    config = load_config(folder / "lake.yaml")
+    token = checked_token(os.environ.get("CUBELAKE_TOKEN") or (folder / "token").read_text())
     if config.tls:
         config.tls = TlsConfig(folder=str(folder / "tls"))
 

@@ -1,6 +1,7 @@
 """`serve`: one process of a federation."""
 
 import os
+import sys
 from collections.abc import Coroutine
 from pathlib import Path
 
@@ -34,7 +35,8 @@ def serve(config: Path, name: str) -> None:
     if most_files != resource.RLIM_INFINITY:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     keep_freed_memory()
-    Runtime().run(_serving(role, config.resolve(), name))
+    if Runtime().run(_serving(role, config.resolve(), name)):
+        os.execv(sys.executable, sys.orig_argv)
 
 
 def _require_fit_folder(lake: LakeConfig, name: str) -> None:
@@ -50,8 +52,8 @@ def _require_fit_folder(lake: LakeConfig, name: str) -> None:
         )
 
 
-def _serving(role: str, config: Path, name: str) -> Coroutine[None, None, None]:
-    """A process loads only the code of its own role."""
+def _serving(role: str, config: Path, name: str) -> Coroutine[None, None, bool | None]:
+    """A process loads only the code of its own role. It ends with True to be started again."""
     if role == "node":
         from cubelake.node import server as node
 

@@ -116,7 +116,9 @@ async def download(request: web.Request) -> web.StreamResponse:
         key.isascii() and hmac.compare_digest(key, job.key) and isinstance(job.outcome, Product)
     ):
         raise NotFound("no such result")
-    request.app[GATEWAY].access.identify(job.token)  # The key ends with the token that asked.
+    await (access := request.app[GATEWAY].access).catch_up()
+    # The key ends with the token that asked, and with its bearer's place in a project.
+    request.app[JOBS].find(job.id, projects=access.identify(job.token).sees)
     return await send(request, job.outcome)
 
 

@@ -8,7 +8,14 @@ from aiohttp.typedefs import Handler
 from cubelake.errors import BadRequest, CubelakeError, Problem
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http import copies, events, operations, reads, simulations, writes
-from cubelake.gateway.http.common import GATEWAY, MOST_JSON_BYTES, note, refusal, reply
+from cubelake.gateway.http.common import (
+    GATEWAY,
+    MOST_JSON_BYTES,
+    catch_up_first,
+    note,
+    refusal,
+    reply,
+)
 from cubelake.gateway.http.observing import observe
 from cubelake.host.process import request_id
 from cubelake.transport import LongLink
@@ -55,7 +62,8 @@ async def close_if_worn(request: web.Request, response: web.StreamResponse) -> N
 
 
 def make_app(gateway: Gateway) -> web.Application:
-    app = web.Application(middlewares=[observe, answer_errors], client_max_size=MOST_JSON_BYTES)
+    middlewares = [observe, answer_errors, catch_up_first]
+    app = web.Application(middlewares=middlewares, client_max_size=MOST_JSON_BYTES)
     app[GATEWAY] = gateway
     app.on_response_prepare.extend([add_request_id, ask_for_bbr, close_if_worn])
     for module in (reads, simulations, writes, copies, events, operations):

@@ -7,8 +7,9 @@ from urllib.parse import unquote
 
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
-from cubelake.errors import BadRequest, CubelakeError, TooLarge, Unauthorized
+from cubelake.errors import BadRequest, CubelakeError, TooLarge, Unauthorized, Unavailable
 from cubelake.flow.workshop import analyst
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.bodies import decode_json
@@ -23,7 +24,13 @@ MOST_JSON_MEMBERS = 1_000_000  # a station in GeoJSON has six or more
 MOST_ORDER_BYTES = 64 << 10  # of any body but a request for data
 BODY_WAIT = 60.0
 LOGGED_CHARACTERS = 300
+NO_TOKEN = "send a token, as `Authorization: Bearer TOKEN`"
+# An operator needs these most when a gateway cannot catch up, so they wait only briefly for that.
+FOR_REPAIRS = {"/v1/status", "/metrics", "/v1/sites", "/v1/admin/reload"}
+REPAIRS_WAIT = 1.0
 facts: ContextVar[dict[str, object]] = ContextVar("facts")
+_behind: ContextVar[str | None] = ContextVar("behind")  # why this gateway could not catch up
+_caller: ContextVar[tuple[str, Identity] | None] = ContextVar("caller")  # and their token
 
 
 def note(**more: object) -> None:
@@ -35,18 +42,50 @@ def note_failure(error: CubelakeError) -> None:
     note(outcome=error.code, error=str(error)[:LOGGED_CHARACTERS])
 
 
+@web.middleware
+async def catch_up_first(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """Comes before every route, so that the routes can check a token without waiting."""
+    _behind.set(None)
+    _caller.set(None)
+    if "Authorization" in request.headers:
+        access = request.app[GATEWAY].access
+        try:
+            async with asyncio.timeout(REPAIRS_WAIT if request.path in FOR_REPAIRS else None):
+                await access.catch_up()
+        except (Unavailable, TimeoutError) as error:
+            _behind.set(str(error) or "the site's catalog does not answer")
+    return await handler(request)
+
+
 def identify(request: web.Request, token: str | None) -> Identity:
     if token is None:
-        raise Unauthorized("send a token, as `Authorization: Bearer TOKEN`")
+        raise Unauthorized(NO_TOKEN)
     identity = request.app[GATEWAY].access.identify(token)
+    if (behind := _behind.get()) and request.path not in FOR_REPAIRS:
+        raise Unavailable(behind)
+    if identity.signed_in:
+        request.app[GATEWAY].gateways.require_up_to_date()
+    _caller.set((token, identity))
     analyst.set(identity.subject)
     note(subject=identity.subject, token_id=identity.id)
     return identity
 
 
-def authorize(request: web.Request, role: Role) -> Identity:
+async def confirm(request: web.Request) -> None:
+    """Checks the caller again, before a call that has waited for something acts."""
+    if caller := _caller.get():
+        await request.app[GATEWAY].access.confirm(*caller)
+
+
+def bearer_token(request: web.Request) -> str:
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
-    identity = identify(request, token.strip() if scheme.lower() == "bearer" else None)
+    if scheme.lower() != "bearer":
+        raise Unauthorized(NO_TOKEN)
+    return token.strip()
+
+
+def authorize(request: web.Request, role: Role) -> Identity:
+    identity = identify(request, bearer_token(request))
     tokens.require(identity, role, request.app[GATEWAY].site_name)
     return identity.acting_as(role)
 
@@ -69,6 +108,7 @@ async def read_bytes(request: web.Request, most_bytes: int) -> bytearray:
         raise TooLarge(f"the body is over the limit of {MOST_JSON_MEMBERS:,} object members")
     if marks > MOST_JSON_MARKS:
         raise TooLarge(f"the body is over the limit of {MOST_JSON_MARKS:,} items")
+    await confirm(request)
     return body
 
 

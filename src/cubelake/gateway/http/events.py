@@ -18,6 +18,7 @@ from cubelake.gateway.http.common import (
     GATEWAY,
     MOST_JSON_BYTES,
     authorize,
+    confirm,
     note_failure,
     read_body,
     read_bytes,
@@ -98,6 +99,7 @@ async def _send_events(
         if extraction:
             batch = replace(batch, events=[await with_result(event) for event in batch.events])
         await crowd.turnstile.enter(subject)
+        await confirm(request)
         return batch
 
     if "text/event-stream" not in request.headers.get("Accept", ""):

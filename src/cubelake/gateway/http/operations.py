@@ -7,9 +7,18 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from cubelake.catalog.records import Drain, SetQuota
-from cubelake.errors import BadRequest, Forbidden, NotFound, Unavailable
-from cubelake.gateway.http.common import GATEWAY, authorize, note, read_body, reply
+from cubelake.errors import BadRequest, Forbidden, NotFound
+from cubelake.gateway.http.common import (
+    GATEWAY,
+    authorize,
+    bearer_token,
+    confirm,
+    note,
+    read_body,
+    reply,
+)
 from cubelake.gateway.operations.access import revocation_name
+from cubelake.gateway.operations.metrics import render_without_catalog
 from cubelake.gateway.operations.status import project_use
 from cubelake.gateway.upkeep.catalog.timekeeping import accept_clocks
 from cubelake.gateway.upkeep.sealing.orders import seal_now
@@ -56,11 +65,7 @@ class Readmission(msgspec.Struct, forbid_unknown_fields=True):
 
 @routes.get("/v1/health")
 async def health(request: web.Request) -> web.Response:
-    gateway = request.app[GATEWAY]
-    tried = all(node.tried.is_set() for node in gateway.nodes.all.values())
-    if not (gateway.catalog.ready and tried) or gateway.nodes.unnamed():
-        raise Unavailable("starting")
-    gateway.isolation.require_over()
+    request.app[GATEWAY].require_healthy()
     return reply({"status": "ok"})
 
 
@@ -80,18 +85,20 @@ async def status(request: web.Request) -> web.Response:
 
 @routes.get("/metrics")
 async def metrics(request: web.Request) -> web.Response:
-    reader, gateway = authorize(request, "read"), request.app[GATEWAY]
-    async with gateway.admission.surveying(reader.subject):
-        text = gateway.metrics.render(await gateway.status(reader))
+    if (gateway := request.app[GATEWAY]).catalog.ready:
+        reader = authorize(request, "read")
+        async with gateway.admission.surveying(reader.subject):
+            text = gateway.metrics.render(await gateway.status(reader))
+    else:
+        gateway.access.identify_unchecked(bearer_token(request))
+        text = render_without_catalog()
     return web.Response(body=text, headers={"Content-Type": CONTENT_TYPE_PLAIN_0_0_4})
 
 
 @routes.post("/v1/admin/reload")
 async def reload(request: web.Request) -> web.Response:
     authorize(request, "admin")
-    gateway = request.app[GATEWAY]
-    gateway.reload()
-    return reply({"config": gateway.gateways.fingerprint})
+    return reply({"config": request.app[GATEWAY].reload()})
 
 
 @routes.post("/v1/admin/drain")
@@ -163,6 +170,7 @@ async def issue_token(request: web.Request) -> web.Response:
         projects=order.projects,
     )
     identity = tokens.verify(secret, token, 0.0)
+    await confirm(request)  # The token's own entry may have come after the admin's revocation.
     await gateway.access.note_token(identity)
     note(issued=identity.id, to=identity.subject, role=identity.role, site=identity.site)
     note(projects=identity.projects)
@@ -190,4 +198,6 @@ async def revoke(request: web.Request) -> web.Response:
         raise BadRequest("give either a token's `id` or a `subject`")
     name = revocation_name(admin.site, order.id, order.subject)
     note(revoked=name)
-    return reply({"unreached": await request.app[GATEWAY].access.revoke(name, order.subject)})
+    gateway = request.app[GATEWAY]
+    await gateway.token_lister.require_revocable(admin, order.id, order.subject)
+    return reply({"unreached": await gateway.access.revoke(name, order.subject)})

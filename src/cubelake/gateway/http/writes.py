@@ -14,6 +14,7 @@ from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.common import (
     GATEWAY,
     authorize,
+    confirm,
     note,
     read_body,
     read_bytes,
@@ -210,6 +211,7 @@ async def _chunks(request: web.Request, time_limit: float) -> AsyncIterator[byte
             raise Unavailable(f"nothing came for {time_limit:g} s; send the step again") from None
         except web.RequestPayloadError as error:
             raise BadRequest("the upload's body is malformed or cut short") from error
+        await confirm(request)
         if not chunk:
             return
         yield chunk

@@ -82,19 +82,45 @@ class Access:
         return None if token.startswith(tokens.OWN_PREFIX) else self.provider
 
     def identify(self, token: str) -> Identity:
-        provider = self.provider_of(token)
-        identity = provider.identify(token) if provider else self._signed(token)
+        """By the catalog as it stands, which `catch_up` must have brought up to date."""
+        identity = self.identify_unchecked(token)
+        self._catalog.require_ready()
+        if identity.signed_in:
+            self.signed_in[identity.subject] = identity
+        return identity
+
+    def identify_unchecked(self, token: str) -> Identity:
+        """Without a catalog too, and so the token may have been revoked."""
+        identity = self._bearer(token)
         if (now := self._nodes.now()) >= identity.expires:
             if (self._nodes.clock.passed_by_most() or 0) < identity.expires:  # A clock is wrong.
                 raise Unavailable("too few nodes answer to tell whether the token has expired")
             tokens.require_unexpired(identity, now)
-        if not self._catalog.ready:
-            raise Unavailable(f"the site's catalog is not available: {self._catalog.trouble}")
-        if identity.signed_in:
-            self.signed_in[identity.subject] = identity
+        self._require_unrevoked(identity)
+        return identity
+
+    async def catch_up(self) -> None:
+        """Learns of every revocation that the site has acknowledged."""
+        self._catalog.require_ready()
+        await self._catalog.current()
+        self._gateways.require_up_to_date()
+
+    async def confirm(self, token: str, identity: Identity) -> None:
+        """Raises unless a call that has begun may go on. It may outlast its token's expiry."""
+        if not self._catalog.fresh_index:  # An upload asks this for each chunk.
+            await self._catalog.current()
+        self._gateways.require_up_to_date()
+        self._require_unrevoked(identity)
+        if identity.signed_in and self._bearer(token) != identity:
+            raise Unavailable(f"the rights of {identity.subject!r} have changed; send it again")
+
+    def _bearer(self, token: str) -> Identity:
+        provider = self.provider_of(token)
+        return provider.identify(token) if provider else self._signed(token)
+
+    def _require_unrevoked(self, identity: Identity) -> None:
         if self.is_revoked(identity):
             raise Unauthorized(f"the token of {identity.subject!r} was revoked")
-        return identity
 
     def is_revoked(self, identity: Identity) -> bool:
         revoked = self._catalog.view.revoked
@@ -113,9 +139,12 @@ class Access:
         return len(revoked), math.fsum(revoked.values())
 
     async def record_issue(self, subject: str, site: str | None) -> float:
-        """Returns the time of issue for a new token, which any later revocation will cover."""
+        """Returns a new token's place among revocations: after those known here, and no others.
+
+        No clock can tell whether a revocation at a site that is cut off came before the token.
+        """
         names = [revocation_name(scope, None, subject) for scope in (None, site)]
-        when = await self._after_revocations(names, self._nodes.now())
+        when = await self._after_revocations(names, 0.0)
         await self._catalog.propose(Revoke({last_issue_name(subject): when}))
         return when
 

@@ -21,6 +21,8 @@ REQUEST_BUCKETS = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2, 5, 10, 30, 12
 STALL_BUCKETS = (0.002, 0.005, 0.01, 0.02, 0.03, 0.05, 0.1, 0.25, 0.5, 1, 5)
 FAN_OUT_BUCKETS = (1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 64, 128)
 
+AVAILABLE = "Whether a current read succeeds"
+
 
 class Metrics:
     def __init__(self) -> None:
@@ -68,6 +70,13 @@ class Metrics:
         return text
 
 
+def render_without_catalog() -> bytes:
+    """Says no more than that, since it cannot be known whether the caller's token was revoked."""
+    registry = CollectorRegistry()
+    Gauge("cubelake_catalog_available", AVAILABLE, registry=registry)
+    return generate_latest(registry)
+
+
 class SiteCollector:
     """The same facts as /v1/status."""
 
@@ -87,7 +96,7 @@ class SiteCollector:
     def _site(self) -> Iterator[Metric]:
         status, catalog = self._status, self._status.catalog
         for name, meaning, value in (
-            ("catalog_available", "Whether a current read succeeds", catalog.available),
+            ("catalog_available", AVAILABLE, catalog.available),
             ("catalog_index", "The last entry applied", catalog.index),
             ("catalog_checkpoint_index", "The last entry in the checkpoint", catalog.checkpoint),
             ("catalog_streams", "Streams, expired ones too", catalog.streams),

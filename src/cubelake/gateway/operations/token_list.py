@@ -3,6 +3,7 @@
 import msgspec
 
 from cubelake.catalog.log.replica import Replica
+from cubelake.errors import Forbidden
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.operations.access import Access
 from cubelake.gateway.other_sites.routes import Routes
@@ -39,17 +40,33 @@ class TokenLister:
 
     async def list_for(self, admin: Identity) -> TokenList:
         """The unexpired tokens that this admin could revoke."""
+        known, unreached = await self._unexpired()
+        latest = dict[tuple[str, str | None], Identity]()
+        for token in sorted(known, key=lambda token: (token.subject, token.expires)):
+            if admin.site in (None, token.site):
+                # A sign-in has one row, however often it has been renewed.
+                latest[(token.subject, token.site) if token.signed_in else (token.id, "")] = token
+        return TokenList([self._listed(token, admin) for token in latest.values()], unreached)
+
+    async def require_revocable(self, admin: Identity, id: str | None, subject: str | None) -> None:
+        """Raises Forbidden if a site's admin names working tokens, and can revoke none of them."""
+        known = (await self._unexpired())[0] if admin.site else []
+        named = [one for one in known if one.id == id or one.subject == subject]
+        sites = {one.site for one in named if not self._access.is_revoked(one)}
+        if sites and admin.site not in sites:
+            raise Forbidden(
+                f"{admin.subject!r} may revoke only tokens that are confined to {admin.site!r}."
+                " Nothing was revoked: ask an admin of the whole lake"
+            )
+
+    async def _unexpired(self) -> tuple[list[Identity], list[str]]:
+        """The tokens, and the sites and gateways that could not be asked for theirs."""
         sites = list(self._routes.sites)
         answers = await answers_from(sites, lambda s: self._routes.ask(s, ListSiteTokens(), 2.0))
         unreached = [site for site in sites if site not in answers]
         unreached += [name for answer in answers.values() for name in answer.unreached]
-        known = [token for answer in answers.values() for token in answer.tokens]
-        now, latest = self._nodes.now(), dict[tuple[str, str | None], Identity]()
-        for token in sorted(known, key=lambda token: (token.subject, token.expires)):
-            if token.expires > now and admin.site in (None, token.site):
-                # A sign-in has one row, however often it has been renewed.
-                latest[(token.subject, token.site) if token.signed_in else (token.id, "")] = token
-        return TokenList([self._listed(token, admin) for token in latest.values()], unreached)
+        now, known = self._nodes.now(), (one for own in answers.values() for one in own.tokens)
+        return [token for token in known if token.expires > now], unreached
 
     def _listed(self, token: Identity, admin: Identity) -> ListedToken:
         projects = [name for name in token.projects if is_member(admin.sees, name)]

@@ -14,6 +14,7 @@ from cubelake.config import GatewayConfig, LakeConfig, load_config, save_config
 from cubelake.host.files import write_private
 from cubelake.security import tokens
 from cubelake.security.certificates import issue_federation
+from cubelake.security.federation.changes import require_folders_kept, revision_after
 from cubelake.security.federation.description import Description
 from cubelake.security.federation.layout import Process, lay_out
 from cubelake.security.keys import encode_keys, keys_file
@@ -53,7 +54,11 @@ class Federation(NamedTuple):
 def init_federation(description: Description, folder: Path) -> Federation:
     """Run again on the same folder, it keeps the secret, the certificates and the ports."""
     config_path, secret_path = folder / "lake.yaml", folder / "secret"
-    config = lay_out(description, load_config(config_path) if config_path.exists() else None)
+    earlier = load_config(config_path) if config_path.exists() else None
+    config = lay_out(description, earlier)
+    if earlier:
+        require_folders_kept(description, earlier, config)
+        config.revision = revision_after(earlier, config)
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     issued = issue_federation(config, folder / "tls")
     if not secret_path.exists():

@@ -1,0 +1,22 @@
+# A site ran on two catalogs after a deploy
+
+**Status.** Fixed. A lake whose nodes were already left with a gap in the log still needs `cubelake rescue`.
+
+**Found by.** A model testing the operator's manual.
+
+**How it showed.** A SQLite site was given etcd members and a second gateway. The old gateway kept the file, the new one used etcd, and each rebuilt its store from the nodes in turn. Acknowledged steps were absent, some fields were lost, and a gateway that had refused all its nodes went on answering.
+
+**Cause.** `reload` took up everything but the store. Nodes compared entries only within one generation, so they took both stores' entries for one index. Nothing tied a read to the nodes.
+
+**Fix.** Four rules.
+
+- Heartbeats carry a claim: a term, and the name of a store. A node keeps the highest, and refuses entries under a lower one. A store that takes over counts only nodes that hold its claim, so it reads the log after the old store can add no more.
+- A gateway answers only within `silence` and two heartbeats of a node's answer. Nodes make a new store wait for that time and 4 s more, so the old store's last read comes before the new one's first receipt.
+- A gateway whose config names another store starts again in the same process. `federation init` raises the config's `revision` when a store moves, and a lower revision never takes the nodes back. Between equal revisions, as after an edit by hand, the gateway that started later wins, and the other does not retaliate.
+- `federation init` refuses a change of `data` that would start a node on an empty folder.
+
+Refusing the move in `federation init` was the first idea. It would not have covered a gateway that was off during the deploy, or an old unit that was left running. A claim for each generation was also weighed: two gateways that rebuild one store at once would then fence each other's result.
+
+**Cost.** A move pauses the site for about 15 s. A gateway that hears none of its nodes now answers 503, where it used to list what they hold. Each read looks at the nodes' last heartbeats once more. Gateways of an earlier release make no claim, so a catalog must not move during an upgrade. A stale gateway that is cut off together with the only node that missed the move can still answer from its old catalog, but can acknowledge nothing.
+
+**Tests.** `tests/operations/test_out_of_step.py`, `tests/node/test_claims.py`, and the last two of `tests/security/test_federation.py`.
