@@ -1,10 +1,14 @@
 """No certificate ends without a warning, and one that has ended is named as the cause."""
 
+import contextlib
 from datetime import timedelta
 
 import pytest
 
+from cubelake.errors import Unauthorized
+from cubelake.local.ports import is_listening
 from cubelake.security import certificates
+from tests.lake import eventually
 
 NODE = "kestrel-node-3"
 SOON = timedelta(days=10)
@@ -47,3 +51,20 @@ def test_status_and_health_name_an_expired_certificate(make_cluster, monkeypatch
     health = run_cli("health", cluster.config_path, NODE, check=False)
     assert "certificate" in health.stderr
     assert "certificate" in run_cli("status", cluster).stdout
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the client tries no other gateway after that error"
+)
+def test_a_client_passes_over_a_gateway_whose_certificate_has_expired(make_cluster, monkeypatch):
+    cluster, gateway = make_cluster(tls=True, gateways=2), "kestrel-gateway-2"
+    cluster.stop(gateway)
+    reissue(cluster, monkeypatch, f"{gateway}.pem", PROCESS_LIFETIME=timedelta(hours=-1))
+    cluster.start(gateway, wait=False)
+    port = cluster.config.locate(gateway).section.port
+    eventually(lambda: is_listening(port) or not cluster.pid(gateway))
+    lake, served = cluster.connect(), []
+    for _ in range(4):
+        with contextlib.suppress(Unauthorized):
+            served.append(lake.status()["gateway"])
+    assert served == ["kestrel-gateway-1"] * 4
