@@ -198,10 +198,33 @@ def test_a_node_that_is_given_a_name_keeps_its_folder(tmp_path):
 
     before = folders(HOSTS)
     named = HOSTS.replace("nodes: [a.test, b.test", "nodes: [a.test, {host: b.test, name: b1}")
-    assert folders(named) == folders(named) == before  # The last node takes the name that b1 had.
+    assert folders(named) == folders(named) == before
     assert folders(named.replace("b1", "b2")) == before
     with pytest.raises(BadRequest, match="give each new one its `data`"):
         folders(named.replace("name: b1}", "name: b3}, {host: b.test, name: b4}"))
+
+
+def names_and_folders(folder, *nodes):
+    site = {"gateways": ["a"], "nodes": list(nodes), "catalog": [], "copies": 1}
+    made = init(folder, msgspec.yaml.encode({"sites": {"orca": site}}).decode())
+    return {n.name.removeprefix("orca-node-"): n.data for n in made.config.sites["orca"].nodes}
+
+
+def test_a_node_keeps_its_name_when_other_disks_of_its_host_come_and_go(tmp_path):
+    one, two, three, four = ({"host": "a", "data": f"/mnt/{n}"} for n in range(1, 5))
+    assert list(names_and_folders(tmp_path, one, two, three)) == ["a", "a-2", "a-3"]
+    assert names_and_folders(tmp_path, two, three) == {"a-2": "/mnt/2", "a-3": "/mnt/3"}
+    grown = names_and_folders(tmp_path, three, four, two)
+    assert grown == {"a-3": "/mnt/3", "a-4": "/mnt/4", "a-2": "/mnt/2"}
+
+
+def test_entries_that_are_alike_do_not_say_which_node_goes(tmp_path):
+    before = names_and_folders(tmp_path, "a", "a")
+    with pytest.raises(BadRequest, match="give each one that stays its name"):
+        names_and_folders(tmp_path, "a")
+    kept = {"a-2": before["a-2"]}
+    assert names_and_folders(tmp_path, {"host": "a", "name": "orca-node-a-2"}) == kept
+    assert names_and_folders(tmp_path, "a") == kept
 
 
 def test_a_unit_leaves_the_mode_of_an_existing_folder_alone(tmp_path):
@@ -241,7 +264,7 @@ def test_a_new_site_of_three_machines_gets_etcd(tmp_path, site, members):
 @pytest.mark.parametrize(("first", "members"), [("aab", ""), ("abc", "abc")])
 def test_a_site_keeps_the_catalog_that_it_has(tmp_path, first, members):
     catalog_hosts(tmp_path, gateways=["a"], nodes=list(first))
-    assert catalog_hosts(tmp_path, gateways=["a"], nodes=list("edba")) == members
+    assert catalog_hosts(tmp_path, gateways=["a"], nodes=list("edbaa")) == members
 
 
 def test_a_domain_that_one_node_names_is_that_of_its_whole_machine(tmp_path):

@@ -1,6 +1,7 @@
 """Gives each described process a name, ports and a data folder."""
 
 import itertools
+import re
 from collections import Counter, defaultdict
 from pathlib import PurePath
 from typing import NamedTuple
@@ -80,8 +81,10 @@ class _Planner:
         )
 
     def _place(self, kind: type, site: str, role: str, entries: list[str | Host]) -> list:
-        wishes = _named(f"{site}-{role}", entries)
-        inherited = self._folders_to_keep(site, wishes) if kind is NodeConfig else {}
+        wishes, inherited = _named(f"{site}-{role}", entries), {}
+        if kind is NodeConfig:
+            wishes = self._names_to_keep(site, wishes)
+            inherited = self._folders_to_keep(site, wishes)
         # A machine fails as a whole, so the domain that one of its nodes names is the others' too.
         domains = {wish.host: wish.domain for _, wish in reversed(wishes) if wish.domain}
         placed = []
@@ -99,6 +102,19 @@ class _Planner:
                 )
             )
         return placed
+
+    def _names_to_keep(self, site: str, wishes: list[tuple[str, Host]]) -> list[tuple[str, Host]]:
+        """By default a node is named by its place in the list, but it keeps its name for life."""
+        earlier = self._earlier[site].nodes if site in self._earlier else []
+        names: dict[int, str] = {}
+        for host in dict.fromkeys(wish.host for _, wish in wishes):
+            names |= _hand_on_names(
+                f"{site}-node-{host}",
+                PurePath(self._description.data),
+                {node.name: node.data for node in earlier if node.host == host},
+                {at: one for at, one in enumerate(wishes) if one[1].host == host},
+            )
+        return [(names[at], wish) for at, (_, wish) in enumerate(wishes)]
 
     def _folders_to_keep(self, site: str, wishes: list[tuple[str, Host]]) -> dict[str, str]:
         """By default a folder is named after its node, but it stays when the node is renamed."""
@@ -121,6 +137,38 @@ class _Planner:
         port = next(p for p in itertools.count(self._description.first_port) if p not in taken)
         taken.add(port)
         return port
+
+
+def _hand_on_names(
+    first: str, root: PurePath, before: dict[str, str], wanted: dict[int, tuple[str, Host]]
+) -> dict[int, str]:
+    """On one host, a name stays with its folder. `wanted` is by place in the list.
+
+    A running unit and a drain both go by name, so a name that shifted would stop the wrong disk.
+    """
+    names = {at: wish.name for at, (_, wish) in wanted.items() if wish.name}
+    by_folder = {
+        PurePath(folder): name
+        for name, folder in before.items()
+        if re.fullmatch(rf"{re.escape(first)}(-\d+)?", name) and name not in names.values()
+    }
+    for at, (_, wish) in wanted.items():
+        if wish.data and (name := by_folder.pop(PurePath(wish.data), None)):
+            names.setdefault(at, name)
+    left = [name for folder, name in by_folder.items() if folder.parent == root]
+    bare = [at for at, (_, wish) in wanted.items() if not (wish.name or wish.data)]
+    new = [at for at in wanted if names.get(at) not in before]
+    if len(bare) >= len(left):
+        names |= zip(bare, left, strict=False)
+    elif bare and len(new) < len(left):
+        raise BadRequest(
+            f"it is not clear which of the nodes {', '.join(left)} should go: give each one that"
+            f" stays its name, as in {{host: {wanted[bare[0]][1].host}, name: {left[-1]}}}"
+        )
+    names = {at: name for at, (name, _) in wanted.items() if name not in names.values()} | names
+    taken = {*before, *names.values()}
+    unused = (name for n in itertools.count(2) if (name := f"{first}-{n}") not in taken)
+    return {at: names.get(at) or next(unused) for at in wanted}
 
 
 def _hand_on_folders(host: str, before: dict[str, str], wanted: dict[str, Host]) -> dict[str, str]:
