@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from cubelake.config import GatewayConfig, MemberConfig, NodeConfig, Settings, SiteConfig
-from cubelake.membership.clocks import JUMP, NOTE_EVERY, ClockNote, SiteClock
+from cubelake.membership.clocks import JUMP, ClockNote, SiteClock
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import Vitals
 from cubelake.runtime import Runtime
@@ -55,12 +55,13 @@ class Site:
 
     def restart(self):
         self.clock = SiteClock(self.readings, lambda: self.note, 3 * DAY)
+        self.clock.judged()
 
     def readings(self):
         return [[] if error is None else [self.true_time + error] for error in self.errors]
 
     def run(self, seconds):
-        for _ in range(rounds := int(seconds // NOTE_EVERY) + 1):
+        for _ in range(rounds := int(seconds // 600) + 1):
             self.elapsed += seconds / rounds
             self.note = self.clock.note_due() or self.note
             self.clock.now()
@@ -121,13 +122,38 @@ def test_small_jumps_add_up(monkeypatch):
     assert site.clock.surely_passed() == site.true_time and not site.note.jump
 
 
-def test_short_outages_that_are_days_apart_delay_nothing(monkeypatch):
+def test_a_quick_restart_delays_nothing(monkeypatch):
     site = Site(monkeypatch, 1)
     for _ in range(5):
-        site.elapsed += JUMP / 2
+        site.elapsed += 30
         site.restart()
         assert site.clock.surely_passed() == site.true_time
         site.run(DAY)
+
+
+@pytest.mark.parametrize("ahead", [120, 50 * 60])
+def test_a_small_jump_across_restarts_of_the_whole_site_expires_nothing_early(monkeypatch, ahead):
+    site = Site(monkeypatch, 3)
+    site.errors = [ahead, ahead, 0]
+    for _ in range(3):
+        site.restart()
+        site.run(100)
+        assert site.true_time - 1 <= site.clock.surely_passed() <= site.true_time + 4
+
+
+def test_expiry_catches_up_after_an_outage_by_itself_or_at_an_operator_s_word(monkeypatch):
+    site = Site(monkeypatch, 1)
+    site.elapsed += 600
+    site.restart()
+    site.run(30)
+    assert site.clock.surely_passed() == pytest.approx(site.true_time - 600, abs=1)
+    site.run(DAY)
+    assert site.clock.surely_passed() == site.true_time
+    site.elapsed += 600
+    site.restart()
+    site.run(30)
+    site.note = ClockNote(site.true_time)
+    assert site.clock.surely_passed() == site.true_time
 
 
 def test_a_minority_of_machines_tells_no_time_to_expire_by():

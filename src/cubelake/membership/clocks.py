@@ -2,11 +2,12 @@
 
 Each machine has one vote, however many processes it runs, so a minority cannot move the time.
 A majority can still be wrong together, and a small site may have no majority to spare. So the
-catalog notes the time every few minutes, and gateways count on from that note by their monotonic
+catalog notes the time every few seconds, and gateways count on from that note by their monotonic
 clocks. This count is the *steady time*. A vote that is far from it is a *jump*, and nothing
 expires because of a jump until it has lasted for `keep_aside`, or an operator accepts it.
-A smaller step forwards reaches expiry only little by little. Nodes count the time for expiry on
-for a gateway that starts, so that holds unless they have all restarted too.
+A smaller step forwards reaches expiry only little by little. A gateway that starts takes the time
+for expiry from the nodes, which count it on, or else from the note. So if they have all restarted,
+the outage counts as such a step: nothing tells it from clocks that are wrong.
 """
 
 import math
@@ -14,11 +15,12 @@ import statistics
 from collections.abc import Callable, Collection, Iterable
 
 import msgspec
+from msgspec.structs import replace
 
 from cubelake.runtime import runtime
 
-JUMP = 3600.0  # A smaller difference is believed at once, so that a short outage delays nothing.
-NOTE_EVERY = 600.0
+JUMP = 3600.0  # A smaller difference is believed at once, except for expiry.
+NOTE_EVERY = 20.0  # well within SLIGHT, since a note's age looks like an outage
 FORGIVEN = 0.1  # Small jumps add up, and each second takes this much off their sum.
 SLIGHT = 60.0  # A gateway that starts believes this much, so that no lag builds up over restarts.
 CATCH_UP = 0.01  # What the time for expiry may gain each second. A step of JUMP takes four days.
@@ -31,6 +33,7 @@ class ClockNote(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     jump: float = 0.0  # how far the vote was ahead of it, if the vote was in doubt
     since: float = 0.0  # the steady time at which that jump was first seen
     believed: float = 0.0  # the sum of the small jumps that were believed lately
+    lag: float = 0.0  # how far the time for expiry was behind `time`. From format 4 on.
 
 
 def judge_vote(last: ClockNote, elapsed: float, voted: float, wait: float) -> ClockNote:
@@ -54,14 +57,16 @@ class SiteClock:
         recorded: Callable[[], ClockNote | None],
         wait: float,
         counted: Callable[[], Iterable[float]] = tuple,
+        keeps_lag: Callable[[], bool] = lambda: True,
     ) -> None:
         """`readings` gives a list for each machine of the site, which is empty if it is silent.
 
         `recorded` gives the catalog's note, and `wait` is how long a jump is doubted.
         `counted` gives the times for expiry that nodes have counted on from earlier heartbeats.
+        `keeps_lag` says whether the catalog's format has room for a note's `lag`.
         """
         self._readings, self._recorded, self._wait = readings, recorded, wait
-        self._counted = counted
+        self._counted, self._keeps_lag = counted, keeps_lag
         self._last: ClockNote | None = None
         self._last_seen_at = 0.0  # by the monotonic clock
         self._expiry_limit: float | None = None
@@ -89,8 +94,9 @@ class SiteClock:
         if voted is None or steady is None or self._last is None:
             return None
         note = judge_vote(self._last, steady - self._last.time, voted, self._wait)
-        self._move_expiry_limit(note)
-        return note
+        is_accepted = note == ClockNote(voted) and abs(voted - steady) > JUMP  # after its wait
+        limit = self._move_expiry_limit(note, note.time if is_accepted else steady - self._last.lag)
+        return replace(note, lag=note.time - limit) if self._keeps_lag() else note
 
     def surely_passed(self) -> float | None:
         """The time by which fields may expire: the vote, but without what a jump has added."""
@@ -110,28 +116,29 @@ class SiteClock:
         if note is None or last is None:
             voted = self.passed_by_most()
             return None if voted is None else ClockNote(voted)
-        is_due = note.since != last.since or abs(note.time - last.time) > NOTE_EVERY
-        return note if is_due else None
+        is_old = abs(note.time - last.time) > NOTE_EVERY
+        would_lose_lag = not self._keeps_lag() and note.time - (self._expiry_limit or 0) > SLIGHT
+        return note if note.since != last.since or (is_old and not would_lose_lag) else None
 
     def count_from(self, note: ClockNote) -> None:
         self._last, self._last_seen_at = note, runtime().monotonic()
 
-    def _move_expiry_limit(self, note: ClockNote) -> None:
-        """It follows the monotonic clock. Only a gateway's start, or a jump that was doubted and
-        has been accepted, sets it anew. At a start, only nodes tell a small jump from an outage.
+    def _move_expiry_limit(self, note: ClockNote, noted: float) -> float:
+        """It follows the monotonic clock. `noted` is what the catalog's note makes it.
+
+        That is further ahead only once a jump has been accepted.
         """
         now = runtime().monotonic()
         elapsed, self._limited_at = now - self._limited_at, now
         if self._expiry_limit is None:
-            theirs = max(self._counted(), default=note.time)
-            has_jumped = SLIGHT < abs(note.time - theirs) <= JUMP
-            self._expiry_limit = None if note.jump else theirs if has_jumped else note.time
-            return
-        counted = self._expiry_limit + elapsed
-        if abs(note.time - note.believed - counted) > JUMP:
-            self._expiry_limit = note.time
+            counted, elapsed = max(self._counted(), default=noted), 0.0
+            counted = note.time if abs(note.time - counted) <= SLIGHT else counted
         else:
-            self._expiry_limit = max(counted, min(note.time, counted + CATCH_UP * elapsed))
+            counted = self._expiry_limit + elapsed
+        if not -JUMP <= noted - counted <= (SLIGHT if self._keeps_lag() else JUMP):
+            counted = noted
+        self._expiry_limit = max(counted, min(note.time, counted + CATCH_UP * elapsed))
+        return self._expiry_limit
 
     def _steady(self) -> float | None:
         """It is never ahead of the true time if the note was not, since the note is in the past."""

@@ -56,7 +56,11 @@ class Nodes:
         self._register = register or Register()
         self._recogniser = Recogniser(self.all, self._register)
         self.clock = SiteClock(
-            self._readings, self._register.clock, settings.keep_aside, self._expiry_limits
+            self._readings,
+            self._register.clock,
+            settings.keep_aside,
+            self._expiry_limits,
+            lambda: self._register.pulse(None).format >= 4,
         )
         self._gateway = gateway
         self._machines: dict[str, str] = {}  # by the name of a process
