@@ -9,9 +9,11 @@ from cubelake import sealed
 from cubelake.kernel import layers, sheets
 from cubelake.kernel.chunk_table import SECTION_CHUNKS
 from cubelake.model.slices import slices_at
+from cubelake.node.calls import Read
 from cubelake.sealed.head import NOTE, Head, pieces_in
 from cubelake.sealed.write import planning, tiles
 from tests.sealed import test_cubes
+from tests.sealed.test_windows import read
 from tests.sealed.volumes import NUMBER, Site
 
 pytestmark = pytest.mark.parametrize("form", ["cubes"], indirect=True)
@@ -70,6 +72,15 @@ def test_every_shard_reads_every_cell(site):
         site.hold(own)
         site.check_values(list(site.fields), [0, 512 * 400])
         site.check_messages([(0, 3)])
+
+
+def test_a_large_area_that_needs_a_damaged_head_is_left_to_another_node(site, monkeypatch):
+    monkeypatch.setattr("cubelake.sealed.read.layers.LARGE_AREA_TILES", 4)
+    monkeypatch.setattr("cubelake.sealed.read.layers.LARGE_LAYER_BYTES", 1)
+    site.file.seek(0)
+    site.file.write(bytes(site.volumes[NUMBER].offset))
+    served = read(site, list(site.fields), Read("values", b"", np.array([0, 512 * 400]).tobytes()))
+    assert not served.parts and served.absent[:, 3].sum() == len(site.fields)
 
 
 def test_only_a_read_of_other_shards_needs_the_head_in_the_file(site):

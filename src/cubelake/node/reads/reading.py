@@ -75,6 +75,8 @@ class Reading:
         served = yield from read_sealed(shards, slices, self._call)
         self._answer.read_bytes += served.read_bytes
         self._lacking += [served.absent, served.damaged]
+        for stripe in set(served.absent[:, VOLUME].tolist()):
+            ShardStore(self._disk).head(stripe)  # If that is damaged, repair hears of it.
         self._disk.counters["sealed_fields"] += sum(slices[:, COUNT].tolist())
         for part in served.parts:
             self._add_tile(*part)

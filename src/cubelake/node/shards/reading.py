@@ -113,8 +113,13 @@ def _large_area(
         for part in layers.in_windows(ranges):
             cut = yield from fetching(sealed.values(forms, own, part, how), shards, not how.floats)
             served.read_bytes += cut.read_bytes
-            if not cut.parts:  # They are damaged, or doubles that are left to another call.
-                served.lack(damaged=cut.damaged)
+            if len(cut.absent):  # The head is damaged, so another node must cut the whole layer.
+                served.lack(absent=own)
+                break
+            if len(cut.damaged):
+                served.lack(damaged=own)
+                break
+            if not cut.parts:  # They are doubles, which are left to another call.
                 break
             ((spans, (tile,), _),) = cut.parts
             tiles.append(tile)
