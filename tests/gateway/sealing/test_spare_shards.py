@@ -136,6 +136,34 @@ def test_a_second_copy_of_a_shard_stays_while_it_adds_to_the_margin(data_shards,
     assert site.tidy(stripe) == DISKS
 
 
+def empty_during_a_reread(site, disk):
+    """It is emptied once all have been asked, but before the slowest has answered."""
+    ask = site.ask
+
+    async def slowly(asked, call, *_):
+        answer = await ask(asked, call)
+        if getattr(call, "reread", False):
+            await asyncio.sleep(0)
+            site.held[disk].clear()
+        return answer
+
+    site.ask = slowly
+
+
+@pytest.mark.parametrize("spare", ["shard", "stripe", "copy"])
+def test_nothing_spare_goes_if_a_disk_is_lost_while_the_others_are_reread(spare):
+    site = Site()
+    number = site.volume if spare == "copy" else site.build()
+    if spare == "stripe":
+        site.build()
+    else:
+        site.held["n3"][number] = site.held["n0"][number]
+    empty_during_a_reread(site, "n2")
+    site.tidy(number)
+    assert any(getattr(call, "reread", False) for _, call in site.calls)
+    assert not [call for _, call in site.calls if isinstance(call, Delete)]
+
+
 def test_repair_still_knows_of_a_second_copy_that_a_stopped_clean_up_keeps():
     """It would else give that disk the missing shard, fail for ever, and never seal anew."""
     site = Site()

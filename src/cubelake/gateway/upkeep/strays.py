@@ -2,10 +2,12 @@
 
 This is the only way by which a copy of a live field is ever removed: just after all its other
 copies were read and found sound. One that turns out to be needed becomes a holder again.
+Rereading takes long, and a disk may be lost meanwhile. So a quick check of them all comes last.
 """
 
 import asyncio
 import contextlib
+import functools
 import logging
 from collections.abc import Iterable, Iterator
 from weakref import WeakValueDictionary
@@ -102,21 +104,23 @@ class Strays:
                 stripes.add(volume.sealed_in)
             else:
                 copies.append((layout, number, view.contents(number)[0].tobytes()))
-        for reread in (False, True):  # Nothing is read again while any copy is known to be short.
+        for reread in (False, True, False):  # Nothing is reread while any is known to be short.
             for holders, number, kept in copies:
                 if not await self._is_complete(holders, Verify(number, kept, reread)):
                     return False
-        return await self._are_sound(sorted(stripes))
+            if not await self._are_sound(sorted(stripes), reread=reread):
+                return False
+        return True
 
-    async def _are_sound(self, stripes: Iterable[int]) -> bool:
+    async def _are_sound(self, stripes: Iterable[int], *, reread: bool) -> bool:
         """Checks each stripe, or its successors if it was emptied."""
         for number in stripes:
             volume = self._catalog.view.volumes.get(number)
             if stripe := volume and volume.stripe:
                 if not any(stripe.volumes):
-                    if not await self._are_sound(stripe.successors):
+                    if not await self._are_sound(stripe.successors, reread=reread):
                         return False
-                elif not all(await self._check_stripe(number)):
+                elif not all(await self._check_stripe(number, reread=reread)):
                     return False
         return True
 
@@ -144,15 +148,17 @@ class Strays:
             log.warning("volume %d needs its copies again, since its stripe is damaged", number)
             self._scheduler.repairs.add([number], urgent=True)
 
-    async def _check_stripe(self, number: int) -> list[bool | None]:
+    async def _check_stripe(self, number: int, *, reread: bool = True) -> list[bool | None]:
+        check = functools.partial(sound_shards, self._catalog, self._nodes, number)
+        if not reread:
+            return await check(reread=False)
         async with self._rereading.setdefault(number, asyncio.Lock()):
             read_back = self._read_back.get(number)
-            reread = read_back is None or read_back + TRUSTED_FOR < runtime().monotonic()
-            sound = await sound_shards(self._catalog, self._nodes, number, reread=False)
-            if reread and all(sound):
-                sound = await sound_shards(self._catalog, self._nodes, number, reread=True)
-                if all(sound):
-                    self.trust(number)
+            is_due = read_back is None or read_back + TRUSTED_FOR < runtime().monotonic()
+            sound = await check(reread=False)
+            if is_due and all(sound) and all(sound := await check(reread=True)):
+                self.trust(number)
+                sound = await check(reread=False)
         return sound
 
     async def _settle(self, number: int) -> bool:
@@ -230,17 +236,21 @@ class Strays:
     async def _is_surplus(self, number: int, volume: Volume, index: int | None) -> bool:
         """Whether the stripe can do without a stray copy of that shard, or an unreadable one."""
         assert volume.stripe
-        # With as many as it has data shards, strays add to the losses that a short stripe can bear.
-        needs_all = index is None or len(self.disks_with(number)) >= volume.stripe.data_shards
-        if needs_all and not all(
-            await sound_shards(self._catalog, self._nodes, number, reread=False)
-        ):
+        data_shards = volume.stripe.data_shards
+
+        async def has_margin() -> bool:
+            """With as many as it has data shards, strays add to the losses that it can bear."""
+            needs_all = index is None or len(self.disks_with(number)) >= data_shards
+            return not needs_all or all(await self._check_stripe(number, reread=False))
+
+        if not await has_margin():
             return False
         if index is None:
             return True
         holder = volume.disks[index]
         proofs = await inspect(self._nodes, number, [holder], reread=True, entry=volume.placed)
-        return holder in proofs and proofs[holder].is_sound(volume.stripe.mark, index)
+        is_proven = holder in proofs and proofs[holder].is_sound(volume.stripe.mark, index)
+        return is_proven and await has_margin()
 
     async def _settle_on(self, disk: str, number: int) -> bool:
         """False to be tried again soon. Whatever stays is found again at the next stock-taking."""
@@ -263,6 +273,8 @@ class Strays:
             return await self._adopt(node, Place(number, volume.placed, [*layout.disks, disk]))
         if stopped:
             return True
+        if not await self._is_complete(layout, Verify(number, check.slices, reread=False)):
+            return False
         view = await self._catalog.sync()
         if number not in view.volumes or view.volumes[number].placed != volume.placed:
             return False
