@@ -191,13 +191,23 @@ class StorageView:
         return [*itertools.takewhile(lambda number: shrunk[number] >= index, reversed(shrunk))]
 
     def missing_copies(self, up: set[str], copies: int) -> int:
-        """How many copies and shards the site lacks, if only these disks count."""
+        """How many copies and shards the site lacks, if only these disks count.
+
+        A stripe also lacks any parity that `copies` has come to ask for since it was sealed.
+        """
         missing = len(self.unsealed) * copies + self._state.shard_count
+        missing += sum(
+            max(0, copies - 1 - parity) * n for parity, n in self._state.by_parity.items()
+        )
         missing -= sum(len(self.volumes_on[disk]) for disk in up)
         for count, numbers in self.by_holders.items():
             for number in numbers if count > copies else ():  # A surplus makes up for no other.
                 missing += max(0, len(up.intersection(self.volumes[number].disks)) - copies)
         return missing
+
+    def least_parity(self) -> int | None:
+        """Of any stripe that holds a volume."""
+        return min(+self._state.by_parity, default=None)
 
     def estimate_bytes(self, volumes: Ints, counts: Ints) -> int:
         """The GRIB in so many fields of each volume, taking each at its volume's mean size."""

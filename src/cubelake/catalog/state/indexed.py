@@ -1,6 +1,6 @@
 """What a site holds, as of one entry of its log. No I/O and no clock."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
@@ -97,6 +97,7 @@ class State:
         self.stripes_of: dict[int, set[int]] = {}  # by family
         self.empty_stripes: set[int] = set()
         self.shard_count = 0
+        self.by_parity: Counter[int] = Counter()  # how many stripes with volumes have so much
         self._holdings: dict[str, int] = {}
         self._index_volumes(tables.volumes)
         self.whereabouts = Whereabouts(tables.volumes)
@@ -348,6 +349,9 @@ class State:
             if not self.stripes_of[volume.stripe.family]:
                 del self.stripes_of[volume.stripe.family]
             self.shard_count -= len(volume.disks)
+            self.by_parity[len(volume.disks) - volume.stripe.data_shards] -= any(
+                volume.stripe.volumes
+            )
             self.empty_stripes.discard(number)
         elif volume.disks:
             self.by_holders[len(volume.disks)].remove(number)
@@ -361,7 +365,9 @@ class State:
             if volume.stripe:
                 self.stripes_of.setdefault(volume.stripe.family, set()).add(number)
                 self.shard_count += len(volume.disks)
-                if not any(volume.stripe.volumes):
+                if any(volume.stripe.volumes):
+                    self.by_parity[len(volume.disks) - volume.stripe.data_shards] += 1
+                else:
                     self.empty_stripes.add(number)
             elif volume.disks:
                 self.by_holders[len(volume.disks)].add(number)

@@ -155,6 +155,8 @@ def _space_lines(seen: SiteStatus) -> Iterator[str]:
         yield f"project: {one.project} keeps {kept} in {counted(one.simulations, 'simulation')}"
     if seen.code:
         code = f"{data}+{parity} shards, of which any {parity} may be lost"
+        if seen.least_parity is not None and seen.least_parity < parity:
+            code = f"{data}+{parity} shards, but older stripes may lose only {seen.least_parity}"
         yield f"sealing: {seen.unsealed_share:.0%} not yet sealed; {code}"
 
 

@@ -109,6 +109,7 @@ class Reporter:
             live_bytes=live,
             unsealed_bytes=min(unsealed, live),
             unsealed_share=min(1.0, unsealed / max(1, live)),
+            least_parity=view.least_parity(),
             code=site_code(self._nodes.health(), self._nodes.copies)
             if self._settings.sealing
             else None,
