@@ -120,6 +120,16 @@ def test_the_innermost_mount_decides_whether_a_folder_is_fit(
     assert unfit_for_data(tmp_path / "ab") is None
 
 
+@pytest.mark.parametrize(("sync", "is_fit"), [("standard", True), ("disabled", False)])
+def test_zfs_is_asked_whether_it_syncs(tmp_path, monkeypatch, sync, is_fit):
+    program = tmp_path / "zfs"
+    program.write_text(f'#!/bin/sh\n[ "$*" = "get -H -o value sync tank/lake" ] && echo {sync}\n')
+    program.chmod(0o700)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    list_mounts(monkeypatch, ("/", "zfs", "rw"), device="tank/lake")
+    assert (unfit_for_data(tmp_path) is None) == is_fit
+
+
 def test_in_memory_a_deployed_process_refuses_and_a_local_cluster_warns(run_cli):
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder, LocalCluster(folder) as cluster:
         cluster.configure(sites=["orca"], nodes=1, gateways=1)

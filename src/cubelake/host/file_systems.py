@@ -1,6 +1,8 @@
 """Which file systems cannot be trusted to keep what was synced."""
 
 import re
+import shutil
+import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -27,6 +29,14 @@ def unfit_for_data(folder: Path) -> str | None:
     return _why_unfit(folder.resolve(), psutil.disk_partitions(all=True))
 
 
+def _zfs_property(dataset: str, name: str) -> str | None:
+    """No mount option shows it. None if the `zfs` command is absent, as in a container."""
+    if not (program := shutil.which("zfs") or shutil.which("zfs", path="/usr/sbin:/sbin")):
+        return None
+    command = [program, "get", "-H", "-o", "value", name, dataset]
+    return subprocess.run(command, capture_output=True, text=True, check=False).stdout.strip()
+
+
 def _why_unfit(folder: Path, all_mounts: Sequence[Any]) -> str | None:
     mounts = [one for one in all_mounts if folder.is_relative_to(one.mountpoint)]
     if not mounts:
@@ -40,6 +50,8 @@ def _why_unfit(folder: Path, all_mounts: Sequence[Any]) -> str | None:
         return f"{mount.fstype}, which is not a disk of this machine"
     if options := WITHOUT_SYNC.intersection(mount.opts.split(",")):
         return f"{mount.fstype} mounted with {min(options)}, where a sync does not reach the disk"
+    if mount.fstype == "zfs" and _zfs_property(mount.device, "sync") == "disabled":
+        return "zfs with sync=disabled, where a sync does not reach the disk"
     # An overlay writes to its upper folder, which a machine without disks keeps in memory.
     if upper := re.search(r"(?:^|,)upperdir=(/[^,]*)", mount.opts):
         return _why_unfit(Path(upper[1]), [one for one in all_mounts if one.fstype != "overlay"])
