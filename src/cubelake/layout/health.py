@@ -96,6 +96,13 @@ class SiteHealth:
             changed = {n: replace(self.disks[n], draining=True) for n in self.crowding(layout)}
         return replace(self, disks={**self.disks, **changed}) if changed else self
 
+    def is_crowded(self, layout: Layout) -> bool:
+        """Whether one domain has more of it than it could lose, though the site has another."""
+        held = Counter(self.disks[name].domain for name in layout.disks if name in self.disks)
+        if not 0 < layout.margin(layout.disks) < max(held.values(), default=0):
+            return False
+        return len({one.domain for one in self.disks.values() if not one.draining}) > 1
+
     def crowding(self, layout: Layout) -> list[str]:
         """If a domain has more of it than it could lose: all disks there but those that may stay.
 

@@ -294,17 +294,23 @@ class ShardInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     def sealing_bytes(self) -> int:
         """The size of the largest job that sealing it again takes, as SEALING_ROOM counts it.
 
-        Layers are copied straight into new shards, and other volumes are sealed one by one.
+        Layers are copied straight into new shards. Other volumes are sealed one by one, and the
+        last of them needs its room beside the new shards of all the others.
         """
         if not self.depth:
             return self.bytes
-        return max(int(self.length / SHARD_ROOM), self.bytes // len(self.volumes))
+        volumes = len(self.volumes)
+        in_parts = (self.length - self.length // volumes) // SEALING_ROOM + self.bytes // volumes
+        return max(int(self.length / SHARD_ROOM), in_parts)
 
 
 class StripeMember(msgspec.Struct, array_like=True):
     volume: int
     slices: bytes
     origins: list[Origin]
+
+
+NOT_WHOLE_LAYERS = "the fields are not whole layers of cubes"  # which only a stripe's head tells
 
 
 class BuildStripe(Call[ShardInfo]):

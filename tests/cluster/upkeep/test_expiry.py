@@ -55,6 +55,28 @@ def test_a_slow_reader_outlasts_expiry(make_cluster):
     eventually(lambda: stored_bytes(cluster, NODE) < 1 << 16)
 
 
+def test_a_slow_reader_outlasts_expiry_and_a_drain(make_cluster):
+    cluster = make_cluster(SkippingCluster, nodes=6, settings={"sealing": False})
+    lake, run, days = cluster.connect(), Simulation(nside=256), range(24)
+    lake.ingest(run.steps(days), expires=BRIEF)
+    lake.extend(run.request([0]), "9d")
+    whole = {"type": "boundingbox", "points": [[-90, 0], [90, 360]]}
+    gateway = cluster.config.sites["kestrel"].gateways[0]
+    connection = http.client.HTTPConnection(gateway.host, gateway.port)
+    body = json.dumps({"request": run.request(days, feature=whole)})
+    connection.request("POST", "/v1/extract", body, {"Authorization": f"Bearer {cluster.token}"})
+    response = connection.getresponse()
+    cluster.expire_brief_steps()
+    eventually(lambda: expired_steps(lake) == len(days) - 1)
+    nodes = cluster.names(role="node")
+    for node in sorted(nodes, key=lambda node: stored_bytes(cluster, node))[3:]:
+        lake.drain(node)
+    eventually(lambda: all(stored_bytes(cluster, node) for node in nodes))
+    time.sleep(3)  # long enough for the old holders to be left out
+    run.check(assemble(response), days)
+    eventually(lambda: not any(n["draining"] and n["volumes"] for n in lake.status()["nodes"]))
+
+
 def test_half_steps_are_reclaimed(make_cluster):
     cluster, run = make_cluster(settings={"abandon_after": 2}), Simulation(nside=256)
     lake = cluster.connect()

@@ -137,7 +137,7 @@ def test_a_thousand_runs_end_in_few_stripes_and_each_is_rewritten_a_few_times():
         total += stripes[-1].bytes
         small = [unit for unit in stripes if plan.is_small(unit, 1 << 30)]
         if chosen := plan.to_merge(small, 1 << 30, plan.USUALLY):
-            _, volumes, fields, sizes, _ = zip(*chosen, strict=True)
+            _, volumes, fields, sizes, *_ = zip(*chosen, strict=True)
             stripes = [unit for unit in stripes if unit not in chosen]
             stripes.append(Unit(number, sum(volumes, ()), sum(fields), sum(sizes)))
             written += sum(sizes)

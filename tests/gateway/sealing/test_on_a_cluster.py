@@ -6,6 +6,7 @@ import time
 
 import eccodes
 import pytest
+import yaml
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import BeginStripe, Drain
@@ -247,4 +248,37 @@ def test_fields_of_a_lost_stripe_are_called_lost_until_sent_again(make_cluster):
     check_all(lake)
     eventually(lambda: lake.seal() or len(files(cluster)) == len(files(cluster, "*")) == 4)
     eventually(lambda: is_mended(lake) and not lake.status()["lost_fields"])
+    check_all(lake)
+
+
+def test_stripes_lack_shards_until_they_have_the_parity_that_copies_asks_for(make_cluster, run_cli):
+    cluster = make_cluster(nodes=5, copies=2, settings=ON_DEMAND)
+    lake = cluster.connect()
+    lake.ingest(RUN.steps(range(4)))
+    lake.seal()
+    obstacles = [cluster.data(name) / "v1/drafts" for name in cluster.names(role="node")]
+    for path in obstacles:
+        shutil.rmtree(path, ignore_errors=True)
+        path.touch()  # No shard can be written.
+    cluster.up(copies=3)
+    eventually(lambda: lake.status()["copies"] == 3)
+    assert "copies are missing" in run_cli("settle", cluster, "--timeout", 3, check=False).stderr
+    assert "older stripes may lose only 1" in run_cli("status", cluster).stdout
+    for path in obstacles:
+        path.unlink()
+    run_cli("settle", cluster, "--timeout", 90)
+    cluster.kill(node(1), node(2))
+    check_all(lake, RUN, range(4))
+
+
+def test_a_stripe_that_is_too_wide_for_the_machines_is_sealed_again(make_cluster):
+    cluster, lake = sealed_lake(make_cluster, 6)
+    cluster.down()
+    document = yaml.safe_load(cluster.config_path.read_text())
+    for entry, domain in zip(document["sites"]["kestrel"]["nodes"], "aaabbc", strict=True):
+        entry["domain"] = domain
+    cluster.config_path.write_text(yaml.safe_dump(document))
+    cluster.start(*cluster.names())
+    eventually(lambda: len(files(cluster)) == 3 and is_mended(lake), timeout=60)
+    cluster.kill(node(1), node(2), node(3))
     check_all(lake)

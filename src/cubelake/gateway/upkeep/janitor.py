@@ -47,6 +47,7 @@ class DiskStanding(NamedTuple):
     leaving: bool
     absent: bool  # It is waited for, except by volumes that it leaves with little margin.
     gone_since: float | None  # It may have come back, and gone again, between two looks.
+    domain: str | None
 
 
 class Janitor:
@@ -70,7 +71,9 @@ class Janitor:
             catalog, nodes, gateways, locator, requests, settings, scheduler, strays
         )
         self.reclaimer = Reclaimer(catalog, nodes, locator, requests, scheduler, strays)
-        self.repairer = Repairer(catalog, nodes, gateways, locator, reader, scheduler, strays)
+        self.repairer = Repairer(
+            catalog, nodes, gateways, locator, reader, requests, scheduler, strays
+        )
         self._view: View | None = None
         self._standings: dict[str, DiskStanding] = {}
         self._unasked: set[str] = set()  # disks whose nodes have not said what they need
@@ -208,7 +211,8 @@ class Janitor:
             session = node.vitals.incarnation, node.outages, node.vitals.held > 0
         absent = disk in health.disks and health.disks[disk].is_absent
         gone_since = self._nodes.gone_since.get(disk)
-        return DiskStanding(session, not health.is_staying(disk), absent, gone_since)
+        domain = node.domain if node else None
+        return DiskStanding(session, not health.is_staying(disk), absent, gone_since, domain)
 
     async def _watch_nodes(self, view: View) -> None:
         nodes, repairs, pacer = self._nodes, self.scheduler.repairs, Pacer()
@@ -319,6 +323,10 @@ class Janitor:
                     crowded.add(number)
                 if spare.difference(layout.disks) and number not in repairs:
                     repairs.add([number], urgent=True)
+            elif layout and health.is_crowded(layout):  # It is too wide for repair to spread it.
+                short[number] = None
+                crowded.add(number)
+                self.scheduler.sealing.review(number)
 
     async def _forget_removed(self, view: View) -> None:
         """A drained node that has left the config frees its name for a new one."""

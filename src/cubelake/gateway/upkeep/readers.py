@@ -13,14 +13,15 @@ class RunningRequests:
 
     async def outlast(self, index: int) -> None:
         """Until every request that could have planned on a state before `index` is over."""
-        deadline = self._settings.request_deadline
-        while True:
-            horizons = [
-                link.horizon
-                for link in self._gateways.siblings
-                if link.up or not (link.refused or link.silent_for() > deadline)
-            ]
-            own = self._catalog.oldest_pin()
-            if min(horizons, default=index) >= index and (own is None or own >= index):
-                return
+        while not self.have_passed(index):
             await asyncio.sleep(self._settings.heartbeat / 2)
+
+    def have_passed(self, index: int) -> bool:
+        deadline = self._settings.request_deadline
+        horizons = [
+            link.horizon
+            for link in self._gateways.siblings
+            if link.up or not (link.refused or link.silent_for() > deadline)
+        ]
+        own = self._catalog.oldest_pin()
+        return min(horizons, default=index) >= index and (own is None or own >= index)

@@ -13,6 +13,7 @@ from cubelake.gateway.locator import Locator
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.upkeep import decisions
 from cubelake.gateway.upkeep.losses import LossRecord
+from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.scheduler import Scheduler
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
 from cubelake.gateway.upkeep.strays import Strays
@@ -36,12 +37,13 @@ class Repairer:
         gateways: Gateways,
         locator: Locator,
         reader: FieldReader,
+        requests: RunningRequests,
         scheduler: Scheduler,
         strays: Strays,
     ) -> None:
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
         self._locator, self._reader = locator, reader
-        self._scheduler = scheduler
+        self._requests, self._scheduler = requests, scheduler
         self._strays = strays
         self.losses = LossRecord()
         self.stripes = StripeRepairer(
@@ -52,10 +54,12 @@ class Repairer:
         self.short: OrderedDict[int, None] = OrderedDict()  # volumes that may want a disk
         # A later commit may name fields that a holder took, and lost, before the repair.
         self.repaired_while_open: set[int] = set()
+        self._filled_at: dict[int, tuple[int, int]] = {}  # by volume: its placing, and an entry
 
     def stand_down(self) -> None:
         self.stripes.moves.clear()
         self.short.clear()
+        self._filled_at.clear()
         self.losses.clear()
         self.survey.clear()
 
@@ -63,12 +67,14 @@ class Repairer:
         """False to be tried again. What only a change of nodes can help waits for that change."""
         layout = self._locator.layout_of(number)
         if layout is None:
+            self._filled_at.pop(number, None)
             return True
         if not (self._gateways.siblings_agree() or self._nodes.by_disk.keys() >= set(layout.disks)):
             # A disk that is unknown here may be new, not removed.
             raise Unavailable("the site's gateways run on different configs")
         if isinstance(layout, SealedLayout):
-            if decisions.is_short(layout, self._nodes.health()):
+            health = self._nodes.health()
+            if decisions.is_short(layout, health) or health.is_crowded(layout):
                 self.short[number] = None
             return await self.stripes.repair(number, layout)
         for record in decisions.growth(self._catalog.view, number, layout, self._nodes.health()):
@@ -115,12 +121,23 @@ class Repairer:
         complete = [one.disk for one, count in zip(refills, lacking, strict=True) if count == 0]
         apart = spread([health.disks[disk] for disk in complete], [], layout.copies)
         if record := decisions.shrinking(call, layout, [disk.name for disk in apart]):
-            if not await self._catalog.propose(record):
+            if self._has_older_readers(record, layout) or not await self._catalog.propose(record):
                 return False
             self.short[number] = None  # Those that it keeps may all be in one domain.
             self._strays.left_behind(number, [d for d in layout.disks if d not in record.disks])
             self._scheduler.reclaims.add([number])
         return len(complete) == len(refills)
+
+    def _has_older_readers(self, record: Place, layout: ReplicatedLayout) -> bool:
+        """Whether a request may still read expired fields, which only the old holders have."""
+        view, number = self._catalog.view, record.volume
+        placed, index = self._filled_at.pop(number, (0, 0))
+        index = index if placed == record.before else view.index
+        leaving = self._nodes.answering(disk for disk in layout.disks if disk not in record.disks)
+        has_expired = number in view.volumes and len(view.contents(number)[1])
+        if waits := bool(leaving and has_expired) and not self._requests.have_passed(index):
+            self._filled_at[number] = record.before, index
+        return waits
 
     async def _ask(self, node: NodeLink, call: Fill, sources: list[NodeLink]) -> int | None:
         """How many fields the node still lacks, if it answers."""

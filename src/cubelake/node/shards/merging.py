@@ -11,7 +11,7 @@ from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.tasks import all_of
 from cubelake.model.arrays import Buffer
 from cubelake.model.slices import POSITION, VOLUME, table_of
-from cubelake.node.calls import BuildStripe
+from cubelake.node.calls import NOT_WHOLE_LAYERS, BuildStripe
 from cubelake.node.shards.file import BLOCK
 from cubelake.node.shards.gathering import Gatherer, Peers
 from cubelake.node.shards.reading import drive, wanting
@@ -41,7 +41,7 @@ async def merged(
             with writing():
                 return await drive(wanting(task, infos), pool, gatherer)
         except sealed.NotWholeLayers:
-            raise Conflict("the fields are not whole layers of cubes") from None
+            raise Conflict(NOT_WHOLE_LAYERS) from None
         except sealed.LostBytes:
             raise Unavailable("some cubes can be neither read nor rebuilt") from None
 

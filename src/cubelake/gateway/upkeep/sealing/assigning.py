@@ -46,6 +46,7 @@ class Round:
             self.waiting.append(volumes[0])
             return
         job.volumes, job.is_small = volumes, is_small
+        job.fields = sum(unit.fields for unit in units)
         jobs.append(job)
         self._backlog.busy.update(volumes)
         self.assigned.append(job)
@@ -54,7 +55,7 @@ class Round:
         """Work that only makes reads quicker is not worth a narrower code, or an alarm."""
         size, code = _bytes_of(units), self.code_for(units)
         scratch = scratch_bytes(size, by_copying=self.can_copy(units))
-        roomy = room.for_shards(self.health, room.held_now(self.view, units), {})
+        roomy = room.for_shards(self.health, self._held(units), {})
         disks = self._shard_disks(0, code, size, roomy)
         return bool(code == self.code and room.builders(self.health, scratch, Counter()) and disks)
 
@@ -63,16 +64,19 @@ class Round:
 
     def code_for(self, units: list[Unit]) -> StripeCode:
         """Room that running jobs have taken comes back, and is no reason for a narrower code."""
-        roomy = room.for_shards(self.health, room.held_now(self.view, units), {})
+        roomy = room.for_shards(self.health, self._held(units), {})
         code = site_code(roomy, self._nodes.copies, _bytes_of(units))
         if self.is_full and all(unit.number in self._backlog.dead_since for unit in units):
             return room.without_lost_disks(code, self.health, self._nodes.least_copies)
         return code
 
+    def _held(self, units: list[Unit]) -> Counter[str]:
+        return room.held_now(self.view, units, self._backlog.emptying)
+
     def _job_for(self, family: int, units: list[Unit]) -> SealJob | None:
         """The node that builds is one that has the most of it already, unless those are busy."""
         size, by_copying, jobs = _bytes_of(units), self.can_copy(units), self._backlog.jobs
-        held, promised = room.held_now(self.view, units), room.promised_to(jobs)
+        held, promised = self._held(units), room.promised_to(jobs)
         roomy = room.builders(self.health, scratch_bytes(size, by_copying=by_copying), promised)
         nodes = self._nodes.answering([disk for disk in roomy if disk in held] or roomy)
         loads = Counter(job.builder for job in jobs)

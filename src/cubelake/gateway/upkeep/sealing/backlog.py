@@ -88,7 +88,12 @@ class Backlog:
         self.live_fields: dict[int, int] = {}  # of volumes that have expired ones
         self.dead_since: dict[int, float] = {}  # of stripes with many expired fields
         self.broken_since: dict[int, float] = {}  # of stripes that repair cannot make whole
+        self.uncopyable: set[int] = set()  # volumes that share a layer of cubes with others
         self.to_review = Rota()  # stripes that may be due to be sealed again
+        self.in_parts: dict[
+            int, int
+        ] = {}  # the live bytes of stripes that are due, and go in parts
+        self.emptying: int | None = None  # the one of those that may borrow room
 
     def is_using(self, number: int) -> bool:
         """A job reads that volume, or writes that stripe, or may be about to learn that it does."""
@@ -121,6 +126,8 @@ class Backlog:
     def forget(self, number: int) -> None:
         for known in (self.live_fields, self.dead_since, self.broken_since, self.families):
             known.pop(number, None)
+        self.in_parts.pop(number, None)
+        self.uncopyable.discard(number)
         self.setbacks.forget(number)
 
     def depth_of(self, number: int) -> int:
@@ -140,7 +147,10 @@ class Backlog:
         for one in inside:
             live = self.live_fields.get(one, volumes[one].fields)
             fields, size = fields + live, size + volumes[one].bytes * live // volumes[one].fields
-        if not inside or self.setbacks.failures(*inside) >= ALONE_FROM:
+        may_copy = self.setbacks.failures(*inside) < ALONE_FROM and self.uncopyable.isdisjoint(
+            inside
+        )
+        if not (inside and may_copy):
             return Unit(number, inside, fields, size)
         held = volumes[number].fields
         is_whole = fields in (held, sum(volumes[one].fields for one in inside))

@@ -28,6 +28,7 @@ class SealJob:
     layout: SealedLayout
     builder: NodeLink
     builder_disk: str
+    fields: int = 0  # that were live when it was planned
     is_small: bool = False
     cubes: bool = False
     by_copying: bool = False  # the layers of stripes of cubes

@@ -21,6 +21,7 @@ class Unit(NamedTuple):
     fields: int
     bytes: int
     depth: int = 0  # in steps, if it is just whole layers of cubes, which can be copied
+    is_part: bool = False  # It leaves other volumes in its stripe, and so frees nothing yet.
 
 
 class Merging(NamedTuple):

@@ -1,7 +1,8 @@
 """The room that a sealing job has on each disk. Nothing here waits or calls.
 
 A job may borrow from the room that a disk keeps for sealing, but only as much as it will free
-there. So a full site can always seal a stripe again without its expired fields.
+there. So a full site can always seal a stripe again without its expired fields. A stripe that goes
+in parts frees nothing before its last one, so only one such stripe at a time may borrow.
 """
 
 from collections import Counter
@@ -16,10 +17,15 @@ from cubelake.layout.sealed import StripeCode
 from cubelake.node.calls import SEALING_ROOM
 
 
-def held_now(view: View, units: Iterable[Unit]) -> Counter[str]:
-    """The bytes that each disk has of these, dead ones too, which sealing them would free."""
+def held_now(view: View, units: Iterable[Unit], emptying: int | None) -> Counter[str]:
+    """The bytes that each disk has of these, dead ones too, which sealing them would free.
+
+    `emptying` is the one stripe whose parts count.
+    """
     held: Counter[str] = Counter()
     for unit in units:
+        if unit.is_part and unit.number != emptying:
+            continue
         volume = view.volumes[unit.number]
         stored = volume if volume.disks else view.volumes[volume.sealed_in]
         share = volume.bytes // (stored.stripe.data_shards if stored.stripe else 1)

@@ -27,6 +27,8 @@ from cubelake.gateway.upkeep.sealing.resealing import STRIPES_A_LOOK, Reviewer
 from cubelake.gateway.upkeep.strays import Strays
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
+from cubelake.model.slices import COUNT
+from cubelake.node.calls import NOT_WHOLE_LAYERS
 from cubelake.protocol.status import SealProgress
 from cubelake.runtime import runtime
 
@@ -188,9 +190,10 @@ class Sealer:
             if (replaced := await jobs.run(*parts, job)) is not None:
                 self._note_sealed(job, replaced)
         except CubelakeError as error:
-            log.warning("%s could not seal volume %d: %s", job.builder.name, job.volumes[0], error)
-            self._backlog.setbacks.note(job.volumes, error, 2 * self._settings.heartbeat)
-            self._scheduler.repairs.add(job.volumes)
+            if job.by_copying and NOT_WHOLE_LAYERS in str(error):
+                self._plan_again(job)
+            else:
+                self._note_failure(job, error)
         finally:
             self._backlog.jobs.remove(job)
             self._backlog.busy.difference_update(job.volumes)
@@ -198,11 +201,25 @@ class Sealer:
         if job.stripe and runtime().monotonic() > self._looked + LOOK_GAP:
             self.look()
 
+    def _plan_again(self, job: SealJob) -> None:
+        """Nothing has failed. Fields have expired since the plan, or volumes share a layer."""
+        view, backlog = self._catalog.view, self._backlog
+        for number in filter(view.volumes.__contains__, job.volumes):
+            backlog.note_live(number, int(view.contents(number)[0][:, COUNT].sum()))
+        if job.fields == sum(backlog.live_fields.get(number, 0) for number in job.volumes):
+            backlog.uncopyable.update(job.volumes)
+
+    def _note_failure(self, job: SealJob, error: CubelakeError) -> None:
+        log.warning("%s could not seal volume %d: %s", job.builder.name, job.volumes[0], error)
+        self._backlog.setbacks.note(job.volumes, error, 2 * self._settings.heartbeat)
+        self._scheduler.repairs.add(job.volumes)
+
     def _note_sealed(self, job: SealJob, replaced: dict[int, tuple[str, ...]]) -> None:
         self._strays.trust(job.stripe)
         for number, disks in replaced.items():
             self._backlog.setbacks.forget(number)
             self._backlog.families.pop(number, None)
+            self._backlog.uncopyable.discard(number)
             self._strays.left_behind(number, disks)
         self._merger.note_sealed(job)
         self._backlog.review(job.stripe)

@@ -1,0 +1,85 @@
+"""A deep stripe that is sealed again volume by volume frees nothing until its last has left."""
+
+from collections import Counter
+
+from msgspec.structs import replace
+
+from cubelake.catalog import records
+from cubelake.catalog.rules import apply as rules
+from cubelake.gateway.locator import Locator
+from cubelake.gateway.upkeep.sealing.assigning import Round
+from cubelake.gateway.upkeep.sealing.backlog import Backlog
+from cubelake.gateway.upkeep.sealing.resealing import Reviewer
+from cubelake.host.process import Failures
+from cubelake.node.calls import ShardInfo
+from cubelake.node.storage.room import Reserves
+from tests.gateway.placement.paper_site import VOLUME, PaperSite
+
+DATA_SHARDS, VOLUMES = 4, 14  # The shard is then as large as merging allows.
+
+
+class FullSite(PaperSite):
+    """Ingest has left only the reserves. A fourth of the steps of each deep stripe have expired."""
+
+    def __init__(self, stripes):
+        super().__init__(6)
+        self.names, self.backlog = list(self.nodes.all), Backlog(self, Failures())
+        self.reviewer = Reviewer(
+            self.backlog, self.nodes, Locator(self, self.nodes, None), self.settings
+        )
+        self.used = Counter()
+        for _ in range(stripes):
+            volumes = [self.closed_volume() for _ in range(VOLUMES)]
+            info = self.seal(volumes, self.names, DATA_SHARDS, VOLUMES * VOLUME, 32 * VOLUMES)
+            self.backlog.live_fields |= dict.fromkeys(volumes, 24)
+            self.backlog.review(info.stripe, broken=True)
+            self.backlog.broken_since[info.stripe] = -1e9  # That makes it due, without a stream.
+        self.largest = info.sealing_bytes
+        self.size = self.used["n0"] + 100 * VOLUME
+        self.size -= self.room("n0").for_ingest
+
+    def closed_volume(self):
+        self.close(number := self.open(self.names[:3]))
+        self.state.put_volume(number, replace(self.view.volumes[number], fields=32, bytes=VOLUME))
+        return number
+
+    def seal(self, volumes, disks, data, size, fields):
+        stripe = rules.apply(self.state, records.BeginStripe(list(disks), data, 0))
+        code, length = (data, len(disks) - data), size // data
+        info = ShardInfo(stripe, 0, *code, length, 1, [], volumes, 0, fields, size, True, fields)
+        rules.apply(self.state, records.Seal.of(info))
+        self.used.update(dict.fromkeys(disks, length))
+        return info
+
+    def room(self, disk):
+        used = self.used[disk]
+        return Reserves(VOLUME, 0).divide(used, self.size - used, self.largest)
+
+    def look(self):
+        for disk, node in self.nodes.all.items():
+            vitals = node.vitals
+            vitals.free, vitals.for_repair, vitals.for_sealing, _ = self.room(disk)
+            vitals.used = self.used[disk]
+        site = Round(self.view, self.nodes, self.backlog, self.settings, cubes=True)
+        for family, unit in list(self.reviewer.due_again(site, 0)):
+            site.assign(family, [unit])
+
+    def finish(self, job):
+        self.backlog.jobs.remove(job)
+        self.backlog.busy.difference_update(job.volumes)
+        self.seal(job.volumes, job.layout.disks, job.layout.data_shards, job.bytes, 24)
+        for number in self.view.empty_stripes():
+            old = self.view.volumes[number]
+            self.used.subtract(dict.fromkeys(old.disks, old.stripe.shard_bytes))
+            self.state.put_volume(number, None)
+            self.backlog.forget(number)
+
+
+def test_a_full_site_ends_one_before_it_borrows_for_the_next():
+    site = FullSite(stripes=8)
+    full = site.used.total()
+    site.look()
+    while site.backlog.jobs:
+        site.finish(site.backlog.jobs[0])
+        site.look()
+    assert site.used.total() == 0.75 * full
