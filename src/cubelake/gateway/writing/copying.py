@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Collection
 from typing import Any
 
+from cubelake.flow.tasks import note_seen
 from cubelake.membership.link import LOOK_EVERY
 from cubelake.membership.node_link import NodeLink, lag_limit
 from cubelake.runtime import runtime
@@ -23,6 +24,8 @@ class Copying:
             await node.race(write(node), self._finishes)
 
         self.tasks = {asyncio.create_task(copy(node)): node for node in nodes}
+        for task in self.tasks:  # Only the first error is raised, and the others say no more.
+            task.add_done_callback(note_seen)
 
     async def is_whole(self, may_leave: MayLeave) -> bool:
         """False as soon as some copies lag, if their nodes may be left. Raises a copy's error."""

@@ -115,10 +115,8 @@ class Deposited:
             self._copied.add(node)
 
         copying = Copying(others, fetch)
-        try:
-            return await self._while_it_answers(copying.is_whole(may_leave))
-        finally:
-            self._fetches += copying.tasks
+        self._fetches += copying.tasks
+        return await self._while_it_answers(copying.is_whole(may_leave))
 
     async def _while_it_answers(self, work: Coroutine[Any, Any, T]) -> T:
         """Only the first node has the field, so without it the writer must send it again."""
