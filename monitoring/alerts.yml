@@ -81,7 +81,7 @@ groups:
       severity: warning
     annotations:
       summary: Most clocks at the site of {{ $labels.instance }} have jumped, so nothing expires
-      action: Correct the clocks, or if they are right run `cubelake accept-clocks`.
+      action: Correct the clocks, or if they are right run `cubelake accept-clocks LAKE --site SITE`.
       runbook: docs/operations.md#clocks
       status: CLOCKS
   - alert: CubelakeJobFailing

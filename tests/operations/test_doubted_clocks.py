@@ -32,11 +32,6 @@ def start(cluster, clocks, machine_of=lambda name: "all"):
     return cluster.connect()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a gateway that starts in doubt expires by the small jumps that were believed before",
-)
 def test_a_gateway_that_starts_in_doubt_expires_nothing_early(make_cluster, clocks):
     cluster = make_cluster(start=False)
     lake = start(cluster, clocks)
@@ -51,9 +46,6 @@ def test_a_gateway_that_starts_in_doubt_expires_nothing_early(make_cluster, cloc
     assert lake.status()["catalog"]["live_steps"] == 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="of two machines, the slow one's time is taken"
-)
 def test_accepting_the_clocks_keeps_the_time_that_status_shows(make_cluster, clocks, run_cli):
     cluster = make_cluster(start=False)
     config = cluster.config
@@ -68,9 +60,6 @@ def test_accepting_the_clocks_keeps_the_time_that_status_shows(make_cluster, clo
     assert abs(lake.status()["time"] - shown) < HOUR
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the advice has no --site, and acts on the first"
-)
 def test_the_advice_of_status_accepts_no_other_site_s_clocks(make_cluster, clocks, run_cli):
     cluster = make_cluster(sites=("kestrel", "orca"), nodes=1, start=False)
     lake = start(cluster, clocks, lambda name: name.split("-")[0])

@@ -88,15 +88,21 @@ class SiteClock:
         votes, machines = self._votes()
         return sorted(votes, reverse=True)[machines // 2] if len(votes) > machines // 2 else None
 
+    def is_split(self) -> bool:
+        """Whether no majority of the machines shows about one time."""
+        votes, machines = self._votes()
+        return all(sum(abs(one - own) <= JUMP for one in votes) <= machines // 2 for own in votes)
+
     def judged(self) -> ClockNote | None:
         """The note for this moment, or None until there is both a vote and an earlier note."""
         voted, steady = self.passed_by_most(), self._steady()
         if voted is None or steady is None or self._last is None:
             return None
         note = judge_vote(self._last, steady - self._last.time, voted, self._wait)
-        is_accepted = note == ClockNote(voted) and abs(voted - steady) > JUMP  # after its wait
-        limit = self._move_expiry_limit(note, note.time if is_accepted else steady - self._last.lag)
-        return replace(note, lag=note.time - limit) if self._keeps_lag() else note
+        self._move_expiry_limit(note)
+        if self._expiry_limit is None or not self._keeps_lag():
+            return note
+        return replace(note, lag=note.time - self._expiry_limit)
 
     def surely_passed(self) -> float | None:
         """The time by which fields may expire: the vote, but without what a jump has added."""
@@ -123,12 +129,13 @@ class SiteClock:
     def count_from(self, note: ClockNote) -> None:
         self._last, self._last_seen_at = note, runtime().monotonic()
 
-    def _move_expiry_limit(self, note: ClockNote, noted: float) -> float:
-        """It follows the monotonic clock. `noted` is what the catalog's note makes it.
-
-        That is further ahead only once a jump has been accepted.
-        """
+    def _move_expiry_limit(self, note: ClockNote) -> None:
+        """It follows the monotonic clock, and leaps only once a jump has been accepted."""
+        assert self._last
         now = runtime().monotonic()
+        steady = self._last.time + (now - self._last_seen_at)
+        has_waited = note == ClockNote(note.time) and abs(note.time - steady) > JUMP
+        noted = note.time if has_waited else steady - self._last.lag
         elapsed, self._limited_at = now - self._limited_at, now
         if self._expiry_limit is None:
             counted, elapsed = max(self._counted(), default=noted), 0.0
@@ -138,7 +145,6 @@ class SiteClock:
         if not -JUMP <= noted - counted <= (SLIGHT if self._keeps_lag() else JUMP):
             counted = noted
         self._expiry_limit = max(counted, min(note.time, counted + CATCH_UP * elapsed))
-        return self._expiry_limit
 
     def _steady(self) -> float | None:
         """It is never ahead of the true time if the note was not, since the note is in the past."""

@@ -116,17 +116,18 @@ def test_a_deep_stripe_loses_what_has_expired_and_only_a_cut_layer_is_sealed_aga
 
 
 def test_a_volume_that_expires_out_of_a_shared_layer_fails_no_job(make_cluster):
-    cluster = make_cluster(SkippingCluster, nodes=4, settings=SMALL_VOLUMES | {"abandon_after": 3})
+    settings = SMALL_VOLUMES | {"abandon_after": 3, "volume_bytes": 8_000_000}
+    cluster = make_cluster(SkippingCluster, nodes=4, settings=settings)
     lake = cluster.connect()
-    for days, expires in (range(4), BRIEF), (range(4, 8), "9d"):
-        lake.ingest(RUN.steps(days), expires=expires)
+    for first in range(0, 32, 8):
+        lake.ingest(RUN.steps(range(first, first + 8)), expires="9d" if first else BRIEF)
         lake.seal()
-    lake.ingest(RUN.steps(range(8, 8 + 3 * 32)), expires="9d")
-    eventually(lambda: lake.seal() or stripes(cluster) == [(2 * 104, 104)])
+    lake.ingest(RUN.steps(range(32, 96)), expires="9d")
+    eventually(lambda: lake.seal() or stripes(cluster) == [(2 * 96, 96)])
     cluster.expire_brief_steps()
-    eventually(lambda: lake.seal() or sum(fields for fields, _ in stripes(cluster)) == 2 * 100)
+    eventually(lambda: lake.seal() or sum(fields for fields, _ in stripes(cluster)) == 2 * 88)
     assert "could not seal" not in cluster.processes.log("kestrel-gateway-1").read_text()
-    check_all(lake, RUN, range(4, 104))
+    check_all(lake, RUN, range(8, 96))
 
 
 def test_layers_that_are_sealed_side_by_side_still_merge_in_their_order(make_cluster):

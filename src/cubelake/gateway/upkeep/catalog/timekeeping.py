@@ -4,7 +4,7 @@ import logging
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteClock
-from cubelake.errors import Unavailable
+from cubelake.errors import Conflict, Unavailable
 from cubelake.membership.clocks import ClockNote, SiteClock
 from cubelake.membership.gateways import Gateways
 
@@ -35,5 +35,9 @@ async def accept_clocks(catalog: Replica, clock: SiteClock) -> float:
     voted = clock.passed_by_most()
     if voted is None:
         raise Unavailable("too few of the site's machines answer to tell the time")
+    if clock.is_split():
+        raise Conflict(
+            "no majority of the site's machines agrees on the time: put the wrong clocks right"
+        )
     await catalog.propose(NoteClock(ClockNote(voted)))
     return voted
