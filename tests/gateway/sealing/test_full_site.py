@@ -59,7 +59,7 @@ def test_a_full_site_of_three_frees_without_a_lost_node_and_has_three_copies_aga
     kept = fill(lake, itertools.count())[::3]
     cluster.kill("kestrel-node-1")
     cluster.expire_brief_steps()
-    eventually(lambda: max(used(lake)[1:]) < 0.75 * CAPACITY)
+    eventually(lambda: max(used(lake)[1:]) < 0.6 * CAPACITY)
     lake.ingest(RUN.steps([1000]))
 
     shutil.rmtree(cluster.data("kestrel-node-1"))
