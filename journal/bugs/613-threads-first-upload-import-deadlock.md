@@ -1,6 +1,6 @@
 # A process's first uploads from two threads can fail in an import
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** a model testing the storage core.
 
@@ -10,6 +10,8 @@ The promise: threads may share a `Lake`, and every error derives from `CubelakeE
 
 **Cause:** `OutgoingUpload._place` in `client/write/upload.py` imports `cubelake.grib` late, and that package imports `grib.messages.bundles`. `Lake.ingest` imports `bundles` late too, and so takes the two modules' locks in the other order.
 
-**Fix:** none yet. Import `cubelake.grib` itself first in both places, or take one lock around the client's late imports.
+**Fix:** The client imports `cubelake.grib` at its start. It was the only package that the client loaded late and whose `__init__` imports its own modules.
+
+**Cost:** about 30 ms at the first `connect` of a process.
 
 **Tests:** `tests/cluster/writing/test_racing_writers.py::test_threads_may_make_their_first_uploads_together`.

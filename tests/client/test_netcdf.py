@@ -153,6 +153,16 @@ def test_each_value_is_stored_once(tmp_path):
     assert set(cdo("output", "-timmean", "-selname,2t_m5", tmp_path / "out.nc").split()) == {"5"}
 
 
+def test_only_the_combinations_of_keys_that_have_fields_are_visited(tmp_path, monkeypatch):
+    keys = [{"model": f"m{n}", "experiment": f"e{n}", "activity": f"a{n}"} for n in range(12)]
+    result, isel = numbered(*((variable(**own), days(0)) for own in keys)), xr.DataArray.isel
+    visits = []
+    monkeypatch.setattr(xr.DataArray, "isel", lambda *a, **k: visits.append(1) or isel(*a, **k))
+    saved = result.save(tmp_path / "out.nc")
+    assert len(visits) < 12**2
+    assert len(cdo("showname", saved).split()) == 12
+
+
 def test_cdo_selects_a_model_member_and_pressure(tmp_path):
     result = CASES["all three"]()
     path = result.save(tmp_path / "out.nc")

@@ -48,7 +48,7 @@ def test_whole_messages_are_views_of_the_chunk():
 
 
 def test_locate_gives_offsets_in_the_file(tmp_path):
-    content = b"header\n" + ONE + bytes(5 << 20) + TWO  # large enough to be mapped
+    content = b"header\n" + ONE + bytes(5 << 20) + TWO  # more than one read
     (tmp_path / "a").write_bytes(content)
     spans = [content[at : at + length] for at, length, _ in locate(tmp_path / "a")]
     assert spans == list(scan(tmp_path / "a")) == [ONE, TWO]

@@ -9,7 +9,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from cubelake.errors import BadRequest
+from cubelake.errors import BadRequest, TooLarge
 from cubelake.model.field import Variable
 from cubelake.query import Schedule, parse_request
 from cubelake.query.parse.schedules import read_schedule
@@ -414,6 +414,11 @@ def test_irregular_makes_nothing_due_but_what_is_listed():
 )  # fmt: skip
 def test_a_schedule_is_shown_in_the_words_that_declare_it(held, times, text):
     assert shown(Lake().add(held, times, in_turn=True)) == [text]
+
+
+def test_a_schedule_that_lists_millions_of_members_is_refused_at_its_first_part():
+    with pytest.raises(TooLarge, match=r"99,999 members.*limit is 20,000"):
+        read_schedule("; ".join(["number=1/to/99999"] * 32))
 
 
 def test_sites_records_merge_alike_in_any_order():

@@ -4,7 +4,7 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from decimal import Decimal
-from functools import cache, cached_property
+from functools import cache
 from typing import Any
 
 import numpy as np
@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from cubelake.errors import BadGrib
 from cubelake.grib.messages.sections import only_field
 from cubelake.model.arrays import Buffer
+from cubelake.model.caching import cached_property
 
 _SIGN_BIT = 1 << 31
 

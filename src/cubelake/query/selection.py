@@ -1,7 +1,6 @@
 """What a request asks of one key."""
 
 from collections.abc import Container
-from functools import cached_property
 from itertools import chain
 
 import msgspec
@@ -9,6 +8,7 @@ import numpy as np
 
 from cubelake.flow.effort import charge
 from cubelake.model.arrays import Flags, Ints, distinct, ramps
+from cubelake.model.caching import cached_property
 from cubelake.model.moments import Moments
 from cubelake.query.limits import MAX_MOMENTS, check_limit
 from cubelake.query.parse.spelling import DAY, axis_text, parse_number

@@ -1,11 +1,10 @@
 """What a request asks of valid time, whichever runs and steps hold it."""
 
-from functools import cached_property
-
 import msgspec
 import numpy as np
 
 from cubelake.model.arrays import Flags, Ints
+from cubelake.model.caching import cached_property
 from cubelake.model.dating import Dating
 from cubelake.model.moments import Moments, iso_time
 from cubelake.query.parse.spelling import DAY, FIRST_DAY, LAST_DAY

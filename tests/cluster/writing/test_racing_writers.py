@@ -66,9 +66,6 @@ def test_other_bytes_for_one_key_at_two_sites_leave_one_version(cluster, replace
     assert not all(len(lake.download(request, partial=True)) for request in requests)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="two late imports of cubelake.grib deadlock"
-)
 def test_threads_may_make_their_first_uploads_together(cluster, tmp_path):
     large, small = tmp_path / "large", tmp_path / "small"
     large.write_bytes(Simulation("r002", nside=1024).field(0))

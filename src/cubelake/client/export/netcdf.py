@@ -88,13 +88,11 @@ def _parts(dataset: xr.Dataset, name: str) -> Iterator[Alias]:
     if not further and not by_valid_time:
         return
     taken = set(map(str, dataset.variables))
-    for places in itertools.product(*(range(dataset.sizes[axis]) for axis in further)):
+    for places in _places_with_fields(whole, further):
         chosen = dict(zip(further, places, strict=True))
         part = whole.isel(
             {k: slice(at, at + 1) if k in RUNS_AND_STEPS else at for k, at in chosen.items()}
         )
-        if f"{name}_present" in part.coords and not part[f"{name}_present"].any():
-            continue
         keys = {axis: _label(dataset[axis].values[at]) for axis, at in chosen.items()}
         taken.add(own := _part_name(name, keys, taken))
         located = [each for each in _PLACE if each in part.coords and each not in part.dims]
@@ -105,6 +103,17 @@ def _parts(dataset: xr.Dataset, name: str) -> Iterator[Alias]:
             labels["cell_methods"] = labels.get("cell_methods", "").replace("time:", f"{VALID}:")
             dimensions, pieces = (VALID, *dimensions[2:]), list(_by_valid_time(dataset, there))
         yield Alias(own, name, dimensions, labels, pieces)
+
+
+def _places_with_fields(whole: xr.DataArray, axes: list[str]) -> list[list[int]]:
+    """Of all combinations along these axes, nearly all may be empty."""
+    mark = f"{whole.name}_present"
+    present = whole[mark].variable if mark in whole.coords else xr.Variable((), True)
+    present = present.any([axis for axis in present.dims if axis not in axes])
+    places: list[list[int]] = np.argwhere(
+        present.set_dims({axis: whole.sizes[axis] for axis in axes}).values
+    ).tolist()
+    return places
 
 
 def _by_valid_time(dataset: xr.Dataset, there: Index) -> Iterator[tuple[slice, Index]]:

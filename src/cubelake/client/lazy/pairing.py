@@ -10,10 +10,11 @@ import sys
 import threading
 import weakref
 from collections.abc import Callable
-from functools import cached_property
 from typing import Any
 
 from xarray.core.indexing import IndexSelResult
+
+from cubelake.model.caching import cached_property
 
 _latest = threading.local()
 

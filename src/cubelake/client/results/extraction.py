@@ -1,7 +1,6 @@
 """An extraction's values, with labels that are worked out only when asked for."""
 
 from collections.abc import Iterator
-from functools import cached_property
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -11,6 +10,7 @@ from cubelake.client.results.ledger import Ledger
 from cubelake.client.results.series import Field, Series, merge
 from cubelake.errors import BadRequest, CubelakeError, Missing
 from cubelake.model.arrays import Floats
+from cubelake.model.caching import cached_property
 from cubelake.protocol.answer import Basis
 
 if TYPE_CHECKING:

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import cached_property
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -12,6 +11,7 @@ from cubelake.geometry import needs_coordinates
 from cubelake.geometry.grids.base import FoundCells
 from cubelake.host.extras import naming_extras
 from cubelake.model.arrays import Floats, Ints
+from cubelake.model.caching import cached_property
 from cubelake.model.field import GridSpec
 from cubelake.model.reduction import Stage
 from cubelake.query import parse_request

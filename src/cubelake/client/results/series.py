@@ -3,7 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from functools import cached_property, lru_cache
+from functools import lru_cache
 from itertools import accumulate, pairwise
 from operator import attrgetter
 from typing import TYPE_CHECKING
@@ -26,6 +26,7 @@ from cubelake.client.results.ordering import (
 from cubelake.client.results.regions import Region
 from cubelake.client.results.statistics import Reduced, relabelled
 from cubelake.model.arrays import Floats, Ints
+from cubelake.model.caching import cached_property
 from cubelake.model.dating import Dating
 from cubelake.model.field import Variable, key_text
 from cubelake.model.meaning import Meaning, meaning_of

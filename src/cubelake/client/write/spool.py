@@ -11,6 +11,7 @@ from typing import IO, NamedTuple, cast
 
 from cubelake.client.resources.scratch import scratch_folder
 from cubelake.errors import BadGrib, TooLarge
+from cubelake.grib.messages.files import require_unchanged
 from cubelake.host import buffers
 from cubelake.model.arrays import Buffer
 
@@ -22,6 +23,7 @@ class FileRange(NamedTuple):
     file: "Path | Spool"  # a user's, or the spool's own
     offset: int
     length: int
+    status: os.stat_result | None = None  # of a user's file, from before it was surveyed
 
     def follows(self, other: "FileRange") -> bool:
         return self.offset == other.offset + other.length and self.file == other.file
@@ -80,7 +82,7 @@ def chunks(messages: Iterable[Kept]) -> Iterator[Buffer]:
     run: FileRange | None = None
     for message in messages:
         if run and isinstance(message, FileRange) and message.follows(run):
-            run = FileRange(run.file, run.offset, run.length + message.length)
+            run = run._replace(length=run.length + message.length)
             continue
         if run:
             yield from _read(run)
@@ -121,5 +123,7 @@ def _read(extent: FileRange) -> Iterator[bytes]:
                     raise BadGrib(f"{file} was cut while it was being sent")
                 offset += len(data)
                 yield data
+            if extent.status and isinstance(file, Path):
+                require_unchanged(file, extent.status, file.stat())
     except OSError as error:
         raise BadGrib(f"cannot read {file} again: {error.strerror}") from error

@@ -78,11 +78,12 @@ def _fields(source: Path | Buffer, spool: Spool) -> Iterator[tuple[_Found, Kept]
     path = source if isinstance(source, Path) else None
     try:
         on_disk = path and path.is_file() and not grib.is_compressed(path)  # a pipe is no file
+        status = path.stat() if path and on_disk else None
         for offset, length, fields in grib.locate(source):
             for field in fields:
                 found = _Found(path, offset, field)
-                if path and on_disk and len(field) == length:
-                    yield found, FileRange(path, offset, length)
+                if path and status and len(field) == length:
+                    yield found, FileRange(path, offset, length, status)
                 else:
                     yield found, spool.keep(field)
     except OSError as error:

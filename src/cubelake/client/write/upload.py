@@ -17,6 +17,7 @@ from cubelake.client.net.gateways import Endpoints
 from cubelake.client.net.lateness import Lateness
 from cubelake.client.write.spool import Kept, chunks, size_of, whole
 from cubelake.errors import BadGrib, CubelakeError
+from cubelake.grib.messages.skimming import header_of
 from cubelake.model.arrays import Buffer
 from cubelake.protocol import deposits, messages
 from cubelake.protocol.api import Receipt
@@ -66,8 +67,6 @@ class OutgoingUpload:
 
     def _place(self, endpoint: Endpoint, message: Buffer) -> Buffer:
         """What the gateway gets: a stand-in, or else the message. It then says if that is bad."""
-        from cubelake.grib.messages.skimming import header_of
-
         try:
             permit = self._ask_permit(endpoint, header_of(message), len(message))
             began = time.monotonic()

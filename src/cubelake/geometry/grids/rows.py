@@ -2,7 +2,6 @@
 
 import bisect
 import math
-from functools import cached_property
 from typing import Protocol
 
 import numpy as np
@@ -16,6 +15,7 @@ from cubelake.geometry.grids.weights import between
 from cubelake.geometry.limits import MAX_CELLS, check_limit
 from cubelake.geometry.sphere import EARTH_RADIUS, fold, haversine, tidy
 from cubelake.model.arrays import Flags, Floats, Ints, aranges
+from cubelake.model.caching import cached_property
 from cubelake.model.regions import Segments, segments_of
 
 _BATCH = 1 << 16  # cells worked on at once, which keeps temporaries in the CPU's cache

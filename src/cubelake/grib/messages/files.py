@@ -3,7 +3,6 @@
 import bz2
 import gzip
 import lzma
-import mmap
 import os
 import stat
 import sys
@@ -86,8 +85,15 @@ def _file_chunks(path: str | os.PathLike[str]) -> Iterator[Buffer]:
                     f"{path} cannot be decompressed ({error}): fetch it again, "
                     f"or take {suffix} off its name if it is not compressed"
                 ) from error
-        # A mapping holds a file descriptor while any view lives, so small files are read.
-        elif stat.S_ISREG(status.st_mode) and status.st_size > READ_BYTES:
-            yield memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-        else:
+        else:  # It is not mapped, since a mapped file that is cut kills its reader.
             yield from iter(partial(file.read, READ_BYTES), b"")
+        if stat.S_ISREG(status.st_mode):
+            require_unchanged(path, status, os.fstat(file.fileno()))
+
+
+def require_unchanged(
+    path: str | os.PathLike[str], before: os.stat_result, now: os.stat_result
+) -> None:
+    """A file that is being written may end between two fields of one step."""
+    if (before.st_size, before.st_mtime_ns) != (now.st_size, now.st_mtime_ns):
+        raise BadGrib(f"{path} changed while it was being read: ingest it once it is finished")

@@ -155,7 +155,7 @@ class Splitter:
 
 
 def scan(source: Source) -> Iterator[Buffer]:
-    """Every field of a file or of bytes, as a message of its own. Files are mapped, not read."""
+    """Every field of a file or of bytes, as a message of its own."""
     for _, _, fields in locate(source):
         yield from fields
 

@@ -4,7 +4,6 @@ A family is the series that differ in nothing but member and level. They share o
 """
 
 from collections.abc import Iterator
-from functools import cached_property
 from itertools import product, repeat
 from operator import attrgetter
 
@@ -12,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.model.arrays import Flags, Ints
+from cubelake.model.caching import cached_property
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.protocol.api import LastKnownVariable
 from cubelake.query.match.candidates import RowCodes

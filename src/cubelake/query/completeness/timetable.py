@@ -1,11 +1,11 @@
 """One series in an answer: what was delivered, what has gone, and what its schedule makes due."""
 
 from collections.abc import Iterator, Sequence
-from functools import cached_property
 
 import numpy as np
 
 from cubelake.model.arrays import Flags, Ints, distinct, without
+from cubelake.model.caching import cached_property
 from cubelake.model.dating import Dating
 from cubelake.model.moments import DAY, Moment, Moments, ends_of
 from cubelake.query.completeness.runs import LiveSpan, digest

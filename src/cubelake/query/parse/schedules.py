@@ -24,7 +24,7 @@ from cubelake.query.schedules.declared import SIBLING_KEYS, Declarations, Output
 from cubelake.query.schedules.rules import IRREGULAR
 from cubelake.query.selection import Axis, KeyValues
 
-MOST_OUTPUTS, LONGEST_TEXT = 32, 4096
+MOST_OUTPUTS, LONGEST_TEXT, MOST_LISTED = 32, 4096, 20_000
 _AXES, _FILTERS = ("date", "time", "step"), ("param", "levtype")
 _KEYS = ("every", *_AXES, *SIBLING_KEYS, *_FILTERS)
 _INTERVAL = re.compile(r"[0-9.]+ ?[a-z]+")
@@ -45,10 +45,16 @@ def read_schedule(raw: Any) -> list[SchedulePart]:
         raw = read_structure("schedule", raw) if is_json else raw.strip("; \n").split(";")
     several = raw if isinstance(raw, list | tuple) else [raw]
     check_limit(len(several), MOST_OUTPUTS, "parts in a schedule")
-    try:
-        return [_declared(_pairs(plain_value(one))) for one in several or [""]]
-    except BadRequest as error:
-        raise BadRequest(f"in the schedule, {error}") from None
+    parts, listed = [], 0
+    for one in several or [""]:
+        try:
+            parts.append(part := _declared(_pairs(plain_value(one))))
+        except BadRequest as error:
+            raise BadRequest(f"in the schedule, {error}") from None
+        listed += sum(len(values) for _, values in part.output.values)
+        listed += sum(len(values.listed) for values in part.filters.values())
+        check_limit(listed, MOST_LISTED, "members, levels and parameters in a schedule")
+    return parts
 
 
 def fits(keys: dict[str, KeyValues], variable: Variable) -> bool:
