@@ -111,6 +111,13 @@ def test_a_second_jump_is_doubted_for_as_long_as_the_first(monkeypatch):
         assert site.clock.surely_passed() == pytest.approx(site.true_time, abs=1)
 
 
+def test_one_slow_machine_of_two_never_sets_the_site_s_time(monkeypatch):
+    site = Site(monkeypatch, 2)
+    site.errors = [0, -30 * DAY]
+    site.run(10 * DAY)
+    assert site.clock.now() == site.true_time and site.note.jump
+
+
 def test_small_jumps_add_up(monkeypatch):
     site = Site(monkeypatch, 1)
     for count in range(1, 100):

@@ -67,6 +67,7 @@ def test_the_advice_of_status_accepts_no_other_site_s_clocks(make_cluster, clock
     clocks.shift("orca", 2 * HOUR)
     eventually(lambda: all(lake.status(site)["clock_jump"] for site in lake.sites))
     advice = run_cli("status", cluster, "--site", "orca").stdout
+    assert "say which with --site" in run_cli("accept-clocks", cluster, check=False).stderr
     options = re.findall(r"--site \w+", advice)
     run_cli("accept-clocks", cluster, *" ".join(options).split(), check=False)
     assert lake.status("kestrel")["clock_jump"]

@@ -98,7 +98,8 @@ class SiteClock:
         voted, steady = self.passed_by_most(), self._steady()
         if voted is None or steady is None or self._last is None:
             return None
-        note = judge_vote(self._last, steady - self._last.time, voted, self._wait)
+        wait = math.inf if self._last.jump and self.is_split() else self._wait
+        note = judge_vote(self._last, steady - self._last.time, voted, wait)
         self._move_expiry_limit(note)
         if self._expiry_limit is None or not self._keeps_lag():
             return note

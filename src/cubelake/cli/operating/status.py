@@ -171,7 +171,7 @@ def _alarms(seen: SiteStatus) -> Iterator[str]:
         jump = f"{abs(seen.clock_jump) / 3600:,.1f} hours {'on' if seen.clock_jump > 0 else 'back'}"
         yield (
             f"CLOCKS:  they jumped {jump}, or the site was off. No step expires because of that"
-            f" yet. If they are right, run `cubelake accept-clocks` with `--site {seen.site}`"
+            f" yet. If they are right: `cubelake accept-clocks --site {seen.site}`"
         )
     for job in seen.failing_jobs:
         yield f"FAILING: {job.job} on {job.process}: {job.error}"
