@@ -2,15 +2,10 @@
 
 import shutil
 
-import pytest
-
 import cubelake
 from tests.lake import COPIES, Simulation, eventually, is_mended
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the catalog's earlier entries stay on one node"
-)
 def test_the_catalog_outlives_a_disk_once_one_copy_has_become_three(make_cluster, run_cli):
     cluster, run = make_cluster(copies=1, settings=COPIES), Simulation()
     lake = cluster.connect(timeouts=cubelake.Timeouts(retry=20))
@@ -24,7 +19,4 @@ def test_the_catalog_outlives_a_disk_once_one_copy_has_become_three(make_cluster
     shutil.rmtree(cluster.data("kestrel-node-1"))
     shutil.rmtree(cluster.folder / "data" / "kestrel-catalog")
     cluster.start(*cluster.names(), wait=False)
-    try:
-        run.check_readable(lake, range(3))
-    except cubelake.Unavailable as error:
-        raise AssertionError(error) from None
+    run.check_readable(lake, range(3))

@@ -85,7 +85,7 @@ class Janitor:
         self._unchecked: set[int] = set()  # volumes that have closed since
         self._seal_order = 0  # the latest
         self._expired_at_order: set[int] = set()  # volumes that the sealer has yet to hear of
-        self._lake = ""
+        self._lake, self._log_copies = "", 0
         self._was_idle, self._next_rebalance = False, 0.0
         self._checkpointer = Checkpointer(catalog, nodes)
 
@@ -218,6 +218,9 @@ class Janitor:
         nodes, repairs, pacer = self._nodes, self.scheduler.repairs, Pacer()
         if view.lake != self._lake:  # A starting gateway finds it in the checkpoint.
             self._lake = view.lake
+            self._checkpointer.owed += 1
+        if nodes.log_copies != self._log_copies:  # Earlier entries have only the earlier number.
+            self._log_copies = nodes.log_copies
             self._checkpointer.owed += 1
         health = nodes.health()
         standings = {
