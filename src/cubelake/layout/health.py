@@ -89,11 +89,16 @@ class SiteHealth:
         """The site as repair takes it. If that volume is in danger, absent disks count as gone.
 
         If one failure domain could take it all with it, it is drained from that domain's disks.
+        A disk that replaces one of its own may use the room for sealing, as the old one may have.
         """
         if self.endangers(layout):
             changed = {n: replace(d, overdue=True) for n, d in self.disks.items() if d.is_absent}
         else:
             changed = {n: replace(self.disks[n], draining=True) for n in self.crowding(layout)}
+        if lost := {name for name in layout.disks if name not in self.disks}:
+            for name, disk in {**self.disks, **changed}.items():
+                if not lost.isdisjoint(disk.replaces):
+                    changed[name] = replace(disk, free=disk.free + disk.for_sealing, for_sealing=0)
         return replace(self, disks={**self.disks, **changed}) if changed else self
 
     def is_crowded(self, layout: Layout) -> bool:

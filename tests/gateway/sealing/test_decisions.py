@@ -101,6 +101,14 @@ def test_repair_goes_by_what_disks_have_and_never_overwrites_a_shard():
     assert layout.placed(["n1", None, "n2", "n3"]) == ("n1", "n0", "n2", "n3")
 
 
+def test_only_the_disk_that_replaces_a_full_one_may_repair_into_its_room_for_sealing():
+    layout, found = SealedLayout(("n0", "n1", "n2", "old"), 2), {"n0": 0, "n1": 1, "n2": 2}
+    full = {"free": 0, "for_sealing": 500}
+    for replaces, taker in (["old"], "n3"), ([], None):
+        health = site(4, n3=full | {"replaces": frozenset(replaces)}).for_repair_of(layout)
+        assert Takers().plan(layout, health, found, 400) == ["n0", "n1", "n2", taker]
+
+
 def test_the_most_endangered_stripe_is_put_foremost():
     names = [f"n{at}" for at in range(8)]
     layouts = {
