@@ -13,7 +13,7 @@ import numpy as np
 from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Unavailable
 from cubelake.flow.fair_queue import FairQueue
-from cubelake.flow.tasks import all_of
+from cubelake.flow.tasks import all_of, note_seen
 from cubelake.flow.threads import Threads
 from cubelake.gateway.reading.batches import Batch, Batches, GridRead, check_work
 from cubelake.gateway.reading.calls import OpenResult, ReductionInputs
@@ -96,6 +96,7 @@ class Reducer:
     async def read(self, inputs: ReductionInputs, number: int) -> Batch:
         if self._planned is None or self._planned[0] != inputs:
             self._planned = inputs, self._threads.run(self._work, inputs)
+            self._planned[1].add_done_callback(note_seen)  # Its readers may all leave first.
         work, batch = await asyncio.shield(self._planned[1]), Batch()
         portions = work.batches[number] if number < len(work.batches) else []
         at_once = asyncio.Semaphore(PORTIONS_AT_ONCE)
