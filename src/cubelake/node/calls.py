@@ -490,6 +490,8 @@ class Contents(Call[bytes]):
 
 # The catalog's log
 
+JOURNAL_FAILED = "the node's journal failed"  # begins the error of a disk that is full or failing
+
 
 class SaveLog(Call[None], tag="Witness"):
     """Sync a catalog entry or checkpoint, which is the body. Conflict if the index is taken."""

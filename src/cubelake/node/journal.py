@@ -13,7 +13,7 @@ import msgspec
 
 from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.disk_queue import pace_sync
-from cubelake.node.calls import LogDump, StoreClaim
+from cubelake.node.calls import JOURNAL_FAILED, LogDump, StoreClaim
 from cubelake.runtime import runtime
 
 log = logging.getLogger(__name__)
@@ -184,7 +184,7 @@ class Journal:
                 if self._reconnected(error):
                     return self.verify()
                 if _code(error) in NO_DAMAGE:
-                    raise Unavailable(f"the node's journal failed: {error}") from error
+                    raise Unavailable(f"{JOURNAL_FAILED}: {error}") from error
                 intact = False
             if not intact:
                 self._reset()
@@ -209,7 +209,7 @@ class Journal:
         try:
             main, stamp, wal = (runtime().file_identity(p) if p.exists() else None for p in paths)
         except OSError as error:
-            raise Unavailable(f"the node's journal failed: {error}") from error
+            raise Unavailable(f"{JOURNAL_FAILED}: {error}") from error
         marks = [main and main.inode, stamp and stamp.changed, *([wal.inode] if wal else [])]
         return list(map(str, marks))
 
@@ -232,7 +232,7 @@ class Journal:
                     return self._run(query, *values)
                 if _code(error) not in NO_DAMAGE:
                     self._reset()
-                raise Unavailable(f"the node's journal failed: {error}") from error
+                raise Unavailable(f"{JOURNAL_FAILED}: {error}") from error
 
     def _made_room(self, error: Exception) -> bool:
         if helps := _code(error) in FULL and self._ballast.exists():
@@ -246,7 +246,7 @@ class Journal:
         try:
             self._database = self._connect()
         except sqlite3.Error as failure:
-            raise Unavailable(f"the node's journal failed: {failure}") from failure
+            raise Unavailable(f"{JOURNAL_FAILED}: {failure}") from failure
         return True
 
     def _connect(self) -> sqlite3.Connection:
@@ -268,7 +268,7 @@ class Journal:
                 self._database = self._connect()
             self._database.executescript(SCHEMA)
         except (OSError, sqlite3.Error) as error:
-            raise Unavailable(f"the node's journal failed: {error}") from error
+            raise Unavailable(f"{JOURNAL_FAILED}: {error}") from error
         self.highest, self.floor, self.era, self.claim = 0, 0, (0, 0), None
         self.resets += 1
 

@@ -154,3 +154,22 @@ def test_subscribers_and_a_returning_disk_notice_that_the_site_was_restored(make
     cluster.start(THREE, wait=False)
     eventually(lambda: "another history" in (lake.status()["nodes"][2]["trouble"] or ""))
     RUN.check_readable(lake, [0, 1, *range(10, 15)])
+
+
+def test_a_site_on_full_disks_asks_for_room_and_not_for_empty_nodes(
+    make_cluster,
+):
+    cluster, run = make_cluster(), Simulation()
+    with cluster.connect() as lake:
+        lake.ingest(run.steps([0]))
+    cluster.down()
+    logs = [cluster.data(name) / "v1/journal.sqlite-shm" for name in cluster.names(role="node")]
+    for path in logs:
+        path.unlink(missing_ok=True)
+        path.symlink_to("nowhere/file")  # SQLite cannot make it, as on a full disk.
+    cluster.start(*cluster.names(), wait=False)
+    advice = eventually(lambda: "make room" in (why := refusal(cluster)) and why, timeout=30)
+    assert "empty folder" not in advice
+    for path in logs:
+        path.unlink()
+    run.check_readable(cluster.connect(), [0])

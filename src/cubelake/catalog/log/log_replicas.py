@@ -21,12 +21,15 @@ from cubelake.layout.placement import spread
 from cubelake.membership.belonging import FORKED
 from cubelake.membership.node_link import NodeLink, lag_limit
 from cubelake.membership.nodes import Nodes
-from cubelake.node.calls import DumpLog, LogDump, Recall, SaveLog, Trim
+from cubelake.node.calls import JOURNAL_FAILED, DumpLog, LogDump, Recall, SaveLog, Trim
 
 SAVE_WAIT = 10.0
 DUMP_WAIT = 30.0
 ENTRIES_A_TURN = 4096  # then other nodes take over
 WAY_ON = "If the catalog and those records are lost for good, see `cubelake rescue`"
+WAY_ON_WITH_ROOM = (
+    "If its file system is full, make room there, but remove nothing from the node's folder"
+)
 WAY_ON_WITHOUT = (
     "To go on without a node that is lost for good, start it on an empty folder,"
     " or take it out of the config and restart the gateways"
@@ -92,6 +95,9 @@ class LogReplicas:
         reason = doubt(standings, self.quorum)
         refused = [node for node in self._nodes.all.values() if node.refusal and node.reported]
         cause = "".join(f" {node.name} is not used: {node.refusal}." for node in refused[:1])
+        for node in self._nodes.all.values():
+            if reason and not node.up and JOURNAL_FAILED in (node.trouble or ""):
+                return f"{reason}.{cause} At {node.name}, {node.trouble}. {WAY_ON_WITH_ROOM}"
         return reason and f"{reason}.{cause} {WAY_ON_WITHOUT}"
 
     def doubt_rebuild(self, standings: Sequence[ReplicaStanding], state: State) -> str | None:
