@@ -350,10 +350,11 @@ def test_a_site_that_is_down_and_a_partial_answer_are_unmistakable(page, cluster
     expect(page.locator("#notice")).to_contain_text("Refused")
     expect(page.locator("#facts")).to_be_hidden()
     choose_only(page, "fesom")  # which is wholly at kestrel
-    expect(page.locator("#title")).to_contain_text(re.compile("^2 metre.*fesom"))
-    assert len(values(page)) == 12 and page.locator("#notice").is_hidden()
+    expect(page.locator("#title")).to_contain_text(re.compile("^Partial: 2 metre.*fesom"))
+    doubt = ["orca is unreachable, and may hold more of this"]
+    assert len(values(page)) == 12 and page.locator("#notice li").all_inner_texts() == doubt
     page.get_by_label("Show").select_option("daily means")
-    assert len(values(page)) == 3 and page.locator("#notice").is_hidden()
+    assert len(values(page)) == 3 and page.locator("#notice li").all_inner_texts() == doubt
     page.get_by_label("Show").select_option("each step")
     choose_only(page, *DAILY)
     page.get_by_role("button", name="Show the rest").click()

@@ -63,6 +63,7 @@ class Simulation(msgspec.Struct, omit_defaults=True):
     found: dict[str, list[str]] = {}  # the keys of the variables that a search singles out
     schedules: list[RunSchedule] = []
     access: list[Access] = []  # several, if its streams differ in that
+    version: str = ""  # changes with its fields, as after a correction. Only with `parameters`
 
 
 class SiteState(msgspec.Struct):

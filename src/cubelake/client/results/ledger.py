@@ -1,5 +1,6 @@
 """Which rows of which SiteResults make up an answer, and whether all of them arrived."""
 
+from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
@@ -87,7 +88,14 @@ class Ledger:
 
     @property
     def whole_bytes(self) -> int:
-        return sum(account.site_result.whole_bytes for account in self._accounts.values())
+        """A site's estimate covers all that it announced, of which copies are left out."""
+        results = [account.site_result for account in self._accounts.values()]
+        if not self.end.omitted:
+            return sum(own.whole_bytes for own in results)
+        kept = Counter[str]()
+        for delivery in self._deliveries():
+            kept[delivery.site_result.site] += len(delivery.rows)
+        return sum(r.whole_bytes * kept[r.site] // max(1, sum(r.rows.values())) for r in results)
 
     @property
     def streams(self) -> set[tuple[str, str]]:

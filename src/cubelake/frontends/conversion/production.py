@@ -15,6 +15,7 @@ from cubelake.frontends.covjson import polytope, standard
 from cubelake.frontends.polytope.regridding import changes_the_grid, write_regridded
 from cubelake.frontends.polytope.requests import read_submission
 from cubelake.protocol.api import Query
+from cubelake.protocol.delivery import deliveries
 from cubelake.query import jsonable
 from cubelake.query.parse.text import read_structure
 
@@ -41,7 +42,8 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
             raise StorageFull("the gateway's disk has no room for this answer") from error
         raise
     moved = result.whole_bytes, result.site_bytes, result.read_bytes, result.snapshot
-    fields = sum(len(s) if s.steps is None else int(s.steps.sum()) for s in result.series())
+    used = deliveries(result.basis.site_results, result.basis.omitted) if result.basis else None
+    fields = len(result) if used is None else sum(len(own.rows) for own in used)
     return Product(str(path), form, path.stat().st_size, fields, result.missing, *moved)
 
 

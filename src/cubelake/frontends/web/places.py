@@ -96,4 +96,13 @@ def _telling(areas: list[dict[str, Any]]) -> str | None:
     telling = [title for title in shared if counts[title] > 1]
     if (at := name_column(telling)) is not None:
         return telling[at]
-    return next((title for title in telling if counts[title] == len(areas)), None)
+    distinct = [title for title in telling if counts[title] == len(areas)]
+    return min(
+        distinct, key=lambda title: _unlike_names([own[title] for own in areas]), default=None
+    )
+
+
+def _unlike_names(values: list[Any]) -> tuple[bool, bool]:
+    """Words come first, then whole numbers, and measures last."""
+    texts = [property_text(value) or "" for value in values]
+    return not all(any(map(str.isalpha, own)) for own in texts), not all(map(str.isdecimal, texts))

@@ -83,6 +83,7 @@ class GroupSteps:
     last_expiry: float
     corners: tuple[Moment, ...]
     breaks: list[tuple[int, int]]  # the valid times around hidden steps
+    sequence: int = 0  # of the stream's last change
 
     @property
     def fields(self) -> int:
@@ -111,6 +112,7 @@ def parts_of(site: str, summary: StreamSummary) -> list[GroupSteps]:
                     extent.last_expiry,
                     extent.corners,
                     list(zip(around[::2], around[1::2], strict=True)),
+                    stream.sequence,
                 )
             )
     return parts

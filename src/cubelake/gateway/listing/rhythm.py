@@ -53,6 +53,8 @@ def _fills(group: VariableGroup, span: int) -> bool:
     dating, spacing = group.dating, _spacing(group)
     if dating.calendar_month == 0 and 0 < spacing < DAY:
         return False  # Monthly means by hour of the day overlap, since each covers its month.
+    if _runs_overlap(group):
+        return False
     if dating.from_start:
         return spacing <= span
     if not dating.has_period:
@@ -60,6 +62,13 @@ def _fills(group: VariableGroup, span: int) -> bool:
     is_monthly = dating.months or dating.calendar_month is not None
     length = (dating.months or 1) * SHORTEST_MONTH if is_monthly else dating.length or 0
     return length == span or spacing <= length < span
+
+
+def _runs_overlap(group: VariableGroup) -> bool:
+    """Whether each forecast reaches into the next, so that no statistic over time can be had."""
+    *_, (_, _, [rule, *_]) = group.schedule.all_rules(group.variables[0].axes, group.dating)
+    steps, between = rule.steps.listed, 0 if group.by_run else group.schedule.stride
+    return bool(between and len(steps) and np.ptp(steps) >= between + group.dating.has_period)
 
 
 def _spacing(group: VariableGroup) -> int:

@@ -4,6 +4,8 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable
 from typing import TypeVar
 
+import xxhash
+
 from cubelake.gateway.listing.parts import GroupSteps
 from cubelake.gateway.listing.rhythm import describe_rhythm, time_keys
 from cubelake.gateway.listing.search import variables_found
@@ -76,7 +78,13 @@ def summarize(
         found=variables_found(parts, search),
         access=list(dict.fromkeys(access[one.site].get(one.stream, Access()) for one in parts)),
         schedules=describe(parts[0].simulation, (own for one in groups for own in one.records)),
+        version=_version(parts) if in_detail else "",
     )
+
+
+def _version(parts: list[GroupSteps]) -> str:
+    changes = sorted({(part.site, part.stream, part.sequence) for part in parts})
+    return xxhash.xxh3_64_hexdigest(repr(changes))
 
 
 def _holding(parts: list[GroupSteps], silent: list[str]) -> Holding:
@@ -127,10 +135,11 @@ def _parameters(
         keys = [{k: v for k, v in x.key.items() if k not in ("param", *fixed)} for x in variables]
         about = names[param], variables[0].long_name, variables[0].units
         ends = min(part.first for part in within), max(part.last for part in within)
-        fields = sum(part.steps for group in groups for part in by_group[group])
-        steps = fields / len({variable.identity for variable in variables})
         parameter = Parameter(param, *about, axes, *ends, cross_products(keys))
         if spell or not variables[0].key.keys().isdisjoint(RUN_KEYS):
+            # A copy at another site has the same steps, which count once.
+            stretches = {(v.identity, p.corners, p.steps) for v, g in own for p in by_group[g]}
+            steps = sum(count for *_, count in stretches) / len({v.identity for v in variables})
             parameter.times = time_keys(within, axes, steps)
         describe_rhythm(parameter, set(groups))
         parameter.statistics = offered_statistics(variables)

@@ -1,13 +1,15 @@
 // Asks for a series, and shows it or the lake's reason for refusing.
-// A job is { query, simulations, place, show, beyond }: the request, and what the form said beside it.
+// A job is { query, simulations, lacking, place, show, unfit, isJoined, beyond }: the request, and what the form said beside it.
 
 import * as api from "./api.js";
+import { fullTitle } from "./cards.js";
 import { $ } from "./dom.js";
-import { aboutAnswer, missingLines } from "./notice.js";
+import { aboutAnswer, mayHoldMore, missingLines } from "./notice.js";
 import * as plot from "./plot.js";
 import { state } from "./state.js";
 
 const RETRY_AFTER = 4000;
+const STEPS_BEYOND = [2, 32, 512, 8192, 131_072];
 const PASSING = ["unavailable", "overloaded", "internal", "unreachable", "lost"]; // errors and reasons that may end by themselves
 
 let last = {}; // the latest job, what was chosen and stored then, and when to try again
@@ -16,15 +18,15 @@ let asking = null;
 /** Asks if the choices have changed, or else the data, or if what went wrong may have passed. */
 export function follow(job, silent) {
   const choice = JSON.stringify(state);
-  const data = JSON.stringify([job.query, job.simulations.map(({ fields, last_expiry, gone }) => [fields, last_expiry, gone]), silent]);
+  const data = JSON.stringify([job.query, job.simulations.map(({ version, fields, gone }) => [version, fields, gone]), silent]);
   const isNew = choice !== last.choice;
   if (!isNew && (asking || (data === last.data && !(Date.now() > last.retryAt)))) return;
   last = { choice, data, job };
   ask(isNew);
 }
 
-/** Periods that the dates cut are marked, and so are gaps between dates that nobody typed. Neither is refused. */
-const isOnlyMarked = ({ reason }) => reason === "incomplete" || (reason === "absent" && !state.from && !state.to);
+/** These are marked and not refused: periods that the dates cut, gaps between dates that nobody typed, and a silent site that is not known to hold any of it. */
+const isOnlyMarked = (entry) => entry.reason === "incomplete" || (entry.reason === "absent" && !state.from && !state.to) || mayHoldMore(entry);
 
 async function ask(isNew) {
   asking?.abort();
@@ -48,14 +50,24 @@ async function ask(isNew) {
   const mayPass = outcome instanceof Error && PASSING.includes(outcome.code ?? "unavailable");
   if (mayPass || outcome.missing?.some(({ reason }) => PASSING.includes(reason))) last.retryAt = Date.now() + RETRY_AFTER;
   if (isNew) $("outcome").scrollIntoView({ block: "nearest" });
-  if (outcome.series?.length && !outcome.partial) tellOfWithdrawnEnds(last.job);
+  if (outcome.series?.length && !outcome.partial && !job.lacking.length) tellOfWithdrawnEnds(last.job);
 }
 
 /** The dates that nobody typed end where the stored fields do, which may be because the rest was withdrawn. */
 async function tellOfWithdrawnEnds(job) {
   const { reduce, feature, ...request } = job.query.request;
-  const costs = await Promise.all(job.beyond.map((valid) => api.cost({ ...request, valid }).catch(() => ({ missing: [] }))));
-  const notes = costs.flatMap(({ missing }) => missing).filter(({ reason }) => reason === "withdrawn");
+  const count = (entries) => entries.reduce((sum, entry) => sum + entry.count, 0);
+  async function withdrawnWithin(reach) {
+    let found = [];
+    for (const steps of STEPS_BEYOND) {
+      const { missing } = await api.cost({ ...request, valid: reach(steps) }).catch(() => ({ missing: [] }));
+      const withdrawn = missing.filter(({ reason }) => reason === "withdrawn");
+      if (found.length ? count(withdrawn) <= count(found) : !withdrawn.length) break;
+      found = withdrawn;
+    }
+    return found;
+  }
+  const notes = (await Promise.all(job.beyond.map(withdrawnWithin))).flat();
   if (notes.length && job === last.job) aboutAnswer({ kind: "note", lead: "These dates are whole. Steps next to them were withdrawn:", lines: missingLines(notes, job.query) });
 }
 
@@ -63,7 +75,8 @@ function conclude(outcome, job) {
   const lines = missingLines(outcome.missing, job.query);
   plot.clear();
   if (outcome.series?.length) {
-    aboutAnswer(outcome.partial && { kind: "partial", lead: "Partial answer, in the plot and its downloads:", lines } || null);
+    lines.push(...job.lacking.map((each) => `${fullTitle(each)} does not have this variable at these times`));
+    aboutAnswer(lines.length ? { kind: "partial", lead: "Partial answer, in the plot and its downloads:", lines } : null);
     return plot.show(outcome, job);
   }
   const gone = job.simulations.find((each) => each.gone);

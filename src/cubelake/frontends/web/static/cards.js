@@ -5,8 +5,15 @@ import { colour } from "./sites.js";
 import * as words from "./words.js";
 
 const IN_TITLE = ["model", "experiment"];
+const USUAL = { realization: "1", generation: "1", expver: "0001", date: "", time: "" };
 
 export const title = ({ keys, name }) => IN_TITLE.map((key) => keys[key]).filter(Boolean).join(" · ") || name;
+
+/** With the keys that tell it from its siblings. */
+export function fullTitle(simulation) {
+  const telling = Object.keys(USUAL).filter((key) => simulation.keys[key] && simulation.keys[key] !== USUAL[key]);
+  return title(simulation) === simulation.name ? simulation.name : [title(simulation), ...telling.map((key) => words.key(key, simulation.keys))].join(" · ");
+}
 
 const times = (...ends) => [...new Set(ends)].map((seconds) => words.instant(seconds * 1000)).join(" to ");
 
@@ -27,12 +34,13 @@ function holding(held, dated) {
   const gaps = held.gaps.length > 0 && `, ${held.gaps.length === 1 ? "a gap" : `${held.gaps.length} gaps`}`;
   return [
     element("span", { className: held.reachable ? "" : "down" }, swatch(colour(held.site)), held.site, !held.reachable && " (down)"),
-    element("span", {}, dated ? times(held.first, held.last) : "a climatology", held.steps > 1 && `, ${words.count(held.steps)}\u00a0steps`, gaps),
+    element("span", {}, dated ? times(held.first, held.last) : "a climatology", held.steps > 1 && `, ${words.count(held.steps)}\u00a0steps`, gaps,
+      ` · ${words.fields(held.fields)}`, held.first_expiry > 0 && `, kept until ${words.day(held.first_expiry * 1000)}`),
   ];
 }
 
 export function card(simulation, { checked, isGrowing, onchange }) {
-  const { name, keys, dated, params, fields, bytes } = simulation;
+  const { name, keys, dated, params, bytes } = simulation;
   const others = Object.keys(keys).filter((key) => !IN_TITLE.includes(key));
   return element("li", {}, element("label", { title: name },
     element("span", { className: "name" }, element("input", { type: "checkbox", name, checked, onchange }),
@@ -41,6 +49,6 @@ export function card(simulation, { checked, isGrowing, onchange }) {
     timeline(simulation),
     element("span", { className: "holding" }, ...simulation.sites.flatMap((held) => holding(held, dated))),
     element("small", {}, params.slice(0, 8).join(", "), params.length > 8 && ` and ${params.length - 8} more`),
-    element("small", {}, `${words.fields(fields)}, ${words.bytes(bytes)} · kept until ${words.day(simulation.first_expiry * 1000)}`),
+    element("small", {}, `${words.bytes(bytes)}${simulation.sites.length > 1 ? " at all sites" : ""}`),
   ));
 }

@@ -10,17 +10,29 @@ import * as words from "./words.js";
 const GROWING_FOR = 30_000;
 const MOST_SHOWN = 200;
 
-const growth = new Map(); // by name: a simulation's last time, and when that rose
+const growth = new Map(); // by name: the latest time that a simulation has had, and when that rose
 let cards = new Map(); // by name: the simulations that are listed
 let ticked = new Map(); // by name: the simulation with its parameters, or why it cannot be had
 let searched = "";
 
 const isGrowing = ({ name }) => Date.now() - growth.get(name)?.at < GROWING_FOR;
 
+/** A variable, level or member that has gone is still offered, so that asking for it brings the lake's reason. */
+function withWhatHasGone(now, { parameters: before = [] } = {}) {
+  const isSame = (a, b) => a.param === b.param && `${a.axes}` === `${b.axes}`;
+  const isHeld = (product, products) => Object.entries(product).every(([name, values]) =>
+    products.every((own) => !own[name]) || values.every((value) => products.some((own) => own[name]?.includes(value))));
+  const parameters = now.parameters.map((each) => {
+    const gone = before.find((old) => isSame(old, each))?.keys.filter((product) => !isHeld(product, each.keys)) ?? [];
+    return { ...each, keys: [...each.keys, ...gone] };
+  });
+  return { ...now, parameters: [...parameters, ...before.filter((old) => !parameters.some((each) => isSame(old, each)))] };
+}
+
 /** One that has left the list is remembered, so that asking for it brings the lake's reason. */
 async function readOne(name) {
   try {
-    return (await api.simulations({ name })).simulations[0];
+    return withWhatHasGone((await api.simulations({ name })).simulations[0], ticked.get(name));
   } catch (error) {
     if (!["not_found", "incomplete"].includes(error.code)) throw error;
     const known = ticked.get(name);
@@ -53,7 +65,7 @@ export function show(listing) {
   [ticked, searched, cards] = [details, search, new Map(simulations.map((each) => [each.name, each]))];
   for (const { name, last } of simulations) {
     const before = growth.get(name);
-    growth.set(name, { last, at: last > before?.last ? Date.now() : before?.at });
+    growth.set(name, { last: Math.max(last, before?.last ?? last), at: last > before?.last ? Date.now() : before?.at });
   }
   const unlisted = current().chosen.filter(({ name }) => !cards.has(name)).map(title).join(", ");
   $("unlisted").textContent = unlisted && `Ticked, but not in this list: ${unlisted}. Ticking another replaces it.`;

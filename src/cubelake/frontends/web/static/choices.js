@@ -11,7 +11,7 @@ const NONE = "(none)";
 const FIRST = ["levtype", "resolution", "levelist", "number"]; // Each choice narrows those after it.
 const ONE_AT_A_TIME = ["levtype", "resolution"];
 const NEVER_CHOSEN = ["gridspec", "startoffset", "endoffset"];
-const ALONG_A_SERIES = ["gridspec", "timespan"]; // No one of their values need have every step.
+const MOVING_IN_TIME = ["hdate", "fcmonth", "climdate"]; // Valid times alone give no complete answer for these.
 const JOINABLE = ["experiment", "expver"];
 const EACH_STEP = "each step";
 
@@ -19,7 +19,7 @@ const unique = (values) => [...new Set(values)];
 const option = ([value, label], chosen) => new Option(label, value, false, value === chosen);
 
 /** Goes through the keys in turn. Returns what the request says of each, and what can be chosen. */
-function narrow(products, simulationKeys, isSpelled) {
+function narrow(products, simulationKeys) {
   const [asked, offers] = [{}, []];
   for (const name of unique([...FIRST, ...products.flatMap(Object.keys)])) {
     const own = (product) => product[name] ?? [NONE];
@@ -33,11 +33,6 @@ function narrow(products, simulationKeys, isSpelled) {
       if (chosen !== ALL) products = products.filter((product) => own(product).includes((value = chosen)));
     }
     if (value !== NONE) asked[name] = value;
-  }
-  // Every combination of one product is stored, so listing its values asks for no more than `all`.
-  const [first] = products;
-  if (isSpelled && products.every((each) => JSON.stringify(each) === JSON.stringify(first))) {
-    for (const name of Object.keys(first).filter((own) => asked[own] === ALL && !ALONG_A_SERIES.includes(own))) asked[name] = first[name].join("/");
   }
   return { asked, offers };
 }
@@ -54,17 +49,18 @@ function chooseParameter(simulations) {
   return byId.get(id);
 }
 
-function chooseKeys(parameters, simulationKeys, isSpelled) {
-  const { asked, offers } = narrow(parameters.flatMap((each) => each.keys), simulationKeys, isSpelled);
+function chooseKeys(parameters, simulationKeys) {
+  const { asked, offers } = narrow(parameters.flatMap((each) => each.keys), simulationKeys);
   render($("other-keys"), offers, () => offers.map(({ name, options, chosen }) =>
     element("label", {}, words.KEYS[name] ?? name, element("select", { name }, ...options.map((value) => option([value, value], chosen))))));
   return asked;
 }
 
+/** Returns the statistic to `show`, if any, and one that was chosen and is `unfit` for this variable or these dates. */
 function chooseStatistic(names) {
   const chosen = names.includes(state.show) ? state.show : EACH_STEP;
   render($("show"), [names, chosen], () => [EACH_STEP, ...names].map((name) => option([name, name], chosen)));
-  return chosen !== EACH_STEP && chosen;
+  return { show: chosen !== EACH_STEP && chosen, unfit: chosen !== state.show && state.show };
 }
 
 /** The keys that name the simulations, and those in which they differ. */
@@ -73,39 +69,40 @@ function chooseSimulations(simulations) {
   const differing = Object.keys(simulations[0].keys).filter((name) => valuesOf(name).length > 1);
   const joinable = JOINABLE.find((name) => differing.includes(name));
   $("joining").hidden = !joinable;
-  const join = state.join && joinable && unique([joinable, ...differing]).join("/");
+  const join = state.join && joinable && unique([joinable, ...differing]);
   const start = ({ parameters }) => Math.min(...parameters.map(({ first }) => first));
   if (join) simulations = simulations.toSorted((a, b) => start(a) - start(b)); // The earlier has precedence.
   const keys = Object.fromEntries(Object.keys(simulations[0].keys).map((name) => [name, valuesOf(name).join("/")]));
-  if (join) keys.join = join;
+  const runOf = (simulation) => Object.fromEntries(join.map((name) => [name, simulation.keys[name]]));
+  if (join) keys.join = join.length > 1 ? simulations.map(runOf) : join[0];
   else if (differing.length > 1) keys.activity = ALL; // It follows from the experiment.
   return { keys, differing };
 }
 
-/**
- * Fills the form, and returns the `job` that it spells, or a `problem`, or neither while a choice is open.
- * While a site is silent, only a request that lists every value can be known to be complete: `isSpelled`.
- */
-export function follow(simulations, place, isSpelled) {
+/** Fills the form, and returns the `job` that it spells, or a `problem`, or neither while a choice is open. */
+export function follow(simulations, place) {
   if (!simulations.length) return {};
   const { keys, differing } = chooseSimulations(simulations);
   const parameters = chooseParameter(simulations);
-  const asked = chooseKeys(parameters, keys, isSpelled);
-  const { valid, span, beyond, isBackwards, isStored } = chooseDates(parameters);
+  const asked = chooseKeys(parameters, keys);
+  const { valid, wholeDays, holds, span, beyond, isBackwards, isStored } = chooseDates(parameters);
   const [{ dated }] = simulations;
   $("dates").hidden = !dated;
   // The lake takes several runs of a forecast for one series, so their statistics would be pooled.
   const areRuns = differing.includes("date") || differing.includes("time");
-  const show = chooseStatistic(dated && !areRuns ? offered(parameters, !state.partial && span) : []);
+  const { show, unfit } = chooseStatistic(dated && !areRuns ? offered(parameters, !state.partial && span) : []);
   if (dated && isBackwards) return { problem: "From is later than To." };
   if (!place) return {};
   const param = unique(parameters.map(({ name }) => name)).length > 1 ? parameters[0].param : parameters[0].name;
-  const listed = isStored && unique(parameters.map(({ times }) => JSON.stringify(times))).length === 1 && parameters[0].times;
+  const isMoved = parameters.some((each) => each.keys.some((own) => MOVING_IN_TIME.some((name) => name in own)));
+  const listed = isMoved && isStored && unique(parameters.map(({ times }) => JSON.stringify(times))).length === 1 && parameters[0].times;
   const beyondTheRun = Object.entries(listed || {}).filter(([name]) => !(name in keys));
-  const times = dated ? { ...Object.fromEntries(beyondTheRun), valid } : Object.fromEntries(parameters[0].axes.map((axis) => [axis, ALL]));
+  const times = dated ? { ...Object.fromEntries(beyondTheRun), valid: (show && wholeDays) || valid } : Object.fromEntries(parameters[0].axes.map((axis) => [axis, ALL]));
   const reduce = reduction(show, place);
   const request = { ...keys, param, ...asked, match: "exact", ...times, ...(reduce && { reduce }), feature: place.feature };
-  return { job: { query: { request, partial: state.partial }, simulations, place, show, beyond: dated ? beyond : [] } };
+  // Valid times that a run does not reach ask nothing of it, so the lake would not miss it.
+  const lacking = simulations.filter((each) => areRuns && !each.parameters.some((own) => parameters.includes(own) && holds(own)));
+  return { job: { query: { request, partial: state.partial }, simulations, lacking, place, show, unfit, isJoined: "join" in keys, beyond: dated ? beyond : [] } };
 }
 
 $("choices").addEventListener("submit", (event) => event.preventDefault());

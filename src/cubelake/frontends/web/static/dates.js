@@ -9,6 +9,7 @@ const MINUTE = 60_000;
 
 const monthStart = (time, later) => Date.UTC(new Date(time).getUTCFullYear(), new Date(time).getUTCMonth() + later);
 const isoTime = (ms) => new Date(ms).toISOString().replace(".000", "");
+const between = (from, to) => `${isoTime(from)}/to/${isoTime(to)}`;
 const isDate = (text) => /^\d{4}-\d\d-\d\d$/.test(text) && Date.parse(text) < Infinity;
 
 function display(id, day, time) {
@@ -34,7 +35,16 @@ function endsOfMonths({ first, last }) {
   return { from: monthStart(from, 1), to: monthStart(to, 1) };
 }
 
-/** Shows the dates. Returns them as the key `valid`, as the span of time that their fields stand for, and what lies just `beyond` the ends that nobody typed. */
+/** A statistic of running totals needs the step before From, which the lake adds to whole days. */
+function asWholeDays(from, to) {
+  if (Date.parse(state.from) + MINUTE !== from) return null;
+  return `${state.from}/to/${to % words.DAY ? ".." : words.day(to - words.DAY)}`;
+}
+
+/**
+ * Shows the dates. Returns them as the key `valid`, and as the span of time that their fields stand for.
+ * `beyond` has a function for each end that nobody typed, which gives what lies within so many steps past it.
+ */
 export function chooseDates(parameters) {
   const stored = { first: 1000 * Math.min(...parameters.map(({ first }) => first)), last: 1000 * Math.max(...parameters.map(({ last }) => last)) };
   const isSeasonal = parameters.every(({ axes, keys }) => !axes.includes("step") && keys.every(({ fcmonth }) => fcmonth));
@@ -44,9 +54,11 @@ export function chooseDates(parameters) {
   const reach = Math.max(spacing, words.DAY);
   $("all-dates").hidden = !state.from && !state.to;
   return {
-    valid: `${isoTime(from)}/to/${isoTime(to)}`,
+    valid: between(from, to),
     span: { start: from - spacing + !byEnd, end: to + !byEnd * spacing },
-    beyond: [!state.from && [from - reach, from - MINUTE], !state.to && [to + MINUTE, to + reach]].filter(Boolean).map((ends) => ends.map(isoTime).join("/to/")),
+    wholeDays: asWholeDays(from, to),
+    holds: ({ first, last }) => 1000 * first <= to && 1000 * last >= from,
+    beyond: [!state.from && ((steps) => between(from - steps * reach, from - MINUTE)), !state.to && ((steps) => between(to + MINUTE, to + steps * reach))].filter(Boolean),
     isBackwards: from > to,
     isStored: from >= stored.first && to <= stored.last,
   };

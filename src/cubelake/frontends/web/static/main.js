@@ -10,7 +10,7 @@ import "./exports.js";
 import * as outline from "./outline.js";
 import "./places.js";
 import * as sites from "./sites.js";
-import { changes, state } from "./state.js";
+import { changes, forgetChoices, state } from "./state.js";
 
 const POLL_EVERY = 2000;
 const FAREWELL = "cubelake-farewell";
@@ -23,7 +23,7 @@ function update() {
   const { chosen, lost } = catalog.current();
   if (lost || chosen.length) $("choices").hidden = Boolean(lost);
   const place = state.place ? outline.current() : {};
-  const { job, problem = lost ?? place.problem } = choices.follow(chosen, place.outline, sites.silent().length > 0);
+  const { job, problem = lost ?? place.problem } = choices.follow(chosen, place.outline);
   if (job) answer.follow(job, sites.silent());
   else if (problem || !state.place || !state.simulations.length) answer.giveUp(problem);
   else answer.wait();
@@ -61,7 +61,7 @@ function signOut(message) {
   session.close();
   sessionStorage.setItem(FAREWELL, message);
   document.querySelector("main").hidden = true;
-  history.replaceState(null, "", location.pathname);
+  forgetChoices();
   location.reload();
 }
 
@@ -99,7 +99,7 @@ $("filter").addEventListener("input", () => {
 $("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   session.open($("token").value.trim());
-  $("token").value = "";
+  $("token").value = $("sign-in-error").textContent = "";
   isTokenNew = true;
   poll();
 });

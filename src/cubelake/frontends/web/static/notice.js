@@ -35,11 +35,14 @@ export function aboutAction(notice) {
   draw();
 }
 
+/** Whether the entry says only that a site is silent, and names no field that it is known to hold. */
+export const mayHoldMore = ({ reason, count, key }) => reason === "unreachable" && !count && Boolean(key.valid?.includes("/to/"));
+
 /** What the lake lists as missing, with its reasons. Keys that only repeat the request are left out. */
 export function missingLines(missing = [], { request }) {
   const line = ({ key, reason, count, site, note }) => {
     if (key.share_covered) return `the grid covers only ${Math.floor(100 * key.share_covered)}% of ${key.region ?? "the area"}`;
-    if (reason === "unreachable" && !count && key.valid?.includes("/to/")) return `${site} is unreachable, and may hold more of this`;
+    if (mayHoldMore({ reason, count, key })) return `${site} is unreachable, and may hold more of this`;
     const isTelling = ([name, value]) => name !== "param" && (request[name] !== value || TIME_KEYS.includes(name));
     const keys = Object.entries(key).filter(isTelling).map((pair) => pair.join("=")).join(", ");
     const why = [REASONS[reason] ?? reason, ...[site, note].filter(Boolean).map((text) => `(${text})`)].join(" ");

@@ -16,7 +16,7 @@ async function read(own) {
   try {
     const { features, by, ...geometry } = await api.place(feature);
     if (own === latest) mark(geometry, { framed: isFramed });
-    own.outline = { feature, name: String(name), fileName, features, by, isPoints: geometry.type === "MultiPoint" };
+    own.outline = { feature, name: String(name), fileName, features, by, isPoints: geometry.type === "MultiPoint", isArea: geometry.type === "MultiPolygon" };
   } catch (error) {
     own.problem = `${fileName ?? "The place"} cannot be used: ${error.message}`;
     own.retryAt = error.code === "bad_request" ? Infinity : Date.now() + 1000;

@@ -69,7 +69,9 @@ async function readTyped(text) {
   const found = await Promise.all((parts.length ? parts : [text]).map(locate));
   const points = found.map(pointOf);
   const place = found.length > 2 ? polygonOf([...found, found[0]].map(({ at }) => at)) : found.length > 1 ? stationsOf(points) : points[0];
-  choosePlace({ ...place, text: points.map((each) => each.text).join("; ") }, { framed: true });
+  // A polygon's corners keep their distances, so 170 and 190 stay as they are.
+  const corners = found.length > 2 && place.feature.coordinates[0].slice(0, -1).map(([x, y], n) => found[n].name ?? `${y}, ${x}`);
+  choosePlace({ ...place, text: (corners || points.map((each) => each.text)).join("; ") }, { framed: true });
 }
 
 /** The gateway is the judge of whether it is valid. */

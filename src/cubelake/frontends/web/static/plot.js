@@ -1,6 +1,6 @@
 // An answer on the screen: its title, curves, notes and figures.
 
-import { title as nameOf } from "./cards.js";
+import { fullTitle } from "./cards.js";
 import * as chart from "./chart.js";
 import { curvesOf } from "./curves.js";
 import { $, element } from "./dom.js";
@@ -20,23 +20,26 @@ export function clear({ inviting = false } = {}) {
 }
 
 /** What every curve has in common, as parts of a title. */
-function describe({ series }, { simulations, place, show }, cell) {
+function describe({ series }, { simulations, lacking, place, show, isJoined }, cell) {
   const [{ key, long_name, short_name, units, per }] = series;
   const named = new Set(simulations.flatMap(({ parameters }) => parameters.flatMap(({ keys }) => keys.flatMap(Object.keys))));
   const isShared = (name) => key[name] && series.every((each) => each.key[name] === key[name]);
   const isTelling = (name) => !["gridspec", "resolution", "steptype"].includes(name) && !(name === "levtype" && ["pl", "sfc"].includes(key[name]));
   const where = place.isPoints ? `at ${place.name}${cell && cell !== place.name ? ` (cell ${cell})` : ""}` : `mean over ${place.by ? "each area of " : ""}${place.name}`;
   const keys = [...named].filter((name) => isShared(name) && isTelling(name)).map((name) => words.key(name, key));
-  const models = simulations.map(nameOf);
+  const models = simulations.filter((each) => !lacking.includes(each)).map(fullTitle);
   const unit = [words.units(units), per && series.every((each) => each.per === per) && `per ${per}`].filter(Boolean).join(" ");
   return {
-    title: [`${long_name || short_name}${unit && ` (${unit})`}`, ...keys, show, where, models.length === 1 && models[0]],
-    file: [short_name, ...keys, show, ...models.slice(0, 3), place.name.replace(/\.\w*json$/, "")],
+    title: [`${long_name || short_name}${unit && ` (${unit})`}`, ...keys, show, where, isJoined ? `${models.join(" and ")} joined` : models.length === 1 && models[0]],
+    file: [short_name, ...keys, show, ...models.slice(0, 3), isJoined && "joined", place.name.replace(/\.\w*json$/, "")],
   };
 }
 
-function notesOn(curves, left, { place, simulations }) {
+function notesOn({ series }, curves, left, { place, simulations, unfit }) {
+  const share = series.flatMap((each) => each.share?.flat() ?? []).reduce((least, own) => Math.min(least, own), 1);
   return [
+    unfit && `Each step is shown, since this variable and these dates give no ${unfit}.`,
+    share < 1 && `Cells without values are left out: as little as ${Math.floor(100 * share)}% of ${place.by ? "an" : "the"} area has any.`,
     left && `${words.count(left)} more curves are not drawn: choose a level or a member, or download them.`,
     place.features > 1 && !place.by && `The ${place.features} areas are pooled, as no property tells them apart.`,
     curves.some(({ means }) => means) && "Bold: the running mean over a year.",
@@ -51,8 +54,8 @@ export function show(answer, job) {
   const { curves, left, cell } = curvesOf(answer, job.place.isPoints, MOST_CURVES, byRun);
   const { title, file } = describe(answer, job, cell);
   shown = { ...job, snapshot: answer.snapshot, fields: answer.fields, name: file.filter(Boolean).join("_").replace(/[^\p{L}\p{N}._-]+/gu, "-").slice(0, 180) };
-  $("title").textContent = (answer.partial ? "Partial: " : "") + title.filter(Boolean).join(", ");
-  $("notes").textContent = notesOn(curves, left, job);
+  $("title").textContent = (answer.partial || job.lacking.length ? "Partial: " : "") + title.filter(Boolean).join(", ");
+  $("notes").textContent = notesOn(answer, curves, left, job);
   const saving = Math.round(answer.whole / answer.moved);
   $("fields").textContent = words.count(answer.fields);
   $("seconds").textContent = words.duration(answer.ms);

@@ -2,6 +2,17 @@
 
 const LONGEST_PLACE = 8000; // characters in a link. Only this tab remembers a larger one.
 const DEFAULTS = { simulations: [], param: "", keys: {}, from: "", to: "", show: "", partial: false, join: false, place: null };
+const VISIT = "cubelake-visit";
+
+// Each entry of the tab's history is marked with its user's visit, so that Back shows none of an earlier user's.
+const visit = Number(sessionStorage.getItem(VISIT));
+if ((history.state?.visit ?? visit) !== visit) history.replaceState(null, "", location.pathname);
+history.replaceState({ ...history.state, visit }, "");
+
+export function forgetChoices() {
+  sessionStorage.setItem(VISIT, visit + 1);
+  history.replaceState(null, "", location.pathname);
+}
 
 function fromAddress() {
   const read = {};
@@ -15,7 +26,7 @@ function fromAddress() {
   return read;
 }
 
-export const state = { ...DEFAULTS, ...history.state, ...fromAddress() };
+export const state = { ...DEFAULTS, place: history.state.place ?? null, ...fromAddress() };
 
 export const changes = new EventTarget();
 
@@ -27,7 +38,7 @@ export function choose(chosen) {
   const pairs = Object.keys(DEFAULTS)
     .filter((name) => spell(state[name]) !== spell(DEFAULTS[name]) && isLinkable(state[name]))
     .map((name) => [name, spell(state[name])]);
-  history.replaceState(isLinkable(state.place) ? null : { place: state.place }, "", `#${new URLSearchParams(pairs)}`);
+  history.replaceState(isLinkable(state.place) ? { visit } : { visit, place: state.place }, "", `#${new URLSearchParams(pairs)}`);
   changes.dispatchEvent(new CustomEvent("change", { detail: chosen }));
 }
 

@@ -35,8 +35,9 @@ export function offered(parameters, span) {
   });
 }
 
-/** The request's `reduce`, if it needs one. An area is averaged first. */
-export function reduction(name, { isPoints, by }) {
-  const words = [!isPoints && !by && "area-mean", STATISTICS[name]].filter(Boolean).join("/");
-  return by ? [{ area: "mean", by }, ...words.split("/").filter(Boolean)] : words;
+/** The request's `reduce`, if it needs one. An area is averaged first, with each cell's share inside it. */
+export function reduction(name, { isPoints, isArea, by }) {
+  const overTime = STATISTICS[name]?.split("/") ?? [];
+  if (isArea) return [{ area: "mean", ...(by ? { by } : { weights: "fraction" }) }, ...overTime];
+  return [...(isPoints ? [] : ["area-mean"]), ...overTime].join("/");
 }
