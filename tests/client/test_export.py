@@ -181,3 +181,40 @@ def test_series_profiles_and_maps_are_drawn(partial, tmp_path):
         (changing_grid(), "gridspec=h8"),
     ]:
         assert expected in result.plot(tmp_path / "out.svg").read_text()
+
+
+def test_a_probability_is_a_variable_of_its_own_and_a_spread_lends_no_label():
+    held = [(variable(threshold="gt273"), days(0), [[80, 90]]), (variable(), days(0), [[280, 281]])]
+    dataset = result_of(held).to_xarray()
+    assert {name: (own.units, own.max()) for name, own in dataset.items()} == {
+        "2t": ("K", 281),
+        "2t_probability": ("%", 90),
+    }
+    held = [(variable(derived=own), days(0), [[1, 2]]) for own in ("sd", "weighted-mean")]
+    assert "units_metadata" not in result_of(held).to_xarray()["2t"].attrs
+
+
+@pytest.mark.parametrize(
+    ("keys", "positive"),
+    [
+        ({"levtype": "depthbelowsea"}, "down"),
+        ({"levtype": "sfc", "levelkind": "depthbelowlandlayer"}, "down"),
+        ({"levtype": "sfc", "levelkind": "heightaboveground"}, "up"),
+        ({"levtype": "sigma"}, None),
+    ],
+)
+def test_levels_point_only_the_way_that_is_known(keys, positive):
+    held = [(variable(levelist=level, **keys), days(0), [[1, 2]]) for level in ("5", "50")]
+    assert result_of(held).to_xarray().levelist.attrs.get("positive") == positive
+
+
+@pytest.mark.parametrize("key", ["value", "station", "point", "latitude"])
+def test_a_key_may_have_the_name_of_a_column(key):
+    held = [(variable(**{key: own}), days(0), [[n, n]]) for n, own in enumerate("ab")]
+    result = result_of(held, feature=STATIONS)
+    table, dataset = result.to_pandas(), result.to_xarray()
+    assert table.value.tolist() == [0, 0, 1, 1] and table.station.tolist() == STATIONS["names"] * 2
+    assert table[key if key == "point" else f"key_{key}"].tolist() == list("aabb")
+    along = key if key == "value" else f"key_{key}"
+    assert dataset["2t"].sel({along: "b"}).values.tolist() == [[1, 1]]
+    assert dataset.station.values.tolist() == STATIONS["names"]

@@ -345,13 +345,13 @@ def test_a_site_that_is_down_and_a_partial_answer_are_unmistakable(page, cluster
     cluster.kill(*cluster.names(site="orca"))
     expect(page.locator("#outage")).to_contain_text("orca is down")
     expect(card(page, *DAILY)).to_contain_text("orca (down)")
-    lacking = ["unreachable (orca), 6 fields: date=19900107/to/19900112/by/1"]
+    lacking = ["unreachable (orca), 6 fields: date=19900107/to/19900112/by/1, time=0000"]
+    lacking += (doubt := ["orca is unreachable, and may hold more of this"])
     expect(page.locator("#notice li")).to_have_text(lacking)
     expect(page.locator("#notice")).to_contain_text("Refused")
     expect(page.locator("#facts")).to_be_hidden()
     choose_only(page, "fesom")  # which is wholly at kestrel
     expect(page.locator("#title")).to_contain_text(re.compile("^Partial: 2 metre.*fesom"))
-    doubt = ["orca is unreachable, and may hold more of this"]
     assert len(values(page)) == 12 and page.locator("#notice li").all_inner_texts() == doubt
     page.get_by_label("Show").select_option("daily means")
     assert len(values(page)) == 3 and page.locator("#notice li").all_inner_texts() == doubt

@@ -31,6 +31,7 @@ from tests.frontends.holdings import DAYS, climate, values_at
 from tests.lake import eventually
 
 PLACE = 50, 10
+BY_SHARES = {"area": "mean", "weights": "fraction"}
 HOURS = range(0, 48, 12)
 RAIN_STEPS = ["0-3", "0-6", "6-9", "6-12", "12-15", "12-18", "18-21", "18-24"]
 RAIN_STEPS += [f"0-{hour}" for hour in range(9, 25, 3)]
@@ -146,7 +147,7 @@ def test_dates_that_a_withdrawal_shortens_come_with_its_reason(page, cluster):
     choose_only(page, "0013")
     lake.withdraw({"expver": "0013", "date": "19900110/to/19900112"}, reason="blew up")
     expect(page.get_by_label("To", exact=True)).to_have_value("1990-01-09")
-    expect(page.locator("#notice")).to_contain_text("withdrawn (blew up), 1 field: date=19900110")
+    expect(page.locator("#notice")).to_contain_text("withdrawn (blew up), 3 fields: date=19900110")
     assert len(values(page)) == 9
 
 
@@ -312,7 +313,8 @@ def test_a_wide_drawing_is_the_area_that_is_shaded(page, cluster, waist):
     [cells] = cluster.connect().extract(keys).series()
     east = (cells.longitude + 180) % 360 - 180
     assert abs(east).min() < 3 and 150 < abs(east).max() < 161
-    assert list(map(float, values(page))) == pytest.approx(cells.values.mean(axis=1), rel=1e-5)
+    by_shares = area_mean(cluster, request | {"reduce": BY_SHARES}, request["feature"])
+    assert list(map(float, values(page))) == pytest.approx(by_shares, rel=1e-5)
 
 
 def test_a_click_on_a_citys_name_is_that_city(page):
@@ -347,7 +349,7 @@ def test_each_basin_of_a_file_is_a_curve_or_a_note_says_that_they_are_pooled(pag
     basins = {"Danube": box(10, 42, 28, 50), "Congo": box(12, -10, 30, 5)}
     drop(page, "two.geojson", collection(*((basins[n], {"n": 1, "name": n}) for n in basins)))
     expect(page.locator("#legend li")).to_have_text(list(basins))
-    request = request_of(page) | {"reduce": {"area": "mean", "weights": "fraction"}}
+    request = request_of(page) | {"reduce": BY_SHARES}
     for name, curve in plotted(page).items():
         expected = area_mean(cluster, request, basins[name])
         assert list(map(float, curve.values())) == pytest.approx(expected, rel=1e-5)

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 import requests
 
+from tests import gribs
 from tests.frontends import holdings
 from tests.frontends.holdings import (
     CLIMATE,
@@ -233,3 +234,47 @@ def test_ping_and_other_verbs(connect, http):
     sent = http.post("/api/v1/requests/x", json={"verb": "archive", "request": ""})
     polled = http.get(sent.headers["Location"].removeprefix(http.root))
     assert (polled.status_code, polled.json()["error"]) == (400, "bad_request")
+
+
+def test_each_dataset_has_its_own_points_label(earthkit):
+    places = {"Paris": PARIS, "Lima": LIMA, "Paris again": PARIS}
+    feature = SERIES | {"points": list(places.values()), "labels": list(places)}
+    datasets = earthkit(CLIMATE | {"model": "icon", "param": "2t", "feature": feature}).to_xarray()
+    assert [own.attrs["label"] for own in datasets] == list(places)
+    assert [own.latitude.item() > 0 for own in datasets] == [True, False, True]
+    for own in datasets:
+        assert_exact(own["2t"].values, values_at(ICON, own.latitude.item(), own.longitude.item()))
+
+
+def test_no_profile_has_another_points_label(earthkit):
+    feature = {"type": "verticalprofile", "points": [PARIS, LIMA], "labels": ["Paris", "Lima"]}
+    request = FORECAST | {"levtype": "pl", "levelist": "all", "param": "t", "feature": feature}
+    datasets = earthkit(request | {"number": 1, "step": 0}).to_xarray()
+    assert [own.attrs.get("label") for own in datasets] == [None, None]
+
+
+def test_each_run_has_its_own_valid_times(earthkit, cluster):
+    runs = [(day, step) for day in (1, 2) for step in (0, 6, 24)]
+    keys = [{"expver": "runs", "dataDate": 20200100 + day, "step": step} for day, step in runs]
+    cluster.connect().ingest(
+        [gribs.message(own, values=[n] * 684, grid="global_ll") for n, own in enumerate(keys)]
+    )
+    request = {"expver": "runs", "date": "20200101/20200102", "step": "0/6/24", "feature": SERIES}
+    [values] = earthkit(request).to_xarray().values()
+    rows = values.to_dataframe("n").reset_index().dropna().sort_values("n")
+    assert [int(own[8:10]) for own in rows.datetime] == [day for day, _ in runs]
+    assert [(own.day, own.hour) for own in rows.t] == [(d + s // 24, s % 24) for d, s in runs]
+
+
+def test_a_ring_closed_by_its_own_first_vertex_and_a_resumed_download(connect, tmp_path):
+    ring = [[20, 0], [20, 60], [60, 60], [60, 0]]
+    request = CLIMATE | {"model": "icon", "param": "2t"}
+    request["feature"] = {"type": "polygon", "shape": [*ring, ring[0]]}
+    [pointer] = connect().retrieve("any", request, pointer=True)
+    with requests.Session() as session:
+        session.trust_env = False
+        whole = session.get(pointer["location"]).content
+        rest = session.get(pointer["location"], headers={"Range": "bytes=100-"})
+        past = session.get(pointer["location"], headers={"Range": f"bytes={len(whole)}-"})
+    assert len(json.loads(whole)["coverages"]) == len(DAYS)
+    assert (rest.status_code, rest.content, past.status_code) == (206, whole[100:], 416)

@@ -176,3 +176,11 @@ def test_a_long_ring_reads_the_same_however_one_vertex_is_written(odd):
     for wrong in ([True, 4.0], [3.0], [3.0, float("nan")], "x" * 18, None):
         with pytest.raises(BadRequest):
             parse_feature({"type": "Polygon", "coordinates": [[*ring, odd, wrong]]})
+
+
+@pytest.mark.parametrize("longitudes", [[0, 70, 120, 180, 240, 300], [0, 100, -160, -80]])
+@pytest.mark.parametrize("side", [1, -1])
+def test_a_coarse_ring_that_may_go_round_a_pole_is_refused(longitudes, side):
+    ring = [[side * (40 + 5 * (n % 2)), longitude] for n, longitude in enumerate(longitudes)]
+    with pytest.raises(BadRequest, match="may or may not enclose the pole"):
+        parse_feature({"type": "polygon", "shape": ring})

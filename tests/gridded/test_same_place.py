@@ -183,8 +183,16 @@ def test_a_points_id_reaches_every_format(lake, http, assets, tmp_path, earthkit
     standard = http.post("/v1/extract?format=covjson", json=body).json()
     profiles = result.request["feature"] | {"type": "verticalprofile"}
     dialect = [earthkit(result.request | more).path for more in ({}, {"feature": profiles})]
-    for document in (standard, *(json.loads((tmp_path / own).read_text()) for own in dialect)):
+    series, profile = (json.loads((tmp_path / own).read_text()) for own in dialect)
+    for document in (standard, series):
         assert [own["mars:metadata"]["id"] for own in document["coverages"]] == ids
+    assert [own["cubelake:point"]["id"] for own in profile["coverages"]] == ids
+
+
+def test_cropped_grib_names_its_snapshot(lake, http):
+    body = {"request": request("regular", area="56/-8/44/12")}
+    answer = http.post("/v1/extract?format=grib", json=body)
+    assert answer.headers["X-Snapshot"] == lake.extract(body["request"]).snapshot
 
 
 @pytest.mark.parametrize("name", ["gaussian", "reduced", "healpix"])
@@ -291,6 +299,8 @@ def test_a_coarsened_view_gives_no_far_row_or_column(lake):
     for own in view, view["2t"] + 0, pickle.loads(pickle.dumps(view)), europe:
         with pytest.raises(KeyError, match="nothing near -74"):
             own.coarsen(**windows).mean().isel(longitude=slice(1, None)).sel(**NEW_YORK)
+        with pytest.raises(KeyError, match="nothing near -74"):
+            own.coarsen(**windows).mean().coarsen(**windows).max().sel(**NEW_YORK)
     with pytest.raises(KeyError, match="nothing near -30"):
         europe.coarsen(**windows).mean().sel(latitude=-30, longitude=20, method="nearest")
     coarse = view.sel(longitude=slice(-180, 180)).coarsen(**windows).mean()

@@ -142,3 +142,23 @@ def test_the_command_line_and_http_give_the_same(cluster, http, run_cli, tmp_pat
     in_coverages = [own["mars:metadata"]["distance_km"] for own in coverages]
     for told in series["distance_km"], in_coverages:
         assert told == pytest.approx(distances, abs=0.01)
+
+
+def test_a_series_that_was_not_searched_is_not_in_a_whole_answer(lake, monkeypatch):
+    air, water = (
+        field("regular", p, 0, of, expver="late") for p, of in ((AIR, smooth), (SST, sea))
+    )
+    lake.ingest(air)
+    listing = lake.keys
+
+    def then_the_sea_arrives(selector):
+        listed = listing(selector)
+        lake.ingest(water, stream="late-sea")
+        return listed
+
+    monkeypatch.setattr(lake, "keys", then_the_sea_arrives)
+    request = asking([], EUROPE, [AIR, SST], expver="late", step=0)
+    first = lake.extract(request, partial=True)
+    assert first.partial and [series.name for series in first.series()] == ["2t"]
+    second = lake.extract(request)
+    assert not any(np.isnan(series.values).any() for series in second.series())

@@ -167,7 +167,10 @@ def test_a_period_is_a_step_with_a_timespan():
         ("param=2t,\ndate", "line 2"),
         ("hello", "not a request"),
         ("a: [1", "not valid"),
-        ("a: &x [1, 1]\nb: [*x, *x]", "anchor"),
+        ("a: &x [*x]", "nested"),
+        ("param: 2t\nfeature:\n  points: [[1, 2]]\n  points: [[3, 4]]", "points is given twice"),
+        ('{"param": "2t", "reduce": {"area": "min", "area": "max"}}', "area is given twice"),
+        ('param=2t, reduce={"area": "min", "area": "max"}', "area is given twice"),
         ("[" * 5000, "nested"),
         (["param"], "mapping or text"),
     ],
@@ -246,3 +249,13 @@ def test_expiry():
     for text in ("28", "soon", "", "-1d", "0s", "2019-12-31", "99999999999w", "9999y", "1y6m"):
         with pytest.raises(BadRequest, match="expires="):
             parse_expiry(text, now)
+
+
+def test_yaml_keeps_names_as_typed_and_writes_out_anchors_within_bounds():
+    points = "  points: [&a [48.5, 2], [40, 3], *a]\n  names: [4.1, 4.10, 12E3]"
+    feature = parse_request(f"param: 2t\nfeature:\n  type: timeseries\n{points}").feature
+    assert feature.names == ["4.1", "4.10", "12E3"]
+    assert feature.coordinates.tolist() == [[48.5, 2], [40, 3], [48.5, 2]]
+    doubling = "".join(f"k{n + 1}: &k{n + 1} [*k{n}, *k{n}]\n" for n in range(40))
+    with pytest.raises(TooLarge, match="anchors"):
+        parse_request(f"k0: &k0 [1]\n{doubling}")

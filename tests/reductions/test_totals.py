@@ -116,7 +116,7 @@ def test_the_packing_decides_how_far_a_total_may_fall(make_cluster, sealed):
 def test_an_older_process_gets_only_plans_that_it_would_make_too(shared_cluster, lake):
     def basis_of(reduce):
         with Http(shared_cluster) as http:
-            body = {"request": request | {"reduce": reduce}}
+            body = {"request": request | {"reduce": reduce}, "partial": True}
             answer = http.post("/v1/extract", json=body, headers={TILES_HEADER: "4"})
         assert answer.ok, answer.text
         reader = FrameReader(io.BytesIO(answer.content))
@@ -130,6 +130,9 @@ def test_an_older_process_gets_only_plans_that_it_would_make_too(shared_cluster,
         msgspec.msgpack.decode(msgspec.msgpack.encode(newer), type=Basis)
     with pytest.raises(cubelake.Unavailable, match="must be upgraded"):
         plan_reduction(Basis(*msgspec.structs.astuple(newer)))
+    request = load(lake, "thinning", [gribs.message({"step": n}) for n in (0, 6, 12, 24, 36, 48)])
+    assert type(basis_of("daily-max")) is Basis
+    assert type(basis_of("daily-mean")) is not Basis  # Step 12 counts for twelve hours.
 
 
 def test_a_gap_in_a_running_total_is_named_and_spoils_only_its_own_day(lake):
@@ -237,3 +240,33 @@ def test_differences_of_temperature_are_marked(lake, reduce, units, kind):
     about = lake.extract(request, reduce=reduce).to_xarray()["2t"].attrs
     assert (about["units"], about["units_metadata"]) == (units, f"temperature: {kind}")
     assert reduce != "daily-mean" or about["standard_name"] == "air_temperature"
+
+
+def test_an_accumulated_rate_has_the_units_of_an_amount(lake):
+    keys = {"productDefinitionTemplateNumber": 8, "typeOfStatisticalProcessing": 1}
+    keys |= {"parameterCategory": 1, "parameterNumber": 77}
+    fields = [
+        gribs.message(keys | {"stepRange": f"0-{hours}"}, values=[hours / 2] * CELLS, mars=False)
+        for hours in (12, 24)
+    ]
+    request = load(lake, "accumulated-rate", fields)
+    [day] = lake.extract(request, reduce="daily-total").series()
+    assert (day.values.item(), day.units) == (12, "kg m**-2")
+    assert lake.extract(request).series()[0].units == "kg m**-2"
+
+
+def test_the_speed_of_a_mean_wind_is_not_called_a_mean_speed(lake):
+    keys = {"class": "ea", "type": "an", "stream": "moda"}
+    fields = [gribs.message(keys | {"paramId": param}, edition=1) for param in (165, 166)]
+    request = load(lake, "mean-wind", fields) | {"param": "165/166"}
+    [speed] = lake.extract(request, reduce="wind-speed").series()
+    assert speed.variable.long_name == "Speed of the time-mean 10 metre wind"
+
+
+@pytest.mark.parametrize("area", ["mean", "sum"])
+def test_a_small_fall_in_every_cell_gives_an_area_no_negative_rain(lake, area):
+    totals = np.linspace(0, 100, CELLS) + np.array([[1], [0.99], [0.98]])
+    request = load(lake, f"falling-{area}", running(totals, bits=10)) | {"feature": BOX}
+    for over_time in ("daily-total", "daily-min", "daily-mean", "daily-p10", "overall-min"):
+        [series] = lake.extract(request, reduce=f"area-{area}/{over_time}").series()
+        assert series.values.min() == 0

@@ -66,15 +66,33 @@ async def convert_and_send(request: web.Request, subject: str, order: Order) -> 
             converter.discard(product)
 
 
-async def send(request: web.Request, product: Product) -> web.StreamResponse:
+def span_asked(request: web.Request, size: int) -> range | None:
+    """The bytes of a `Range`. polytope-client appends what it gets to the part that it has."""
+    try:
+        span = range(size)[request.http_range] if "Range" in request.headers else None
+    except ValueError:
+        return None
+    if span is not None and not span:
+        raise web.HTTPRequestRangeNotSatisfiable(headers={"Content-Range": f"bytes */{size}"})
+    return span
+
+
+async def send(
+    request: web.Request, product: Product, span: range | None = None
+) -> web.StreamResponse:
     response = web.StreamResponse(headers=_headers(product))
-    response.content_length = product.size
+    response.content_length = len(span) if span else product.size
+    if span:
+        response.set_status(206)
+        response.headers["Content-Range"] = f"bytes {span[0]}-{span[-1]}/{product.size}"
     try:
         file = Path(product.path).open("rb")  # noqa: SIM115
     except FileNotFoundError:
         raise NotFound("the answer's file is gone: ask again") from None
     with file:
-        chunks = checked_chunks(file, [] if request.method == "HEAD" else product.checksums)
+        chunks = checked_chunks(
+            file, product.checksums, range(0) if request.method == "HEAD" else span
+        )
         chunk = await asyncio.to_thread(next, chunks, b"")  # while it can still be refused
         await response.prepare(request)
         try:

@@ -33,6 +33,8 @@ _A_DAY = " day**-1"
 _TOTALS = {"precipitation_flux": "precipitation_amount", "snowfall_flux": "snowfall_amount"}
 _ANOMALIES = {"air_temperature", "air_pressure", "geopotential_height", "surface_temperature"}
 _FLOWS = re.compile(r"m(\*\*)?(-2|3)\b|\brate\b")  # in units or names. A wind's total is no use.
+_A_RATE, _ADDED_UP = re.compile(r"(?i)\b(rate|flux)\b"), re.compile(r"(?i)time.integr|accumulated")
+_RATE_UNITS = re.compile(r"(kg m(\*\*)?-2|m( of water equivalent)?) s(\*\*)?-1|W m(\*\*)?-2")
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,6 +57,8 @@ def measure_of(variable: Variable, meaning: Meaning, stages: Branch = (), per: s
         units, standard_name = units + _A_DAY, ""
     elif "threshold" in variable.key:  # a probability, which has its parameter's names
         units, standard_name = "%", ""
+    elif _is_a_rate_added_up(variable):
+        units, standard_name = units_times_seconds(units) or units, _TOTALS.get(standard_name, "")
     measure = Measure(
         units,
         standard_name,
@@ -75,7 +79,16 @@ def measure_of(variable: Variable, meaning: Meaning, stages: Branch = (), per: s
 def may_change_units(variable: Variable) -> bool:
     """False where `measure_of` is sure to keep a stored field's units. It is far quicker."""
     per_day = variable.key.get("stream") in DAILY_MEAN_STREAMS
-    return per_day or variable.step_type == MEAN_OF_DAILY_TOTALS or "threshold" in variable.key
+    per_day |= variable.step_type == MEAN_OF_DAILY_TOTALS
+    return per_day or "threshold" in variable.key or _is_a_rate_added_up(variable)
+
+
+def _is_a_rate_added_up(variable: Variable) -> bool:
+    """GRIB2 codes a total as the accumulation of a rate, and ecCodes may keep the rate's units."""
+    if variable.step_type != "accum":
+        return False
+    is_a_rate = _A_RATE.search(variable.long_name) and _RATE_UNITS.fullmatch(variable.units)
+    return bool(is_a_rate) and not _ADDED_UP.search(variable.long_name)
 
 
 def duration_words(seconds: int) -> str:

@@ -42,6 +42,11 @@ _LEVELS = {  # standard name, units, and the way that they grow
     "o3d": ("model_level_number", "1", "down"),
     "hl": ("height", "m", "up"),
     "dp": ("depth", "m", "down"),
+    "depthbelowsea": ("depth", "m", "down"),
+    "depthbelowland": ("", "", "down"),  # in cm in GRIB1, and in m in GRIB2
+    "depthbelowlandlayer": ("", "", "down"),
+    "heightabovesea": ("altitude", "m", "up"),
+    "heightaboveground": ("height", "m", "up"),
     "pt": ("air_potential_temperature", "K", "up"),
 }
 
@@ -73,6 +78,9 @@ def quantity_attributes(
 
 def level_attributes(level_types: set[str]) -> dict[str, str]:
     known = _LEVELS.get(next(iter(level_types))) if len(level_types) == 1 else None
-    standard_name, units, positive = known or ("", "1", "up")
     about = {"long_name": f"level ({', '.join(sorted(level_types))})".removesuffix(" ()")}
-    return about | quantity_attributes(units, standard_name) | {"axis": "Z", "positive": positive}
+    if not known:  # CF's vertical axis must say which way it points.
+        return about
+    standard_name, units, positive = known
+    axis = {"axis": "Z", "positive": positive}
+    return about | quantity_attributes(units, standard_name) | axis

@@ -13,7 +13,14 @@ from numpy.typing import NDArray
 
 from cubelake.client.export import cf
 from cubelake.client.export.cube import Cube, KeyAxis
-from cubelake.client.export.labels import Tally, cell_methods, partial_mark, provenance, shared_keys
+from cubelake.client.export.labels import (
+    Tally,
+    cell_methods,
+    key_label,
+    partial_mark,
+    provenance,
+    shared_keys,
+)
 from cubelake.client.export.periods import period_bounds
 from cubelake.client.export.places import Coordinates, Places, places_of
 from cubelake.client.progress import Progress
@@ -57,14 +64,19 @@ def cube_of(result: Extraction, for_a_view: bool = False) -> Cube:
 
 
 def labelled(result: Extraction, cube: Cube, places: Places, fill: Filler) -> xr.Dataset:
-    coordinates = _key_coordinates(cube) | _time_coordinates(cube) | places.coordinates
+    coordinates = _time_coordinates(cube) | places.coordinates
+    taken = {*coordinates, *places.sizes, "grid", "bounds", "corner"}
+    coordinates = _key_coordinates(cube, taken) | coordinates
     variables: Coordinates = {}
+    plain = {own[0].name for own in cube.variables if "threshold" not in own[0].key}
     for own in cube.variables:
         name = own[0].name.replace("/", "_")
-        if name in (*variables, *coordinates, *places.sizes, "grid", "bounds", "corner"):
+        name += "_probability" * ("threshold" in own[0].key and own[0].name in plain)
+        while name in (*variables, *coordinates, *taken):
             name = f"{name}_{own[0].key['param']}"
         axes = cube.axes_of(own)
-        dimensions = (*(axis.name for axis in axes), *cube.time.dimensions)
+        keys = [key_label(axis.name, taken) for axis in axes]
+        dimensions = (*keys, *cube.time.dimensions)
         labels = _attributes(own) | places.attributes
         for part, fact in _facts(cube, axes, own, places, name):
             further, values, about = fact
@@ -75,7 +87,7 @@ def labelled(result: Extraction, cube: Cube, places: Places, fill: Filler) -> xr
             along = dimensions[len(dimensions) + 1 - bounds.ndim :]
             coordinates[f"{name}_bounds"] = _time_first(cube, (*along, "bounds"), bounds, {})
             labels["time_bounds"] = f"{name}_bounds"
-        across = (*cube.time.dimensions, *(axis.name for axis in axes), *places.sizes)
+        across = (*cube.time.dimensions, *keys, *places.sizes)
         variables[name] = (across, fill(cube, axes, own), labels)
     if any(isinstance(own[0], tuple) and "grid" in own[0] for own in coordinates.values()):
         coordinates["grid"] = (
@@ -262,29 +274,41 @@ def _about_the_file(result: Extraction) -> dict[str, str]:
 
 
 def _attributes(variable: list[Series]) -> dict[str, str]:
-    about = variable[0].variable
+    """Those that hold for all its series. A forecast's first total may be coded as an instant."""
+    kinds = {(s.meaning, s.variable.standard_name, s.key.get("steptype")): s for s in variable}
+    periods = [each for each in kinds.values() if each.meaning.statistic != "instant"]
+    are_alike = periods and all("steptype" not in each.key for each in kinds.values())
+    first, *others = map(_labels_of, periods if are_alike else kinds.values())
+    same = {name: text for name, text in first.items() if all(o.get(name) == text for o in others)}
+    return shared_keys(variable) | {"long_name": first["long_name"]} | same
+
+
+def _labels_of(series: Series) -> dict[str, str]:
+    about = series.variable
     labels = {
-        "long_name": about.long_name or variable[0].name,
-        **cf.quantity_attributes(
-            about.units, about.standard_name, variable[0].measure.is_difference
-        ),
-        "cell_methods": cell_methods(variable[0]),
-        "interpolation": variable[0].interpolation or "",
+        "long_name": about.long_name or series.name,
+        **cf.quantity_attributes(about.units, about.standard_name, series.measure.is_difference),
+        "cell_methods": cell_methods(series),
+        "interpolation": series.interpolation or "",
     }
-    return shared_keys(variable) | {name: text for name, text in labels.items() if text}
+    return {name: text for name, text in labels.items() if text}
 
 
-def _key_coordinates(cube: Cube) -> Coordinates:
+def _key_coordinates(cube: Cube, taken: set[str]) -> Coordinates:
     coordinates: Coordinates = {}
     for axis in cube.key_axes:
         for name, labels in {axis.name: list(axis.labels), **axis.followers}.items():
             values, about = _typed(labels), {"long_name": name}
             if name == axis.name == "levelist" and values.dtype != object:
-                about = cf.level_attributes({s.key.get("levtype", "") for s in cube.having(name)})
+                about = cf.level_attributes({_kind_of_level(s) for s in cube.having(name)})
             elif name in ("number", "realization") and values.dtype != object:
                 about |= {"standard_name": "realization", "units": "1"}
-            coordinates[name] = (axis.name, values, about)
+            coordinates[key_label(name, taken)] = (key_label(axis.name, taken), values, about)
     return coordinates
+
+
+def _kind_of_level(series: Series) -> str:
+    return series.key.get("levelkind") or series.key.get("levtype", "")
 
 
 def _typed(labels: list[str]) -> NDArray:

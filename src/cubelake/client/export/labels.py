@@ -1,9 +1,10 @@
 """Labels that every format shares."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 
 import msgspec
 
+from cubelake.client.export.cf import udunits
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series
@@ -41,12 +42,16 @@ def shared_keys(series: list[Series]) -> dict[str, str]:
 
 
 def by_quantity(series: Iterable[Series]) -> list[list[Series]]:
-    """Grouped by parameter and statistic."""
-    groups: dict[tuple[str, str], list[Series]] = {}
+    """Grouped by parameter, statistic and units. A probability has units of its own."""
+    groups: dict[tuple[str, str, str], list[Series]] = {}
     for each in series:
         statistic = each.reduced.words if each.reduced else ""
-        groups.setdefault((each.key["param"], statistic), []).append(each)
+        groups.setdefault((each.key["param"], statistic, _units(each)), []).append(each)
     return list(groups.values())
+
+
+def _units(series: Series) -> str:
+    return udunits(series.units) or series.units
 
 
 def cell_methods(series: Series) -> str:
@@ -72,6 +77,11 @@ class Tally:
             self._done += len(block)
             if self._progress:
                 self._progress(self._done, self._total)
+
+
+def key_label(key: str, taken: Container[str]) -> str:
+    """A key may have any name, even that of a column or a coordinate."""
+    return f"key_{key}" if key in taken else key
 
 
 def place_labels(result: Extraction) -> dict[str, list[str]]:

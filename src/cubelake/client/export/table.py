@@ -11,6 +11,7 @@ from cubelake.client.export.labels import (
     Tally,
     cell_methods,
     is_forecast,
+    key_label,
     partial_mark,
     place_labels,
     provenance,
@@ -45,18 +46,23 @@ class RowTable:
             varying_keys(series),
             [name for name in always if name in shared_keys(series)],
         )
-        self._keys = varying + same
-        self.columns: dict[str, Kind] = dict.fromkeys(["variable", "param", *varying], "text")
-        self.columns |= _time_columns(series)
-        self.columns |= dict.fromkeys(self._names, "text")
-        self.columns |= _value_columns(result)
+        own = _time_columns(series)
+        own |= dict.fromkeys(self._names, "text")
+        own |= _value_columns(result)
+        self._keys = {
+            key: key_label(key, {"variable", "partial", "missing", *own})
+            for key in ["param", *varying, *same]
+        }
+        first = ["variable", *(self._keys[key] for key in ["param", *varying])]
+        self.columns: dict[str, Kind] = dict.fromkeys(first, "text")
+        self.columns |= own
         self.columns |= dict.fromkeys(same, "text")
         self.attributes = shared_keys(series) | partial_mark(result) | provenance(result)
 
     def blocks(self, progress: Progress | None = None) -> Iterator[Block]:
         tally = Tally(self._result, progress)
         for series in self._result.series():
-            same = {name: series.key.get(name, ABSENT) for name in ["param", *self._keys]}
+            same = {name: series.key.get(key, ABSENT) for key, name in self._keys.items()}
             same |= {"variable": series.name, "units": series.variable.units}
             same |= {"cell_methods": cell_methods(series)} if series.reduced else {}
             same |= {"interpolation": series.interpolation} if series.interpolation else {}

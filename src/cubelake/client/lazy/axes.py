@@ -235,15 +235,22 @@ class _Coordinate(xr.IndexVariable):
     __slots__ = ()
     coarsened = _Coarsened
 
-    def coarsen(self, *arguments: Any, **options: Any) -> Any:
-        made = self.to_base_variable().coarsen(*arguments, **options)
-        index = self.coarsened._simple_new(made.values, self.name)
-        return xr.IndexVariable(made.dims, index, made.attrs)
-
 
 class _LongitudeCoordinate(_Coordinate):
     __slots__ = ()
     coarsened = _CoarsenedLongitudes
+
+
+def _coarsen(self: xr.IndexVariable, *arguments: Any, **options: Any) -> Any:
+    """For any coordinate, since xarray makes a plain one of what it has coarsened before."""
+    kind: Any = getattr(self, "coarsened", type(getattr(self._data, "array", None)))
+    if not issubclass(kind, _Coarsened):
+        return xr.Variable.coarsen(self, *arguments, **options)
+    made = self.to_base_variable().coarsen(*arguments, **options)
+    return xr.IndexVariable(made.dims, kind._simple_new(made.values, self.name), made.attrs)
+
+
+xr.IndexVariable.coarsen = _coarsen  # type: ignore[method-assign,assignment]
 
 
 def _nearest(half: Half) -> dict:

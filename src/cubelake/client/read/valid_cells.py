@@ -2,6 +2,7 @@
 
 The first field of each series decides. Ever wider discs of those fields are read around the points
 that are left, and the request then tells the sites where each point has moved on each grid.
+All these reads, and the request itself, are of one snapshot.
 """
 
 from collections import defaultdict
@@ -14,18 +15,20 @@ import numpy as np
 from cubelake.client.read.listing import Keys
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series, merge
-from cubelake.errors import BadRequest, CubelakeError
+from cubelake.errors import BadRequest, CubelakeError, Incomplete
 from cubelake.geometry import Points, parse_feature
 from cubelake.geometry.patches import SAME_PLACE, nearest_within
 from cubelake.geometry.sphere import degrees_apart, to_vectors
 from cubelake.model.arrays import Floats
 from cubelake.model.moments import TIME_AXES
+from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.api import Query
 
 RADII = (0.25, 1.0, 4.0, 16.0, 64.0, 180.0)  # degrees of arc
 DISCS_AT_ONCE = 2000
 _OF_EVERY_READ = ("site", "source", "as_of")
 _NOT_SELECTING = ("feature", "reduce", "format")
+Fields = list[dict[str, str]]  # their keys
 Read = Callable[[dict[str, Any]], list[Series]]
 
 
@@ -49,10 +52,13 @@ def with_valid_cells(lake: Asker, sent: bytes) -> tuple[bytes, Points | None]:
     if query.request.keys() & {"grid", "interpolation"}:
         raise BadRequest("`nearest: valid` gives a stored cell's values: leave out `interpolation`")
     selector = {k: own for k, own in query.request.items() if k not in _NOT_SELECTING} | implied
-    always = {name: selector[name] for name in _OF_EVERY_READ if name in selector}
+    listing = lake.keys(Query(selector, query.partial))
+    if listing.snapshot:
+        query.request["as_of"] = listing.snapshot
+    always = {name: query.request[name] for name in _OF_EVERY_READ if name in query.request}
     feature["nearest"] = {}
-    for grid, fields in _first_fields(lake, Query(selector, query.partial)).items():
-        places = _valid_places(points, _reader(lake, [keys | always for keys in fields]), grid)
+    for grid, fields in _first_fields(listing).items():
+        places = _valid_places(points, _reader(lake, fields, always), grid)
         feature["nearest"][grid] = places.tolist()
     query.request["feature"] = feature
     moved, _ = parse_feature(feature)
@@ -69,27 +75,38 @@ def check_moved(result: Extraction, points: Points) -> None:
             raise CubelakeError(f"{series.sites[0]} must be upgraded for `nearest: valid`")
 
 
-def _first_fields(lake: Asker, selector: Query) -> dict[str, list[dict[str, Any]]]:
-    """For each grid, a few requests that hold the first field of each of its series."""
-    alike: defaultdict[tuple, list[dict[str, str]]] = defaultdict(list)
-    for series in merge(lake.keys(selector).ledger.fragments()):
+def _first_fields(listing: Keys) -> dict[str, list[Fields]]:
+    """For each grid, the first field of each of its series, in groups that one request can name."""
+    alike: defaultdict[tuple, Fields] = defaultdict(list)
+    for series in merge(listing.ledger.fragments()):
         key = next(series.keys())
         alike[key["gridspec"], frozenset(key), *map(key.get, TIME_AXES)].append(key)
     by_grid = defaultdict(list)
-    for (grid, names, *_), keys in alike.items():
-        request = {name: sorted({key[name] for key in keys}) for name in names}
-        by_grid[grid].append(request | {"match": "exact"})
+    for (grid, *_), keys in alike.items():
+        by_grid[grid].append(keys)
     return by_grid
 
 
-def _reader(lake: Asker, requests: list[dict[str, Any]]) -> Read:
-    """What is missing is left to the request itself to report."""
+def _reader(lake: Asker, groups: list[Fields], always: dict[str, Any]) -> Read:
+    """A request is a cross product, so it may miss other fields. It must have all of these."""
 
-    def read(feature: dict[str, Any]) -> list[Series]:
-        results = (lake.extract(Query(keys | {"feature": feature}, True)) for keys in requests)
-        return [series for result in results for series in result.series()]
+    def read_group(fields: Fields, feature: dict[str, Any]) -> list[Series]:
+        request = {name: sorted({key[name] for key in fields}) for name in fields[0]}
+        result = lake.extract(
+            Query(request | always | {"match": "exact", "feature": feature}, True)
+        )
+        got = {frozenset(next(series.keys()).items()): series for series in result.series()}
+        found = [got[name] for key in fields if (name := frozenset(key.items())) in got]
+        is_off_the_grid = not got and any(entry.reason == UNCOVERED for entry in result.missing)
+        if len(found) < len(fields) and not is_off_the_grid:
+            reasons = "".join(f"\n  {entry}" for entry in result.missing[:20])
+            raise Incomplete(
+                f"`nearest: valid` cannot read the first field of every series{reasons}",
+                missing=result.missing,
+            )
+        return found
 
-    return read
+    return lambda feature: [series for own in groups for series in read_group(own, feature)]
 
 
 def _valid_places(points: Points, read: Read, grid: str) -> Floats:

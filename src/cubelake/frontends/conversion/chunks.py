@@ -17,8 +17,12 @@ def checksums_of(path: Path) -> list[int]:
         return list(map(xxhash.xxh3_64_intdigest, iter(partial(file.read, CHUNK), b"")))
 
 
-def checked_chunks(file: BinaryIO, checksums: list[int]) -> Iterator[bytes]:
-    for checksum in checksums:
-        if xxhash.xxh3_64_intdigest(chunk := file.read(CHUNK)) != checksum:
+def checked_chunks(
+    file: BinaryIO, checksums: list[int], span: range | None = None
+) -> Iterator[bytes]:
+    """The whole file, or that span of its bytes."""
+    start, stop = (0, len(checksums) * CHUNK) if span is None else (span.start, span.stop)
+    for at in range(file.seek(start - start % CHUNK), stop, CHUNK):
+        if xxhash.xxh3_64_intdigest(chunk := file.read(CHUNK)) != checksums[at // CHUNK]:
             raise Unavailable("the answer's file was damaged on the gateway's disk: ask again")
-        yield chunk
+        yield chunk[max(start - at, 0) : stop - at]

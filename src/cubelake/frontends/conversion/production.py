@@ -27,8 +27,16 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
     path = Path(assignment.folder, "answer" + MEDIA[form][1])
     try:
         if form == "grib" and changes_the_grid(query):
-            fields, missing = write_regridded(lake, query, path, assignment.most_bytes)
-            return Product(str(path), form, path.stat().st_size, fields, missing, derived=True)
+            fields, missing, snapshot = write_regridded(lake, query, path, assignment.most_bytes)
+            return Product(
+                str(path),
+                form,
+                path.stat().st_size,
+                fields,
+                missing,
+                snapshot=snapshot,
+                derived=True,
+            )
         if form == "grib":
             saved = lake.download(query, path)
             assert isinstance(saved, Download)

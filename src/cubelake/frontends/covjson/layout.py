@@ -92,6 +92,11 @@ class Arrangement:
             labels["distance_km"] = self._distances[grid].item(point)
         return labels
 
+    @cached_property
+    def has_several_labels(self) -> bool:
+        counts = [*map(len, self._labels.values()), *map(len, self._distances.values())]
+        return max(counts, default=0) > 1
+
     def holds(self, name: str, number: str, layer: GridLevel) -> bool:
         return (name, number, layer) in self._members
 

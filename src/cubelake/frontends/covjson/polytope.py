@@ -23,6 +23,7 @@ from cubelake.geometry import Trajectory, is_points, on_path
 from cubelake.query import incomplete
 
 Json = dict[str, Any]
+_RUN = {True: "Forecast date", False: "reference_time"}
 
 
 def collection(result: Result) -> Json:
@@ -62,6 +63,14 @@ def _parameter(name: str, series: Series) -> Json:
     }
 
 
+def _spread(values: np.ndarray, times: np.ndarray, over: np.ndarray | None) -> np.ndarray:
+    if over is None:
+        return values
+    spread = np.full(len(over), np.nan)
+    spread[over.searchsorted(times)] = values
+    return spread
+
+
 class _Coverages:
     def __init__(self, result: Result) -> None:
         at_points = result.regions or (result.feature is not None and is_points(result.feature))
@@ -74,15 +83,20 @@ class _Coverages:
     def point_series(self) -> Iterator[Json]:
         layout = self.layout
         monthly = all("month" in own[0].variable.axes for own in layout.variables.values())
-        times = [encoded({"values": layout.valid[run]}) for run in layout.runs()]
+        # Given a forecast date, covjsonkit puts the first point's labels on all points, and all
+        # runs on one axis of time. So each run is then spread over the times of all.
+        has_date = not (monthly or layout.has_several_labels)
+        shared = np.unique(layout.valid) if has_date and len(layout.runs()) > 1 else None
         for layer in layout.layers:
             for number in layout.numbers:
-                for run, t in zip(layout.runs(), times, strict=True):
-                    about = {} if monthly else {"Forecast date": layout.base(run.start)}
+                for run in layout.runs():
+                    own = layout.valid[run]
+                    t = {"t": encoded({"values": own if shared is None else shared})}
+                    about = {} if monthly else {_RUN[has_date]: layout.base(run.start)}
                     blocks = {name: layout.read(name, number, layer, run) for name in self._names}
                     for point in range(layout.cells(layer)):
-                        axes = self._place(layer.grid, point, [layer.height]) | {"t": t}
-                        values = {name: block[:, point] for name, block in blocks.items()}
+                        axes = self._place(layer.grid, point, [layer.height]) | t
+                        values = {k: _spread(v[:, point], own, shared) for k, v in blocks.items()}
                         labels = layout.labels(layer.grid, point)
                         yield self._coverage(number, about | labels, axes, values)
 
@@ -99,7 +113,13 @@ class _Coverages:
                 for point in range(points):
                     values = {name: row[point::points] for name, row in rows.items()}
                     axes = self._place(grid, point, levels) | t
-                    yield self._coverage(number, about | layout.labels(grid, point), axes, values)
+                    labels = layout.labels(grid, point)
+                    if layout.has_several_labels:  # covjsonkit would give all the first one's.
+                        yield self._coverage(number, about, axes, values) | {
+                            "cubelake:point": labels
+                        }
+                    else:
+                        yield self._coverage(number, about | labels, axes, values)
 
     def areas(self) -> Iterator[Json]:
         layout = self.layout

@@ -8,6 +8,7 @@ import numpy as np
 
 from cubelake import grib
 from cubelake.client.lake import Lake
+from cubelake.client.result import Result
 from cubelake.client.results.blending import Blender
 from cubelake.errors import BadRequest, Missing, TooLarge
 from cubelake.geometry.areas import Box
@@ -42,8 +43,8 @@ def changes_the_grid(query: Query) -> bool:
 
 def write_regridded(
     lake: Lake, query: Query, path: Path, most_bytes: int
-) -> tuple[int, list[Missing]]:
-    """Returns how many fields were written, and what is missing."""
+) -> tuple[int, list[Missing], str | None]:
+    """Returns how many fields were written, what is missing, and the snapshot."""
     request = parse_request(query.request)
     if request.reduce:
         raise BadRequest("GRIB holds no statistics: `reduce` needs a `feature`")
@@ -52,27 +53,26 @@ def write_regridded(
     assert isinstance(query.request, dict)
     selector = {key: own for key, own in query.request.items() if key not in GRID_KEYS}
     target = target_grid(how.grid, feature) if how and how.grid else None
-    missing: list[Missing] = []
+    read: Any
     if how and target and (count := count_about(target, feature)) > MAX_TARGETS:
         fields = lake.cost(Query(selector, True)).total.fields
         if count > MOST_POINTS or count * fields > most_values:
             raise TooLarge(f"{fields:,} fields of {count:,} points are too many: ask for less")
         cells = None if count == target.size else cells_under(grids.get(target), feature)
         originals = path.with_suffix(".stored")
-        missing += lake.download(Query(selector, query.partial), originals).missing
+        read = lake.download(Query(selector, query.partial), originals)
         messages = _from_whole_fields(originals, target, cells, box, how)
     else:
-        messages = _from_cells(lake, query, selector, box, most_values, missing)
+        read = lake.extract(query, most_values=most_values)
+        messages = _from_cells(lake, query, selector, box, read)
     with path.open("wb") as file:
-        return sum(bool(file.write(message)) for message in messages), missing
+        return sum(bool(file.write(message)) for message in messages), read.missing, read.snapshot
 
 
 def _from_cells(
-    lake: Lake, query: Query, selector: dict, box: Box, most_values: int, missing: list[Missing]
+    lake: Lake, query: Query, selector: dict, box: Box, result: Result
 ) -> Iterator[bytes]:
     """Only the cells that are needed leave the nodes, and each message's header."""
-    result = lake.extract(query, most_values=most_values)
-    missing += result.missing
     again = (
         selector | {"format": "headers"} | ({"as_of": result.snapshot} if result.snapshot else {})
     )

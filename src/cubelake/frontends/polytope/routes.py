@@ -12,7 +12,7 @@ from aiohttp.typedefs import Handler
 
 from cubelake.errors import BadRequest, CubelakeError, Incomplete, NotFound
 from cubelake.frontends.conversion.orders import MEDIA, Product
-from cubelake.frontends.delivery import caller, projects_of, read_order, send
+from cubelake.frontends.delivery import caller, projects_of, read_order, send, span_asked
 from cubelake.frontends.polytope.jobs import Jobs, QueuedRequest
 from cubelake.gateway.http.common import GATEWAY, note_failure, reply
 
@@ -119,7 +119,7 @@ async def download(request: web.Request) -> web.StreamResponse:
     await (access := request.app[GATEWAY].access).catch_up()
     # The key ends with the token that asked, and with its bearer's place in a project.
     request.app[JOBS].find(job.id, projects=access.identify(job.token).sees)
-    return await send(request, job.outcome)
+    return await send(request, job.outcome, span_asked(request, job.outcome.size))
 
 
 def _pending(request: web.Request, job: QueuedRequest) -> web.Response:

@@ -84,7 +84,7 @@ def summarize(
 
 def _version(parts: list[GroupSteps]) -> str:
     changes = sorted({(part.site, part.stream, part.sequence) for part in parts})
-    return xxhash.xxh3_64_hexdigest(repr(changes))
+    return xxhash.xxh3_64_hexdigest(repr(changes).encode())
 
 
 def _holding(parts: list[GroupSteps], silent: list[str]) -> Holding:

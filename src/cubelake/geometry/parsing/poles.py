@@ -11,6 +11,7 @@ from cubelake.geometry.features import X, Y
 from cubelake.model.arrays import Floats
 
 _LONGEST_STEP = 60.0  # degrees of longitude, in a ring that plainly goes round
+_LONGEST_GAP = 90.0  # by which a ring that may go round returns to its start
 _SHORT_STEP = 5.0
 _POLAR = 50.0  # A coarse ring that stays beyond this latitude may be meant to go round.
 
@@ -36,7 +37,10 @@ def goes_round(ring: Floats, what: str) -> bool:
     is_even = abs(steps[jump]) <= max(2 * longest, _SHORT_STEP)
     if is_even and np.abs(steps).max() <= _LONGEST_STEP and not has_two_sides:
         return True
-    if latitudes.min() < _POLAR and latitudes.max() > -_POLAR:
+    is_polar = latitudes.min() >= _POLAR or latitudes.max() <= -_POLAR
+    has_a_nearer_pole = latitudes.min() * latitudes.max() > 0
+    closes = abs(steps[jump]) <= _LONGEST_GAP or (is_even and len(steps) > 3)
+    if not (is_polar or (has_a_nearer_pole and closes and not has_two_sides)):
         return False
     first, second = starts[jump], starts[jump] + written[jump]
     raise BadRequest(

@@ -2,6 +2,7 @@
 
 import json
 import re
+from collections import Counter
 from typing import Any, TypeVar
 
 from cubelake.errors import BadRequest
@@ -12,6 +13,7 @@ from cubelake.query.parse.spelling import shorten
 T = TypeVar("T")
 Pairs = list[tuple[str, Any]]
 STRUCTURED_KEYS = ("feature", "reduce")
+_TEXT_KEYS = ("name", "names", "labels", "id", "ids", "by", "properties", "file")  # within those
 
 _GAP = r"(?:\s|#[^\n]*+)*+"
 _VERB = re.compile(rf"{_GAP}(?:retrieve|read|extract|list)\b(?!{_GAP}[=:]){_GAP},?", re.I)
@@ -35,7 +37,7 @@ def read_text(text: str) -> Pairs:
 def read_structure(key: str, text: str) -> Any:
     """A feature that was itself given as JSON text."""
     try:
-        return _checked(json.loads(text), text)
+        return _checked(json.loads(text, object_pairs_hook=_as_mapping), text)
     except (ValueError, RecursionError) as error:
         raise BadRequest(f"{key}={shorten(text)}: not valid JSON: {error}") from None
 
@@ -80,7 +82,7 @@ def _skip_comma(text: str, at: int) -> int:
 def _read_mars_value(key: str, text: str, at: int) -> tuple[Any, int]:
     if text.startswith("{", at):
         try:
-            return json.JSONDecoder().raw_decode(text, at)
+            return json.JSONDecoder(object_pairs_hook=_as_mapping).raw_decode(text, at)
         except ValueError as error:
             raise BadRequest(f"{key} is not valid JSON: {error}") from None
     items = []
@@ -93,20 +95,21 @@ def _read_mars_value(key: str, text: str, at: int) -> tuple[Any, int]:
     return "/".join(items), at
 
 
+def _as_mapping(pairs: Pairs) -> dict[str, Any]:
+    """JSON and YAML would keep only the last of two equal keys."""
+    if len(mapping := dict(pairs)) < len(pairs):
+        [(key, _)] = Counter(key for key, _ in pairs).most_common(1)
+        raise BadRequest(f"the key {shorten(key)} is given twice")
+    return mapping
+
+
 def _read_json(text: str) -> Pairs | None:
     """None if it is not a JSON object; it may still be YAML's flow style."""
-    objects: list[Pairs] = []
-
-    def remember(pairs: Pairs) -> dict[str, Any]:
-        objects[:] = [pairs]  # the outermost closes last; its repeated keys must not vanish
-        return dict(pairs)
-
     try:
-        return (
-            objects[0] if isinstance(json.loads(text, object_pairs_hook=remember), dict) else None
-        )
+        value = json.loads(text, object_pairs_hook=_as_mapping)
     except ValueError:
         return None
+    return list(value.items()) if isinstance(value, dict) else None
 
 
 def _read_yaml(text: str) -> Pairs:
@@ -115,19 +118,20 @@ def _read_yaml(text: str) -> Pairs:
 
     check_limit(len(text), MAX_YAML, "characters, and is not JSON or MARS text")
     charge(A_VALUE * len(text))
+    written, most = 0, 10_000 + 4 * len(text)
 
     def plain(node: yaml.Node, numbers: bool) -> Any:
-        if id(node) in seen:
-            raise BadRequest("the request repeats a YAML anchor: write the value out")
-        seen.add(id(node))
+        nonlocal written
+        written += 1 + (len(node.value) if isinstance(node, yaml.ScalarNode) else 0)
+        check_limit(written, most, "or more characters, once its YAML anchors are written out")
         if isinstance(node, yaml.MappingNode):
-            return {str(plain(k, False)): plain(v, numbers) for k, v in node.value}
+            named = [(str(plain(key, False)), value) for key, value in node.value]
+            return _as_mapping([(k, plain(v, numbers and _is_typed(k, v.value))) for k, v in named])
         if isinstance(node, yaml.SequenceNode):
             return [plain(item, numbers) for item in node.value]
         quoted = getattr(node, "style", None)
         return _yaml_scalar(node.value) if numbers and not quoted else node.value
 
-    seen: set[int] = set()
     try:
         root = yaml.compose(text, yaml.BaseLoader)
     except yaml.YAMLError as error:
@@ -140,6 +144,11 @@ def _read_yaml(text: str) -> Pairs:
         )
     named = [(str(plain(key, False)), value) for key, value in root.value]
     return [(key, plain(value, key.lower() in STRUCTURED_KEYS)) for key, value in named]
+
+
+def _is_typed(key: str, value: Any) -> bool:
+    """As numbers, the names 4.1 and 4.10 would be one."""
+    return key.lower() not in _TEXT_KEYS or value in ("null", "~")
 
 
 def _yaml_scalar(text: str) -> Any:

@@ -257,6 +257,8 @@ class _Planner:
             factors[SECONDS], self.has_new_factors = factors[SECONDS] / DAY, True
         elif accrual != "per_second":
             factors.pop(SECONDS, None)
+        if factors and track.times.are_instants:  # Format 2 cut one short before a longer gap.
+            self.has_new_factors |= len(np.unique(np.diff(track.times.begin))) > 1
         variable = msgspec.structs.replace(track.variable, axes=periods.axes_of(stage))
         grouping = self._weighed(track, grouping._replace(factors=factors))
         return regrouped(track, grouping, variable), grouping

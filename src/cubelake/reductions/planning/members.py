@@ -113,7 +113,7 @@ def winds(tracks: list[InputSeries]) -> list[Team]:
         variable, speed = track.variable, _SPEED_OF.get(track.variable.key["param"])
         if speed:
             key = without_keys(variable, {"components"}).key | {"param": speed.param}
-            names = speed.short_name, speed.long_name, variable.units, "wind_speed"
+            names = speed.short_name, _name_of(speed, track), variable.units, "wind_speed"
             variable = Variable(key, variable.axes, *names, variable.step_type)
         team = teams.setdefault(variable.identity, Team(variable, [], 2 if speed else 1))
         team.tracks.append(track)
@@ -126,6 +126,15 @@ def winds(tracks: list[InputSeries]) -> list[Team]:
     if all(team.due == 1 for team in teams.values()):
         raise BadRequest("reduce: wind speed needs both components, as in param=10u/10v or u/v")
     return list(teams.values())
+
+
+def _name_of(speed: Speed, track: InputSeries) -> str:
+    """The speed of a mean wind is less than the mean of its speed."""
+    is_stored_mean = track.meaning.statistic == "mean" and track.times.unit is None
+    if is_stored_mean and not speed.short_name.startswith("avg_"):
+        return f"Speed of the time-mean {speed.long_name.lower().removesuffix(' speed')}"
+    is_as_named = is_stored_mean or (track.meaning.statistic == "instant" and not track.times.unit)
+    return speed.long_name + ", from a statistic of each component over time" * (not is_as_named)
 
 
 def side_by_side(members: Sequence[Times], due: int, *, by_run: bool) -> Grouping:

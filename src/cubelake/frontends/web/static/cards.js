@@ -5,14 +5,15 @@ import { colour } from "./sites.js";
 import * as words from "./words.js";
 
 const IN_TITLE = ["model", "experiment"];
-const USUAL = { realization: "1", generation: "1", expver: "0001", date: "", time: "" };
+const listed = new Map(); // by name: every simulation that has had a card
 
 export const title = ({ keys, name }) => IN_TITLE.map((key) => keys[key]).filter(Boolean).join(" · ") || name;
 
-/** With the keys that tell it from its siblings. */
+/** With the keys that tell it from others of its title. */
 export function fullTitle(simulation) {
-  const telling = Object.keys(USUAL).filter((key) => simulation.keys[key] && simulation.keys[key] !== USUAL[key]);
-  return title(simulation) === simulation.name ? simulation.name : [title(simulation), ...telling.map((key) => words.key(key, simulation.keys))].join(" · ");
+  const namesakes = [...listed.values()].filter((each) => title(each) === title(simulation));
+  const telling = Object.keys(simulation.keys).filter((key) => namesakes.some(({ keys }) => keys[key] !== simulation.keys[key]));
+  return [title(simulation), ...telling.map((key) => words.key(key, simulation.keys))].join(" · ");
 }
 
 const times = (...ends) => [...new Set(ends)].map((seconds) => words.instant(seconds * 1000)).join(" to ");
@@ -41,6 +42,7 @@ function holding(held, dated) {
 
 export function card(simulation, { checked, isGrowing, onchange }) {
   const { name, keys, dated, params, bytes } = simulation;
+  listed.set(name, simulation);
   const others = Object.keys(keys).filter((key) => !IN_TITLE.includes(key));
   return element("li", {}, element("label", { title: name },
     element("span", { className: "name" }, element("input", { type: "checkbox", name, checked, onchange }),

@@ -10,7 +10,7 @@ import "./exports.js";
 import * as outline from "./outline.js";
 import "./places.js";
 import * as sites from "./sites.js";
-import { changes, forgetChoices, state } from "./state.js";
+import { changes, forgetChoices, markVisit, state } from "./state.js";
 
 const POLL_EVERY = 2000;
 const FAREWELL = "cubelake-farewell";
@@ -73,6 +73,7 @@ async function poll() {
     const listing = await catalog.read();
     if (own !== polls || !session.token()) return;
     isTokenNew = false;
+    markVisit();
     showPage(true);
     sites.show(listing.sites);
     catalog.show(listing);

@@ -5,12 +5,16 @@ const DEFAULTS = { simulations: [], param: "", keys: {}, from: "", to: "", show:
 const VISIT = "cubelake-visit";
 
 // Each entry of the tab's history is marked with its user's visit, so that Back shows none of an earlier user's.
-const visit = Number(sessionStorage.getItem(VISIT));
-if ((history.state?.visit ?? visit) !== visit) history.replaceState(null, "", location.pathname);
-history.replaceState({ ...history.state, visit }, "");
+if (history.state?.visit && history.state.visit !== sessionStorage.getItem(VISIT)) history.replaceState(null, "", location.pathname);
+
+export function markVisit() {
+  const visit = sessionStorage.getItem(VISIT) ?? String(performance.timeOrigin);
+  sessionStorage.setItem(VISIT, visit);
+  if (history.state?.visit !== visit) history.replaceState({ ...history.state, visit }, "");
+}
 
 export function forgetChoices() {
-  sessionStorage.setItem(VISIT, visit + 1);
+  sessionStorage.removeItem(VISIT);
   history.replaceState(null, "", location.pathname);
 }
 
@@ -26,7 +30,7 @@ function fromAddress() {
   return read;
 }
 
-export const state = { ...DEFAULTS, place: history.state.place ?? null, ...fromAddress() };
+export const state = { ...DEFAULTS, place: history.state?.place ?? null, ...fromAddress() };
 
 export const changes = new EventTarget();
 
@@ -38,7 +42,7 @@ export function choose(chosen) {
   const pairs = Object.keys(DEFAULTS)
     .filter((name) => spell(state[name]) !== spell(DEFAULTS[name]) && isLinkable(state[name]))
     .map((name) => [name, spell(state[name])]);
-  history.replaceState(isLinkable(state.place) ? { visit } : { visit, place: state.place }, "", `#${new URLSearchParams(pairs)}`);
+  history.replaceState({ visit: history.state?.visit, ...(!isLinkable(state.place) && { place: state.place }) }, "", `#${new URLSearchParams(pairs)}`);
   changes.dispatchEvent(new CustomEvent("change", { detail: chosen }));
 }
 
