@@ -313,3 +313,14 @@ def test_many_scattered_stations_are_asked_for_as_points(lake, monkeypatch):
         some = view.isel(cell=cells)
         assert some.values[0] == pytest.approx(smooth(some.latitude, some.longitude).values)
         assert key in asked[-1].request
+
+
+@pytest.mark.parametrize("chunks", [None, {"time": 100}])
+def test_backward_slices_take_what_they_take_of_an_array(lake, chunks):
+    view = lake.open_dataset(ICON, chunks=chunks)["2t"].isel(time=slice(6), cell=slice(4)).variable
+    whole = view.copy(deep=True).values
+    backward = [slice(-9, None, -1), slice(2, 4, -1), slice(9, -9, -2), slice(1, None, -2)]
+    for first in backward:
+        for second in (slice(None), slice(None, -1), *backward):
+            assert np.array_equal(view[first][second].values, whole[first][second])
+    assert view[2, 3].isel({}).values == whole[2, 3]

@@ -9,9 +9,10 @@ from numbers import Integral
 from operator import getitem
 from typing import Any, NamedTuple, Self
 
+import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
-from xarray.core.indexing import ExplicitlyIndexed
+from xarray.core.indexing import ExplicitlyIndexed, expanded_indexer
 
 from cubelake.client.lazy import shortcuts
 from cubelake.client.lazy.fields import MOST_VALUES
@@ -40,6 +41,8 @@ class Selectable(xr.Variable):
         return super().chunk(*arguments, **options)._made_of(lazy)
 
     def __getitem__(self, key: Any) -> Self:
+        key = expanded_indexer(self._item_key_to_tuple(key), self.ndim)
+        key = tuple(map(_in_range, key, self.shape))
         if (lazy := self._origin()) is None:
             return self._unchunked(key)
         selected: Any = shortcuts.stations(self.dims, lazy, key)
@@ -111,6 +114,13 @@ class Selectable(xr.Variable):
         if lazy is not None and hasattr(self._data, "dask"):
             self.data.cubelake_origin = _Origin(self.data.name, lazy)
         return self
+
+
+def _in_range(key: Any, size: int) -> Any:
+    """xarray and Dask misread backward slices that are empty, or that start before the axis."""
+    if not isinstance(key, slice) or (key.step or 1) > 0:
+        return key
+    return np.arange(size)[key] if range(size)[key] else slice(0, 0)
 
 
 def _in_chunks(selected: xr.Variable, like: Any) -> Any:

@@ -24,7 +24,7 @@ VALUES_AT_ONCE = 1 << 25  # of cells that have missing values, which are read af
 
 def stations(dims: tuple[Hashable, ...], data: Any, key: Any) -> xr.Variable | None:
     """Returns the selection, unread, if `key` is a list of places and simple along other axes."""
-    if not ((lazy := _unread(data)) and isinstance(key, tuple) and len(key) == len(dims)):
+    if (lazy := _unread(data)) is None or not (isinstance(key, tuple) and len(key) == len(dims)):
         return None
     fields, taken = lazy.array, lazy.key.tuple
     count = len(fields.place_shape)
@@ -53,7 +53,8 @@ def _dimension_of_stations(dims: tuple[Hashable, ...], keys: tuple) -> Hashable 
 
 def over_time(data: Any, function: Callable[..., Any]) -> Any:
     """Returns the statistic over time, the first axis, unread, if the lake can take it."""
-    if not ((lazy := _unread(data)) and function in STATISTICS and lazy.array.has_one_time_axis):
+    lazy = _unread(data)
+    if lazy is None or function not in STATISTICS or not lazy.array.has_one_time_axis:
         return None
     fields, (time, *others) = lazy.array, lazy.key.tuple
     times = np.arange(fields.shape[0])[time]
