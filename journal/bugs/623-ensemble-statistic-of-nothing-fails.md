@@ -1,6 +1,6 @@
 # An ensemble statistic fails with status 500 when nothing matches
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** a model testing the clients and connectors.
 
@@ -10,6 +10,8 @@ docs/promises.md says that what is not delivered is refused with its keys, or li
 
 **Cause:** In `_beside_members` (`query/match/candidates.py`), `members` is made from an empty list, so it is not an array of booleans, and `~members` raises `TypeError`.
 
-**Fix:** none yet. Give the array the type `bool`.
+**Fix:** The array has the type `bool`. The fault came with the fix of 304, and was never released.
+
+**Cost:** none.
 
 **Tests:** `tests/client/test_ensemble_gaps.py`: `test_an_ensemble_mean_of_nothing_lists_what_is_missing`.

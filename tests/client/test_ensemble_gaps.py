@@ -30,7 +30,6 @@ def test_a_control_that_stops_early_is_missing(lake):
     assert [(gap.key["type"], gap.count) for gap in result.missing] == [("cf", 4)]
 
 
-@known_to_fail("the gateway fails with a TypeError when no series matches")
 def test_an_ensemble_mean_of_nothing_lists_what_is_missing(lake):
     request = REQUEST | {"param": "tp", "reduce": "ensemble-mean"}
     assert isinstance(outcome(lambda: lake.extract(request, feature=POINT)), cubelake.Incomplete)

@@ -189,10 +189,13 @@ def test_a_points_id_reaches_every_format(lake, http, assets, tmp_path, earthkit
     assert [own["cubelake:point"]["id"] for own in profile["coverages"]] == ids
 
 
-def test_cropped_grib_names_its_snapshot(lake, http):
-    body = {"request": request("regular", area="56/-8/44/12")}
-    answer = http.post("/v1/extract?format=grib", json=body)
-    assert answer.headers["X-Snapshot"] == lake.extract(body["request"]).snapshot
+def test_cropped_grib_names_its_snapshot(lake, http):  # noqa: F811
+    cropped = request("regular", area="56/-8/44/12")
+    body = {"verb": "retrieve", "request": json.dumps(cropped)}
+    answer = http.post("/api/v1/requests/any", json=body)
+    while answer.status_code == 202:
+        answer = http.get(answer.headers["Location"].removeprefix(http.root))
+    assert answer.headers["X-Snapshot"] == lake.extract(cropped).snapshot
 
 
 @pytest.mark.parametrize("name", ["gaussian", "reduced", "healpix"])

@@ -96,7 +96,7 @@ class RowCodes:
         """Flags the rows that are no members, unless the request has singled them out."""
         if None not in self.table.column(over).values:
             return np.zeros(self.table.size, bool)
-        members = np.array(are_members(over, [own.key for own in self.table.variables]))
+        members = np.array(are_members(over, [own.key for own in self.table.variables]), bool)
         asked = combine(self.table.size, *(terms.codes for terms in self._terms))
         return ~members & np.isin(asked, asked[members & self.wanted])
 

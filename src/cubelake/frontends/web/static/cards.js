@@ -5,6 +5,7 @@ import { colour } from "./sites.js";
 import * as words from "./words.js";
 
 const IN_TITLE = ["model", "experiment"];
+const OF_A_MEMBER = ["realization", "generation", "expver"];
 const listed = new Map(); // by name: every simulation that has had a card
 
 export const title = ({ keys, name }) => IN_TITLE.map((key) => keys[key]).filter(Boolean).join(" · ") || name;
@@ -12,7 +13,7 @@ export const title = ({ keys, name }) => IN_TITLE.map((key) => keys[key]).filter
 /** With the keys that tell it from others of its title. */
 export function fullTitle(simulation) {
   const namesakes = [...listed.values()].filter((each) => title(each) === title(simulation));
-  const telling = Object.keys(simulation.keys).filter((key) => namesakes.some(({ keys }) => keys[key] !== simulation.keys[key]));
+  const telling = OF_A_MEMBER.filter((key) => key in simulation.keys && namesakes.some(({ keys }) => keys[key] !== simulation.keys[key]));
   return [title(simulation), ...telling.map((key) => words.key(key, simulation.keys))].join(" · ");
 }
 
