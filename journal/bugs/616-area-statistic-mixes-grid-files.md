@@ -1,6 +1,6 @@
 # An area statistic is not refused when two sites' grid files disagree
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** a model testing the clients and connectors.
 
@@ -10,6 +10,8 @@ docs/features.md says that a request is refused if two sites' files disagree. do
 
 **Cause:** Only the client compares sites, in `Ledger._check_cells_agree` (`client/results/ledger.py`), and only by `SiteResult.cells`. For an area statistic, `Batcher._read_of` (`gateway/reading/batches.py`) fills `reach` and no `cells`, so nothing is compared.
 
-**Fix:** none yet. Put a digest of the grid file, or of the region's cells and weights, into `Reach`, and refuse with `Conflict` when sites differ.
+**Fix:** Each site names the digest of its grid file in `Reach`, and the client refuses with `Conflict` if two differ. A site of an older release names none, and is not compared.
+
+**Cost:** one digest each time that a grid file is read from the nodes.
 
 **Tests:** `tests/client/test_grid_file_versions.py`: `test_an_area_statistic_is_refused_if_the_sites_files_disagree`.

@@ -1,6 +1,6 @@
 # The columns that NEMO's grid repeats count twice in area statistics
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** a model testing the clients and connectors.
 
@@ -10,6 +10,8 @@ docs/features.md says that NEMO's file works as it is. docs/reductions.md says t
 
 **Cause:** `_pick` (`client/inputs/gridfiles.py`) takes `e1t * e2t` for every cell, and `UnstructuredGrid.areas` returns that. Only regular grids give a repeated meridian no weight.
 
-**Fix:** none yet. When the grid is built, give no area to a cell whose centre equals an earlier one's. Mind writers that leave the halo missing: the twin that has values must keep the weight.
+**Fix:** When a NEMO file is read, its first and last columns and the repeated cells of its northern fold get no area. Doing this for any two cells with one centre was rejected, since the cells at a regular grid's pole share theirs.
+
+**Cost:** such a file now differs from the one that an older release stored, so it needs `--replace-grid` once. Until then the old areas hold.
 
 **Tests:** `tests/client/test_grid_file_versions.py`: `test_the_columns_that_nemo_repeats_weigh_nothing`.

@@ -1,6 +1,6 @@
 # A statistic's cells and weights come from another grid file than its value
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** a model testing the clients and connectors.
 
@@ -10,6 +10,8 @@ docs/simulations.md says that `as_of` gives the same answer as before. By docs/r
 
 **Cause:** `Region._coordinates` (`client/results/regions.py`) downloads `step=all` of the grid's stream when it is first needed, with no snapshot, and takes the last version. A withdrawn version is a gap in `all`.
 
-**Fix:** none yet. Let the site name the version that it used in `Reach`, and download only that step, with the answer's snapshot.
+**Fix:** The site names the version that it used in `Reach`, and the client downloads only that one.
+
+**Cost:** none.
 
 **Tests:** `tests/client/test_grid_file_versions.py`: `test_a_snapshots_region_has_the_cells_of_its_own_grid_file`, and `test_a_withdrawn_version_does_not_hide_a_regions_weights`.

@@ -1,6 +1,6 @@
 # Polytope cannot interpolate an unstructured grid to a fine one
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** a model testing the clients and connectors.
 
@@ -10,6 +10,8 @@ docs/polytope.md promises interpolated GRIB, and docs/limits.md allows 60,000,00
 
 **Cause:** `_from_whole_fields` (`frontends/polytope/regridding.py`) calls `grids.get(header.grid)` with no coordinates.
 
-**Fix:** none yet. Download the grid file at the fields' site and snapshot, and pass it on.
+**Fix:** The worker asks each site that holds the fields for the cells of one of them, at the download's snapshot, and refuses if they differ.
+
+**Cost:** one more field is read at each site, for such grids only.
 
 **Tests:** `tests/client/test_grid_file_versions.py`: `test_polytope_interpolates_to_a_fine_grid_by_the_grid_file`.

@@ -1,6 +1,6 @@
 # An ensemble whose control forecast stops early is called whole
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** a model testing the clients and connectors.
 
@@ -10,6 +10,8 @@ docs/requests.md says that a requested member which starts late or stops early i
 
 **Cause:** By reading: a family (`query/completeness/members.py`) is the series that differ only in member and level. The control differs in `type` and has no `number`, so it is judged as a run of its own, which may still be growing. Only statistics use `are_members` (`model/ensembles.py`).
 
-**Fix:** none yet. When a request takes both types, put the control in the family of the perturbed members.
+**Fix:** The control belongs to the family of the perturbed members, so it shares their schedule.
+
+**Cost:** an answer whose control stops early is now refused or marked.
 
 **Tests:** `tests/client/test_ensemble_gaps.py`: `test_a_control_that_stops_early_is_missing`.

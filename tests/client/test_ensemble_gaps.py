@@ -4,7 +4,7 @@ import pytest
 
 import cubelake
 from tests import gribs
-from tests.client.test_grid_file_versions import known_to_fail, outcome
+from tests.client.test_grid_file_versions import outcome
 
 REQUEST = {"type": "cf/pf", "number": "all", "param": "2t", "date": 20200101, "step": "all"}
 POINT = {"type": "position", "points": [[50, 10]]}
@@ -24,7 +24,6 @@ def lake(make_module_cluster):
         yield lake
 
 
-@known_to_fail("the control is judged as a run of its own, which may still be growing")
 def test_a_control_that_stops_early_is_missing(lake):
     result = lake.extract(REQUEST, partial=True, feature=POINT)
     assert [(gap.key["type"], gap.count) for gap in result.missing] == [("cf", 4)]

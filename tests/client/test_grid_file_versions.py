@@ -45,7 +45,6 @@ def outcome(call):
         return error
 
 
-@known_to_fail("each site takes the statistic over its own cells, and nothing compares them")
 def test_an_area_statistic_is_refused_if_the_sites_files_disagree(lake, grid_file):
     run = {"expver": "two1"}
     lake.ingest(field(1), "kestrel", set=run, grid=grid_file())
@@ -65,7 +64,6 @@ def test_a_copy_keeps_its_places_or_is_refused(lake, grid_file):
     assert lake.extract(run, feature=BOX).series()[0].index.tolist() == INSIDE.tolist()
 
 
-@known_to_fail("the region is worked out from the newest file, whatever the snapshot")
 def test_a_snapshots_region_has_the_cells_of_its_own_grid_file(lake, grid_file):
     request = {"expver": "snap", "feature": BOX, "reduce": "area-mean"}
     lake.ingest(field(3), set={"expver": "snap"}, grid=grid_file())
@@ -75,7 +73,6 @@ def test_a_snapshots_region_has_the_cells_of_its_own_grid_file(lake, grid_file):
     assert series.region.index.tolist() == INSIDE.tolist()
 
 
-@known_to_fail("the region asks for all versions of the file, and one of them is a gap")
 def test_a_withdrawn_version_does_not_hide_a_regions_weights(lake, grid_file):
     lake.ingest(field(4), set={"expver": "gone"}, grid=grid_file())
     for shift in (5, 0):
@@ -85,11 +82,11 @@ def test_a_withdrawn_version_does_not_hide_a_regions_weights(lake, grid_file):
     assert outcome(lambda: series.region.weights.tolist()) == AREA[INSIDE].tolist()
 
 
-@known_to_fail("the two repeated columns count twice")
 def test_the_columns_that_nemo_repeats_weigh_nothing(lake, tmp_path):
     columns, rows, radius = 28, 20, 6371229.0
     edges, with_halo = np.linspace(-90, 90, rows + 1), np.arange(-1, columns + 1) % columns
     east, north = np.meshgrid((73 + with_halo * 360 / columns) % 360, (edges[1:] + edges[:-1]) / 2)
+    east[-1], north[-1] = east[-2, ::-1], north[-2]  # the fold
     width = np.full(east.shape, radius * 2 * np.pi / columns)
     height = np.ones(east.shape) * radius * np.diff(np.sin(np.radians(edges)))[:, None]
     planes = {"gphit": north, "glamt": east, "e1t": width, "e2t": height}
@@ -100,9 +97,11 @@ def test_the_columns_that_nemo_repeats_weigh_nothing(lake, tmp_path):
     [series] = lake.extract({"expver": "nemo", "area": "63/0/-63/360"}, reduce="area-sum").series()
     belt = 4 * np.pi * radius**2 * np.sin(np.radians(63))
     assert series.values.item() == pytest.approx(belt, rel=1e-6)
+    [series] = lake.extract({"expver": "nemo", "area": "global"}, True, reduce="area-sum").series()
+    below_the_fold = 2 * np.pi * radius**2 * (1 + np.sin(np.radians(81)))
+    assert series.values.item() == pytest.approx(below_the_fold, rel=1e-6)
 
 
-@known_to_fail("past 4 million points, the lake says that it needs the file which it has")
 def test_polytope_interpolates_to_a_fine_grid_by_the_grid_file(lake, grid_file, address, tmp_path):  # noqa: F811
     from polytope.api import Client
     from polytope.api.helpers import HTTPResponseError

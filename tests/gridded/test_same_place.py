@@ -189,7 +189,7 @@ def test_a_points_id_reaches_every_format(lake, http, assets, tmp_path, earthkit
     assert [own["cubelake:point"]["id"] for own in profile["coverages"]] == ids
 
 
-def test_cropped_grib_names_its_snapshot(lake, http):  # noqa: F811
+def test_cropped_grib_names_its_snapshot(lake, http):
     cropped = request("regular", area="56/-8/44/12")
     body = {"verb": "retrieve", "request": json.dumps(cropped)}
     answer = http.post("/api/v1/requests/any", json=body)

@@ -83,6 +83,7 @@ class Reach(msgspec.Struct, array_like=True):
     regions: int = 0  # if it is over an area
     shares: bytes = b""  # float64 share of each region that is on the grid, unless all are 1
     grid: GridSpec | None = None  # from which the client can list a region's cells
+    grid_file: tuple[int, str] | None = None  # the step and the digest of the version that was used
 
 
 class SiteResult(msgspec.Struct, tag="share"):

@@ -9,7 +9,8 @@ import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.geometry.grids.unstructured import checked_columns
-from cubelake.model.arrays import Floats
+from cubelake.geometry.sphere import to_vectors
+from cubelake.model.arrays import Flags, Floats
 from cubelake.model.field import GridSpec
 
 # Latitude, longitude, and the variables whose product is the area. The first that fits is used.
@@ -25,6 +26,7 @@ _PLAIN: list[Layout] = [
     for area in ("cell_area", "area", "areacello")
 ]
 _NO_COORDINATES = "it has no clat and clon, gphit and glamt, or latitude and longitude"
+_SAME = 1e-6  # of the Earth's radius, which is what float32 degrees tell apart
 _HEAD_LINES = 100
 _ORCA_POINTS = {2: "u", 3: "v", 5: "f"}  # by numberOfGridInReference; others lie on T points
 
@@ -84,7 +86,21 @@ def _pick(variables: Mapping[str, Any], grid: GridSpec) -> list[Floats]:
     columns = [_numbers(variables[name]) for name in best[:2]]
     if has_areas(best):
         columns.append(np.prod([_numbers(variables[name]) for name in best[2]], axis=0))
+        if best[0].startswith("gphi") and len(shape := variables[best[0]].shape) > 1:
+            columns[2][_nemo_halo(columns[0], columns[1], shape[-1])] = 0
     return columns
+
+
+def _nemo_halo(latitude: Floats, longitude: Floats, width: int) -> Flags:
+    """Before 4.2, NEMO repeats a column on each side, and the cells along its northern fold."""
+    places = to_vectors(latitude, longitude).reshape(-1, width, 3)
+    halo = np.zeros(places.shape[:2], bool)
+    if width > 3 and (np.abs(places[:, [0, -1]] - places[:, [-2, 1]]) < _SAME).all(2).mean() > 0.5:
+        halo[:, [0, -1]] = True
+        inner = np.flatnonzero(~halo.ravel())[-3 * (width - 2) :]
+        _, firsts = np.unique(places.reshape(-1, 3)[inner].round(6), return_index=True, axis=0)
+        halo.ravel()[np.delete(inner, firsts)] = True
+    return halo.ravel()
 
 
 def _numbers(variable: Any) -> Floats:

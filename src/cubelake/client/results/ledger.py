@@ -152,15 +152,18 @@ class Ledger:
     def _check_cells_agree(self) -> None:
         """Each site has its own grid files, and one series cannot have two sets of cells."""
         first: dict[str, tuple[str, Cells]] = {}
+        files: dict[str, tuple[str, str]] = {}
         for site, account in self._accounts.items():
             for grid, cells in account.site_result.cells.items():
                 other, known = first.setdefault(grid, (site, cells))
                 exact = grid.startswith("unstructured")  # others may differ in a sine's last bit
                 if cells != known and (exact or cells.index != known.index):
-                    raise Conflict(
-                        f"{other} and {site} place the cells of {grid} differently:"
-                        " give both the same grid file, or add `site` to the request"
-                    )
+                    raise placed_differently(grid, other, site)
+            for grid, reach in account.site_result.reach.items():
+                if reach.grid_file:
+                    other, digest = files.setdefault(grid, (site, reach.grid_file[1]))
+                    if digest != reach.grid_file[1]:
+                        raise placed_differently(grid, other, site)
 
     def _check_row_by_row(self) -> None:
         """Rows that are omitted from the answer need not have been sent."""
@@ -201,3 +204,10 @@ def _is_covered(account: _Account) -> bool:
         if [*first.tolist(), count] != [0, *(first + length).tolist()]:
             return False
     return True
+
+
+def placed_differently(grid: str, one: str, other: str) -> Conflict:
+    return Conflict(
+        f"{one} and {other} place the cells of {grid} differently:"
+        " give both the same grid file, or add `site` to the request"
+    )

@@ -119,7 +119,7 @@ class ReducedAssembly:
         if area := self.basis.reduction.area:
             for grid, (reach, site) in self._reach.items():
                 assert reach.grid
-                regions[grid] = Region(asked, area, reach.grid, site)
+                regions[grid] = Region(asked, area, reach.grid, site, reach.grid_file)
         found = [
             series
             for track in self._plan.results

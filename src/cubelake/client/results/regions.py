@@ -42,10 +42,18 @@ class SentQuery:
 class Region:
     """With `by` there are several, and `number` says which of `names` each cell is in."""
 
-    def __init__(self, asked: SentQuery, stage: Stage, grid: GridSpec, site: str) -> None:
+    def __init__(
+        self,
+        asked: SentQuery,
+        stage: Stage,
+        grid: GridSpec,
+        site: str,
+        file: tuple[int, str] | None,
+    ) -> None:
         # Only for a grid file is the lake kept, so that other results can be pickled.
         self._asked = asked if needs_coordinates(grid) else SentQuery(asked.query)
         self._stage, self._grid, self._site = stage, grid, site
+        self._version = str(file[0]) if file else "all"  # An older site does not say.
 
     @property
     def names(self) -> list[str] | None:
@@ -90,7 +98,7 @@ class Region:
             return None
         from cubelake.grib.grids import gridfields
 
-        keys = gridfields.selector(self._grid.name) | {"param": "all", "step": "all"}
+        keys = gridfields.selector(self._grid.name) | {"param": "all", "step": self._version}
         messages = self._asked.download(keys | {"site": self._site}).messages()
         versions = len(messages) // 3  # They come by param, and then by version.
         return gridfields.from_fields(messages[versions - 1 :: versions])

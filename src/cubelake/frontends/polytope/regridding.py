@@ -1,6 +1,7 @@
 """GRIB for a request with `area` or `grid`, which is what Polytope's clients expect."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
@@ -10,10 +11,13 @@ from cubelake import grib
 from cubelake.client.lake import Lake
 from cubelake.client.result import Result
 from cubelake.client.results.blending import Blender
-from cubelake.errors import BadRequest, Missing, TooLarge
+from cubelake.client.results.ledger import placed_differently
+from cubelake.client.results.series import Series
+from cubelake.errors import BadRequest, Missing, TooLarge, Unavailable
 from cubelake.geometry.areas import Box
 from cubelake.geometry.arrays import batches
 from cubelake.geometry.grids.base import FoundCells
+from cubelake.geometry.grids.cache import Coordinates, needs_coordinates
 from cubelake.geometry.interpolation import (
     caps_of,
     check_suits,
@@ -61,7 +65,9 @@ def write_regridded(
         cells = None if count == target.size else cells_under(grids.get(target), feature)
         originals = path.with_suffix(".stored")
         read = lake.download(Query(selector, query.partial), originals)
-        messages = _from_whole_fields(originals, target, cells, box, how)
+        stored = selector | ({"as_of": read.snapshot} if read.snapshot else {})
+        placed = cache(partial(_coordinates, lake, stored))
+        messages = _from_whole_fields(originals, placed, target, cells, box, how)
     else:
         read = lake.extract(query, most_values=most_values)
         messages = _from_cells(lake, query, selector, box, read)
@@ -92,8 +98,31 @@ def _from_cells(
                 yield new_grids[spec.name].message(next(originals), row, derived=derived)
 
 
+def _coordinates(lake: Lake, selector: dict[str, Any], grid: str) -> Coordinates:
+    """Of an unstructured grid's cells, by the grid file of each site that holds these fields."""
+    found: dict[str, Coordinates] = {}
+    snapshot = {"as_of": selector["as_of"]} if "as_of" in selector else {}
+    for own in lake.keys(Query(selector | {"gridspec": grid}, True)).ledger.fragments():
+        if own.site not in found:
+            one = next(Series([own]).keys()) | {"match": "exact", "site": own.site} | snapshot
+            [series] = lake.extract(Query(one | {"area": "global"}, False)).series()
+            found[own.site] = series.latitude, series.longitude
+    if not found:
+        raise Unavailable(f"no site that holds the fields of {grid} answers")
+    (first, coordinates), *others = found.items()
+    for site, other in others:
+        if not np.array_equal(coordinates, other):
+            raise placed_differently(grid, first, site)
+    return coordinates
+
+
 def _from_whole_fields(
-    originals: Path, target: GridSpec, cells: FoundCells | None, box: Box, how: Interpolation
+    originals: Path,
+    placed: Callable[[str], Coordinates],
+    target: GridSpec,
+    cells: FoundCells | None,
+    box: Box,
+    how: Interpolation,
 ) -> Iterator[bytes]:
     """For so many points that their weights would be larger than the fields."""
     new_grid = NewGrid(target, cells, box)
@@ -101,7 +130,8 @@ def _from_whole_fields(
     for original in grib.scan(originals):
         header = grib.describe(original)
         check_suits(header.variable, how)
-        source, stored = grids.get(header.grid), grib.decode(original)[None]
+        coordinates = placed(header.grid.name) if needs_coordinates(header.grid) else None
+        source, stored = grids.get(header.grid, coordinates), grib.decode(original)[None]
         values, quantity = np.empty(len(index)), meaning_of(header.variable).quantity
         for some in batches(len(index), _BATCH):
             places = grids.get(target).at(index[some])

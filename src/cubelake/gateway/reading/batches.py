@@ -189,11 +189,14 @@ class Batcher:
             sealed = _sealed_share(self._catalog.view, plan.slices[grid.name])
             return _whole_fields(grid, site_result, call.request_id, sealed)
         sealed = _sealed_share(self._catalog.view, plan.slices[grid.name]) if reduction else 0.0
-        coordinates = await self._grid_files.coordinates(grid, as_of, plan.past.names)
+        file = await self._grid_files.find(grid, as_of, plan.past.names)
+        coordinates = file.coordinates if file else None
         if reduction and reduction.area:
             facts = grid, feature, coordinates, reduction, call.request_id, sealed
             found = await self._work_on(coordinates, plan, call, _over_area, *facts)
-            read, site_result.reach[grid.name] = found
+            read, reach = found
+            used = (file.step, file.digest) if file else None
+            site_result.reach[grid.name] = msgspec.structs.replace(reach, grid_file=used)
             return read
         if how := call.request.interpolation:
             _check_variables(site_result, grid, how)

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import numpy as np
 
@@ -23,6 +24,12 @@ from cubelake.node.calls import Read
 from cubelake.query import parse_request
 
 
+class GridFile(NamedTuple):
+    coordinates: Coordinates
+    step: int  # in hours, which numbers its version
+    digest: str
+
+
 class GridFiles:
     def __init__(
         self,
@@ -34,12 +41,12 @@ class GridFiles:
     ) -> None:
         self._site_name, self._catalog, self._reader = site_name, catalog, reader
         self._settings, self._threads = settings, threads
-        self._kept: dict[bytes, Coordinates] = {}  # by where its fields lie, oldest use first
+        self._kept: dict[bytes, GridFile] = {}  # by where its fields lie, oldest use first
         self._reading = asyncio.Lock()
 
-    async def coordinates(
+    async def find(
         self, grid: GridSpec, as_of: int | None, simulations: Iterable[str]
-    ) -> Coordinates | None:
+    ) -> GridFile | None:
         """For fields of these default names. None for a grid that its messages describe.
 
         The catalog must be pinned.
@@ -60,10 +67,10 @@ class GridFiles:
         if place not in self._kept:
             async with self._reading:
                 if place not in self._kept:
-                    self._kept[place] = await self._read(plan, grid)
+                    self._kept[place] = await self._read(plan, grid, lead // 3600)
         self._kept[place] = found = self._kept.pop(place)
         for other in list(self._kept)[:-1]:
-            if sum(len(columns[0]) for columns in self._kept.values()) > MAX_PLACED_CELLS:
+            if sum(len(own.coordinates[0]) for own in self._kept.values()) > MAX_PLACED_CELLS:
                 del self._kept[other]
         return found
 
@@ -96,7 +103,7 @@ class GridFiles:
         request = parse_request(selector)
         return Planner(view, self._site_name, request, self._settings.most_fields).plan()
 
-    async def _read(self, plan: Plan, grid: GridSpec) -> Coordinates:
+    async def _read(self, plan: Plan, grid: GridSpec, step: int) -> GridFile:
         fanout = self._reader.fanout(Read("messages", b""), grid.size * 2e-8, bulk=True)
         messages: list[Buffer] = []
         for reply in (await fanout.read(plan.slices[grid.name])).insist().replies:
@@ -104,4 +111,5 @@ class GridFiles:
             messages += [
                 reply.body[end - n : end] for n, end in zip(lengths, lengths.cumsum(), strict=True)
             ]
-        return await self._threads.run(gridfields.from_fields, messages)
+        columns = await self._threads.run(gridfields.from_fields, messages)
+        return GridFile(columns, step, await self._threads.run(gridfields.digest_of, columns))

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Sequence
 from struct import pack
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from cubelake.grib.codes import library, new_message
@@ -54,6 +55,13 @@ def to_fields(like: Buffer, columns: Sequence[Column]) -> list[bytes]:
         head = blank.indicator, blank.identification, grid, product
         messages.append(join_grib2(*head, *packing, *data))
     return messages
+
+
+def digest_of(columns: Sequence[Column]) -> str:
+    digest = xxhash.xxh3_64()
+    for column in columns:
+        digest.update(column.data)
+    return digest.hexdigest()
 
 
 def from_fields(messages: Iterable[Buffer]) -> tuple[Column, ...]:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.caching import cached_property
+from cubelake.model.ensembles import type_of_members
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.protocol.api import LastKnownVariable
 from cubelake.query.match.candidates import RowCodes
@@ -42,7 +43,9 @@ class Families:
 
     @cached_property
     def _families(self) -> Ints:
-        return _families(self._sorting.table, SIBLING_KEYS)
+        table, (codes, types) = self._sorting.table, self._sorting.table.column("type")
+        ensembles = encode(map(type_of_members, types)).codes[codes]
+        return combine(table.size, _families(table, (*SIBLING_KEYS, "type")), ensembles)
 
     def idle(self, rows: Ints) -> Flags:
         """The rows that deliver nothing and need not, as `all` or a range means what is stored."""
