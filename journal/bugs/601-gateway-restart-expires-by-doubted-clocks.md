@@ -1,6 +1,6 @@
 # A gateway that starts while the clocks are doubted deletes steps early
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -16,8 +16,8 @@ the last note count towards the hour. Without the restart nothing expires.
 if a gateway starts while `note.jump` is set, though the nodes still have the limit. `surely_passed`
 then gives the steady time, which includes the small jumps that were believed before.
 
-**Fix.** None yet. Take over the nodes' limit in doubt too. Without one, use the steady time less
-`note.believed`.
+**Fix.** A gateway that starts always takes the time for expiry from the nodes, or else from [the catalog's note](111-clocks-ahead-across-a-restart.md).
 
-**Tests.** `test_a_gateway_that_starts_in_doubt_expires_nothing_early` in
-`tests/operations/test_doubted_clocks.py`, which is expected to fail.
+**Cost.** None beyond that fix's.
+
+**Tests.** `test_a_gateway_that_starts_in_doubt_expires_nothing_early` in `tests/operations/test_doubted_clocks.py`.

@@ -1,6 +1,6 @@
 # If half the machines that answer are slow, their time becomes the site's
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -16,9 +16,8 @@ all three machines up, nothing happens.
 `passed_by_most`, which in a tie is the slower clock. That is safe for expiry, but not as the site's
 time. Status reports `now()`, which is another time, and its text shows no time at all.
 
-**Fix.** None yet. Count a jump back only if a majority of all machines have made it. Have
-`accept-clocks` refuse while the machines disagree, and have status print the time that it would
-accept.
+**Fix.** A jump is accepted, by an operator or after its wait, only while a majority of all machines are within an hour of one of them.
 
-**Tests.** `test_accepting_the_clocks_keeps_the_time_that_status_shows` in
-`tests/operations/test_doubted_clocks.py`, which is expected to fail.
+**Cost.** With one of two clocks slow, nothing expires until it is mended, and status says `CLOCKS`.
+
+**Tests.** `test_accepting_the_clocks_keeps_the_time_that_status_shows` in `tests/operations/test_doubted_clocks.py`, and `test_one_slow_machine_of_two_never_sets_the_site_s_time` in `tests/membership/test_clocks.py`.

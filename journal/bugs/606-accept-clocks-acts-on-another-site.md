@@ -1,6 +1,6 @@
 # The `accept-clocks` that status advises acts on another site
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -14,8 +14,8 @@ clocks without a question, and all of kestrel's steps expired. Orca still said `
 no site, and `cli/operating/clocks.py` takes the first by default. It shows the time only after it
 has accepted it.
 
-**Fix.** None yet. Require `--site` in a lake of several sites, as `quota` does, and name it in the
-advice. Refuse a time that is far from the caller's own clock, unless told otherwise.
+**Fix.** The command needs `--site` in a lake of several sites, and the advice names the site.
 
-**Tests.** `test_the_advice_of_status_accepts_no_other_site_s_clocks` in
-`tests/operations/test_doubted_clocks.py`, which is expected to fail.
+**Cost.** A script that left out `--site` there is refused.
+
+**Tests.** `test_the_advice_of_status_accepts_no_other_site_s_clocks` in `tests/operations/test_doubted_clocks.py`.

@@ -1,0 +1,15 @@
+# Clocks that were ahead across a restart deleted steps early
+
+**Status.** Fixed, down to a minute.
+
+**Found by.** A model testing the known weak points.
+
+**How it showed.** A site restarted with two of three machines 50 minutes ahead, for 15 s. Ten steps with 39 minutes to live were deleted.
+
+**Cause.** The time for expiry lived only in memory. With every process restarted, a jump of under an hour was taken for an outage, and believed.
+
+**Fix.** Nothing can tell the two apart, so both count as a jump. The catalog's note of the time now says how far expiry was behind, and is written every 20 s. A gateway that finds no count at the nodes goes on from the note, and catches up by 1%. `accept-clocks` ends the lag at once. A site of format 3 cannot record a lag, so it writes no routine note while it has one.
+
+**Cost.** After an outage of the whole site, steps expire late by its length, which shrinks by 36 s an hour. A gap of under a minute is believed, so a step can still go that much early. The log gets 4,320 entries a day.
+
+**Tests.** `test_a_small_jump_across_restarts_of_the_whole_site_expires_nothing_early` and the one after it in `tests/membership/test_clocks.py`. They replace a test which required that a short outage delay nothing.
