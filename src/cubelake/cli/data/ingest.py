@@ -36,6 +36,9 @@ OUTCOMES = {
 @click.argument("files", nargs=-1, required=True, type=click.Path(exists=True, allow_dash=True))
 @click.option("--site", required=True, help="The site that is to keep the data.")
 @click.option("--follow", is_flag=True, help="Read a pipe, and save each step as the next begins.")
+@click.option(
+    "--fields", type=click.IntRange(1), help="With --follow: how many the last step has if whole."
+)
 @click.option("--stream", help="The stream's name.  [default: from the simulation's keys]")
 @click.option("--expires", metavar="WHEN", help="Such as 90s, 12h, 28d or 2031-01-31T12:00Z.")
 @click.option(
@@ -73,6 +76,7 @@ def ingest(
     files: tuple[str, ...],
     site: str,
     follow: bool,
+    fields: int | None,
     stream: str | None,
     expires: str | None,
     overrides: dict[str, str],
@@ -100,6 +104,8 @@ def ingest(
 
     if follow and (len(files) > 1 or os.path.isdir(files[0]) or grid or replace or dry_run):
         raise BadRequest("--follow reads one pipe, and takes no --grid, --replace or --dry-run")
+    if fields and not follow:
+        raise BadRequest("--fields goes with --follow")
     of_a_job: dict[str, Any] = {"attempt": attempt, "supersede": supersede, "project": project}
     of_a_job |= {"part": part, "of": of, "schedule": schedule}
     with open_lake(lake, site) as connected:
@@ -108,7 +114,8 @@ def ingest(
                 from cubelake.client.write.following import follow as steps_from
 
                 new_step = partial(connected.step, site, stream, expires, overrides, **of_a_job)
-                for receipt in steps_from(cast(io.BufferedIOBase, pipe), new_step, overrides):
+                reader = cast(io.BufferedIOBase, pipe)
+                for receipt in steps_from(reader, new_step, overrides, fields):
                     show(receipt)
             return
         receipt = connected.ingest(

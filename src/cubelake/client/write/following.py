@@ -2,14 +2,17 @@
 
 import contextlib
 import io
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Mapping
+import os
+import tempfile
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from cubelake import grib
 from cubelake.client.write.step import Step
 from cubelake.errors import BadGrib
 from cubelake.grib.messages.splitting import Splitter
+from cubelake.grib.naming.streams import run_name
 from cubelake.model.arrays import Buffer
 from cubelake.model.moments import Moment
 from cubelake.protocol.api import Receipt
@@ -24,20 +27,22 @@ class _Begun(NamedTuple):
 
 
 def follow(
-    pipe: io.BufferedIOBase, new_step: Callable[[], Step], overrides: Mapping[str, str]
+    pipe: io.BufferedIOBase,
+    new_step: Callable[[], Step],
+    overrides: Mapping[str, str],
+    whole: int | None,
 ) -> Iterator[Receipt]:
-    """A simulation's step is saved when its next time begins, or when the pipe ends cleanly.
+    """A simulation's step is saved when its next time begins.
 
-    After an error, or a message that is cut short, the steps that had begun are not saved. Nor are
-    they if one looks unfinished, since a job that dies closes its pipe just as one that ends.
+    A job that dies closes its pipe just as one that ends. So the last steps are saved only if they
+    have `whole` fields, together or each. After an error, the steps that had begun are not saved.
     """
-    begun: dict[str, _Begun] = {}  # by simulation
+    begun: dict[str, _Begun] = {}  # by simulation. Forecasts that follow each other count as one.
     fields = Counter[str]()  # in those steps
-    usual = defaultdict[str, set[int]](set)  # the numbers of fields that saved steps had
 
     def save(name: str) -> Receipt:
         own = begun.pop(name)
-        usual[name].add(fields.pop(name))
+        del fields[name]
         own.ending.close()
         assert own.step.receipt
         return own.step.receipt
@@ -45,9 +50,10 @@ def follow(
     try:
         for offset, field in _fields_in(pipe):
             try:
-                name, base, lead = grib.peek(field, overrides)
+                stream, base, lead = grib.peek(field, overrides)
             except BadGrib as error:
                 raise BadGrib(f"at byte {offset}: {error}") from error
+            name = stream.removesuffix(run_name("", base))
             if name in begun and begun[name].moment != (base, lead):
                 yield save(name)
             if name not in begun:
@@ -55,17 +61,33 @@ def follow(
                 begun[name] = _Begun((base, lead), ending.enter_context(new_step()), ending)
             begun[name].step.put(field)
             fields[name] += 1
-        for name, count in fields.items():
-            if count not in usual[name] and count < (most := max(usual[name], default=0)):
-                raise BadGrib(
-                    f"the pipe ended after {count} of the {most} fields that a step of {name} has,"
-                    " so its last step is not saved. If that step is whole, ingest it as a file"
-                )
-        yield from map(save, list(begun))
+        yield from map(save, [name for name in begun if whole in (fields[name], fields.total())])
+        if begun:
+            raise _set_aside((own.step for own in begun.values()), fields.total(), whole)
     except BaseException as error:
         for own in begun.values():
             own.ending.__exit__(type(error), error, None)
         raise
+
+
+def _set_aside(steps: Iterable[Step], count: int, whole: int | None) -> BadGrib:
+    """Writes the steps into a file, and returns the error that tells of it."""
+    if whole is None:
+        why = f"only --fields can tell whether its last step, which has {count}, is whole"
+    else:
+        why = f"its last step has {count} and not {whole} fields"
+    folder = os.curdir if os.access(os.curdir, os.W_OK) else None
+    try:
+        handle, path = tempfile.mkstemp(".grib", "last-step-", folder)
+        with open(handle, "wb") as file:
+            for step in steps:
+                file.writelines(step.sent())
+    except OSError as error:
+        return BadGrib(f"the pipe ended, and {why}. It is neither saved nor kept: {error}")
+    return BadGrib(
+        f"the pipe ended, and {why}. That step is not saved, but kept in {path}. If it is whole,"
+        " ingest that file with the same options"
+    )
 
 
 def _fields_in(pipe: io.BufferedIOBase) -> Iterator[tuple[int, Buffer]]:

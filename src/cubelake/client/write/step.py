@@ -1,13 +1,14 @@
 """One step of a running simulation, streamed as it is written."""
 
 import threading
+from collections.abc import Iterator
 from types import TracebackType
 
 from cubelake.client.net.connection import Endpoint
 from cubelake.client.net.exchange import Exchange
 from cubelake.client.net.gateways import Endpoints
 from cubelake.client.write.affinity import Affinity
-from cubelake.client.write.spool import Kept, Spool
+from cubelake.client.write.spool import Kept, Spool, chunks
 from cubelake.client.write.upload import OutgoingUpload
 from cubelake.errors import BadGrib, BadRequest, CubelakeError, Unavailable
 from cubelake.model.arrays import Buffer
@@ -43,6 +44,10 @@ class Step:
         except BaseException as error:
             self._failure = error  # a writer that swallows it must not commit the rest
             raise
+
+    def sent(self) -> Iterator[Buffer]:
+        """The bytes that have been put, until the block ends."""
+        return chunks(self._kept)
 
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, _: TracebackType | None
