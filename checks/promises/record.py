@@ -359,11 +359,6 @@ class Mend(Call, kw_only=True):
     unasked: list[str] = []
     free_at: float | None = None
 
-    @property
-    def is_settled(self) -> bool:
-        """The part that shows a step to be mixed is rightly refused."""
-        return not self.error or (self.kind, self.error) == ("same part", "conflict")
-
 
 class MendedRead(JobRead, kw_only=True):
     """A download of such a run."""

@@ -15,7 +15,6 @@ from checks.simulation.machine.scheduler import current
 from cubelake.catalog.log import belief
 from cubelake.catalog.simulations import hiding, overtaking
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.view import View
 from cubelake.config import SiteConfig
 from cubelake.gateway.upkeep.decisions import Stray, fate_of_stray
 from cubelake.gateway.upkeep.sealing.repair import StripeRepairer
@@ -109,9 +108,9 @@ def keep_lower_attempts() -> None:
     """Only `supersede` hides what a lower attempt saved at another site."""
     hide = overtaking.hide_overtaken
 
-    def hide_here(state: Any, run: Any, before: Any, new: Any, site: str) -> None:
+    def hide_here(state: Any, run: Any, before: Any, new: Any, site: str, *rest: Any) -> None:
         if site == state.tables.site or attempts.is_open_ended(new).any():
-            hide(state, run, before, new, site)
+            hide(state, run, before, new, site, *rest)
 
     rebind(hide, hide_here)
 
@@ -122,13 +121,16 @@ def reinstate_nothing() -> None:
 
 
 def mend_badly() -> None:
-    """A dry run is carried out, `free` cannot be undone, and a mixed step stays."""
+    """A dry run is carried out, `free` cannot be undone, and two jobs' parts mix."""
     save = Ingest.save
-    Ingest.save = lambda ingest, chunks, terms, *rest: save(
-        ingest, chunks, dataclasses.replace(terms, dry_run=False), *rest
-    )
+
+    def save_badly(ingest: Ingest, chunks: Any, terms: Any, *rest: Any) -> Any:
+        attempt = terms.attempt if terms.part is None else 1
+        wrong = dataclasses.replace(terms, dry_run=False, attempt=attempt)
+        return save(ingest, chunks, wrong, *rest)
+
+    Ingest.save = save_badly
     Stream.restore_expiries = lambda stream, sequences: None
-    View.mixed_steps = lambda view, step, part, job: []
 
 
 _OLD = (

@@ -117,7 +117,7 @@ def test_a_step_commits_only_on_a_clean_exit(lake, run):
 def test_a_step_in_parts_shows_once_all_are_saved(lake, run):
     for part, param in enumerate(["2t", "10u"]):
         assert list(lake.keys(run.keys)) == []
-        with lake.step(site="orca", stream=run.stream, part=part, of=2) as step:
+        with lake.step(site="orca", stream=run.stream, part=part, of=2, attempt=0) as step:
             step.put(run.field(0, param))
     assert len(list(lake.keys(run.keys))) == 2
 

@@ -128,6 +128,8 @@ def test_a_run_with_steps_at_a_site_of_format_2_cannot_be_changed_from_a_newer_o
         with pytest.raises(cubelake.Conflict, match=f"{SITE}, which must be upgraded"):
             change()
     OLD.check_readable(lake, range(5))
+    with pytest.raises(cubelake.Conflict, match=f"{SITE} must be upgraded"):
+        lake.ingest(own.steps([0]), supersede=True)  # The run might go on there.
     lake.ingest(own.steps([0]), attempt=1)
     assert lake.withdraw(own.request([0]), "a slip").steps == 1
     assert lake.reinstate(own.request([0])).steps == 1

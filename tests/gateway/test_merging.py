@@ -437,7 +437,7 @@ def test_no_step_passes_for_a_copy_before_its_sites_know_whose_it_is(order):
     orca.save(1, 1, attempt=2)
     lynx.hear(orca)
     orca.save(2, 2, attempt=2, sees_others=True)
-    lynx.save(2, 2)
+    lynx.save(2, 2, attempt=0)
     subscriber = Subscriber()
     subscriber.catch_up(sites[::order])
     lynx.hear(orca)

@@ -6,7 +6,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from cubelake.catalog.records import Open
+from cubelake.catalog.records import Learn, Open, Restart, Upgrade
+from cubelake.catalog.rules.migration import records_of
 from cubelake.config import Settings
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.coordinator import answer
@@ -19,7 +20,7 @@ from cubelake.gateway.following.logs import Logs
 from cubelake.gateway.following.lookout import Lookout
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.reading.calls import ResultHistory, RunHistory
-from cubelake.gateway.simulations.calls import Compare, Held, Run, Surveyed
+from cubelake.gateway.simulations.calls import Compare, Held, ListRestarts, Run, Surveyed
 from cubelake.gateway.simulations.comparing import Comparer, Elsewhere
 from cubelake.gateway.simulations.reinstating import VersionChooser
 from cubelake.gateway.simulations.spreading import Spreader
@@ -135,10 +136,11 @@ def test_a_part_that_is_sent_again_forms_no_step_alone_if_its_step_goes_meanwhil
     nodes, reader = SimpleNamespace(site="orca", now=lambda: 3.0), SimpleNamespace()
     reader.digests = lambda addresses, **_: asyncio.sleep(0, [b"same"] * len(addresses))
     comparer = SimpleNamespace(look_elsewhere=look_elsewhere)
+    comparer.preview = lambda *_: asyncio.sleep(0, {})
     field = UploadedField(0, NAME, (DAY, 0), (volume, 0, 0), 1, b"same")
-    order = Order([field], Terms(running=True, part=0, of=2), Owners(), 1e9)
+    order = Order([field], Terms(running=True, part=0, of=2, attempt=0), Owners(), 1e9)
     committer = Committer(catalog, nodes, reader, comparer, None, None)
-    receipt = asyncio.run(Parts(catalog, nodes, reader, committer, order).commit())
+    receipt = asyncio.run(Parts(catalog, nodes, reader, committer, None, order).commit())
     assert [step.status for step in receipt.steps] == ["pending"] and not orca.holds(1)
 
 
@@ -158,7 +160,32 @@ def test_a_restart_opens_an_attempt_though_the_runs_site_answers_only_in_part():
     run, field = Run(NAME, None, ""), UploadedField(0, NAME, (2 * DAY, 0), (1, 0, 0), 1, None)
     others = asyncio.run(comparer.look_elsewhere({run: [field.key]}, True, False))
     upload = RunUpload(lynx.view, run, [field])
-    assert upload.choose_attempt(Terms(supersede=True), set(), set(), others, 9.0).number == 2
+    assert (
+        upload.superseding_attempt(None, Terms(supersede=True), set(), set(), others, 9.0).number
+        == 2
+    )
+
+
+@pytest.mark.parametrize("version", [2, 4])
+def test_a_site_hears_of_all_restarts_of_one_that_has_not_been_upgraded(version):
+    lynx = Site("lynx")
+    lynx.state.tables.format = version
+    restarts = [Restart(NAME, None, None, (day * DAY, 0), "orca", day, day) for day in (1, 2)]
+
+    async def ask(site, call, work=0.0):
+        if isinstance(call, ListRestarts):
+            return 1, restarts
+        return Surveyed([Held(True, False, None)], restarts[version // 4 :])
+
+    catalog, gateways = Catalog(lynx), SimpleNamespace(site="lynx", by_site={"orca": []})
+    catalog.format = version
+    comparer = Comparer(catalog, gateways, SimpleNamespace(others=["orca"], ask=ask), *[0, 0])
+    asyncio.run(comparer.look_elsewhere({Run(NAME, None): [(0, (3 * DAY, 0))]}, False, False))
+    lynx.apply(Upgrade(4))
+    assert lynx.record.claims == records_of(restarts)[RUN].claims
+    lynx.save(3, 9)
+    lynx.apply(Learn(records_of(restarts)[RUN]))
+    assert lynx.holds(3)
 
 
 def test_a_site_that_dies_before_it_has_passed_on_its_news_is_the_one_left_out(monkeypatch):

@@ -134,12 +134,11 @@ def _send_once(clients: Clients, simulation: Simulation, change: Change) -> str 
 
 def _upload(clients: Clients, simulation: Simulation, change: Change) -> str:
     lake, project = clients.lakes[change.site], simulation.project if change.names_project else None
+    lake = lake.with_token(clients.target.admin_token)  # Each is a new job, and no replaced one.
     if change.kind == "backfill":  # Only files may add a variable to a step.
         grib = b"".join(change.messages.values())
         receipt = lake.ingest(grib, None, f"{KEPT}s", simulation.name, project=project)
         return receipt.steps[0].stream
-    if change.supersede and change.attempt is None:  # Each is a new job, not one that was replaced.
-        lake = lake.with_token(clients.target.admin_token)
     with lake.step(
         stream=simulation.name,
         expires=f"{KEPT}s",

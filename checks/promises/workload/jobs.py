@@ -160,7 +160,8 @@ class _Job:
         statuses = set()
         for part, gribs in enumerate(uploads):
             parts: dict[str, Any] = {"part": part, "of": len(PARAMS)} if self._in_parts else {}
-            attempt = None if self._attempt == record.SECOND_RUN else self._attempt
+            unnamed = 0 if self._in_parts else None  # Parts have to name one.
+            attempt = unnamed if self._attempt == record.SECOND_RUN else self._attempt
             lake = self._clients.lakes[self._site]
             with lake.step(expires=f"{KEPT}s", attempt=attempt, **parts) as step:
                 for grib in gribs:

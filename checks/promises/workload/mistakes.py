@@ -81,12 +81,13 @@ class _Modeller:
         self.reinstate(day, site, day)
 
     def mix(self, day: int, site: str) -> None:
-        """A job dies after its first part. Its restart names no attempt, and sends it last."""
+        """A job dies after its first part. Its restart sends that part last."""
         dead, restart = (
             self._clients.lakes[site].with_token(self._clients.target.admin_token) for _ in range(2)
         )
         self._send_part("dead part", day, site, dead, 0)
         self._send_part("other part", day, site, restart, 1)
+        self.read(day)
         self._send_part("same part", day, site, restart, 0)
         self.reinstate(day, site, day)
 
@@ -135,10 +136,10 @@ class _Modeller:
         self._insist(Mend(run=self._run, kind=kind, day=day, site=site), send)
 
     def _send_part(self, kind: MendKind, day: int, site: str, job: Lake, part: int) -> None:
-        messages = self._make(day, [PARAMS[part]])
+        messages, attempt = self._make(day, [PARAMS[part]]), 1 if kind == "dead part" else 2
 
         def send(call: Mend) -> None:
-            with job.step(expires=f"{KEPT}s", part=part, of=len(PARAMS)) as step:
+            with job.step(expires=f"{KEPT}s", part=part, of=len(PARAMS), attempt=attempt) as step:
                 step.put(messages[PARAMS[part]])
 
         self._insist(Mend(run=self._run, kind=kind, day=day, site=site, messages=messages), send)
@@ -152,7 +153,7 @@ class _Modeller:
                 except (Overloaded, StorageFull, Unavailable):
                     if self._clients.final or not self._clients.rest(self._dice, RETRY_PAUSE):
                         raise
-        if not call.is_settled:
+        if call.error:
             raise _Stopped
 
     def _only(self, site: str) -> str | None:

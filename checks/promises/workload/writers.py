@@ -181,10 +181,10 @@ class Writer:
             return list(threads.map(send, self.dice.sample(which, len(which))))
 
     def _send_step(self, call: Write, messages: list[bytes], name: str | None) -> None:
-        part, of = (call.part, call.parts) if call.parts > 1 else (None, None)
+        part, of, attempt = (call.part, call.parts, 0) if call.parts > 1 else (None, None, None)
         with self.clients.calling(call):
             with self._lake_for(call).step(
-                stream=name, expires=_expiry(call), part=part, of=of
+                stream=name, expires=_expiry(call), part=part, of=of, attempt=attempt
             ) as step:
                 for message in messages:
                     step.put(message)

@@ -230,6 +230,17 @@ class AddFacts(Record):
     site: str
     at: float
     urgent: bool = False  # whether they may hide fields at another site
+    spared: tuple[FieldSelection, ...] = ()  # by their claims, since the same job sent them
+
+
+class NoteSent(Record):
+    """A job has sent these fields with `supersede`, but opened no attempt for them.
+
+    If it opens one later, they are part of it. With no fields, the job has begun anew.
+    """
+
+    job: int  # a hash of it, its simulation and any number of its attempt
+    fields: tuple[FieldSelection, ...]
 
 
 class Commit(Record):
@@ -410,4 +421,5 @@ AnyRecord = (
     | Drain
     | Revoke
     | NoteToken
+    | NoteSent
 )

@@ -14,8 +14,16 @@ from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.records import MoveCursor, NoteRivals, Owner, Restart
-from cubelake.catalog.rules import filling, forgetting, migration, scheduling, staging
-from cubelake.catalog.simulations import changes, cursors, hiding, numbering, projects, recording
+from cubelake.catalog.rules import filling, forgetting, migration, scheduling
+from cubelake.catalog.simulations import (
+    changes,
+    cursors,
+    hiding,
+    numbering,
+    overtaking,
+    projects,
+    recording,
+)
 from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.simulations.changes import Change
 from cubelake.catalog.simulations.stamps import Stamps
@@ -35,6 +43,7 @@ from cubelake.query import Request
 from cubelake.security import tokens
 from cubelake.security.tokens import Projects, is_member
 from cubelake.simulations import doubt
+from cubelake.simulations.attempts import Times
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
 
 CHANGES_KEPT = 1_000_000  # of the logs that subscribers merge, at about 100 bytes each
@@ -150,12 +159,17 @@ class View(StorageView):
                 return name, sequence
         return None
 
-    def mixed_steps(self, step: str, part: int, job: int) -> list[str]:
-        """The saved steps that are shown to be of two jobs, if this part has other bytes."""
-        return staging.mixed_steps(self._tables, step, part, job)
+    def hidden_by(
+        self, facts: RunRecord, spared: Sequence[FieldSelection] = ()
+    ) -> list[FieldSelection]:
+        return recording.hidden_by(self._state, facts, spared)
 
-    def hidden_by(self, facts: RunRecord) -> list[FieldSelection]:
-        return recording.hidden_by(self._state, facts)
+    def steps_with_fields(self, default_name: str, first: Moment, last: Moment) -> dict[int, Times]:
+        return overtaking.steps_with_fields(self._state, default_name, first, last)
+
+    def sent_by(self, job: int) -> tuple[FieldSelection, ...]:
+        """The fields that a job has sent with `supersede` before it opened an attempt."""
+        return self._tables.sent.get(job, ())
 
     def readable_among(self, selections: list[FieldSelection]) -> list[FieldSelection]:
         return [
@@ -269,7 +283,7 @@ class View(StorageView):
         return Stamps(simulation.stamps if (simulation := self.simulation(name)) else b"")
 
     def last_of_series(
-        self, variables: Sequence[Variable], first: Moment, last: tuple[float, float]
+        self, variables: Sequence[Variable], first: tuple[float, float], last: tuple[float, float]
     ) -> list[Moment | None]:
         """Each variable's latest readable moment within those bounds, on whatever grid."""
         numbers, knowns = self._state.numbers, self._tables.variables
@@ -287,7 +301,7 @@ class View(StorageView):
         return [max((latest[n] for n in own if n in latest), default=None) for own in series]
 
     def _last_readable(
-        self, variables: Iterable[int], first: Moment, last: tuple[float, float]
+        self, variables: Iterable[int], first: tuple[float, float], last: tuple[float, float]
     ) -> dict[int, Moment]:
         """The latest readable moment within those bounds, of each variable that has one."""
         knowns, found = self._tables.variables, dict[int, Moment]()
@@ -391,6 +405,10 @@ class View(StorageView):
         return filling.full_at(self._state, now, room)
 
     # Other sites
+
+    @property
+    def restarts(self) -> list[Restart]:
+        return [one.restart for one in self._tables.restarts]
 
     def restarts_of(self, default_name: str, entry: int) -> list[Restart]:
         """Those that had been applied by that entry. A site has none from format 3 on."""

@@ -12,6 +12,7 @@ from cubelake.model.field import Variable
 JSON_LINES = "application/x-ndjson"
 IDEMPOTENCY_KEY = "Idempotency-Key"  # a header that is the same in every try at an upload
 JOB = "Cubelake-Job"  # a header that is the same in all of one job's uploads
+ATTEMPTS = "Cubelake-Attempts"  # a header with what the job's receipts asked it to `remember`
 DECLARE_COMMAND = "cubelake declare"
 EventKind = Literal["step", "backfill", "withdrawn"]
 
@@ -96,6 +97,11 @@ class Changed(msgspec.Struct):
     last: dict[str, str]
 
 
+# The attempt that a job is in, for each simulation and member: its number, and its rank.
+Count = Annotated[int, msgspec.Meta(ge=0, le=2 * 10**15)]
+Remembered = dict[str, tuple[Count, Count, Annotated[float, msgspec.Meta(ge=0)]]]
+
+
 class Receipt(msgspec.Struct):
     site: str
     steps: list[StepReceipt] = []
@@ -104,11 +110,12 @@ class Receipt(msgspec.Struct):
     bytes: int = 0
     lighter_gateway: str | None = None  # a URL for this writer's next steps
     schedules: list[RunSchedule] = []  # as this site has recorded them
-    attempt: int = 0  # that the steps belong to
+    attempt: int = 0  # that the steps belong to, or the highest of those
     hidden: list[Changed] = []  # what the upload replaced or superseded
     unasked: list[str] = []  # sites that did not answer, and may hide more once they hear of it
     access: dict[str, Access] = {}  # by stream
     opened: list[str] = []  # streams that a project's member began with no project, open to all
+    remember: Remembered = {}  # for the job's next uploads
 
     def take(self, other: "Receipt") -> None:
         """Adds the steps of another part of the same call, and what it hid."""
@@ -118,6 +125,7 @@ class Receipt(msgspec.Struct):
         self.hidden += other.hidden
         self.unasked = sorted({*self.unasked, *other.unasked})
         self.access |= other.access
+        self.remember |= other.remember
         self.opened = sorted({*self.opened, *other.opened})
 
 

@@ -4,6 +4,9 @@ An attempt claims the steps that it writes, for each ensemble member. With `supe
 all steps from its first one on. A step belongs to the highest attempt that has claimed it, and to
 attempt 0 if none has. A site hides the fields of a step when that step passes to a higher attempt.
 
+An upload that names no attempt must replace nothing, though it cannot see every site. So it makes
+continuing claims, which take a step with whatever fields it has.
+
 Claims are rows of one array, so that no question about them runs Python once for each.
 """
 
@@ -40,6 +43,7 @@ CLAIM = np.dtype(
 _OPAQUE = np.dtype(f"V{CLAIM.itemsize}")  # Rows are copied far faster without their fields.
 MEMBER_KEY = "number"
 EVERY_MEMBER = 0
+_CONTINUES = 1  # in place of a job, from format 4 on. A job is a hash of 64 bits.
 RESTARTS_TOLD, MOST_TOLD = 8, 256  # with a result, and their claims
 
 
@@ -61,8 +65,8 @@ class Attempt(NamedTuple):
 
     @classmethod
     def of(cls, claim: np.void) -> "Attempt":
-        rank = claim["rank"]
-        return cls(int(claim["number"]), int(rank.real), float(rank.imag), int(claim["job"]))
+        rank, job = claim["rank"], 0 if claim["job"] == _CONTINUES else int(claim["job"])
+        return cls(int(claim["number"]), int(rank.real), float(rank.imag), job)
 
 
 def code_of(text: str) -> int:
@@ -96,6 +100,11 @@ def is_open_ended(claims: Claims) -> Flags:
     return np.isinf(claims["last"].imag)
 
 
+def replacing(claims: Claims) -> Claims:
+    """Returns those that hide what lower attempts have saved."""
+    return chosen(claims, claims["job"] != _CONTINUES)
+
+
 # Making claims. Their site and stamps are filled in when the catalog takes them.
 
 
@@ -111,6 +120,12 @@ def claim_onwards(attempt: Attempt, member: int, first: Moment, forecast: int | 
     return np.array([_row(attempt, member, complex(*first), complex(*end_of(forecast)), 0)], CLAIM)
 
 
+def continuing(claims: Claims) -> Claims:
+    marked = claims.copy()
+    marked["job"] = _CONTINUES
+    return marked
+
+
 def _row(attempt: Attempt, member: int, first: complex, last: complex, stride: complex) -> tuple:
     return 0, 0, 0, attempt.rank, attempt.number, attempt.job, member, first, last, stride
 
@@ -121,6 +136,7 @@ def lengthening(claims: Claims, new: np.void) -> np.void | None:
     So a job that writes evenly spaced steps keeps one claim, however long it runs.
     """
     same = (claims["member"] == new["member"]) & (claims["site"] == new["site"])
+    same &= (claims["job"] == _CONTINUES) == (new["job"] == _CONTINUES)
     places = np.flatnonzero(same & (claims["rank"] == new["rank"]) & ~is_open_ended(claims))
     if not len(places) or np.isinf(new["last"].imag):
         return None

@@ -86,7 +86,7 @@ def test_lost_steps_are_handed_over_and_their_numbers_are_not_used_again(
     with pytest.raises(cubelake.Conflict, match="ends at step 3"):
         lake.ingest(RUN.steps([5]), stream="run")
     part = pytest.raises(cubelake.Conflict, match="ends at step 3")
-    with part, lake.step(stream="run", part=0, of=2) as step:
+    with part, lake.step(stream="run", part=0, of=2, attempt=0) as step:
         step.put(RUN.field(5))
     events = lake.subscribe("run", after=2)
     assert next(events).sequence == 3

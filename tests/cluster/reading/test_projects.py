@@ -181,7 +181,7 @@ def test_no_route_at_any_site_shows_an_outsider_anything(make_cluster):
     admin.ingest(SECRET.steps([0, 2]), "orca", stream=NAME, project=PROJECT)
     admin.ingest(SECRET.steps([1]), "orca", stream=NAME)
     admin.ingest(SECRET.steps([3]), "lynx", stream=NAME)
-    admin.ingest(SECRET.steps([4]), "lynx", stream=NAME, part=0, of=2)
+    admin.ingest(SECRET.steps([4]), "lynx", stream=NAME, part=0, of=2, attempt=0)
     admin.set_quota(PROJECT, 10**9)
     listed = admin.with_token(member).call("GET", "/edr/collections")["collections"]
     (collection,) = (one["id"] for one in listed if EXPVER in one["id"])
@@ -235,7 +235,7 @@ def test_only_its_writers_change_a_simulation_before_and_after_it_is_published(c
                 (rival.steps([0]), {"stream": "mine"}),
                 (rival.steps([7]), {"project": "p2"}),
                 (rival.steps([1]), {"supersede": True}),
-                (rival.steps([3]), {"part": 0, "of": 2}),
+                (rival.steps([3]), {"part": 0, "of": 2, "attempt": 0}),
                 (Simulation("p002").steps([0]), {"stream": f"{name}.side1"}),
             ]:
                 with pytest.raises(cubelake.Forbidden) as error:

@@ -1,6 +1,5 @@
 """Attempts, corrections and their undoing, through real sites."""
 
-import contextlib
 import json
 import time
 
@@ -58,60 +57,8 @@ def test_the_parts_of_two_attempts_never_form_a_step(lake):
         part(first, 1, 1, attempt=1)
     assert [part(second, day, 0, attempt=2) for day in (0, 1)] == ["saved"] * 2
     assert part(second, 1, 0, attempt=2) == "replayed"
-    assert [part(second, 2, n) for n in (1, 0)] == ["pending", "saved"]
+    assert [part(second, 2, n, attempt=2) for n in (1, 0)] == ["pending", "saved"]
     second.check_readable(lake, range(3))
-
-
-@pytest.mark.parametrize(("expver", "apart"), [("a004", False), ("a005", True)])
-def test_a_step_of_two_jobs_that_name_no_attempt_goes_once_that_shows(
-    shared_cluster, expver, apart
-):
-    (old, new), lake = versions(expver), shared_cluster.connect("orca")
-    dead, restart = ([shared_cluster.connect("orca") for _ in range(1 + apart)] for _ in range(2))
-
-    def part(job, run, day, number):
-        return send(job[number % len(job)], run, day, [PARAMS[number]], part=number, of=2)
-
-    assert [part(dead, old, *step) for step in ((0, 0), (0, 1), (1, 0))][1:] == ["saved", "pending"]
-    assert part(restart, new, 1, 1) == "saved"
-    for day in 0, 1:
-        with pytest.raises(cubelake.Conflict, match="different bytes"):
-            part(restart, new, day, 0)
-    old.check_readable(lake, [0])
-    assert lake.reinstate({"expver": expver}).steps == 0
-    ((reason, note),) = refusal(lake, new.request([1]))
-    assert reason == "superseded" and "two jobs" in note
-
-
-@pytest.mark.parametrize("supersede", [False, True])
-def test_a_step_of_two_jobs_goes_though_its_project_was_in_doubt(make_cluster, supersede):
-    cluster, (old, new) = make_cluster(sites=["orca", "lynx"]), versions("0001")
-    admin = cluster.connect("orca")
-    token = admin.issue_token("ana", "write", "orca", projects=["p"])["token"]
-    dead, restart = admin.with_token(token), admin.with_token(token)
-    outsider = admin.with_token(admin.issue_token("bo", "read")["token"])
-
-    def part(job, run, number):
-        return send(job, run, 0, [PARAMS[number]], part=number, of=2, supersede=supersede)
-
-    cluster.links.cut("orca", "lynx")
-    assert [part(dead, old, 0), part(restart, new, 1)] == ["pending", "saved"]
-    cluster.links.heal("orca", "lynx")
-    eventually(lambda: list(outsider.keys(new.request([0]), partial=True)))
-    with contextlib.suppress(cubelake.Conflict):
-        part(restart, new, 0)
-    ((reason, note),) = refusal(admin, new.request([0]))
-    assert reason == "superseded" and "two jobs" in note
-
-
-def test_a_waiting_part_is_given_up_once_another_job_sends_it_with_other_bytes(
-    lake, shared_cluster
-):
-    (old, new), restart = versions("a006"), shared_cluster.connect("orca")
-    send(lake, old, 0, PARAMS[:1], part=0, of=2)
-    with pytest.raises(cubelake.Conflict, match="different bytes"):
-        send(restart, new, 0, PARAMS[:1], part=0, of=2)
-    assert send(restart, new, 0, PARAMS[1:], part=1, of=2) == "pending"
 
 
 @pytest.mark.parametrize(("expver", "site"), [("a007", "orca"), ("a008", "lynx")])

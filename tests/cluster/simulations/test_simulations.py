@@ -67,12 +67,12 @@ def test_backfills_and_added_variables_are_listed_announced_and_extended_as_one(
 
 def test_files_are_parts_of_the_same_steps(lake):
     run = Simulation("s002")
-    first = lake.ingest(run.steps(range(5), ["2t"]), part=0, of=2)
+    first = lake.ingest(run.steps(range(5), ["2t"]), part=0, of=2, attempt=1)
     assert {step.status for step in first.steps} == {"pending"}
     assert not list(lake.keys({"expver": "s002"}))
-    second = lake.ingest(run.steps(range(5), ["msl"]), part=1, of=2)
+    second = lake.ingest(run.steps(range(5), ["msl"]), part=1, of=2, attempt=1)
     assert changes(lake, second.steps[0].stream) == [("step", day) for day in range(5)]
-    again = lake.ingest(run.steps(range(5), ["2t"]), part=0, of=2)
+    again = lake.ingest(run.steps(range(5), ["2t"]), part=0, of=2, attempt=1)
     assert {step.status for step in again.steps} == {"replayed"}
     run.check_readable(lake, range(5))
 
@@ -114,9 +114,9 @@ def test_a_restart_on_another_grid_replaces_the_run_too(lake):
 def test_parts_of_a_restart_replace_a_step_together(lake):
     old, new = Simulation("s005"), Simulation("s005", seed=1)
     lake.ingest(old.steps(range(3)))
-    lake.ingest(old.steps([1], ["2t"]), part=0, of=2, supersede=True)
+    lake.ingest(old.steps([1], ["2t"]), part=0, of=2, attempt=1, supersede=True)
     old.check_readable(lake, range(3))
-    lake.ingest(new.steps([1], ["msl"]), part=1, of=2, supersede=True)
+    lake.ingest(new.steps([1], ["msl"]), part=1, of=2, attempt=1, supersede=True)
     assert lake.download(old.request([1], ["2t"])) == old.field(1)
     new.check_readable(lake, [1], ["msl"])
     assert {reason for reason, _ in refusal(lake, old.request([2]))} == {"superseded"}
@@ -324,56 +324,23 @@ def test_parts_that_a_dead_job_left_make_no_step_with_those_of_its_restart(lake,
     old, new = (Simulation(f"s1{start}{first}", seed=seed) for seed in (0, 1))
     lake.ingest(old.steps(range(3)))
     for day in 3, 4:
-        assert send(lake, old, day, PARAMS[:1], part=0, of=2) == "pending"
+        assert send(lake, old, day, PARAMS[:1], part=0, of=2, attempt=0) == "pending"
     for part, status in (first, "pending"), (1 - first, "saved"):
         for day in range(start, 5):
-            terms = {"part": part, "of": 2, "supersede": day == start}
+            terms = {"part": part, "of": 2, "attempt": 1, "supersede": day == start}
             assert send(lake, new, day, [PARAMS[part]], **terms) == status
     new.check_readable(lake, range(start, 5))
-    send(lake, new, 5, PARAMS[:1], part=0, of=2, supersede=True)
-    with pytest.raises(cubelake.Conflict, match="replaced job"):
-        send(lake, old, 5, PARAMS[1:], part=1, of=2)
-
-
-def test_a_step_that_had_a_part_of_a_dead_job_is_hidden_until_it_is_sent_again(lake):
-    old, new = Simulation("s140"), Simulation("s140", seed=1)
-
-    def part(run, day, number):
-        return send(lake, run, day, [PARAMS[number]], part=number, of=2, supersede=True)
-
-    lake.ingest(old.steps(range(3)))
-    part(old, 3, 0)
-    assert [part(new, day, n) for day in (3, 4) for n in (1, 0)][2:] == ["pending", "saved"]
-    ((reason, note),) = refusal(lake, new.request([3, 4]))
-    assert reason == "superseded" and "two jobs" in note
-    assert [send(lake, new, 3, [PARAMS[n]], part=n, of=2) for n in (0, 1)] == ["pending", "saved"]
-    new.check_readable(lake, [3, 4])
-
-
-def test_a_last_step_with_a_part_of_a_dead_job_goes_when_that_part_is_sent_anew(lake):
-    old, new = Simulation("s141"), Simulation("s141", seed=1)
-
-    def part(run, day, number):
-        return send(lake, run, day, [PARAMS[number]], part=number, of=2, supersede=True)
-
-    lake.ingest(old.steps(range(3)))
-    assert [part(old, day, 0) for day in (3, 4)] == ["pending"] * 2
-    assert [part(new, day, n) for n in (1, 0) for day in (3, 4)] == ["saved"] * 2 + ["pending"] * 2
-    for day in 3, 4:
-        ((reason, note),) = refusal(lake, new.request([day]))
-        assert reason == "superseded" and "two jobs" in note
-    assert [part(new, day, 1) for day in (3, 4)] == ["saved"] * 2
-    old.check_readable(lake, range(3))
-    new.check_readable(lake, [3, 4])
-    assert part(new, 4, 0) == "pending"  # The same bytes again are no sign of anything.
-    new.check_readable(lake, [3, 4])
+    send(lake, new, 5, PARAMS[:1], part=0, of=2, attempt=1)
+    with pytest.raises(cubelake.Conflict, match="has replaced this job"):
+        send(lake, old, 5, PARAMS[1:], part=1, of=2, attempt=0)
 
 
 def test_a_restart_in_parts_leaves_a_step_of_one_job_until_it_is_replaced(lake):
     old, new, third = (Simulation("s142", seed=seed) for seed in range(3))
 
     def part(run, day, number, supersede=True):
-        return send(lake, run, day, [PARAMS[number]], part=number, of=2, supersede=supersede)
+        terms = {"attempt": [old, new, third].index(run), "supersede": supersede}
+        return send(lake, run, day, [PARAMS[number]], part=number, of=2, **terms)
 
     for day, number in itertools.product(range(3), (0, 1)):
         part(old, day, number, supersede=False)
@@ -411,9 +378,9 @@ def test_subscribers_hear_a_step_again_once_its_rival_bytes_are_withdrawn(make_c
 def test_files_that_restart_a_run_discard_the_parts_that_it_left(lake):
     old, new = Simulation("s014"), Simulation("s014", seed=1)
     lake.ingest(old.steps(range(3)))
-    send(lake, old, 3, PARAMS[:1], part=0, of=2)
+    send(lake, old, 3, PARAMS[:1], part=0, of=2, attempt=0)
     lake.ingest(new.steps([2]), supersede=True)
-    assert send(lake, new, 3, PARAMS[1:], part=1, of=2) == "pending"
+    assert send(lake, new, 3, PARAMS[1:], part=1, of=2, attempt=1) == "pending"
 
 
 def test_two_withdrawals_with_one_reason_are_both_listed(lake):

@@ -80,7 +80,7 @@ def test_a_slow_reader_outlasts_expiry_and_a_drain(make_cluster):
 def test_half_steps_are_reclaimed(make_cluster):
     cluster, run = make_cluster(settings={"abandon_after": 2}), Simulation(nside=256)
     lake = cluster.connect()
-    with lake.step(part=0, of=2) as step:
+    with lake.step(part=0, of=2, attempt=0) as step:
         step.put(run.field(0))
     with pytest.raises(KeyError), lake.step() as step:
         for param in ("2t", "msl", "10u", "10v"):
@@ -120,7 +120,9 @@ def test_a_late_retry_brings_nothing_back(make_cluster, parts):
     def send(day, key, expires):
         statuses = []
         for part, param in enumerate(["2t", "msl"][:parts]):
-            path = f"/v1/ingest?mode=step&expires={expires}" + f"&part={part}&of=2" * (parts - 1)
+            path = f"/v1/ingest?mode=step&expires={expires}" + f"&part={part}&of=2&attempt=0" * (
+                parts - 1
+            )
             headers = {"Authorization": f"Bearer {cluster.token}", "Idempotency-Key": key + param}
             connection = http.client.HTTPConnection(gateway.host, gateway.port)
             connection.request("POST", path, run.field(day, param), headers)

@@ -195,7 +195,9 @@ def test_an_abandoned_part_that_the_last_janitor_did_not_free_is_freed(make_clus
     async def main():
         async with gateway_here(cluster) as gateway:
             catalog = gateway.catalog
-            await gateway.ingest.save(body(RUN.steps([0])), Terms(running=True, part=0, of=2))
+            await gateway.ingest.save(
+                body(RUN.steps([0])), Terms(running=True, part=0, of=2, attempt=0)
+            )
             await catalog.propose(Close(list(catalog.state.open_volumes)))
             await mended(gateway)
             monkeypatch.setattr(gateway._janitor.scheduler, "reclaim", lambda number: None)

@@ -57,13 +57,13 @@ def test_files_add_variables_to_a_step_and_a_running_writer_does_not(lake):
 
 def test_a_step_in_parts_appears_only_whole(lake):
     run = Simulation("i005")
-    assert write(lake, run.field(0), part=1, of=2).status == "pending"
-    assert write(lake, run.field(0), part=1, of=2).status == "pending"
+    assert write(lake, run.field(0), part=1, of=2, attempt=0).status == "pending"
+    assert write(lake, run.field(0), part=1, of=2, attempt=0).status == "pending"
     assert not list(lake.keys({"param": "2t", "expver": "i005"}))
     with pytest.raises(cubelake.Conflict, match="part 1"):
-        write(lake, Simulation("i005", seed=1).field(0), part=1, of=2)
-    assert write(lake, run.field(0, "msl"), part=0, of=2).status == "saved"
-    assert write(lake, run.field(0), part=1, of=2).status == "replayed"
+        write(lake, Simulation("i005", seed=1).field(0), part=1, of=2, attempt=0)
+    assert write(lake, run.field(0, "msl"), part=0, of=2, attempt=0).status == "saved"
+    assert write(lake, run.field(0), part=1, of=2, attempt=0).status == "replayed"
     run.check_readable(lake, [0])
 
 

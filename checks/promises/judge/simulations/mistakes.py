@@ -18,14 +18,14 @@ RULES = {
     "free": "a freed step is delivered",
     "reinstate": "a reinstatement brings back too much or too little",
 } | dict.fromkeys(WOULD_HIDE, "a dry run changes a step")
-MIXED = "a step that is known to be of two jobs is delivered"
+MIXED = "a step of two jobs is delivered"
 
 
 def judge_mistakes(history: History) -> Iterator[Finding]:
     steps: defaultdict[tuple[int, int], list[Mend]] = defaultdict(list)
     for call in sorted(history.all(Mend), key=lambda call: call.start):
         steps[call.run, call.day].append(call)
-        if call.error == "conflict" and not call.is_settled:
+        if call.error == "conflict":
             yield Finding(Promise.SAVED, "a sound correction is refused", _told([call]), call.start)
         is_complete = call.kind in WOULD_HIDE and not (call.error or call.unasked)
         if is_complete and call.hidden != WOULD_HIDE[call.kind]:
@@ -43,7 +43,7 @@ def judge_mistakes(history: History) -> Iterator[Finding]:
 def _breaches(
     history: History, read: MendedRead, keys: list[Key], calls: list[Mend]
 ) -> Iterator[tuple[Promise, str]]:
-    if read.error == "conflict" and read.keys[-1] in keys and calls[-1].is_settled:
+    if read.error == "conflict" and read.keys[-1] in keys and not calls[-1].error:
         yield Promise.SNAPSHOT, "a corrected run has two versions"
     if read.error:
         return
@@ -65,7 +65,7 @@ def _possible(history: History, calls: list[Mend]) -> set[Fields]:
     states = {NOTHING}
     for number, call in enumerate(calls):
         after = {one for state in states for one in _after(history, state, call, calls[:number])}
-        states = after if call.is_settled else states | after
+        states = states | after if call.error else after
     return states
 
 
@@ -75,7 +75,7 @@ def _after(history: History, state: Fields, call: Mend, earlier: list[Mend]) -> 
             return {_fields_of(call) | {field for field in state if field[0] not in call.messages}}
         case "free":
             return {NOTHING}
-        case "other part" | "same part":  # The dead job's part may have been given up by then.
+        case "same part":  # The restart's other part may have been given up by then.
             return {NOTHING, _fields_of(earlier[-1]) | _fields_of(call)}
         case "reinstate" if state == NOTHING and earlier[0].kind == "save":
             saved, freed = earlier[:2]

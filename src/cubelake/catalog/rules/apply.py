@@ -13,7 +13,7 @@ from cubelake.catalog.rules import (
     volumes,
 )
 from cubelake.catalog.rules.forgetting import forget
-from cubelake.catalog.simulations import cursors, elsewhere, hiding, projects, recording
+from cubelake.catalog.simulations import cursors, elsewhere, hiding, projects, recording, sparing
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Known
 from cubelake.errors import CubelakeError
@@ -49,6 +49,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
             hiding.hide(state, record.selections, "withdrawn", record.reason, at=record.at)
         case r.AddFacts():
             recording.add_facts(state, record)
+        case r.NoteSent():
+            sparing.note_sent(tables, record)
         case r.Learn():
             recording.learn(state, record.news)
         case r.Publish():

@@ -116,7 +116,7 @@ def _may_commit(state: State, record: r.Commit, completed: list[tuple[str, float
         return False
     leaving: defaultdict[str, list[FieldSelection]] = defaultdict(list)
     for added in record.facts:
-        for selection in recording.hidden_by(state, added.facts):
+        for selection in recording.hidden_by(state, added.facts, added.spared):
             leaving[selection.stream].append(selection)
     return projects.allows(state, record.ownership or r.Ownership(), streams) and all(
         _may_append(state, append, record.restarts, leaving) for append in record.appends

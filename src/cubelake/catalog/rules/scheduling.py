@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.spans import ALL_TIME, SUPERSEDED
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known
 from cubelake.grib.naming.streams import simulation_name
@@ -88,17 +89,26 @@ def declare(state: State, variables: list[int], declarations: Declarations) -> N
 
 
 def note_restart(state: State, variables: list[int], first: Moment, last_base: float) -> None:
-    """The steps from `first` to that base are superseded. If that is all, inference restarts."""
+    """The steps from `first` to that base are superseded. If that is all, inference restarts.
+
+    It restarts from any steps that the same attempt has saved already.
+    """
     knowns = state.tables.variables
 
     @functools.cache
-    def restarted(packed: bytes) -> bytes:
+    def is_whole(packed: bytes) -> bool:
         old = Schedule.unpack(packed)
-        is_whole = first <= (old.first, int(old.lead_bounds[0])) and old.last <= last_base
-        return Schedule(declared=old.declared).pack() if is_whole else packed
+        return first <= (old.first, int(old.lead_bounds[0])) and old.last <= last_base
 
-    for number in variables:
-        if (packed := restarted(knowns[number].cadence)) != knowns[number].cadence:
+    @functools.cache
+    def restarted(packed: bytes, shown: Schedule) -> bytes:
+        return replace(shown, declared=Schedule.unpack(packed).declared).pack()
+
+    whole = [number for number in variables if is_whole(knowns[number].cadence)]
+    groups = {state.streams_of[number] for number in whole if state.tables.format >= 4}
+    left = {one.name: one for own in groups for one in own.reaching(*ALL_TIME, SUPERSEDED)}
+    for number, shown in from_steps(whole, [left[n] for n in sorted(left)], in_turn=True).items():
+        if (packed := restarted(knowns[number].cadence, shown)) != knowns[number].cadence:
             knowns[number] = replace(knowns[number], cadence=packed, rescheduled=_entry(state))
     state.note_reshaped(variables)
 

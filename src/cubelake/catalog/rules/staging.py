@@ -1,8 +1,10 @@
 """The rules by which the parts of a step wait for each other."""
 
+import math
 from typing import TypeVar
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.catalog import records as r
 from cubelake.catalog.rules.volumes import close
@@ -25,6 +27,12 @@ def stage(state: State, record: r.StagePart) -> bool:
         return False
     staged = state.tables.staged.setdefault(record.step, Staged(record.at, {}))
     kept = {number: part for number, part in staged.parts.items() if not record.replaces(part)}
+    if state.tables.format >= 4 and _lasts_longer(record, staged):
+        # Begun anew, so that no commit with the shorter expiry follows.
+        longer = replace(staged.parts[record.part], expires=record.expires, at=record.at)
+        begun = max(record.at, math.nextafter(staged.begun, math.inf))
+        state.tables.staged[record.step] = Staged(begun, staged.parts | {record.part: longer})
+        return True
     if record.part in kept or not all(map(record.fits, kept.values())):
         return False
     if len(kept) < len(staged.parts):  # Begun anew, so that no commit of the old parts follows.
@@ -35,6 +43,12 @@ def stage(state: State, record: r.StagePart) -> bool:
         seen = state.tables.jobs.get(record.job, JobSeen(state.index, 0))
         _remember(state.tables.jobs, record.job, seen._replace(last=state.index))
     return True
+
+
+def _lasts_longer(record: r.StagePart, staged: Staged) -> bool:
+    """Whether it is a part that waits, sent again with a later expiry."""
+    first = staged.parts.get(record.part, record)
+    return record.fits(first) and record.digest == first.digest and record.expires > first.expires
 
 
 def unstage(state: State, step: str, begun: float) -> list[int] | None:
@@ -56,7 +70,10 @@ def abandon(state: State, record: r.Abandon) -> bool:
 
 
 def note_makers(state: State, step: str) -> None:
-    """Remembers who made a step that is now whole, if its parts named no attempt."""
+    """Remembers who made a step that is now whole, if its parts named no attempt.
+
+    Only gateways that know no format 4 ask, but all of a site's must hold the same tables.
+    """
     tables, parts = state.tables, state.tables.staged[step].parts
     tables.mixable.pop(step, None)
     step = _once_saved(tables, step)
@@ -72,25 +89,6 @@ def note_makers(state: State, step: str) -> None:
     for job in jobs.values():
         if not tables.jobs[job].first_step:
             tables.jobs[job] = tables.jobs[job]._replace(first_step=state.index)
-
-
-def mixed_steps(tables: Tables, step: str, part: int, sender: int) -> list[str]:
-    """Returns the saved steps that are shown to be of two jobs, now that a part has come again
-    with other bytes.
-
-    Parts that all came with `supersede` may always be of a dead job and of its restart. Otherwise
-    the part's first writer must have fallen silent before another of the step's writers began. That
-    alone is true of any writers that take turns, so it also needs one of two signs: the other
-    writer has now sent this part too, or the first writer used to work without it.
-    """
-    saved = _once_saved(tables, step)
-    makers = tables.makers.get(saved, {})
-    if first := tables.jobs.get(makers.get(part, 0)):
-        for job in set(makers.values()) & tables.jobs.keys():
-            began = tables.jobs[job].first
-            if first.last < began and (job == sender or first.first_step < began):
-                return [own for own, others in tables.makers.items() if others == makers]
-    return [saved] if saved in tables.mixable or step in tables.mixable else []
 
 
 def _once_saved(tables: Tables, step: str) -> str:

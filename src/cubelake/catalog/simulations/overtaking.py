@@ -5,11 +5,13 @@ that step passes to a higher one. So no stored field needs to say whose it is.
 """
 
 from collections import defaultdict
+from collections.abc import Sequence
 
 import numpy as np
 
 from cubelake.catalog.rules import scheduling
 from cubelake.catalog.simulations import epochs, hiding
+from cubelake.catalog.simulations.sparing import apart_from
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import NO_STREAMS, SUPERSEDED, Bound
 from cubelake.catalog.state.stream import Stream
@@ -18,7 +20,7 @@ from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.field import GRID_FILE_KEY, key_text
 from cubelake.model.moments import time_key
 from cubelake.simulations import attempts
-from cubelake.simulations.attempts import Claims
+from cubelake.simulations.attempts import Claims, Times
 from cubelake.simulations.record import FieldSelection, RunName
 
 
@@ -27,7 +29,7 @@ def overtaken(state: State, run: RunName, before: Claims, new: Claims) -> list[F
 
     Those that are withdrawn are among them.
     """
-    selections = []
+    selections, new = [], attempts.replacing(new) if state.tables.format >= 4 else new
     for stream in _streams_reached(state, run, new):
         steps = stream.steps_between(*_bounds(new))
         steps = stream.without_withdrawals().unhidden(None, steps)
@@ -39,11 +41,30 @@ def overtaken(state: State, run: RunName, before: Claims, new: Claims) -> list[F
     return selections
 
 
-def hide_overtaken(state: State, run: RunName, before: Claims, new: Claims, site: str) -> None:
+def steps_with_fields(state: State, name: str, first: Bound, last: Bound) -> dict[int, Times]:
+    """Returns each member's steps between two moments that have a field, even a withdrawn one."""
+    found = defaultdict[int, list[Times]](list)
+    for stream in state.by_default_name.get(name, NO_STREAMS).reaching(first, last, SUPERSEDED):
+        kept, steps = stream.without_withdrawals(), stream.steps_between(first, last)
+        for member, variables in _members(state, stream, name).items() if len(steps) else ():
+            own = (kept.readable(alike[0], steps) for alike in kept.alike(variables))
+            found[member] += [stream.moments(some).sortable() for some in own if len(some)]
+    return {member: np.unique(np.concatenate(own)) for member, own in found.items() if own}
+
+
+def hide_overtaken(
+    state: State,
+    run: RunName,
+    before: Claims,
+    new: Claims,
+    site: str,
+    spared: Sequence[FieldSelection] = (),
+) -> None:
     """Hides them, for one attempt after another. `site` made the new claims."""
     for rank in np.unique(new["rank"]) if run.name in state.by_default_name else ():
         own = attempts.chosen(new, new["rank"] == rank)
-        selections, restarts = overtaken(state, run, before, own), attempts.is_open_ended(own).any()
+        selections = apart_from(overtaken(state, run, before, own), spared)
+        restarts = attempts.is_open_ended(own).any()
         is_news = (selections or restarts) and site != state.tables.site
         late_for = _late_for(state, run, own, rank) if is_news else []
         if selections:

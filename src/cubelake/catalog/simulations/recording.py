@@ -1,7 +1,7 @@
 """How a simulation's record changes at this site, and what that does to the site's fields."""
 
 import bisect
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from operator import itemgetter
 
 import numpy as np
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.records import AddFacts
 from cubelake.catalog.rules import scheduling
-from cubelake.catalog.simulations import hiding, overtaking, projects
+from cubelake.catalog.simulations import hiding, overtaking, projects, sparing
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Tables
 from cubelake.simulations import attempts, doubt
@@ -53,10 +53,13 @@ def is_surely_open(tables: Tables, name: str) -> bool:
     return record_of(tables, RunName(name)).agreed and not any(taken)
 
 
-def hidden_by(state: State, facts: RunRecord) -> list[FieldSelection]:
+def hidden_by(
+    state: State, facts: RunRecord, spared: Sequence[FieldSelection] = ()
+) -> list[FieldSelection]:
     """Returns the fields of this site that facts would hide, if they were added now."""
     before = claims_in(record_of(state.tables, facts.run).claims)
     selections = overtaking.overtaken(state, facts.run, before, claims_in(facts.claims))
+    selections = sparing.apart_from(selections, spared)
     orders = (order for own in facts.withdrawals.values() for order in own)
     return selections + [one for o in orders if o.site == state.tables.site for one in o.fields]
 
@@ -64,10 +67,11 @@ def hidden_by(state: State, facts: RunRecord) -> list[FieldSelection]:
 def add_facts(state: State, added: AddFacts) -> None:
     """Takes facts that were stated at this site."""
     before = record_of(state.tables, added.facts.run)
-    learn(state, stamped(before, added.facts, added.site, added.at, urgent=added.urgent))
+    news = stamped(before, added.facts, added.site, added.at, urgent=added.urgent)
+    learn(state, news, added.spared)
 
 
-def learn(state: State, news: RunRecord) -> None:
+def learn(state: State, news: RunRecord, spared: Sequence[FieldSelection] = ()) -> None:
     """Merges news into the site's copy of a record. Every change of a record comes through here."""
     tables, run = state.tables, news.run
     if not is_news(before := record_of(tables, run), news):
@@ -78,7 +82,9 @@ def learn(state: State, news: RunRecord) -> None:
     known = claims_in(before.claims)
     for site in sorted(news.seen, key=news.seen.__getitem__):
         seen = before.seen.get(site, 0.0)
-        overtaking.hide_overtaken(state, run, known, _unheard(known, news, site, seen), site)
+        overtaking.hide_overtaken(
+            state, run, known, _unheard(known, news, site, seen), site, spared
+        )
         for order in news.withdrawals.get(site, ()):
             if order.site == tables.site and order.stamp > seen:
                 hiding.obey(state, order, epoch_of(tables, [run]))

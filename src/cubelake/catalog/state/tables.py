@@ -19,7 +19,7 @@ from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
 from cubelake.protocol.formats import FIRST_FORMAT
 from cubelake.security.tokens import Identity
-from cubelake.simulations.record import RunName, RunRecord, Versions
+from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
 
 Writer = tuple[str, int]  # gateway and incarnation
 Span = tuple[str, int, int]  # a stream, and the first and last of its steps
@@ -162,6 +162,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     jobs: dict[int, JobSeen] = {}  # the latest that sent parts
     makers: dict[str, dict[int, int]] = {}  # the latest steps of several jobs: each part's job
     lapsed: dict[RunName, Lapsed] = {}  # The project is empty for those that all could read.
+    sent: dict[int, tuple[FieldSelection, ...]] = {}  # by the latest jobs of NoteSent
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

@@ -8,7 +8,6 @@ import random
 import ssl
 import threading
 import time
-import uuid
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
@@ -19,11 +18,12 @@ import msgspec
 
 from cubelake.client.net.connection import Endpoint, Timeouts
 from cubelake.client.net.exchange import Exchange, GatewayLate, GatewayLost
+from cubelake.client.net.job import Job
 from cubelake.client.net.lateness import Lateness
 from cubelake.client.net.login import Login
 from cubelake.errors import BadRequest, CubelakeError, Incomplete, Unauthorized, Unavailable
 from cubelake.flow.hedging import HedgeBudget
-from cubelake.protocol.api import IDEMPOTENCY_KEY, JOB, Sites, with_address
+from cubelake.protocol.api import IDEMPOTENCY_KEY, Sites, with_address
 from cubelake.protocol.messages import BULK_PROTOCOL
 
 T = TypeVar("T")
@@ -124,7 +124,7 @@ class Endpoints:
     def __init__(self, token: str | Login, ca: Path | str | None, timeouts: Timeouts) -> None:
         """`ca` is a PEM file, or its text."""
         self._ca = ca
-        self._job = uuid.uuid4().hex  # One connection counts as one job.
+        self.job = Job()  # One connection counts as one job.
         self._credential = token
         self._tls = functools.cache(lambda: _trusting(ca))
         self.node_tls = functools.cache(lambda: _offering_bulk(_trusting(ca)))
@@ -160,7 +160,7 @@ class Endpoints:
     def with_token(self, token: str) -> "Endpoints":
         other = copy.copy(self)
         other._credential = token
-        other._job = uuid.uuid4().hex
+        other.job = Job()
         return other
 
     def adopt(self, sites: Mapping[str, list[str]]) -> None:
@@ -209,7 +209,7 @@ class Endpoints:
     ) -> Exchange:
         """Its body follows in chunks. Every try at one upload gives the same `key`."""
         headers = {"Content-Type": "application/octet-stream", IDEMPOTENCY_KEY: key}
-        headers[JOB] = self._job
+        headers |= self.job.headers()
         return Exchange(endpoint, "POST", path, self._authorization() | headers, None, lateness)
 
     def json(

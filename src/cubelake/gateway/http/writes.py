@@ -26,17 +26,20 @@ from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.writing.fields import Terms
 from cubelake.model.field import UNDATED_KEY
 from cubelake.protocol.api import (
+    ATTEMPTS,
     IDEMPOTENCY_KEY,
     JOB,
     Declaration,
     Extension,
     Publication,
     Reinstatement,
+    Remembered,
     Withdrawal,
 )
 from cubelake.protocol.deposits import LARGEST
 from cubelake.query import parse_request
 from cubelake.security import tokens
+from cubelake.simulations.attempts import Attempt
 
 routes = web.RouteTableDef()
 MOST_HEADER_BYTES = 4 << 20
@@ -179,7 +182,16 @@ def _terms(request: web.Request, query: IngestQuery, writer: tokens.Identity) ->
         query.attempt,
         query.replace,
         query.dry_run,
+        _remembered(request),
     )
+
+
+def _remembered(request: web.Request) -> dict[str, Attempt]:
+    try:
+        given = msgspec.json.decode(request.headers.get(ATTEMPTS, "{}"), type=Remembered)
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise BadRequest(f"{ATTEMPTS} is not the `remember` of a receipt: {error}") from None
+    return {code: Attempt(*own) for code, own in given.items()}
 
 
 def steps_named(given: dict[str, Any] | str, writer: tokens.Identity) -> StepQuery:

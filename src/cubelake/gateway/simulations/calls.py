@@ -55,8 +55,10 @@ class Held(NamedTuple):
 
 class Surveyed(msgspec.Struct):
     held: list[Held]
-    restarts: list[Restart]  # Empty. A site of format 2 requires it.
+    restarts: list[Restart]  # of a site of format 2
     format: int = 2
+    # For each span and member, the packed moments that have a field, even a withdrawn one.
+    steps: list[dict[int, bytes]] | None = None  # None from a release that knows no format 4
 
 
 class Survey(Call[Surveyed]):
@@ -109,7 +111,7 @@ class Preview(Call[list[Changed]]):
 
 
 class Tell(Call[None]):
-    restarts: list[Restart] = []  # Passed over. A site's upgrade makes attempts of its restarts.
+    restarts: list[Restart] = []  # of a site of format 2
     rivals: list[NoteRivals] = []
 
 

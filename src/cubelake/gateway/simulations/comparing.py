@@ -9,7 +9,7 @@ import numpy as np
 from cachetools import LRUCache
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import NoteWriter, Record
+from cubelake.catalog.records import AddFacts, NoteWriter, Record
 from cubelake.catalog.simulations.numbering import latest_step
 from cubelake.catalog.state.spans import HIDDEN
 from cubelake.catalog.view import View
@@ -30,15 +30,17 @@ from cubelake.gateway.simulations.calls import (
     Surveyed,
     Tell,
 )
+from cubelake.gateway.simulations.restarts import adopt, restarts_in
 from cubelake.gateway.simulations.selecting import summarize
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.membership.gateways import Gateways
+from cubelake.model.arrays import Flags
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Changed
 from cubelake.runtime import runtime
 from cubelake.simulations import doubt
 from cubelake.simulations.attempts import end_of
-from cubelake.simulations.record import RunName, RunRecord, Versions
+from cubelake.simulations.record import FieldSelection, RunName, Versions
 from cubelake.transport.server import Handlers
 
 Key = tuple[int, Moment]  # a variable's number here, and a moment
@@ -52,9 +54,12 @@ class Elsewhere:
 
     silent: list[str] = field(default_factory=list)
     holders: set[str] = field(default_factory=set)  # sites with live steps of any
-    older: set[str] = field(default_factory=set)  # those of them that are not in format 3 yet
+    older: set[str] = field(default_factory=set)  # sites that are not in format 3 yet
+    perhaps_older: set[str] = field(default_factory=set)  # silent, and last seen without format 4
     in_doubt: set[str] = field(default_factory=set)  # sites whose attempts cannot be ranked here
     overlapping: set[Run] = field(default_factory=set)  # those with steps among the upload's
+    # Each site's steps that have fields, by member, and the head of any site that does not tell.
+    steps: dict[Run, list[dict[int, bytes] | Moment]] = field(default_factory=dict)
     heads: dict[Run, Moment] = field(default_factory=dict)
     digests: dict[Key, dict[str, bytes]] = field(default_factory=dict)  # by site
     latest: dict[tuple[Run, int], Moment] = field(default_factory=dict)  # of each variable
@@ -66,6 +71,16 @@ class Elsewhere:
 
     def is_ahead(self, run: Run, moment: Moment) -> bool:
         return moment < self.heads.get(run, moment)
+
+    def has_fields(self, run: Run, member: int, moments: Moments) -> Flags:
+        """Whether any site may have a field of each step, even a withdrawn one."""
+        times, found = moments.sortable(), np.zeros(len(moments), bool)
+        for told in self.steps.get(run, ()):
+            if isinstance(told, dict):
+                found |= np.isin(times, Moments.unpack(told.get(member, b"")).sortable())
+            else:
+                found |= times <= complex(*told)
+        return found
 
 
 def head_of(view: View, run: Run) -> Moment | None:
@@ -91,7 +106,7 @@ class Comparer:
             Compare: self._compare,
             Preview: self._preview,
             Tell: self._take_news,
-            ListRestarts: self._list_no_restarts,
+            ListRestarts: self._list_restarts,
         }
 
     @property
@@ -112,14 +127,18 @@ class Comparer:
             await asyncio.gather(*looks)
         return found
 
-    async def preview(self, facts: list[RunRecord], sites: list[str]) -> dict[str, list[Changed]]:
+    async def preview(self, added: list[AddFacts], sites: list[str]) -> dict[str, list[Changed]]:
         """Returns what the facts would hide, here and at those of the sites that answer."""
-        call = Preview(facts)
-        here = {self._here: await self._preview(call, memoryview(b""))}
+        call = Preview([one.facts for one in added])
+        spared = [selection for one in added for selection in one.spared]
+        here = {self._here: await self._preview(call, memoryview(b""), spared)}
         return here | await answers_from(sites, lambda site: self._asker.ask(site, call))
 
     async def survey(self, name: str, spans: list[Span]) -> Surveyed:
-        return await self._asker.ask(name, Survey(self._here, spans, []))
+        call = Survey(self._here, spans, restarts_in(self._catalog.view, spans))
+        surveyed = await self._asker.ask(name, call)
+        await adopt(self._catalog, self._asker, surveyed.restarts)
+        return surveyed
 
     async def compare(
         self, name: str, span: Span, numbers: list[int], keys: list[Key], places: bool = False
@@ -137,32 +156,39 @@ class Comparer:
         moments = {run: [moment for _, moment in own] for run, own in keys.items()}
         spans = [Span(run, min(own), max(own)) for run, own in moments.items()]
         try:
-            for span, held in await self._holdings(name, spans, ahead or places, found):
-                if held.in_span:
+            for span, held, steps in await self._holdings(name, spans, ahead or places, found):
+                if told := held.head if steps is None else steps:
+                    found.steps.setdefault(span.run, []).append(told)
+                if held.in_span or steps:
                     found.overlapping.add(span.run)
-                if held.in_span or (ahead and held.head and held.head >= span.first):
+                if held.in_span or steps or (ahead and held.head and held.head >= span.first):
                     await self._compare_keys(name, span, keys[span.run], places, found)
                 # Only now: a head without its variables would make a restart pass for an addition.
                 if held.head:
                     found.heads[span.run] = max(held.head, found.heads.get(span.run, held.head))
         except Unavailable:
             found.silent.append(name)
+            links = self._gateways.by_site[name]
+            formats = [link.presence.reads_format for link in links if link.presence]
+            found.older.update([name] * any(one < 3 for one in formats))
+            found.perhaps_older.update([name] * any(one < 4 for one in formats))
 
     async def _holdings(
         self, name: str, spans: list[Span], afresh: bool, found: Elsewhere
-    ) -> list[tuple[Span, Held]]:
+    ) -> list[tuple[Span, Held, dict[int, bytes] | None]]:
         """Surveys the site, but not for runs that it lately lacked, unless `afresh`."""
         outages = sum(link.outages for link in self._gateways.by_site[name])
         spans = [span for span in spans if afresh or not self._lacks(name, span.run.name, outages)]
         surveyed = await self.survey(name, spans) if spans else Surveyed([], [])
-        pairs = list(zip(spans, surveyed.held, strict=True))
-        for span, held in pairs:
+        steps: Sequence[dict[int, bytes] | None] = surveyed.steps or [None] * len(spans)
+        pairs = list(zip(spans, surveyed.held, steps, strict=True))
+        for span, held, _ in pairs:
             until = 0.0 if held.anything else runtime().monotonic() + ABSENCE_HOLDS
             self._absences[name, span.run.name] = until, outages
         if any(held.anything for held in surveyed.held):
             found.holders.add(name)
-            if surveyed.format < 3:
-                found.older.add(name)
+        if spans and surveyed.format < 3:
+            found.older.add(name)
         return pairs
 
     async def _compare_keys(
@@ -211,7 +237,10 @@ class Comparer:
         view, names = await self._catalog.current(), sorted({span.run.name for span in call.spans})
         unheard = [name for name in names if not view.is_written_at(name, call.caller)]
         await self._propose([NoteWriter(name, call.caller) for name in unheard])
-        return Surveyed([_held(self._catalog.view, span) for span in call.spans], [], view.format)
+        await adopt(self._catalog, self._asker, call.restarts)
+        view, spans = self._catalog.view, call.spans
+        held, steps = [_held(view, one) for one in spans], [_steps_in(view, one) for one in spans]
+        return Surveyed(held, restarts_in(view, spans), view.format, steps)
 
     async def _compare(self, call: Compare, body: memoryview) -> Compared:
         with self._catalog.pinned():
@@ -236,20 +265,26 @@ class Comparer:
         compared.digests = {at: own for at, own in zip(addresses, digests, strict=True) if own}
         return compared
 
-    async def _preview(self, call: Preview, body: memoryview) -> list[Changed]:
+    async def _preview(
+        self, call: Preview, body: memoryview, spared: Sequence[FieldSelection] = ()
+    ) -> list[Changed]:
         view = await self._catalog.current()
         for name, project in (facts.run for facts in call.facts):
             if has_run(view, Run(name, None, project)) and view.project_by_keys(name) != project:
                 raise Unavailable("what that hides is not known until the run's project is")
-        selections = [one for facts in call.facts for one in view.hidden_by(facts)]
+        selections = [one for facts in call.facts for one in view.hidden_by(facts, spared)]
         return summarize(view, self._here, view.readable_among(selections))
 
     async def _take_news(self, call: Tell, body: memoryview) -> None:
         await self._catalog.current()
+        await adopt(self._catalog, self._asker, call.restarts)
         await self._propose([one for one in call.rivals if not self._catalog.view.has_noted(one)])
 
-    async def _list_no_restarts(self, call: ListRestarts, body: memoryview) -> tuple[int, list]:
-        return call.generation, []
+    async def _list_restarts(self, call: ListRestarts, body: memoryview) -> tuple[int, list]:
+        view = await self._catalog.current()
+        if view.format >= 3:
+            return call.generation, []
+        return view.generation, view.restarts[call.heard * (call.generation == view.generation) :]
 
 
 def has_run(view: View, run: Run) -> bool:
@@ -260,6 +295,15 @@ def has_run(view: View, run: Run) -> bool:
         or doubt.may_become(here, run.project)
         or doubt.may_become(run.project, here)
     )
+
+
+def _steps_in(view: View, span: Span) -> dict[int, bytes]:
+    run, first, last = span
+    steps = view.steps_with_fields(run.name, first, last) if has_run(view, run) else {}
+    return {
+        member: Moments(own.real.astype(np.int64), own.imag.astype(np.int64)).pack()
+        for member, own in steps.items()
+    }
 
 
 def _held(view: View, span: Span) -> Held:

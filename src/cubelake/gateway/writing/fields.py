@@ -15,6 +15,7 @@ from cubelake.model.field import GRID_FILE_KEY, key_text
 from cubelake.model.moments import Moment
 from cubelake.model.slices import Address
 from cubelake.security.tokens import Projects
+from cubelake.simulations.attempts import Attempt
 
 
 @dataclass(frozen=True)
@@ -35,6 +36,8 @@ class Terms:
     attempt: int | None = None
     replace: bool = False
     dry_run: bool = False
+    # The attempts that the job is in, by the codes that its receipts gave. See claiming.py.
+    remembered: Mapping[str, Attempt] = field(default_factory=dict)
 
     @property
     def may_replace(self) -> bool:

@@ -21,6 +21,7 @@ from cubelake.gateway.writing.committing.grid_files import accept_grid_files, ad
 from cubelake.gateway.writing.committing.originals import Original
 from cubelake.gateway.writing.committing.owners import find_owners, opened_by
 from cubelake.gateway.writing.committing.parts import Parts
+from cubelake.gateway.writing.committing.staged import with_project_that_waits
 from cubelake.gateway.writing.fields import Terms, UploadedField, key_of
 from cubelake.gateway.writing.placing.volumes import Volumes
 from cubelake.gateway.writing.upload import Upload
@@ -68,8 +69,8 @@ class Ingest:
         self._new_upload = partial(
             Upload, catalog, nodes, reader, settings, upload_threads, background, volumes
         )
-        self._new_parts = partial(Parts, catalog, nodes, reader, committer)
         self._find_owners = partial(find_owners, catalog, registry, summaries)
+        self._new_parts = partial(Parts, catalog, nodes, reader, committer, self._find_owners)
 
     def lag(self) -> float:
         return max((runtime().monotonic() - upload.began for upload in self._uploads), default=0.0)
@@ -99,6 +100,7 @@ class Ingest:
                 self._check_one_step(fields)
             if not terms.dry_run:
                 await admit_grid_files(self._catalog, fields, terms)
+            terms = await with_project_that_waits(self._catalog, fields, terms)
             owners = await self._find_owners(fields, terms)
             opened = opened_by(self._catalog.view, fields, terms, owners)
             with self._catalog.pinned():
@@ -189,6 +191,11 @@ class Ingest:
             raise BadRequest("`part` and `of` go together")
         if not (0 <= terms.part <= terms.of and 0 < terms.of <= MOST_PARTS):
             raise BadRequest(f"there is no part {terms.part} of {terms.of} (at most {MOST_PARTS})")
+        if terms.attempt is None and self._catalog.format >= 3:
+            raise BadRequest(
+                "a part must name its `attempt`, so that a dead job's parts cannot join those of"
+                " its restart. Give all of a job's parts one number, and a higher one at a restart"
+            )
 
     def _check_one_step(self, fields: list[UploadedField]) -> None:
         first, view = fields[0], self._catalog.view

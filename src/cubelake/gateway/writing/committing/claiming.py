@@ -1,18 +1,22 @@
 """Which attempt an upload belongs to, and what it adds to its simulation's record. No I/O."""
 
+import math
 from collections import defaultdict
-from collections.abc import Set
+from collections.abc import Callable, Hashable, Set
+from typing import TypeVar
 
 import numpy as np
 
 from cubelake.catalog.view import View
-from cubelake.errors import Conflict
+from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.simulations.comparing import Elsewhere, Key, head_of
 from cubelake.gateway.writing.fields import Terms, UploadedField, key_of
 from cubelake.model.moments import Moment, Moments
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import Attempt, Claims, claims_in
+
+Kind = TypeVar("Kind", bound=Hashable)
 
 
 class RunUpload:
@@ -28,10 +32,7 @@ class RunUpload:
         for one in fields:
             steps[self._member[one.variable]].add(one.moment)
         self._steps = {member: Moments.of(sorted(steps[member])) for member in sorted(steps)}
-        self._ranks: dict[tuple[int, Moment], complex] = {}
-        for member, moments in self._steps.items():
-            ranks = attempts.ranks_at(self._claims, member, moments.sortable()).tolist()
-            self._ranks |= zip(((member, at) for at in moments.pairs()), ranks, strict=True)
+        self._ranks = self._ranks_by(self._claims)
 
     def rank_of(self, one: UploadedField) -> complex:
         """Returns the rank of the attempt that the field's step belongs to so far."""
@@ -39,10 +40,6 @@ class RunUpload:
 
     def numbered(self, number: int) -> Attempt:
         return attempts.numbered(self._claims, self.run.base, number)
-
-    def current(self) -> Attempt:
-        """Returns the highest attempt of the upload's members."""
-        return attempts.highest(self._claims, self._is_of(list(self._steps)))
 
     def is_new(self, attempt: Attempt) -> bool:
         return not (self._claims["rank"] == attempt.rank).any()
@@ -56,36 +53,18 @@ class RunUpload:
         others = (claims["site"] != attempts.code_of(site)) & (claims["rank"] != attempt.rank)
         return bool((others & (claims["stamp"] > since)).any())
 
-    def next_number(self) -> int:
-        return attempts.following(self._claims, self.run.base, 0.0, 0).number
-
     def refuse_if_lower(self, attempt: Attempt) -> None:
         for one in self.fields:
             if _is_lower(attempt.rank, rank := self.rank_of(one)):
-                higher = attempts.highest(self._claims, self._claims["rank"] == rank)
+                following = attempts.following(self._claims, self.run.base, 0.0, 0)
                 raise Conflict(
-                    f"{key_of(self._view, one)} belongs to attempt {higher.number}, which has"
-                    f" replaced this job's attempt {attempt.number}. If this job is the later one,"
-                    f" give it attempt={self.next_number()}"
+                    f"{self._replaced(one, attempt, rank)}. If this job is the later one, give it"
+                    f" attempt={following.number}"
                 )
 
-    def choose_attempt(
-        self, terms: Terms, changed: Set[Key], unchanged: Set[Key], others: Elsewhere, now: float
-    ) -> Attempt | None:
-        """Returns the upload's attempt, or None if it only continues what is there.
-
-        The lake has the keys `changed` with other bytes, and those `unchanged` with the same.
-        """
-        if terms.attempt is not None:
-            return self.numbered(terms.attempt)
-        if not terms.supersede:
-            return None
-        news = [one for one in self.fields if one.key not in unchanged]
-        if (own := self._opened_by(terms.job)) and self._goes_on(own, terms, changed, news, others):
-            return own
-        if self._only_adds(news, others):
-            return None
-        return attempts.following(self._claims, self.run.base, now, terms.job)
+    def to_remember(self, attempt: Attempt) -> dict[str, tuple[int, int, float]]:
+        """Returns what the writer is to give with its next uploads, as `Terms.remembered`."""
+        return {self._code_of(member): attempt[:3] for member in self._steps}
 
     def claims_for(self, attempt: Attempt, *, onwards: bool) -> Claims:
         """Returns the claims that the attempt does not have yet."""
@@ -102,28 +81,108 @@ class RunUpload:
                 rows.append(attempts.claim_steps(attempt, member, moments[unclaimed]))
         return attempts.joined(rows if attempt.rank else [])
 
-    def claims_to_continue(self, others: Elsewhere) -> Claims:
-        """Returns claims that give new steps to each member's current attempt.
+    # An upload that names no attempt
 
-        They must replace nothing, so they take only steps later than any site has.
+    def by_attempt_continued(self, terms: Terms) -> list[tuple[Attempt, "RunUpload"]]:
+        """Parts the members by the attempt that the job is in, or else by their current one."""
+
+        def continued(member: int) -> Attempt:
+            if (known := terms.remembered.get(self._code_of(member))) is None:
+                return attempts.highest(self._claims, self._is_of([member]))
+            opened = self._opened_by(terms.job, self._is_of([member]))
+            return opened if opened and _is_lower(known.rank, opened.rank) else known
+
+        return self._parted_by(continued)
+
+    def refuse_if_replaced(self, attempt: Attempt, unchanged: Set[Key]) -> None:
+        """Keeps a job's new fields out of the steps that a later job has taken."""
+        if not any(_is_lower(attempt.rank, rank) for rank in self._ranks.values()):
+            return
+        ranks = self._ranks_by(attempts.replacing(self._claims))
+        for one in (one for one in self.fields if one.key not in unchanged):
+            if _is_lower(attempt.rank, rank := ranks[self._member[one.variable], one.moment]):
+                raise Conflict(
+                    f"{self._replaced(one, attempt, rank)}. If this upload is meant for that"
+                    " attempt, name its `attempt`, or connect anew"
+                )
+
+    def claims_to_continue(self, attempt: Attempt, others: Elsewhere) -> tuple[Claims, int]:
+        """Returns claims that give the attempt the steps which have no field yet.
+
+        Other steps stay with the attempt that they have. It also returns the highest number that
+        any of the steps will then have.
         """
-        if others.silent or not len(self._claims):
-            return attempts.joined([])
-        head, rows = self._head(others), []
-        for member, moments in self._steps.items():
+        rows, ranks = [], set(self._ranks.values())
+        if any(_is_lower(rank, attempt.rank) for rank in ranks):
+            last = max(one.moment for one in self.fields)
+            here, ranks = self._view.steps_with_fields(self.run.name, self.first, last), set()
+            for member, moments in self._steps.items():
+                own = np.array([self._ranks[member, at] for at in moments.pairs()])
+                taken = np.isin(moments.sortable(), here.get(member, ()))
+                taken |= others.has_fields(self.run, member, moments) | (own >= attempt.rank)
+                rows.append(attempts.claim_steps(attempt, member, moments[~taken]))
+                ranks.update(own[taken].tolist())
+        claims, numbers = attempts.joined(rows), [self._ranked(rank).number for rank in ranks]
+        if not len(claims):
+            return claims, max(numbers)
+        unsafe = set(others.silent) if self._view.format < 4 else others.perhaps_older
+        if unsafe := unsafe & self._writers(others):
+            raise Unavailable(
+                f"{min(unsafe)} cannot be asked whether it has these steps, and the lake is being"
+                f" upgraded. Nothing was saved: try again later, or give attempt={attempt.number}"
+            )
+        claims = attempts.continuing(claims) if self._view.format >= 4 else claims
+        return claims, max([attempt.number, *numbers])
+
+    # An upload with `supersede`
+
+    def without_constants(self, unchanged: Set[Key], others: Elsewhere) -> "RunUpload | None":
+        """Leaves out the repeated fields that come first, if their variables have no other time.
+
+        A restart writes its orography again, under the date on which the run began.
+        """
+        end = max(self._head(others) or self.first, *(one.moment for one in self.fields))
+        times: defaultdict[int, set[Moment]] = defaultdict(set)
+        for one in self.fields:
+            times[one.variable].add(one.moment)
+        for one in sorted(self.fields, key=lambda one: one.moment):
+            is_lone = one.key in unchanged and len(times[one.variable]) == 1 and one.moment < end
+            if not is_lone or self._has_other_times(one, others):
+                rest = [other for other in self.fields if other.moment >= one.moment]
+                return self if one.moment == self.first else RunUpload(self._view, self.run, rest)
+        return None
+
+    def by_attempt_opened(self, job: int) -> list[tuple[Attempt | None, "RunUpload"]]:
+        """Parts the members by the attempt that the job has opened, for them or else for others."""
+        latest = self._opened_by(job, attempts.is_in_forecast(self._claims, self.run.base))
+
+        def opened(member: int) -> tuple[Attempt | None, bool]:
+            if own := self._opened_by(job, self._is_of([member])):
+                return own, True
             current = attempts.highest(self._claims, self._is_of([member]))
-            later = (at for at in moments.pairs() if head is None or at > head)
-            own = Moments.of(at for at in later if self._ranks[member, at] != current.rank)
-            rows.append(attempts.claim_steps(current, member, own))
-        return attempts.joined(rows)
+            return (latest if latest and _is_lower(current.rank, latest.rank) else None), False
 
-    def _is_of(self, members: list[int]) -> np.ndarray:
-        own = np.isin(self._claims["member"], np.array([*members, attempts.EVERY_MEMBER], "<u8"))
-        return own & attempts.is_in_forecast(self._claims, self.run.base)
+        return [(own, upload) for (own, _), upload in self._parted_by(opened)]
 
-    def _opened_by(self, job: int) -> Attempt | None:
-        own = self._is_of(list(self._steps)) & (self._claims["job"] == job)
-        return attempts.highest(self._claims, own) if job and own.any() else None
+    def superseding_attempt(
+        self,
+        own: Attempt | None,
+        terms: Terms,
+        changed: Set[Key],
+        unchanged: Set[Key],
+        others: Elsewhere,
+        now: float,
+    ) -> Attempt | None:
+        """Returns the job's `own` attempt, a new one, or None if it only adds to what is there.
+
+        The lake has the keys `changed` with other bytes, and those `unchanged` with the same.
+        """
+        news = [one for one in self.fields if one.key not in unchanged]
+        if own and self._goes_on(own, terms, changed, news, others):
+            return own
+        if self._only_adds(news, others):
+            return None
+        return attempts.following(self._claims, self.run.base, now, terms.job)
 
     def _goes_on(
         self,
@@ -138,11 +197,14 @@ class RunUpload:
         Files are, in any order, unless they change what that attempt saved. A running job is while
         it goes forwards, even if it has been replaced meanwhile and so will be refused.
         """
+        claimed = self._is_of(list(self._steps)) & (self._claims["rank"] == own.rank)
+        if not claimed.any():
+            return True
         replaced = any(_is_lower(own.rank, self.rank_of(one)) for one in self.fields)
         if not terms.running:
             redone = (one for one in news if one.key in changed and self.rank_of(one) == own.rank)
             return not (replaced or any(redone))
-        steps = (self._claims["rank"] == own.rank) & ~attempts.is_open_ended(self._claims)
+        steps = claimed & ~attempts.is_open_ended(self._claims)
         goes_forwards = bool((self._claims["last"][steps] < complex(*self.first)).all())
         return goes_forwards and (replaced or not self._goes_back(news, others))
 
@@ -154,7 +216,13 @@ class RunUpload:
         head = self._head(others)
         if head is None or head < self.first or self._goes_back(news, others):
             return False
-        return not (news and others.silent) or all(self._ranks.values())
+        if news and (silent := self._writers(others).intersection(others.silent)):
+            raise Unavailable(
+                f"{min(silent)} has steps of this run, and cannot be asked whether this upload"
+                " restarts it. Nothing was saved: name the `attempt` if it does, or leave out"
+                " `supersede` if it only adds variables"
+            )
+        return True
 
     def _goes_back(self, news: list[UploadedField], others: Elsewhere) -> bool:
         """Whether any site has one of these variables at the time of its new field, or later."""
@@ -167,6 +235,58 @@ class RunUpload:
             for one in news
             for latest in (here[one.variable], others.latest.get((self.run, one.variable)))
         )
+
+    def _has_other_times(self, one: UploadedField, others: Elsewhere) -> bool:
+        variables, (base, lead) = [self._view.variable(one.variable)], one.moment
+        start = -math.inf if self.run.base is None else self.run.base, -math.inf
+        spans = (start, (base, lead - 1)), ((base, lead + 1), attempts.end_of(self.run.base))
+        here = any(self._view.last_of_series(variables, *span)[0] for span in spans)
+        return here or others.latest.get((self.run, one.variable), one.moment) != one.moment
+
+    # For all kinds
+
+    def _ranks_by(self, claims: Claims) -> dict[tuple[int, Moment], complex]:
+        found: dict[tuple[int, Moment], complex] = {}
+        for member, moments in self._steps.items():
+            ranks = attempts.ranks_at(claims, member, moments.sortable()).tolist()
+            found |= zip(((member, at) for at in moments.pairs()), ranks, strict=True)
+        return found
+
+    def _ranked(self, rank: complex) -> Attempt:
+        among = attempts.is_in_forecast(self._claims, self.run.base)
+        return attempts.highest(self._claims, among & (self._claims["rank"] == rank))
+
+    def _replaced(self, one: UploadedField, attempt: Attempt, rank: complex) -> str:
+        return (
+            f"{key_of(self._view, one)} belongs to attempt {self._ranked(rank).number}, which has"
+            f" replaced this job's attempt {attempt.number}"
+        )
+
+    def _parted_by(self, kind_of: Callable[[int], Kind]) -> list[tuple[Kind, "RunUpload"]]:
+        kinds = {member: kind_of(member) for member in self._steps}
+        if len(distinct := dict.fromkeys(kinds.values())) == 1:
+            return [(kind, self) for kind in distinct]
+        fields = defaultdict(list)
+        for one in self.fields:
+            fields[kinds[self._member[one.variable]]].append(one)
+        return [(kind, RunUpload(self._view, self.run, own)) for kind, own in fields.items()]
+
+    def _is_of(self, members: list[int]) -> np.ndarray:
+        own = np.isin(self._claims["member"], np.array([*members, attempts.EVERY_MEMBER], "<u8"))
+        return own & attempts.is_in_forecast(self._claims, self.run.base)
+
+    def _opened_by(self, job: int, among: np.ndarray) -> Attempt | None:
+        own = among & (self._claims["job"] == job)
+        return attempts.highest(self._claims, own) if job and own.any() else None
+
+    def _code_of(self, member: int) -> str:
+        """Leaves out the project, since one that was in doubt changes."""
+        return f"{attempts.code_of(f'{self.run.name} {self.run.base} {member}') >> 16:x}"
+
+    def _writers(self, others: Elsewhere) -> set[str]:
+        """Returns the sites that are known to have written the run."""
+        told = {site for site in others.silent if self._view.is_written_at(self.run.name, site)}
+        return told | self._view.record(self.run.of_record).sites
 
     def _head(self, others: Elsewhere) -> Moment | None:
         heads = head_of(self._view, self.run), others.heads.get(self.run)

@@ -5,16 +5,16 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import AddFacts, Commit
+from cubelake.catalog.records import AddFacts, Commit, NoteSent
 from cubelake.catalog.view import View
-from cubelake.errors import Unavailable
+from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import not_upgraded
 from cubelake.gateway.simulations.comparing import Comparer, Elsewhere, Key
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.writing.committing.originals import Original, still_stand
 from cubelake.gateway.writing.committing.owners import Owners
-from cubelake.gateway.writing.committing.replacing import Replacement, Replacer
+from cubelake.gateway.writing.committing.replacing import Replacement, Replacer, saved_among
 from cubelake.gateway.writing.committing.restoring import Restorer
 from cubelake.gateway.writing.committing.steps import (
     Step,
@@ -54,10 +54,14 @@ class Order:
 
     def still_applies(self, view: View, new: list[UploadedField]) -> bool:
         """Whether the steps that it completes still wait, or those that it is part of are saved."""
-        staged, places = view.staged, {(one.stream, one.moment) for one in new if self.is_part}
+        staged, places = view.staged, defaultdict(list)
+        for one in new if self.is_part else ():
+            places[one.stream, one.moment].append(one)
         return all(
             step in staged and staged[step].begun == at for step, at in self.completes
-        ) and all(is_there(view, *place) or view.is_terminated(place[0]) for place in places)
+        ) and all(
+            is_there(view, *at, own) or view.is_terminated(at[0]) for at, own in places.items()
+        )
 
 
 @dataclass
@@ -121,8 +125,13 @@ class Committer:
         others = await self._comparer.look_elsewhere(
             keys, terms.supersede, terms.replace or bool(order.originals)
         )
-        if terms.may_replace and others.older:
-            raise not_upgraded(others.older)
+        if terms.may_replace and (older := others.older & others.holders):
+            raise not_upgraded(older)
+        if terms.supersede and others.older:  # It would hide the steps that are saved there later.
+            raise Conflict(
+                f"nothing was changed, since {', '.join(sorted(others.older))} must be upgraded"
+                " before any run is superseded. `cubelake status` there shows what it waits for"
+            )
         view = await catalog.current() if terms.may_replace else catalog.view
         seen, names = view.index, dict.fromkeys(run.of_record for run in runs)
         names |= dict.fromkeys(RunName(run.name) for run in order.owners.begins)
@@ -134,6 +143,8 @@ class Committer:
         site, now = self._nodes.site, self._nodes.now()
         replacer = Replacer(catalog.view, terms, sorting, others, rivals, site, now)
         replacement = replacer.decide(runs if catalog.format >= 3 else {})
+        if any(set(own).intersection(sorting.new) for own in replacement.unclaimed.values()):
+            await catalog.require_format(4, "Adding variables with `supersede`")
         sorting.save_again(replacement.keys)
         behind = any(others.is_ahead(run, min(at for _, at in own)) for run, own in keys.items())
         return Decision(seen, records_seen, sorting, others, replacement, behind, confirmed)
@@ -155,7 +166,7 @@ class Committer:
         receipt.attempt = decision.replacement.attempt
         if order.terms.may_replace:
             holders = decision.others.holders if any(one.urgent for one in facts) else set()
-            hidden = await self._comparer.preview([one.facts for one in facts], sorted(holders))
+            hidden = await self._comparer.preview(facts, sorted(holders))
             receipt.hidden = [changed for own in hidden.values() for changed in own]
             receipt.unasked = sorted({*decision.others.silent, *(holders - hidden.keys())})
         return receipt
@@ -183,6 +194,8 @@ class Committer:
                 return False
         elif not (await self._catalog.sync()).has_records(decision.records_seen):
             return False
+        await self._note_sent(decision.replacement)
+        receipt.remember = decision.replacement.to_remember
         counts = replayed + Counter({step: len(members) for step, members in steps.items()})
         counts.update(sorting.gone.values())
         receipt.steps = receipts(self._catalog.view, counts, {*steps, *restored})
@@ -194,6 +207,13 @@ class Committer:
                 {*receipt.unasked, *decision.others.holders.intersection(untold)}
             )
         return True
+
+    async def _note_sent(self, replacement: Replacement) -> None:
+        for job in replacement.begun_anew:
+            await self._catalog.propose(NoteSent(job, ()))
+        for job, fields in replacement.unclaimed.items() if self._catalog.format >= 4 else ():
+            if saved := saved_among(self._catalog.view, (one.key for one in fields)):
+                await self._catalog.propose(NoteSent(job, saved))
 
     def _is_pressing(self, added: AddFacts) -> bool:
         """Whether other sites should hear of the facts before the writer does.

@@ -8,9 +8,9 @@ import asyncio
 import dataclasses
 import itertools
 from collections import defaultdict
+from collections.abc import Awaitable, Callable
 
 import numpy as np
-from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import STAGED_FIELD, StagePart
@@ -19,22 +19,25 @@ from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.writing.committing.claiming import RunUpload
 from cubelake.gateway.writing.committing.commit import TRIES, Committer, Order
-from cubelake.gateway.writing.committing.mixtures import MIXED, withdraw_mixtures
+from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.committing.staged import (
+    Gatherer,
     abandon,
     fields_of,
-    place_of,
-    project_staged_for,
+    members_of,
     step_name,
 )
-from cubelake.gateway.writing.committing.steps import is_there
-from cubelake.gateway.writing.fields import UploadedField, key_of, sort_out
+from cubelake.gateway.writing.committing.steps import is_there, was_saved
+from cubelake.gateway.writing.fields import Terms, UploadedField, by_run, sort_out
 from cubelake.membership.nodes import Nodes
 from cubelake.model.moments import time_key
 from cubelake.model.slices import VOLUME
 from cubelake.node.table import digest
 from cubelake.protocol.api import Receipt, StepReceipt
 from cubelake.simulations import doubt
+
+Whole = dict[str, Staged]  # all the parts of a step, by the names that they wait under
+RESEND_TIME = 3600.0  # seconds by which the same `expires` may come out later when sent again
 
 
 class Parts:
@@ -46,12 +49,13 @@ class Parts:
         nodes: Nodes,
         reader: FieldReader,
         committer: Committer,
+        find_owners: Callable[[list[UploadedField], Terms], Awaitable[Owners]],
         order: Order,
     ) -> None:
         self._catalog, self._nodes, self._reader = catalog, nodes, reader
         self._committer, self._order, self._terms = committer, order, order.terms
         self._waiting = defaultdict[str, list[UploadedField]](list)  # by step, until settled
-        self._staged_once: set[str] = set()
+        self._find_owners = find_owners
         size = sum(one.size for one in order.fields)
         self._receipt = Receipt(nodes.site, fields=len(order.fields), bytes=size)
 
@@ -61,7 +65,6 @@ class Parts:
         self._name_steps(sorted(order.fields, key=lambda one: one.moment))
         sorting = await sort_out(self._catalog, self._reader, order.fields, self._terms)
         order.owners.charge(self._catalog.view, self._nodes.site, sorting.new)
-        await self._look_for_mixtures(sorting.differing)
         for _ in range(TRIES):
             await self._settle_those_there()
             await self._stage_or_complete()
@@ -72,40 +75,33 @@ class Parts:
 
     def _name_steps(self, fields: list[UploadedField]) -> None:
         """Sorts the fields by step, each under the name that its other parts wait under."""
-        staged, names = self._catalog.view.staged, {}
-        self._waiting.clear()
+        staged, steps = self._catalog.view.staged, defaultdict(list)
         for one in fields:
-            if (place := (one.stream, one.moment)) not in names:
-                own = self._names_of(one)
-                names[place] = next((name for name in own if name in staged), own[0])
-            self._waiting[names[place]].append(one)
+            steps[one.stream, one.moment].append(one)
+        self._waiting.clear()
+        for own in steps.values():
+            names = self._names_of(own)
+            self._waiting[next((name for name in names if name in staged), names[0])] = own
 
-    def _names_of(self, one: UploadedField) -> list[str]:
-        """Returns the names that the field's step may be waiting under, its own first.
+    def _names_of(self, fields: list[UploadedField]) -> list[str]:
+        """Returns the names that the fields' step may be waiting under, its own first.
 
         One writer may find the step's project in doubt while another finds it settled.
         """
-        own, theirs = self._order.owners.project_of(one), self._terms.projects
-        others = [doubt.stand_in(theirs)] if theirs != () and self._catalog.format >= 3 else []
+        view, first = self._catalog.view, fields[0]
+        own, theirs = self._order.owners.project_of(first), self._terms.projects
+        others = [doubt.stand_in(theirs)] if theirs != () and view.format >= 3 else []
         if doubt.is_stand_in(own):
-            others += ["", *(self._catalog.view.projects_known if theirs is None else theirs)]
-        return [step_name(one.stream, one.moment, name) for name in dict.fromkeys([own, *others])]
-
-    async def _look_for_mixtures(self, differing: list[UploadedField]) -> None:
-        if not differing or self._terms.attempt is not None or self._catalog.format < 3:
-            return
-        changed = set(differing)
-        samples = {s: one for s, own in self._waiting.items() for one in own if one in changed}
-        mixed = await withdraw_mixtures(self._catalog, self._nodes, samples, self._terms)
-        if mixed and not self._terms.supersede:
-            key = key_of(self._catalog.view, differing[0])
-            raise Conflict(f"different bytes were saved for {key}. Its step is hidden: {MIXED}")
+            others += ["", *(view.projects_known if theirs is None else theirs)]
+        members = members_of(view, fields) if view.format >= 4 else ()
+        projects = dict.fromkeys([own, *others])
+        return [step_name(first.stream, first.moment, name, members) for name in projects]
 
     async def _settle_those_there(self) -> None:
         """Settles the steps that are saved already, so that this part is a replay or late."""
         view, terms = self._catalog.view, self._terms
-        there = [step for step, own in self._waiting.items() if self._is_saved(step, own)]
-        left = [step for step in there if step in view.staged and not _replaces(view.staged[step])]
+        there = [step for step, own in self._waiting.items() if self._is_saved(own)]
+        left = [step for step in there if step in view.staged and self._is_left_over(step)]
         await abandon(self._catalog, [(step, view.staged[step].begun) for step in left])
         there += [
             step
@@ -118,87 +114,68 @@ class Parts:
             order = dataclasses.replace(self._order, fields=fields, terms=terms, is_part=True)
             self._settle(there, await self._committer.commit(order))
 
-    def _is_saved(self, step: str, fields: list[UploadedField]) -> bool:
-        """Whether the step is saved, and not by an attempt that this part is to replace."""
-        view, terms, first = self._catalog.view, self._terms, fields[0]
-        if view.is_terminated(first.stream):
+    def _is_saved(self, fields: list[UploadedField]) -> bool:
+        """Whether the step is saved, and not by an attempt that this part is to replace.
+
+        Files may add variables to a saved step, and those then wait for each other.
+        """
+        view, terms = self._catalog.view, self._terms
+        if view.is_terminated(fields[0].stream):
             return True
-        if not is_there(view, first.stream, first.moment):
+        if not is_there(view, fields[0].stream, fields[0].moment, fields):
             return False
-        if terms.attempt is not None:
-            return all(
-                upload.rank_of(one) == upload.numbered(terms.attempt).rank
-                for upload in self._uploads(fields)
-                for one in upload.fields
-            )
-        return not terms.supersede or (step in self._staged_once and step not in view.staged)
+        if not (terms.running or any(was_saved(view, one) for one in fields)):
+            return False
+        return terms.attempt is None or all(
+            upload.rank_of(one) == upload.numbered(terms.attempt).rank
+            for upload in self._uploads(fields)
+            for one in upload.fields
+        )
+
+    def _is_left_over(self, step: str) -> bool:
+        """Whether the parts that wait were only sent again while their step was being saved."""
+        view, attempt = self._catalog.view, self._terms.attempt or 0
+        parts = view.staged[step].parts.values()
+        return all(one.attempt <= attempt for one in parts) and all(
+            view.locate(*one.key) for one in fields_of(step, parts)
+        )
 
     async def _stage_or_complete(self) -> None:
         """Stages any part that is not staged yet. Once all are, commits the whole steps."""
         view, own = self._catalog.view, self._own_parts()
-        await self._refuse_other_bytes(own)
-        begun = {step: view.staged[step] for step in own if step in view.staged}
-        among = {step: staged for step, staged in begun.items() if _is_among(staged, own[step])}
-        self._staged_once.update(among)
-        if unstaged := [step for step in self._waiting if step not in among]:
+        if unstaged := [step for step in own if not await self._is_staged(step, own[step])]:
             addresses = filter(None, (one.address for s in unstaged for one in self._waiting[s]))
             if not {address[VOLUME] for address in addresses} <= view.open_volumes:
                 raise Unavailable("the part could not be staged; send it again")
-            taken = await asyncio.gather(*[self._catalog.propose(own[s]) for s in unstaged])
-            self._staged_once.update(itertools.compress(unstaged, taken))
+            await asyncio.gather(*[self._catalog.propose(own[step]) for step in unstaged])
             return
-        whole = {step: one for step, one in among.items() if len(one.parts) >= own[step].of}
-        pending = [step for step in among if step not in whole]
+        gatherer = Gatherer(view)
+        whole = {step: all_ for step in own if (all_ := gatherer.whole(step, own[step]))}
+        pending = [step for step in own if step not in whole]
         waits = Receipt(self._nodes.site, list(map(self._pending, pending)))
-        waits.attempt = max((own[step].attempt for step in pending), default=0)
+        waits.attempt = self._terms.attempt or 0
         self._settle(pending, waits)
-        for _, alike in itertools.groupby(whole.items(), lambda pair: _terms_of(pair[1])):
+        for _, alike in itertools.groupby(whole.items(), lambda pair: _supersedes(pair[1])):
             steps = dict(alike)
             self._settle(list(steps), await self._complete(steps))
 
     def _own_parts(self) -> dict[str, StagePart]:
-        """Returns this writer's part of each waiting step, with the attempt that it belongs to."""
-        parts = {step: self._part_of(step, own) for step, own in self._waiting.items()}
-        if not parts or self._catalog.format < 3:
-            return parts
-        terms, staged = self._terms, self._catalog.view.staged
-        uploads = self._uploads([one for own in self._waiting.values() for one in own])
-        if terms.attempt is not None:
-            for upload in uploads:
-                upload.refuse_if_lower(upload.numbered(terms.attempt))
-            return {s: replace(p, attempt=terms.attempt, named=True) for s, p in parts.items()}
-        current = max((upload.current().number for upload in uploads), default=0)
-        following = max((upload.next_number() for upload in uploads), default=1)
-        opening = {step: part for step, own in staged.items() if (part := _first(own)).supersedes}
-        for step, part in parts.items():
-            if not terms.supersede:
-                part.attempt = self._continued(step, current, opening)
-            elif step in opening and not opening[step].named:
-                part.attempt = opening[step].attempt
-            else:
-                waiting = _first(staged[step]).attempt if step in staged else 0
-                part.attempt = max(following, waiting + 1)
-        return parts
+        """Returns this writer's part of each waiting step, unless its attempt has been replaced."""
+        if self._terms.attempt is not None:
+            for upload in self._uploads([one for own in self._waiting.values() for one in own]):
+                upload.refuse_if_lower(attempt := upload.numbered(self._terms.attempt))
+                self._receipt.remember |= upload.to_remember(attempt)
+        return {step: self._part_of(step, own) for step, own in self._waiting.items()}
 
-    def _continued(self, step: str, current: int, opening: dict[str, StagePart]) -> int:
-        """Returns the attempt that a part which names none continues.
-
-        That is the one of the parts that wait, unless a higher one has begun since they came.
-        """
-        if staged := self._catalog.view.staged.get(step):
-            theirs = self._uploads(fields_of(step, [first := _first(staged)]))
-            current = max([first.attempt, *(upload.current().number for upload in theirs)])
-            # A part that showed its step to be mixed waits in vain: the other writers are past it.
-            view = self._catalog.view
-            is_mixed = view.mixed_steps(step, first.part, first.job)
-            if is_mixed and not is_there(view, *place_of(step)):
-                current += first.supersedes and not first.named
-        (stream, moment), project = place_of(step), project_staged_for(step)
-        for other, part in opening.items():
-            its_stream, its_moment = place_of(other)
-            if (its_stream, project_staged_for(other)) == (stream, project) and its_moment < moment:
-                current = max(current, part.attempt)
-        return current
+    async def _is_staged(self, step: str, own: StagePart) -> bool:
+        """Whether the part waits, with as long an expiry. Raises if it cannot join the others."""
+        staged = self._catalog.view.staged.get(step)
+        if not (staged and _is_among(staged, own)):
+            return False
+        longer_by = own.expires - staged.parts[own.part].expires
+        if self._catalog.format < 4 and longer_by > RESEND_TIME:
+            await self._catalog.require_format(4, "A longer expiry for a part that waits")
+        return longer_by <= 0 or self._catalog.format < 4
 
     def _uploads(self, fields: list[UploadedField]) -> list[RunUpload]:
         view = self._catalog.view
@@ -206,7 +183,7 @@ class Parts:
         return [RunUpload(view, run, own) for run, own in runs.items()]
 
     def _part_of(self, step: str, fields: list[UploadedField]) -> StagePart:
-        terms, format = self._terms, self._catalog.format
+        terms = self._terms
         assert terms.part is not None and terms.of is not None
         rows = [(one.variable, *(one.address or (0, 0, 0)), one.size) for one in fields]
         sums = sorted(f"{one.variable}".encode() + (one.digest or b"") for one in fields)
@@ -220,49 +197,34 @@ class Parts:
             at=self._nodes.now(),
             upload=terms.upload,
             supersedes=terms.supersede,
-            job=terms.job if format >= 3 else 0,
-            unless=[name for name in self._names_of(fields[0]) if name != step],
+            attempt=terms.attempt or 0,
+            named=terms.attempt is not None,
+            unless=[name for name in self._names_of(fields) if name != step],
         )
 
-    async def _refuse_other_bytes(self, own: dict[str, StagePart]) -> None:
-        """If another job sent the waiting part, it is given up, lest this job complete its step."""
-        staged, rivalled = self._catalog.view.staged, dict[str, StagePart]()
-        for step, part in own.items():
-            other = staged[step].parts.get(part.part) if step in staged else None
-            differs = other and other.digest != part.digest and part.fits(other)
-            if other and differs and not part.replaces(other):
-                rivalled[step] = other
-        if rivalled:
-            jobs = {other.job for other in rivalled.values() if not other.named}
-            jobs -= {0, self._terms.job}
-            left = [
-                s for s, one in staged.items() if any(p.job in jobs for p in one.parts.values())
-            ]
-            streams = {place_of(step)[0] for step in rivalled}
-            steps = [(step, staged[step].begun) for step in left if place_of(step)[0] in streams]
-            await abandon(self._catalog, steps)
-            raise Conflict(
-                f"part {self._terms.part} of this step is already saved, with different bytes."
-                " If the job was restarted, send every part again with a higher `attempt`"
-            )
-
-    async def _complete(self, steps: dict[str, Staged]) -> Receipt | None:
-        parts = {step: list(staged.parts.values()) for step, staged in steps.items()}
-        attempt, supersede = _terms_of(next(iter(steps.values())))
+    async def _complete(self, steps: dict[str, Whole]) -> Receipt | None:
+        staged = {name: one for whole in steps.values() for name, one in whole.items()}
+        fields = [
+            one for name, own in staged.items() for one in fields_of(name, own.parts.values())
+        ]
+        expiries = (part.expires for own in staged.values() for part in own.parts.values())
         # The steps are of several writers, so the one that came last speaks for no job.
-        terms = dataclasses.replace(self._terms, attempt=attempt, supersede=supersede, job=0)
-        order = Order(
-            [one for step, own in parts.items() for one in fields_of(step, own)],
-            terms,
-            self._order.owners,
-            max(self._order.expires, *(part.expires for own in parts.values() for part in own)),
-            [(step, staged.begun) for step, staged in steps.items()],
-        )
+        terms = dataclasses.replace(self._terms, supersede=_supersedes(staged), job=0)
+        expires = max(self._order.expires, *expiries)
+        completes = [(name, one.begun) for name, one in staged.items()]
         try:
+            order = Order(fields, terms, await self._owners_of(fields), expires, completes)
             return await self._committer.commit(order)
         except Conflict:  # These parts can never make a step, so make way for others.
-            await abandon(self._catalog, order.completes)
+            await abandon(self._catalog, completes)
             raise
+
+    async def _owners_of(self, fields: list[UploadedField]) -> Owners:
+        """The other parts may have keys that this writer's have not, such as a coupled model's."""
+        view, own = self._catalog.view, self._order
+        if by_run(view, fields).keys() <= by_run(view, own.fields).keys():
+            return own.owners
+        return await self._find_owners(fields, self._terms)
 
     def _settle(self, steps: list[str], receipt: Receipt | None) -> None:
         if receipt:
@@ -276,19 +238,8 @@ class Parts:
         return StepReceipt(first.stream, key, "pending", len(self._waiting[step]))
 
 
-def _first(staged: Staged) -> StagePart:
-    return next(iter(staged.parts.values()))
-
-
-def _terms_of(staged: Staged) -> tuple[int | None, bool]:
-    """Returns the attempt that the parts name, if any does, and whether any supersedes."""
-    named = (part.attempt for part in staged.parts.values() if part.named)
-    return next(named, None), any(part.supersedes for part in staged.parts.values())
-
-
-def _replaces(staged: Staged) -> bool:
-    """Whether the parts may be waiting to replace a step that is saved."""
-    return _terms_of(staged) != (None, False)
+def _supersedes(whole: Whole) -> bool:
+    return any(part.supersedes for staged in whole.values() for part in staged.parts.values())
 
 
 def _is_among(staged: Staged, own: StagePart) -> bool:
@@ -304,8 +255,13 @@ def _is_among(staged: Staged, own: StagePart) -> bool:
             raise Conflict(f"part {other.part} of this step said of={other.of}, not {own.of}")
         if not own.fits(other):
             raise Conflict(
-                f"part {other.part} of this step came with `supersede`, so this one may be of the"
-                " replaced job. If it is not, name the job's `attempt` with every part"
+                f"part {other.part} of this step came with `supersede` and named no attempt. Send"
+                " every part again with a higher `attempt`"
+            )
+        if other.part == own.part and other.digest != own.digest:
+            raise Conflict(
+                f"part {own.part} of this step is already saved, with different bytes."
+                " If the job was restarted, send every part again with a higher `attempt`"
             )
         if {other.part, own.part} == {0, own.of}:
             raise Conflict(f"parts 0 and {own.of} of {own.of}: count parts from 0 or 1, not both")

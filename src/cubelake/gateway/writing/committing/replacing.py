@@ -1,10 +1,15 @@
 """What an upload replaces, here and at other sites, and whether it may. No I/O."""
 
+import dataclasses
 import itertools
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from cubelake.catalog.records import AddFacts
+from cubelake.catalog.simulations.sparing import apart_from
+from cubelake.catalog.state.veils import sequences_in
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.simulations.calls import Place, Run
@@ -16,7 +21,7 @@ from cubelake.model.moments import Moments
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import Attempt, Claims
 from cubelake.simulations.copies import Copies, Keys
-from cubelake.simulations.record import RunRecord, Withdrawal
+from cubelake.simulations.record import FieldSelection, RunRecord, Withdrawal
 
 WAY_ON = (
     "To correct only these fields, pass `replace`. If the job was restarted, pass a higher"
@@ -31,7 +36,19 @@ class Replacement:
     facts: list[AddFacts] = field(default_factory=list)  # for the simulations' records
     keys: set[Key] = field(default_factory=set)  # of the upload, whose saved fields give way
     attempt: int = 0  # the highest number among the upload's simulations
+    to_remember: dict[str, tuple[int, int, float]] = field(default_factory=dict)  # by the writer
+    # By job, as in NoteSent: what it sends with `supersede` outside any attempt of its own.
+    unclaimed: dict[int, list[UploadedField]] = field(default_factory=dict)
+    begun_anew: set[int] = field(default_factory=set)  # the jobs that give up such fields
     expires: float = 0.0  # the latest expiry of a corrected field
+
+
+class Chosen(NamedTuple):
+    """Some members' fields, and the attempt that the upload names or opens for them, if any."""
+
+    upload: RunUpload
+    attempt: Attempt | None
+    earlier: Attempt | None = None  # that the same job had opened
 
 
 class Replacer:
@@ -78,16 +95,23 @@ class Replacer:
         return "different bytes are already saved for"
 
     def _decide_run(self, upload: RunUpload) -> None:
-        terms, others, found = self._terms, self._others, self._found
-        attempt = upload.choose_attempt(terms, self._changed, self._unchanged, others, self._now)
-        if attempt is None:
-            claims, reaches_others = upload.claims_to_continue(others), False
-        else:
-            upload.refuse_if_lower(attempt)
-            claims = upload.claims_for(attempt, onwards=terms.supersede)
-            found.keys |= {one.key for one in upload.fields if upload.rank_of(one) != attempt.rank}
-            reaches_others = self._may_hide_elsewhere(upload, attempt, claims)
-        found.attempt = max(found.attempt, (attempt or upload.current()).number)
+        terms, found = self._terms, self._found
+        rows, claimed, reaches_others, reopens = [], set[Key](), False, False
+        for own, attempt, earlier in self._attempts_of(upload):
+            if attempt:
+                own.refuse_if_lower(attempt)
+                rows.append(own.claims_for(attempt, onwards=terms.supersede))
+                found.keys |= {one.key for one in own.fields if own.rank_of(one) != attempt.rank}
+                found.attempt = max(found.attempt, attempt.number)
+                found.to_remember |= own.to_remember(attempt)
+                claimed.update(one.key for one in own.fields)
+                reaches_others |= self._may_hide_elsewhere(own, attempt, rows[-1])
+                reopens |= earlier not in (None, attempt)
+        if rest := [one for one in upload.fields if one.key not in claimed]:
+            rows += self._continue(RunUpload(self._view, upload.run, rest) if claimed else upload)
+        if rest and terms.supersede and terms.job and not terms.running:
+            found.unclaimed[self._job_in(upload.run)] = rest
+        claims = attempts.joined(rows)
         orders = self._corrections(upload.fields) if terms.replace else ()
         facts = RunRecord(
             upload.run.of_record,
@@ -97,19 +121,61 @@ class Replacer:
         )
         known = self._view.record(facts.run)
         if len(claims) or orders or facts.sites - known.sites:
-            urgent = reaches_others and bool(len(claims))
-            urgent = urgent or any(order.site != self._site for order in orders)
-            found.facts.append(AddFacts(facts, self._site, self._now, urgent))
+            urgent = reaches_others or any(order.site != self._site for order in orders)
+            spared = self._spared(upload, claimed, reopens) if claimed else ()
+            found.facts.append(AddFacts(facts, self._site, self._now, urgent, spared))
+
+    def _attempts_of(self, upload: RunUpload) -> list[Chosen]:
+        terms = self._terms
+        own = upload.without_constants(self._unchanged, self._others) if terms.supersede else upload
+        if own and terms.attempt is not None:
+            return [Chosen(own, own.numbered(terms.attempt))]
+        if not (own and terms.supersede):
+            return []
+        seen = self._changed, self._unchanged, self._others, self._now
+        return [
+            Chosen(some, some.superseding_attempt(earlier, terms, *seen), earlier)
+            for earlier, some in own.by_attempt_opened(terms.job)
+        ]
+
+    def _continue(self, upload: RunUpload) -> list[Claims]:
+        """A correction is for whatever attempt is there, and so is an upload that may restart."""
+        terms, found, rows = self._terms, self._found, []
+        terms = dataclasses.replace(terms, remembered={}) if terms.may_replace else terms
+        for attempt, own in upload.by_attempt_continued(terms):
+            own.refuse_if_replaced(attempt, self._unchanged | self._changed)
+            claims, number = own.claims_to_continue(attempt, self._others)
+            rows.append(claims)
+            found.attempt = max(found.attempt, number)
+            found.to_remember |= {} if terms.replace else own.to_remember(attempt)
+        return rows
 
     def _may_hide_elsewhere(self, upload: RunUpload, attempt: Attempt, claims: Claims) -> bool:
+        if not len(claims):
+            return False
         if upload.is_new(attempt) or attempts.is_open_ended(claims).any():
             return True
         if upload.is_contested(attempt, self._site, self._now - STILL_RUNNING):
             return True
-        # An attempt that `supersede` opened has claimed these steps already.
-        return not attempt.job and (
-            bool(self._others.silent) or upload.run in self._others.overlapping
-        )
+        takes_steps = any(upload.rank_of(one) != attempt.rank for one in upload.fields)
+        return takes_steps and (bool(self._others.silent) or upload.run in self._others.overlapping)
+
+    def _spared(
+        self, upload: RunUpload, claimed: set[Key], reopens: bool
+    ) -> tuple[FieldSelection, ...]:
+        """Returns what the job sent before it had an attempt, unless it is now starting again."""
+        if not (sent := self._view.sent_by(job := self._job_in(upload.run))):
+            return ()
+        changed = saved_among(self._view, claimed & self._changed)
+        if reopens or (
+            self._terms.attempt is None and _count(apart_from(changed, sent)) < _count(changed)
+        ):
+            self._found.begun_anew.add(job)
+            return ()
+        return tuple(apart_from(sent, saved_among(self._view, claimed)))
+
+    def _job_in(self, run: Run) -> int:
+        return attempts.code_of(f"{self._terms.job} {self._terms.attempt} {run.name} {run.base}")
 
     def _corrections(self, fields: list[UploadedField]) -> tuple[Withdrawal, ...]:
         """Returns the orders that hide, at each site, the fields with other bytes than these."""
@@ -132,6 +198,15 @@ class Replacer:
             Withdrawal("superseded", site, marks[site], selections_of(own), REPLACED, copies=copies)
             for site, own in places.items()
         )
+
+
+def _count(selections: Iterable[FieldSelection]) -> int:
+    return sum(len(sequences_in(one.steps)) * len(one.variables or ()) for one in selections)
+
+
+def saved_among(view: View, keys: Iterable[Key]) -> tuple[FieldSelection, ...]:
+    found = ((key[0], view.locate(*key)) for key in sorted(keys))
+    return selections_of(Place(one.stream.name, one.sequence, n) for n, one in found if one)
 
 
 def _shared_keys(view: View, keys: list[Key]) -> tuple[Keys, ...]:

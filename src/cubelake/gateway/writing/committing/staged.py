@@ -1,20 +1,33 @@
 """The steps that wait for parts, by name."""
 
 import asyncio
-from collections.abc import Iterable
+import dataclasses
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
 
 import numpy as np
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import STAGED_FIELD, Abandon, StagePart
-from cubelake.gateway.writing.fields import UploadedField
+from cubelake.catalog.state.tables import Staged
+from cubelake.catalog.view import View
+from cubelake.errors import Conflict
+from cubelake.gateway.writing.fields import Terms, UploadedField
+from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.moments import Moment
+from cubelake.security.tokens import is_member
+from cubelake.simulations import doubt
+from cubelake.simulations.attempts import MEMBER_KEY, code_of
 
 
-def step_name(stream: str, moment: Moment, project: str) -> str:
-    """Each project's parts wait apart, so that an outsider can neither add one nor see them."""
-    step = f"{stream} {moment[0]} {moment[1]}"
-    return f"{step}\n{project}" if project else step
+def step_name(stream: str, moment: Moment, project: str, members: Collection[str] = ()) -> str:
+    """Each project's parts wait apart, so that an outsider can neither add one nor see them.
+
+    So do the parts of different ensemble members, which may be of different jobs.
+    """
+    code = f"{code_of(' '.join(sorted(members))):x}" if members else ""
+    return f"{stream} {moment[0]} {moment[1]}\n{project}\n{code}".rstrip("\n")
 
 
 def place_of(step: str) -> tuple[str, Moment]:
@@ -23,7 +36,7 @@ def place_of(step: str) -> tuple[str, Moment]:
 
 
 def project_staged_for(step: str) -> str:
-    return step.partition("\n")[2]
+    return step.partition("\n")[2].partition("\n")[0]
 
 
 async def abandon(catalog: Replica, steps: Iterable[tuple[str, float]]) -> None:
@@ -37,3 +50,93 @@ def fields_of(step: str, parts: Iterable[StagePart]) -> list[UploadedField]:
         for part in parts
         for variable, volume, *at, size in np.frombuffer(part.fields, STAGED_FIELD).tolist()
     ]
+
+
+def members_of(view: View, fields: Iterable[UploadedField]) -> set[str]:
+    keys = (view.variable(number).key for number in {one.variable for one in fields})
+    return {key[MEMBER_KEY] for key in keys if MEMBER_KEY in key}
+
+
+async def with_project_that_waits(
+    catalog: Replica, fields: list[UploadedField], terms: Terms
+) -> Terms:
+    """A run has its project from its first part on, though that step is not whole yet."""
+    if terms.project or terms.projects == ():
+        return terms
+    if not (
+        new := {s for s in {one.stream for one in fields} if not catalog.view.owner_by_name(s)}
+    ):
+        return terms
+    view = await catalog.current()
+    waiting = {project_staged_for(step) for step in view.staged if place_of(step)[0] in new}
+    known = (one for one in waiting if one and not doubt.is_stand_in(one))
+    if len(own := sorted(one for one in known if is_member(terms.projects, one))) > 1:
+        raise Conflict(f"parts of this run wait for {' and for '.join(own)}: name the `project`")
+    return dataclasses.replace(terms, project=own[0]) if own else terms
+
+
+class _Contents(NamedTuple):
+    runs: set[str]  # by their default names
+    members: set[str]
+    variables: set[frozenset[tuple[str, str]]]  # their keys, whatever the member
+
+
+class Gatherer:
+    """Finds all the parts of a step, under whatever names they wait."""
+
+    def __init__(self, view: View) -> None:
+        self._view, self._by_place = view, defaultdict[str, list[str]](list)
+        for name in view.staged:
+            self._by_place[name.partition("\n")[0]].append(name)
+
+    def whole(self, step: str, own: StagePart) -> dict[str, Staged] | None:
+        """Returns the parts that make up the step with this one, or None if any is missing.
+
+        Writers may share a step by variable or by member. Parts that have neither in common are
+        of jobs that run side by side.
+        """
+        found = {step: self._view.staged[step]}
+        numbers = set(found[step].parts)
+        rest = [name for name in self._by_place[step.partition("\n")[0]] if name != step]
+        while len(numbers) < own.of:
+            fitting = (name for name in rest if self._may_join(name, step, own, numbers))
+            name = next((name for name in fitting if self._is_related(name, found)), None)
+            if name is None:
+                return None
+            found[name] = self._view.staged[name]
+            numbers.update(found[name].parts)
+        return found
+
+    def _may_join(self, name: str, step: str, own: StagePart, numbers: set[int]) -> bool:
+        parts = self._view.staged[name].parts
+        if numbers & parts.keys() or {0, own.of} <= numbers | parts.keys():
+            return False
+        projects, theirs = (
+            set(map(project_staged_for, [step, *own.unless])),
+            project_staged_for(name),
+        )
+        return all(map(own.fits, parts.values())) and (
+            theirs in projects
+            or (not theirs and all(_is_by_member(one, own) for one in parts.values()))
+        )
+
+    def _is_related(self, name: str, found: dict[str, Staged]) -> bool:
+        """A coupled model's other component may be of no member, and then goes with any."""
+        one, other = self._contents({name: self._view.staged[name]}), self._contents(found)
+        is_component = {""} in (one.members, other.members) and one.runs.isdisjoint(other.runs)
+        return bool(one.members & other.members or one.variables & other.variables or is_component)
+
+    def _contents(self, steps: dict[str, Staged]) -> _Contents:
+        fields = (one for name, own in steps.items() for one in fields_of(name, own.parts.values()))
+        variables = [self._view.variable(one.variable) for one in fields]
+        return _Contents(
+            set(map(simulation_name, variables)),
+            {one.key.get(MEMBER_KEY, "") for one in variables},
+            {frozenset((one.key | {MEMBER_KEY: ""}).items()) for one in variables},
+        )
+
+
+def _is_by_member(part: StagePart, own: StagePart) -> bool:
+    """Whether a part that named no project came from a member of this one's."""
+    stand_ins = filter(doubt.is_stand_in, map(project_staged_for, part.unless))
+    return any(doubt.may_become(one, project_staged_for(own.step)) for one in stand_ins)

@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Sequence
 
 import numpy as np
 
@@ -10,7 +10,7 @@ from cubelake.catalog.records import Append, Lengthen
 from cubelake.catalog.simulations.changes import step_key
 from cubelake.catalog.simulations.numbering import has_step, numbers_of, side_stream_name
 from cubelake.catalog.state.extents import EXTENT, add_extent
-from cubelake.catalog.state.spans import FEW, HIDDEN
+from cubelake.catalog.state.spans import FEW, HIDDEN, SUPERSEDED
 from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.catalog.state.veils import ranges_of
 from cubelake.catalog.summaries.listing import termination_notice
@@ -19,12 +19,30 @@ from cubelake.errors import Conflict
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, key_of
 from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.protocol.api import StepReceipt
+from cubelake.simulations.attempts import member_of
 
 Step = tuple[str, int]  # stream and sequence
 
 
-def is_there(view: View, name: str, moment: Moment) -> bool:
-    return has_step(view.streams_in(name).reaching(moment, moment, HIDDEN), moment)
+def is_there(view: View, name: str, moment: Moment, like: Sequence[UploadedField] = ()) -> bool:
+    """Whether the step can be read: any of it, or a field of the same ensemble member as these."""
+    streams = view.streams_in(name).reaching(moment, moment, HIDDEN)
+    if not (has_any := has_step(streams, moment)) or not like:
+        return has_any
+    members = {member_of(view.variable(one.variable)) for one in like}
+    for stream in streams:
+        numbers, at = stream.schema.variables.tolist(), stream.steps_between(moment, moment)
+        own = (number for number in numbers if member_of(view.variable(number)) in members)
+        if len(at) and any(len(stream.readable(alike[0], at)) for alike in stream.alike(own)):
+            return True
+    return False
+
+
+def was_saved(view: View, one: UploadedField) -> bool:
+    """Whether the site has the field's key, even if it is withdrawn."""
+    streams = view.streams_of(one.variable).reaching(one.moment, one.moment, SUPERSEDED)
+    steps = ((s.without_withdrawals(), s.steps_between(one.moment, one.moment)) for s in streams)
+    return any(len(stream.readable(one.variable, at)) for stream, at in steps)
 
 
 def number_steps(
@@ -42,8 +60,8 @@ def number_steps(
         chosen: Stream | None = None
         added = Counter[str]()
         for moment, members in sorted(by_moment.items()):
-            first = members[0]
-            if terms.running and first.key not in replacing and is_there(view, name, moment):
+            first, like = members[0], () if terms.part is None else members
+            if terms.running and first.key not in replacing and is_there(view, name, moment, like):
                 raise Conflict(
                     f"{key_of(view, first)} is new, but {name!r} already has that step: send a"
                     " step in parts, or add variables with `ingest`"

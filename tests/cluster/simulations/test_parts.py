@@ -1,0 +1,113 @@
+"""A step that is sent in parts is whole or absent, for each member and in its run's project."""
+
+import time
+
+import pytest
+
+import cubelake
+from tests.cluster.simulations.test_attempts import versions
+from tests.cluster.simulations.test_jobs import THIRD, held, of_members
+from tests.cluster.simulations.test_simulations import send
+from tests.lake import PARAMS, Simulation, eventually
+
+
+@pytest.fixture
+def lake(shared_cluster):
+    return shared_cluster.connect("orca")
+
+
+def part(lake, fields, number, **terms):
+    (step,) = lake.ingest(fields, part=number, of=2, **{"attempt": 1} | terms).steps
+    return step.status
+
+
+def acting(lake, role, site=None, *projects):
+    return lake.with_token(lake.issue_token("ana", role, site, projects=projects)["token"])
+
+
+def test_a_part_that_names_no_attempt_is_refused(lake):
+    with pytest.raises(cubelake.BadRequest, match="must name its `attempt`"):
+        send(lake, Simulation("p001"), 0, part=0, of=2)
+
+
+@pytest.mark.parametrize(("expver", "attempt"), [("p002", 0), ("p003", 1)])
+def test_each_members_step_waits_for_its_own_parts(lake, expver, attempt):
+    run = Simulation(expver)
+
+    def send_part(day, member, number):
+        with lake.step(part=number, of=2, attempt=attempt) as step:
+            step.put(*of_members(run, [member], [day], [PARAMS[number]]))
+        return step.receipt.steps[0].status
+
+    assert [send_part(0, 1, 0), send_part(0, 1, 1)] == ["pending", "saved"]
+    assert [send_part(0, 2, 0), send_part(1, 1, 0), send_part(1, 2, 1)] == ["pending"] * 3
+    assert held(lake, run) == set(of_members(run, [1], [0]))
+    assert [send_part(0, 2, 1), send_part(1, 2, 0), send_part(1, 1, 1)] == ["saved"] * 3
+    assert held(lake, run) == set(of_members(run, [1, 2], [0, 1]))
+
+
+def test_writers_may_share_a_step_by_member(lake):
+    run = Simulation("p004")
+    halves = of_members(run, [1, 2], [0]), of_members(run, [3], [0])
+    assert [part(lake, own, n) for n, own in enumerate(halves)] == ["pending", "saved"]
+    assert part(lake, halves[0], 0) == "replayed"
+    assert held(lake, run) == {*halves[0], *halves[1]}
+
+
+def test_variables_that_are_added_in_parts_wait_for_each_other(lake):
+    run = Simulation("p005")
+    lake.ingest(run.steps([0], THIRD), attempt=1)
+    assert [part(lake, run.field(0, PARAMS[n]), n) for n in (0, 1)] == ["pending", "saved"]
+
+
+def test_a_part_that_is_sent_again_lengthens_the_steps_expiry(lake):
+    run = Simulation("p006")
+    assert {part(lake, run.field(0), 0, expires=one) for one in ("1d", "1y", "2d")} == {"pending"}
+    (step,) = lake.ingest(run.field(0, "msl"), part=1, of=2, attempt=1, expires="1d").steps
+    assert step.expires > time.time() + 360 * 86400
+
+
+@pytest.mark.parametrize(
+    ("expver", "order"),
+    [("p007", ["00p", "01", "11", "10p"]), ("p008", ["10", "11", "00p", "01"])],
+    ids=["one writer is ahead", "only the slower names it"],
+)
+def test_parts_that_come_before_a_projects_first_step_is_whole_are_its_too(lake, expver, order):
+    run, writer = Simulation(expver), acting(lake, "write", "orca", "p")
+    for number, day, *named in order:
+        field = run.field(int(day), PARAMS[int(number)])
+        part(writer, field, int(number), project=named[0] if named else None)
+    run.check_readable(writer, [0, 1])
+    assert not list(acting(lake, "read").keys({"expver": expver}))
+
+
+def coupled(lake, run, day, order=(0, 1), **terms):
+    """The two parts have keys of different default names."""
+    for number in order:
+        keys, field = {"stream": ("clte", "wave")[number]}, run.field(day, PARAMS[number])
+        status = part(lake, field, number, stream=f"coupled-{run.expver}", set=keys, **terms)
+    return status
+
+
+@pytest.mark.parametrize(("expver", "site"), [("p009", "orca"), ("p010", "lynx")])
+def test_a_restart_of_a_projects_coupled_run_replaces_all_its_parts(lake, expver, site):
+    old, new = versions(expver)
+    for day in range(3):
+        coupled(lake, old, day, project="p")
+    assert coupled(lake, new, 1, site=site, attempt=2, supersede=True) == "saved"
+    assert len(list(lake.keys({"expver": expver}))) == 4
+
+
+def test_a_coupled_run_that_moves_behind_a_cut_stays_private(make_cluster):
+    cluster, run = make_cluster(sites=["orca", "lynx"]), Simulation()
+    orca, lynx = (acting(cluster.connect(s), "write", s, "p") for s in ("orca", "lynx"))
+    outsider = acting(cluster.connect("lynx"), "read")
+    colleague = acting(cluster.connect("lynx"), "read", None, "p")
+    orca.ingest(Simulation("0002").steps([0]), project="p")
+    cluster.links.cut("orca", "lynx")
+    coupled(orca, run, 0, project="p")
+    assert [coupled(lynx, run, 1), coupled(lynx, run, 2, (1, 0))] == ["saved"] * 2
+    assert not list(outsider.keys({"expver": "0001"}, partial=True))
+    cluster.links.heal("orca", "lynx")
+    eventually(lambda: len(list(colleague.keys({"expver": "0001"}, partial=True))) == 6)
+    assert not list(outsider.keys({"expver": "0001"}, partial=True))
