@@ -60,6 +60,8 @@ alike set, at half or more. A wrong guess is harmless, because of the [deletion 
 
 ## What is left
 
+The first two were narrowed later: see [a copied lake](bugs/125-disk-of-a-copied-lake.md) and [a disk without a label](bugs/101-foreign-disk-without-a-label.md).
+
 - A whole lake that is copied keeps its id. The catalog's eras tell the two histories apart, not the label.
 - An unlabelled foreign disk passes if it has no journal entries, no volume number beyond ours, and no
   address in common with any node that answers. With one copy of each field, only the first two can tell.

@@ -41,7 +41,7 @@ other two started 45 s late. The site served after 30 s, called ten steps absent
 power cut after which two nodes stay dead. The only sound rule is the embedded catalog's, which is to wait without limit. On a large site
 that would make most power cuts need an operator, so the rule was left at first. It has [since been changed](retiring-nodes.md#with-etcd).
 
-These were found by reading. Both have since been fixed, except for ZFS:
+These were found by reading. Both have since been fixed, [ZFS last](bugs/129-wide-stripes-unnamed-shards-and-zfs.md):
 
 - A lost field that is sent again is acknowledged once two of its volume's nodes have it, even if they share a machine.
 - A virtual machine's shared folder (9p or virtiofs) passes as fit, and so does ZFS with `sync=disabled`, which no mount option shows.

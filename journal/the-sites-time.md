@@ -45,7 +45,7 @@ so what they put aside got a stale stamp, and was freed as soon as the doubt end
   only 1% on its monotonic clock, so a real correction of an hour delays expiry for four days, by less and less.
 - To a gateway that starts, such a jump looks like the age of the last note plus an outage. Doubting that too would delay expiry by ten minutes after every restart.
   So heartbeats carry the time for expiry, each node counts it on, and a gateway that starts takes it over if the vote is over a minute away.
-  Most of a site's clocks, wrong by under an hour while the gateway and the nodes all restart, can still expire a step that much early.
+  Most of a site's clocks, wrong by under an hour while the gateway and the nodes all restart, could still expire a step that much early, until [the note took up that time too](bugs/111-clocks-ahead-across-a-restart.md).
 - The log gets one entry every ten minutes.
 - Until a site has format 3, the note is only in each gateway's memory. A jump of most machines across a restart is then believed.
 

@@ -1,6 +1,6 @@
 # Raising `copies` leaves the catalog's log on one node
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** a model testing the storage core.
 
@@ -10,6 +10,8 @@ The promise: after `settle`, the catalog is rebuilt from the nodes of all machin
 
 **Cause:** The checkpoint and the earlier entries were synced on one node. `Janitor._watch_nodes` in `gateway/upkeep/janitor.py` owes a checkpoint when a disk's standing changes, and not when `log_copies` does. So they stay there until a node or the janitor restarts, or the log has grown by 10,000 entries.
 
-**Fix:** none yet. Owe a checkpoint whenever `log_copies` changes. `settle` already waits for one that is owed.
+**Fix:** The janitor owes a checkpoint whenever `log_copies` changes, and `settle` waits for it.
+
+**Cost:** One checkpoint.
 
 **Tests:** `tests/cluster/failures/test_raised_copies.py`.

@@ -1,5 +1,6 @@
 """A node holds only the places of its own shard's chunks, and reads any others from its file."""
 
+import itertools
 import tracemalloc
 
 import numpy as np
@@ -8,7 +9,7 @@ import pytest
 from cubelake import sealed
 from cubelake.kernel import layers, sheets
 from cubelake.kernel.chunk_table import SECTION_CHUNKS
-from cubelake.model.slices import slices_at
+from cubelake.model.slices import expand, rows_of, slices_at
 from cubelake.node.calls import Read
 from cubelake.sealed.head import NOTE, Head, pieces_in
 from cubelake.sealed.write import planning, tiles
@@ -74,13 +75,27 @@ def test_every_shard_reads_every_cell(site):
         site.check_messages([(0, 3)])
 
 
-def test_a_large_area_that_needs_a_damaged_head_is_left_to_another_node(site, monkeypatch):
-    monkeypatch.setattr("cubelake.sealed.read.layers.LARGE_AREA_TILES", 4)
-    monkeypatch.setattr("cubelake.sealed.read.layers.LARGE_LAYER_BYTES", 1)
-    site.file.seek(0)
-    site.file.write(bytes(site.volumes[NUMBER].offset))
-    served = read(site, list(site.fields), Read("values", b"", np.array([0, 512 * 400]).tobytes()))
-    assert not served.parts and served.absent[:, 3].sum() == len(site.fields)
+@pytest.mark.parametrize("in_windows", [False, True])
+def test_with_a_damaged_head_each_field_is_served_or_handed_back(site, monkeypatch, in_windows):
+    if in_windows:
+        monkeypatch.setattr("cubelake.sealed.read.layers.LARGE_AREA_TILES", 4)
+        monkeypatch.setattr("cubelake.sealed.read.layers.LARGE_LAYER_BYTES", 1)
+    areas = [0, 512 * 400], [512 * 390, 512 * 391]
+    calls = [Read("values", b"", np.array(area).tobytes()) for area in areas]
+    calls += [Read(want, b"", verify=True) for want in ("messages", "digests", "headers")]
+    size, handed_back = site.volumes[NUMBER].offset, 0
+    for own, at in itertools.product((1, 4), range(5, size - 200, size // 12)):
+        site.hold(own)
+        site.file.seek(at)
+        site.file.write(bytes(200))
+        site.file.flush()
+        for call in calls:
+            served = read(site, list(site.fields), call)
+            rows = [row for part in served.parts for row in rows_of(part.spans)]
+            lacking = expand(np.concatenate([served.absent, served.damaged])).row
+            assert sorted([*rows, *lacking]) == list(range(len(site.fields)))
+            handed_back += len(lacking)
+    assert handed_back
 
 
 def test_only_a_read_of_other_shards_needs_the_head_in_the_file(site):

@@ -72,6 +72,9 @@ class LayerDecoder:
             rows = await drive(fetching(task, {layer.volume: shard}), self._pool, gatherer)
         answer.read_bytes = served.read_bytes
         self._disk.counters["decoded_bytes"] += served.read_bytes
+        if len(served.absent):  # Another node has the same head, and may have it sound.
+            await asyncio.wrap_future(self._pool.submit(self._store.head, layer.volume))
+            raise Unavailable(f"the node's head of stripe {layer.volume} is damaged")
         if not rows:
             raise _Lost(gatherer.unreached)
         return rows

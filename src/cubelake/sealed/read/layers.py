@@ -134,7 +134,7 @@ def decode_window(
         gather(fields),
         served,
     )
-    if len(served.damaged):
+    if len(served.damaged) or len(served.absent):
         return {}
     plain: dict[int, Buffer] = {}
     used = (mask_bytes + to["bits"][fields.row] // 8).tolist()
