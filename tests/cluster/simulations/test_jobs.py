@@ -159,9 +159,10 @@ def test_an_attempt_that_supersede_opened_lists_what_it_later_hides_elsewhere(co
 
 def test_a_restart_that_comes_newest_first_still_has_its_gaps_listed(connect):
     (old, new), lake = versions("j012"), connect()
-    lake.ingest(old.steps(range(6)), attempt=1)
-    for day in 5, 4, 2, 1, 0:
+    days = [quarter / 4 for quarter in range(8)]
+    lake.ingest(old.steps(days), attempt=1)
+    for day in sorted(set(days) - {1.25}, reverse=True):
         receipt = lake.ingest(new.steps([day]), attempt=2, supersede=True)
-    assert receipt.schedules == lake.ingest(new.steps([0])).schedules
-    missing = lake.download(everything(new), partial=True).missing
-    assert {one.key["date"] for one in missing} == {date(3)}
+    assert "6h" in receipt.schedules[0].schedule
+    missing = lake.download(everything(new) | {"time": "all"}, partial=True).missing
+    assert {(one.key["date"], one.key["time"]) for one in missing} == {(date(1), "0600")}
