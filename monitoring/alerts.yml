@@ -130,7 +130,7 @@ groups:
     labels:
       severity: warning
     annotations:
-      summary: The certificate of {{ $labels.instance }} ends within 60 days
+      summary: A certificate at the site of {{ $labels.instance }} ends within 60 days
       action: Renew the certificates.
       runbook: docs/security.md#renewing
       status: RENEW THE CERTIFICATES

@@ -1,6 +1,6 @@
 # Certificates of nodes that were added later end with no warning
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -17,8 +17,9 @@ the same holds for catalog members, and for any process that a rolling restart h
 certificate, and so do the metric and its alert. `issue_federation` renews each certificate by its
 own date, so their ends drift apart for good.
 
-**Fix.** None yet. Have nodes and members report the end of the certificate that they have loaded,
-and warn of the earliest, by name. Renewing all whenever one is due would also keep them together.
+**Fix.** A gateway reads the end of each process's certificate from its own connection to that process, so it knows what is loaded, also on an older release. Status, the metric and the alert give the earliest end, with its holder.
+
+**Cost.** None.
 
 **Tests.** `test_status_warns_of_a_node_s_certificate` in
-`tests/operations/test_certificate_ends.py`, which is expected to fail.
+`tests/operations/test_certificate_ends.py`.

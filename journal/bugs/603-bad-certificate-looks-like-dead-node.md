@@ -1,6 +1,6 @@
 # A bad certificate looks like a dead node, and the advice is to empty it
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -15,9 +15,9 @@ sound copies and mends nothing.
 handshake, and `Peer._connect` turns every `OSError` into "cannot be reached". A process does not
 check its own certificate when it starts.
 
-**Fix.** None yet. Keep the reason, and give it in the node's `trouble`, in `health` and in the
-error of a site that waits. Log at the start if the process's own certificate is expired, not yet
-valid or of another authority.
+**Fix.** The reason for a refused handshake is kept, and is part of the error. So status, `health` and the refusal of a site that waits for that node name the certificate.
+
+**Cost.** None.
 
 **Tests.** `test_status_and_health_name_an_expired_certificate` in
-`tests/operations/test_certificate_ends.py`, which is expected to fail.
+`tests/operations/test_certificate_ends.py`.

@@ -1,6 +1,6 @@
 # The authority ends with no warning, and deploying does not renew it
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -13,8 +13,9 @@ error told the analyst to give `ca.pem`. Deploying again made "new certificates:
 **Cause.** `_open_authority` in `security/certificates.py` never looks at the authority's dates, and
 `certificate_end` in `security/tls.py` reads only the gateway's own certificate.
 
-**Fix.** None yet. Report the earlier of the two ends. Have `federation init` sign the authority
-anew with the same key, well before its end, and say that analysts need the new `ca.pem`.
+**Fix.** Status counts the authority's end among the others. `federation init` signs the authority anew with the same key once less than a process's lifetime is left, and says so. The old `ca.pem` trusts the lake until its own end.
+
+**Cost.** Analysts need a new `ca.pem` once in about eight years, and have over two years to get it.
 
 **Tests.** `test_status_warns_of_the_authority_s_end` in
-`tests/operations/test_certificate_ends.py`, which is expected to fail.
+`tests/operations/test_certificate_ends.py`.

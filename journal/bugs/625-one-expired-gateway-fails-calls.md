@@ -1,6 +1,6 @@
 # One gateway's expired certificate fails calls that another could serve
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -12,8 +12,9 @@ user to give `ca.pem`, though theirs was right. With that gateway dead, every ca
 **Cause.** `client/net/exchange.py` raises `Unauthorized` for a certificate that it cannot trust, and
 `Endpoints.call` in `client/net/gateways.py` goes on to the next gateway only after `Unavailable`.
 
-**Fix.** None yet. Suspect that gateway and try the others. Raise at once, without further rounds,
-if none can be trusted.
+**Fix.** A gateway that cannot be trusted is passed over like one that is down. If none can be trusted, the call fails at once.
+
+**Cost.** None.
 
 **Tests.** `test_a_client_passes_over_a_gateway_whose_certificate_has_expired` in
-`tests/operations/test_certificate_ends.py`, which is expected to fail.
+`tests/operations/test_certificate_ends.py`.

@@ -57,6 +57,13 @@ def test_claims_give_the_best_role_at_this_site_and_every_project(given, role, s
     assert (found.subject, found.role, found.site, found.sees) == ("ana", role, site, sees)
 
 
+def test_a_key_without_an_id_verifies_a_token_that_names_one():
+    keys = [jwt.PyJWK({name: KEY[name] for name in ("kty", "n", "e")})]
+    given = {"iss": CONFIG.issuer, "aud": "cubelake", "sub": "ana", "iat": 1, "exp": 2}
+    token = sign(given | {"groups": ["analysts"]}, KEY, "at+jwt")
+    assert claims.verify(CONFIG, keys, "lynx", token).role == "read"
+
+
 def test_a_role_holds_only_in_the_projects_of_its_own_grant():
     groups = ["p1", "p2-writers", "orca-writers", "orca-admins"]
     seen = {

@@ -6,6 +6,7 @@ import re
 from jwt.utils import base64url_decode
 
 from cubelake.client.net import login
+from cubelake.errors import Unavailable
 from cubelake.protocol.access import SignIn
 
 
@@ -26,3 +27,17 @@ def test_the_device_flow_sends_a_fresh_challenge_and_proves_it(monkeypatch, tmp_
     assert re.fullmatch(r"[\w-]{43,128}", verifier := polled["code_verifier"])
     assert base64url_decode(begun["code_challenge"]) == hashlib.sha256(verifier.encode()).digest()
     assert again["code_challenge"] != begun["code_challenge"]
+
+
+def test_the_wait_for_a_confirmation_outlasts_a_lost_answer(monkeypatch, tmp_path):
+    answers = [login.Prompt("d", "u", "", 9, "", 0), Unavailable("timed out"), login.Granted("t")]
+
+    def post(url, form, kind):
+        if isinstance(answer := answers.pop(0), Exception):
+            raise answer
+        return answer
+
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
+    monkeypatch.setattr(login, "_post", post)
+    login.sign_in("lake", None, SignIn("id", "cubelake", "", "code", "token", "device"), print)
+    assert login.Login.find(login.login_path("lake")).token() == "t"

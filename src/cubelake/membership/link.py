@@ -79,6 +79,14 @@ class Link:
         """Its machine is up, and nothing listened there at the last heartbeat."""
         return self._pulse.refused
 
+    @property
+    def distrust(self) -> str | None:
+        """Why TLS was refused at the last heartbeat, if it was."""
+        return self._pulse.distrust
+
+    def certificate_end(self) -> float | None:
+        return self._pulse.certificate_end()
+
     def is_late(self, patience: float = 0.0) -> bool:
         """Whether a heartbeat is overdue by that much, though it has not failed yet."""
         limit = LATE_AFTER + 2 * self._usual_trip + patience

@@ -97,7 +97,8 @@ class SiteStatus(msgspec.Struct):
     ingest_lag: float  # how long the oldest upload through this gateway has been running
     repairs_sweeping: int = 0  # of those waiting: only in a routine sweep
     copies: int = 3  # that the site keeps of each field
-    certificate_end: float | None = None  # of this gateway's; None without TLS
+    certificate_end: float | None = None  # the site's earliest; None without TLS
+    certificate_holder: str | None = None  # a process, or the authority
     clock_jump: float = 0.0  # seconds by which most clocks are ahead, while that is not believed
     lost_fields: int = 0  # that have no sound copy
     lost_streams: list[str] = []  # the first hundred to send again

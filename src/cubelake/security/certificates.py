@@ -15,6 +15,7 @@ from cubelake.errors import BadRequest
 from cubelake.host.files import write_private
 from cubelake.security.tls import TlsFiles, is_loopback
 
+AUTHORITY = "ca"  # its name among those that were issued
 AUTHORITY_KEY = Path("authority", "ca.key")  # no process needs it, so it is never shipped
 AUTHORITY_LIFETIME = timedelta(days=3650)
 PROCESS_LIFETIME = timedelta(days=825)
@@ -35,6 +36,9 @@ def issue_federation(config: LakeConfig, folder: Path) -> list[str]:
     """
     authority = _open_authority(folder)
     issued = []
+    if authority.certificate.not_valid_after_utc < datetime.now(UTC) + PROCESS_LIFETIME:
+        _certify_authority(folder / "ca.pem", authority.key)
+        issued.append(AUTHORITY)
     for section in config.processes():
         files = TlsFiles.of(folder, section.name)
         if files.certificate == files.authority:
@@ -50,21 +54,25 @@ def _open_authority(folder: Path) -> _Authority:
     public, private = folder / "ca.pem", folder / AUTHORITY_KEY
     if not public.exists():
         private.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        key = _new_key(private)
-        name = _common_name("cubelake federation")
-        certificate = (
-            _draft(name, key, name, AUTHORITY_LIFETIME)
-            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
-            .add_extension(_key_usage(signs_certificates=True), critical=True)
-            .sign(key, hashes.SHA256())
-        )
-        public.write_bytes(certificate.public_bytes(PEM))
+        _certify_authority(public, _new_key(private))
     if not private.exists():
         raise BadRequest(f"cannot issue certificates: the authority's key {private} is missing")
     loaded = serialization.load_pem_private_key(private.read_bytes(), password=None)
     if not isinstance(loaded, ec.EllipticCurvePrivateKey):
         raise BadRequest(f"{private} is not an elliptic-curve key")
     return _Authority(x509.load_pem_x509_certificate(public.read_bytes()), loaded)
+
+
+def _certify_authority(public: Path, key: ec.EllipticCurvePrivateKey) -> None:
+    """With the same key, the old certificate and the new trust the same processes."""
+    name = _common_name("cubelake federation")
+    certificate = (
+        _draft(name, key, name, AUTHORITY_LIFETIME)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(_key_usage(signs_certificates=True), critical=True)
+        .sign(key, hashes.SHA256())
+    )
+    public.write_bytes(certificate.public_bytes(PEM))
 
 
 def _issue(
@@ -87,7 +95,8 @@ def _still_good(files: TlsFiles, claims: list[x509.ExtensionType]) -> bool:
         return False
     certificate = x509.load_pem_x509_certificate(files.certificate.read_bytes())
     extensions = [extension.value for extension in certificate.extensions]
-    lasts = certificate.not_valid_after_utc > datetime.now(UTC) + RENEW_WITHIN
+    begins, ends = certificate.not_valid_before_utc, certificate.not_valid_after_utc
+    lasts = begins <= datetime.now(UTC) < ends - RENEW_WITHIN
     return lasts and all(claim in extensions for claim in claims)
 
 

@@ -98,7 +98,7 @@ def _decode(token: str, keys: Sequence[jwt.PyJWK], issuer: str, audience: str) -
     if header.get("alg") not in ALGORITHMS:
         raise jwt.InvalidAlgorithmError
     for key in keys:
-        if header.get("kid") not in (None, key.key_id):
+        if key.key_id and header.get("kid") not in (None, key.key_id):
             continue
         try:
             return jwt.decode(

@@ -65,6 +65,11 @@ class Session:
             raise ConnectionError(f"the certificate is not for {self._host}") from error
         return True
 
+    def peer_end(self) -> float | None:
+        """When the certificate that the other end has shown expires."""
+        certificate = self._connection.get_peer_certificate(as_cryptography=True)
+        return certificate.not_valid_after_utc.timestamp() if certificate else None
+
     def outgoing(self) -> bytes:
         with contextlib.suppress(SSL.WantReadError):
             return self._connection.bio_read(HANDSHAKE_BYTES)

@@ -40,13 +40,17 @@ def client_context(config: LakeConfig, name: str) -> ssl.SSLContext | None:
     return context
 
 
-def certificate_end(config: LakeConfig, name: str) -> float | None:
+def certificate_ends(config: LakeConfig, name: str) -> dict[str, float]:
+    """When this process's certificate and the authority's expire, by their holders."""
     if config.tls is None:
-        return None
+        return {}
     from cryptography import x509
 
-    pem = TlsFiles.of(config.tls.folder, name).certificate.read_bytes()
-    return x509.load_pem_x509_certificate(pem).not_valid_after_utc.timestamp()
+    files = TlsFiles.of(config.tls.folder, name)
+    return {
+        holder: x509.load_pem_x509_certificate(path.read_bytes()).not_valid_after_utc.timestamp()
+        for holder, path in ((name, files.certificate), ("the authority", files.authority))
+    }
 
 
 def listen_address(config: LakeConfig, section: GatewayConfig | NodeConfig | MemberConfig) -> str:

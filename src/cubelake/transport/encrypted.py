@@ -20,6 +20,10 @@ PEER_WAIT = 30.0  # for the handshake, and for room for each slice that is left 
 Factory = Callable[[], asyncio.BaseProtocol]
 
 
+class HandshakeRefused(ConnectionError):
+    """The peer answers, but TLS cannot be set up with it."""
+
+
 class _Scratch(threading.local):
     """Shared by an event loop's connections, since each read is used up at once."""
 
@@ -45,6 +49,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         self._records, self._plain = _scratch.records, _scratch.plain
         self._loop = asyncio.get_running_loop()
         self._settled = asyncio.Event()  # The handshake is done, or has failed.
+        self._refusal: str | None = None
         self._unsent: deque[memoryview] = deque()
         self._unsent_bytes, self._high_water = 0, SLICE_BYTES
         self._carried = 0  # bytes, both ways
@@ -62,6 +67,8 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         finally:
             if not self._shaken:
                 self.abort()
+        if self._refusal:
+            raise HandshakeRefused(self._refusal)
         if not self._shaken:
             raise ConnectionError("the TLS handshake failed")
 
@@ -167,8 +174,8 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
     def _shake_hands(self, received: Buffer) -> None:
         try:
             self._shaken = self._session.shake_hands(received)
-        except ConnectionError:
-            self._closing = True
+        except ConnectionError as error:
+            self._closing, self._refusal = True, str(error)
         self._socket.write(self._session.outgoing())  # After a failure, it says why.
         if self._closing:
             self._socket.close()

@@ -13,10 +13,11 @@ from cubelake.flow.tasks import note_seen
 from cubelake.model.arrays import Buffer
 from cubelake.protocol.messages import MessageKind
 from cubelake.runtime import runtime
+from cubelake.security.sessions import Session
 from cubelake.transport.bulk_channel import LEAST_BYTES, BulkChannel, Destination
 from cubelake.transport.call import Call, Credentials, Reply, encode_call, reply_decoder
 from cubelake.transport.connection import CONNECT_WAIT, Connection, Outcome, framed, is_worn
-from cubelake.transport.encrypted import Encrypted
+from cubelake.transport.encrypted import Encrypted, HandshakeRefused
 from cubelake.transport.spreading import NAME_BYTES, PARTS, Gathering
 
 R = TypeVar("R")
@@ -36,6 +37,13 @@ def _reply_to(call: Call[R], peer: str, outcome: Outcome) -> Reply[R]:
             raise PeerBug(problem.message)
         raise CubelakeError.from_problem(problem)
     return Reply(reply_decoder(type(call)).decode(head), [body])
+
+
+def _distrust(error: HandshakeRefused) -> str:
+    return (
+        f"runs, but {error}. Its certificate, or the caller's, may have expired or be of"
+        " another authority: deploy, and restart it"
+    )
 
 
 class Awaited(msgspec.Struct, Generic[R]):
@@ -115,6 +123,8 @@ class Peer:
         self._replaced: set[Asking] = set()  # worn connections that still have calls
         self._ids = itertools.count()
         self.refused = False  # the last dial found the machine up and nothing listening
+        self.distrust: str | None = None  # why the last dial's TLS handshake was refused
+        self._session: Session | None = None  # of the last dial that succeeded
 
     async def ask(self, call: Call[R], timeout: float | None = None) -> R:
         return (await self.call(call, timeout=timeout)).value
@@ -193,7 +203,8 @@ class Peer:
         finally:
             line.calls -= 1
         if not (connection and connection.transport):
-            return _reply_to(call, self.name, None)
+            why = f": it {self.distrust}" if self.distrust else ""
+            raise Unavailable(f"{self.name} cannot be reached{why}")
         return await self._send(line, connection, call, body)
 
     def _send(
@@ -231,6 +242,10 @@ class Peer:
                 self._dial(line)
         self._close_replaced()
 
+    def certificate_end(self) -> float | None:
+        """Of the one that the peer had loaded when it was last reached."""
+        return self._session.peer_end() if self._session else None
+
     def _to_spread_over(self, turn: int) -> list[Asking]:
         live = [own for line in self._lines if (own := line.connection) and own.transport]
         return (live * 2)[turn % len(live) :][:PARTS] if len(live) >= PARTS else []
@@ -242,7 +257,8 @@ class Peer:
 
     async def _connect(self, line: Line) -> Asking | None:
         tls, connection = self._credentials.tls, Asking()
-        secured = tls and Encrypted(tls.calling(self._certified_as), connection)
+        session = tls.calling(self._certified_as) if tls else None
+        secured = session and Encrypted(session, connection)
         try:
             async with asyncio.timeout(CONNECT_WAIT):
                 loop = asyncio.get_running_loop()
@@ -251,8 +267,9 @@ class Peer:
                     await secured.shaken()
         except OSError as error:
             self.refused = isinstance(error, ConnectionRefusedError)
+            self.distrust = _distrust(error) if isinstance(error, HandshakeRefused) else None
             return None
-        self.refused = False
+        self.refused, self.distrust, self._session = False, None, session
         connection.send(MessageKind.GREETING, 0, self._credentials.greeting(self._destination.name))
         if self._distant:
             if self._spread and connection.leaves_machine:

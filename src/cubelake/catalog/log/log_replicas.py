@@ -98,6 +98,8 @@ class LogReplicas:
         for node in self._nodes.all.values():
             if reason and not node.up and JOURNAL_FAILED in (node.trouble or ""):
                 return f"{reason}.{cause} At {node.name}, {node.trouble}. {WAY_ON_WITH_ROOM}"
+            if reason and not node.up and node.distrust:
+                return f"{reason}.{cause} {node.name} {node.distrust}"
         return reason and f"{reason}.{cause} {WAY_ON_WITHOUT}"
 
     def doubt_rebuild(self, standings: Sequence[ReplicaStanding], state: State) -> str | None:

@@ -33,6 +33,7 @@ def init(hosts: Path, folder: Path) -> None:
             gateways: [k1.example.org]
             nodes: [k1.example.org, k2.example.org, {host: k3.example.org, data: /mnt/lake}]
     """
+    from cubelake.security.certificates import AUTHORITY
     from cubelake.security.federation import init_federation, read_description
 
     description = read_description(hosts)
@@ -45,6 +46,8 @@ def init(hosts: Path, folder: Path) -> None:
         f"Keep {folder} private: it holds the authority's key and an admin token."
         f" Analysts need only {folder / 'tls' / 'ca.pem'} and a token of their own."
     )
+    if AUTHORITY in made.issued:
+        click.echo("The authority's certificate was renewed. Give every analyst the new ca.pem.")
     for name, site in made.config.sites.items():
         if site.members:
             hosts_text = ", ".join(member.host for member in site.members)

@@ -198,4 +198,5 @@ def _health_lines(seen: SiteStatus) -> Iterator[str]:
     ]
     yield f"links from {seen.gateway}: {', '.join(links) or 'none'}"
     if seen.certificate_end and seen.certificate_end < seen.time + RENEW:
-        yield f"RENEW THE CERTIFICATES: this gateway's ends {time_text(seen.certificate_end)}"
+        holder, end = seen.certificate_holder or seen.gateway, time_text(seen.certificate_end)
+        yield f"RENEW THE CERTIFICATES: that of {holder} ends {end}"

@@ -14,6 +14,7 @@ from cubelake.model.arrays import Buffer
 from cubelake.protocol.tiles import NEWEST_TILES, STRAYS_HEADER, TILES_HEADER
 
 T = TypeVar("T")
+CERTIFICATE_EXPIRED = 10  # OpenSSL's code
 JOIN_BELOW = 1 << 18  # copying a chunk this small is cheaper than two more system calls
 
 
@@ -23,6 +24,10 @@ class GatewayLost(Unavailable):
 
 class GatewayLate(GatewayLost):
     """It was left for another that answers."""
+
+
+class Untrusted(Unauthorized):
+    """This gateway's certificate is not accepted. Another's may be."""
 
 
 class Exchange:
@@ -42,9 +47,11 @@ class Exchange:
         try:
             self._connection = endpoint.take(lateness)
         except ssl.SSLCertVerificationError as error:
-            raise Unauthorized(
-                f"cannot trust {endpoint.url}: {error.verify_message}; "
-                "give the lake's ca.pem as ca=, --ca or CUBELAKE_CA"
+            advice = "give the lake's ca.pem as ca=, --ca or CUBELAKE_CA"
+            if error.verify_code == CERTIFICATE_EXPIRED:
+                advice = "ask its operator to renew it, or for a newer ca.pem"
+            raise Untrusted(
+                f"cannot trust {endpoint.url}: {error.verify_message}; {advice}"
             ) from error
         except NETWORK_ERRORS as error:
             raise self._lost(error) from error

@@ -17,7 +17,7 @@ from urllib.parse import urlencode
 import msgspec
 
 from cubelake.client.net.connection import Endpoint, Timeouts
-from cubelake.client.net.exchange import Exchange, GatewayLate, GatewayLost
+from cubelake.client.net.exchange import Exchange, GatewayLate, GatewayLost, Untrusted
 from cubelake.client.net.job import Job
 from cubelake.client.net.lateness import Lateness
 from cubelake.client.net.login import Login
@@ -266,10 +266,13 @@ class Endpoints:
         turn = next(self._turns) if affinity is None else affinity
         deadline, pause = None, 0.05
         while True:
-            order, said = self._in_order(site, turn), {}
+            order, said, distrust = self._in_order(site, turn), {}, None
             for endpoint in suspects.put_last(self._refusers.put_last(order) if site else order):
                 try:
                     outcome = self._renewing(attempt, endpoint)
+                except Untrusted as error:
+                    distrust = error
+                    suspects.add(endpoint)
                 except Unavailable as error:
                     failure = error
                     if relayed and not isinstance(error, GatewayLost):
@@ -284,7 +287,7 @@ class Endpoints:
                     suspects.discard(endpoint)
                     return outcome
             if deadline is None:
-                raise Unavailable(f"the site {site or self.entry} has no gateway")
+                raise distrust or Unavailable(f"the site {site or self.entry} has no gateway")
             if isinstance(failure, GatewayLate):  # It has not failed, and another one answers.
                 continue
             if time.monotonic() + pause > deadline:
@@ -316,6 +319,8 @@ class Endpoints:
         token = login.token()
         try:
             return attempt(endpoint)
+        except Untrusted:
+            raise
         except Unauthorized as refusal:
             try:
                 login.renew(token)

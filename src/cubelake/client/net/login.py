@@ -168,12 +168,19 @@ def _await_confirmation(provider: SignIn, prompt: Prompt, verifier: str) -> Gran
     pause, deadline = prompt.interval, time.monotonic() + prompt.expires_in
     while time.monotonic() < deadline:
         time.sleep(pause)
-        match _ask_for_token(provider, form):
+        try:
+            answer = _ask_for_token(provider, form)
+        except Unavailable:  # RFC 8628 has it ask again, and less often.
+            pause = min(2 * pause, max(pause, RETRY_PAUSE))
+            if time.monotonic() + pause >= deadline:
+                raise
+            continue
+        match answer:
             case Refusal("authorization_pending"):
                 pass
             case Refusal("slow_down"):
                 pause += 5
-            case answer:
+            case _:
                 return _accepted(answer)
     raise Unauthorized("the sign-in was not confirmed in time")
 

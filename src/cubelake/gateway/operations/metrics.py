@@ -114,7 +114,7 @@ class SiteCollector:
             ("repairs_sweeping", "Of those, only in a routine sweep", status.repairs_sweeping),
             ("ingest_lag_seconds", "The age of the oldest upload here", status.ingest_lag),
             ("last_step_age_seconds", "Since the site last committed", status.since_last_step),
-            ("certificate_end_seconds", "When this gateway's expires", status.certificate_end),
+            ("certificate_end_seconds", "When the site's first expires", status.certificate_end),
             ("intake_bytes_per_second", "GRIB saved, over the last week", status.intake),
             ("full_at_seconds", "When the site will be full at that rate", status.full_at),
         ):

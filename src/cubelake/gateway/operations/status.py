@@ -67,7 +67,7 @@ class Reporter:
         self._settings, self._background = settings, background
         self._forecast: float | None = None  # of when the site will be full
         self._forecast_until = 0.0
-        self._certificate_end = tls.certificate_end(gateways.config, gateways.name)
+        self._own_ends = tls.certificate_ends(gateways.config, gateways.name)
         self._supervisors = supervisors_of(section, credentials)
 
     async def status(self, janitor: Janitor, ingest_lag: float, reader: Identity) -> SiteStatus:
@@ -82,7 +82,7 @@ class Reporter:
         disks = {node: disk for disk, node in self._nodes.by_disk.items()}
         missing = view.missing_copies({d for n, d in disks.items() if n.up}, self._nodes.copies)
         live, unsealed = view.live_bytes(), self._catalog.view.unsealed_bytes()
-        losses = _worst_losses(janitors)
+        losses, (end, holder) = _worst_losses(janitors), self._first_certificate_end()
         return SiteStatus(
             site=self._gateways.site,
             gateway=self._gateways.name,
@@ -96,7 +96,8 @@ class Reporter:
             since_last_step=None if last_step is None else runtime().monotonic() - last_step,
             ingest_lag=ingest_lag,
             copies=self._nodes.copies,
-            certificate_end=self._certificate_end,
+            certificate_end=end,
+            certificate_holder=holder,
             clock_jump=note.jump if (note := self._nodes.clock.judged()) else 0.0,
             lost_fields=losses.fields,
             lost_streams=list(filter(view.simulation, losses.streams))
@@ -196,6 +197,13 @@ class Reporter:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(CATALOG_WAIT):
                 await asyncio.gather(*map(gateways.look_for_starts, sites))
+
+    def _first_certificate_end(self) -> tuple[float | None, str | None]:
+        """Of all that the site's processes have loaded, and whose that is."""
+        ends = [(end, holder) for holder, end in self._own_ends.items()]
+        for peers in self._nodes.all.values(), self._gateways.siblings, self._supervisors:
+            ends += [(end, peer.name) for peer in peers if (end := peer.certificate_end())]
+        return min(ends) if ends else (None, None)
 
     async def _members(self) -> list[MemberStatus]:
         answers = await statuses(self._supervisors)
