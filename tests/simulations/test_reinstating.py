@@ -131,12 +131,14 @@ def test_the_version_that_was_withdrawn_last_comes_back(version):
     assert readable(site) == good
 
 
-def test_a_withdrawn_field_stays_hidden_once_its_successor_has_expired():
-    site = Site("orca", variables=VARIABLES)
+@pytest.mark.parametrize("version", [3, 4])
+def test_a_withdrawn_field_stays_hidden_once_its_successor_has_expired(version):
+    site = Site("orca", variables=VARIABLES, version=version)
     site.save(1, 100)
     site.apply(records.Lengthen(NAME, 1, 1, 3e9))
     site.withdraw([1], 101)
     site.save(1, 102)
+    take_up_format_4(site)
     site.apply(records.Expire(2e9))
     site.reinstate([1], 103)
     assert not readable(site)

@@ -258,6 +258,7 @@ class Commit(Record):
     facts: list[AddFacts] = []  # They are added first, and may hide fields with the same keys.
     records_seen: list[tuple[RunName, int]] = []  # each one's last change, as the proposer saw it
     copied: bool = False  # whether the steps are copies of another site's
+    given_up: tuple[FieldSelection, ...] = ()  # lost fields, whose keys it saves anew
 
 
 class Withdraw(Record):

@@ -224,6 +224,7 @@ class StorageView:
         """Yields one stream's volumes at a time, so that the caller can pause."""
         for stream in list(self._tables.streams.values()):
             yield sorted(stream.volumes_with_expired_steps())
+        yield sorted(self._tables.given_up)
 
     def expiries_due(self, now: float) -> list[float]:
         """The first expiry of each stream that has one due, ascending."""

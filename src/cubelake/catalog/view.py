@@ -151,13 +151,16 @@ class View(StorageView):
         return saved if saved and self.may_see(saved.stream.source) else None
 
     def saved_by(self, upload: int, variable: int, moment: Moment) -> tuple[str, int] | None:
-        """The stream and sequence in which a recent upload saved a key, even if it has gone."""
+        """The stream and sequence in which an upload saved a key, even if it is hidden by now.
+
+        Once the step has expired, only a recent upload is known.
+        """
         for name, first, last in self._tables.uploads.get(upload, ()):
             stream = self.stream(name)
             sequence = stream.find(moment) if stream and stream.schema.column_of(variable) else None
             if sequence and first <= sequence <= last:
                 return name, sequence
-        return None
+        return self._state.hidden_of(upload, variable, moment) if upload else None
 
     def hidden_by(
         self, facts: RunRecord, spared: Sequence[FieldSelection] = ()

@@ -29,6 +29,7 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.site_reads import SiteReads
 from cubelake.gateway.simulations.amending import Amender
 from cubelake.gateway.simulations.comparing import Comparer
+from cubelake.gateway.simulations.outlasting import Outlaster
 from cubelake.gateway.simulations.owning import Registry
 from cubelake.gateway.simulations.reconciling import Reconciler
 from cubelake.gateway.simulations.reinstating import VersionChooser
@@ -113,7 +114,8 @@ class Gateway:
         self.declarer = Declarer(catalog, nodes, routes, spreader)
         volumes = Volumes(catalog, nodes, gateways, settings)
         restorer = Restorer(catalog, nodes, locator, volumes)
-        committer = Committer(catalog, nodes, reader, comparer, spreader, restorer)
+        outlaster = Outlaster(catalog, asker)
+        committer = Committer(catalog, nodes, reader, comparer, spreader, restorer, outlaster)
         self.ingest = Ingest(
             catalog,
             nodes,
@@ -149,7 +151,15 @@ class Gateway:
         }
         answering = siblings, reads, self._logs, comparer, spreader, self.amender, self.access
         source = CopySource(site, catalog, reader)
-        for part in *answering, registry, versions, self.declarer, Summarizer(catalog), source:
+        for part in (
+            *answering,
+            registry,
+            versions,
+            outlaster,
+            self.declarer,
+            Summarizer(catalog),
+            source,
+        ):
             routes.handlers |= part.handlers
 
     def start(self) -> None:

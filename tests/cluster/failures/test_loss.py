@@ -67,6 +67,23 @@ def test_lost_fields_are_listed_withhold_nothing_and_can_be_sent_again(make_clus
     eventually(lambda: not any(map(lake.status("orca").get, ["lost_fields", "missing_copies"])))
 
 
+@pytest.mark.parametrize("replace", [False, True])
+def test_a_lost_field_that_nothing_vouches_for_is_saved_as_a_new_version(make_cluster, replace):
+    cluster = make_cluster(settings=COPIES)
+    lake, lost, other = cluster.connect(), Simulation(), Simulation(seed=1)
+    lake.ingest(lost.steps(range(2)))
+    before = lake.extract(request := lost.request(range(2), feature=BOX))
+    spoil(cluster, "kestrel", 1, delete)
+    eventually(lambda: lake.status()["lost_fields"] == 4)
+    lake.ingest(other.steps(range(2)), replace=replace)
+    other.check_readable(lake, range(2))
+    eventually(lambda: not any(map(lake.status().get, ["lost_fields", "missing_copies"])))
+    with pytest.raises(cubelake.Incomplete):
+        lake.extract(request | {"date": "all"}, as_of=before.snapshot)
+    kinds = [event.kind for event in lake.subscribe({"expver": lost.expver}, timeout=0.5)]
+    assert kinds == ["step"] * 2 + ["withdrawn"] * 2 + ["step"] * 2
+
+
 def test_unnoticed_damage_is_no_replay_and_only_the_same_bytes_restore_it(make_cluster):
     cluster = make_cluster(settings={"scrub_pause": 3600, "sealing": False})
     lake, run, days = cluster.connect(), Simulation(nside=64), range(40)

@@ -220,15 +220,17 @@ def test_steps_that_are_in_doubt_at_one_site_still_keep_other_bytes_out_of_anoth
     assert (dry.hidden, dry.unasked) == ([], ["kestrel"])  # It may turn out to be another run.
 
 
-def test_a_correction_names_the_site_that_may_still_have_the_old_bytes(make_cluster):
+def test_a_correction_is_refused_while_a_site_that_has_the_run_is_silent(make_cluster):
     cluster, (run, fixed) = make_cluster(sites=["orca", "lynx"]), versions("0001")
     lake = cluster.connect("lynx")
     lake.ingest(run.steps([0]))
     lake.ingest(run.steps([1]), "orca")
     cluster.links.cut("orca", "lynx")
-    assert lake.ingest(fixed.field(1), replace=True).unasked == ["orca"]
+    impatient = cluster.connect("lynx", timeouts=cubelake.Timeouts(retry=0))
+    with pytest.raises(cubelake.Unavailable, match="nothing was corrected, since orca"):
+        impatient.ingest(fixed.field(1), replace=True)
     cluster.links.heal("orca", "lynx")
-    eventually(lambda: not lake.ingest(fixed.field(1), replace=True).unasked)
+    assert not lake.ingest(fixed.field(1), replace=True).unasked
     fixed.check_readable(lake, [1], ["2t"])
 
 

@@ -13,26 +13,32 @@ from cubelake.catalog.rules.forgetting import forgotten_steps
 from cubelake.catalog.simulations import epochs, hiding, numbering, projects, recording, stamps
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.stream import SAVING, Stream
+from cubelake.catalog.state.stream import SAVING, UPLOAD, Stream
 from cubelake.catalog.state.tables import Tables
+from cubelake.catalog.state.veils import sequences_in
+from cubelake.model.arrays import distinct
 from cubelake.model.field import UNDATED_AXES, UNDATED_KEY
 from cubelake.model.moments import Moment, Moments
 from cubelake.simulations.record import FieldSelection
 
-UPLOADS_KEPT = 10_000
-SAVED_AGAIN = "withdrawn, and then saved again"
+UPLOADS_KEPT = 10_000  # even if their steps have expired. Streams know the uploads of all others.
+GIVEN_UP = "lost, and then saved again"
 
 
-def lengthen(state: State, record: r.Lengthen) -> bool:
-    stream = state.tables.streams.get(record.stream)
-    if stream is None:  # Proposed before a rescue that lost the stream.
-        return False
-    sequences = np.arange(max(record.first, stream.first_kept), min(record.last, stream.last) + 1)
-    stream.lengthen(sequences, record.expires)
-    state.note_change(stream)
-    if state.tables.format >= 2:
-        numbering.share_expiry(state, stream, sequences)
-    return True
+def lengthen(state: State, *records: r.Lengthen) -> bool:
+    """Goes through each stream's expiries once, however many ranges of it are named."""
+    ranges: defaultdict[tuple[str, float], list[tuple[int, int]]] = defaultdict(list)
+    for record in records:
+        if stream := state.tables.streams.get(record.stream):  # A rescue may have lost it.
+            first, last = max(record.first, stream.first_kept), min(record.last, stream.last)
+            ranges[stream.name, record.expires].append((first, max(last, first - 1)))
+    for (name, expires), own in ranges.items():
+        stream, sequences = state.tables.streams[name], distinct(sequences_in(tuple(own)))
+        stream.lengthen(sequences, expires)
+        state.note_change(stream)
+        if state.tables.format >= 2:
+            numbering.share_expiry(state, stream, sequences)
+    return bool(ranges)
 
 
 def expire(state: State, now: float) -> None:
@@ -57,6 +63,8 @@ def commit(state: State, record: r.Commit) -> bool:
         migration.apply_restart(state, restart)
     for added in record.facts:
         recording.add_facts(state, added)
+    if record.given_up:
+        _give_up(state, record)
     for append in record.appends if tables.format >= 4 else ():
         _supersede_earlier_versions(state, append)
     newcomers = {append.stream: _append(state, append) for append in record.appends}
@@ -72,9 +80,22 @@ def commit(state: State, record: r.Commit) -> bool:
         filling.note_intake(tables, record.at, record.appends[0].expires[0], size)
     for step, _ in completed:
         revising.finish_staged(tables, step, [append.stream for append in record.appends])
-    for lengthening in record.lengthen:
-        lengthen(state, lengthening)
+    lengthen(state, *record.lengthen)
     return True
+
+
+def _give_up(state: State, record: r.Commit) -> None:
+    """Hides the lost fields, and lets upkeep treat their places like those of expired ones."""
+    tables, places = state.tables, defaultdict(set)
+    epoch = recording.epoch_of(tables, [run for run, _ in record.records_seen])
+    hiding.hide(state, record.given_up, "superseded", GIVEN_UP, epoch, record.at)
+    for stream, alike, steps in hiding.groups_in(state, record.given_up):
+        addresses = (stream.address(number, step) for number in alike for step in steps.tolist())
+        for volume, column, position in filter(None, addresses):
+            places[volume].add((column, position))
+    for volume in sorted(places.keys() & tables.volumes):
+        tables.given_up[volume] = tables.given_up.get(volume, frozenset()) | places[volume]
+    state.note_shrunk(places)
 
 
 def _supersede_earlier_versions(state: State, append: r.Append) -> None:
@@ -86,7 +107,7 @@ def _supersede_earlier_versions(state: State, append: r.Append) -> None:
         if latest is not None and steps[start] <= latest:
             alike[start, start + length * spacing, spacing].append(variable)
     for places, variables in alike.items():
-        hiding.supersede_withdrawn(state, variables, moments[slice(*places)], SAVED_AGAIN)
+        hiding.supersede_withdrawn(state, variables, moments[slice(*places)])
 
 
 def _add_to_simulations(
@@ -108,6 +129,12 @@ def _may_commit(state: State, record: r.Commit, completed: list[tuple[str, float
     # Staged parts are kept through a volume's closing. Anything else in it may be gone.
     if not completed and not state.open_volumes.issuperset(record.sizes):
         return False
+    if (
+        tables.format >= 4
+        and record.at
+        and not all(_are_live(tables, one) for one in record.lengthen)
+    ):
+        return False  # The upload repeats a step that has expired meanwhile.
     if record.restarts_seen not in (None, len(tables.restarts)):
         return False
     if any(tables.runs_changed.get(run, 0) != entry for run, entry in record.records_seen):
@@ -115,12 +142,19 @@ def _may_commit(state: State, record: r.Commit, completed: list[tuple[str, float
     if any(step not in tables.staged or tables.staged[step].begun != at for step, at in completed):
         return False
     leaving: defaultdict[str, list[FieldSelection]] = defaultdict(list)
+    for selection in record.given_up:
+        leaving[selection.stream].append(selection)
     for added in record.facts:
         for selection in recording.hidden_by(state, added.facts, added.spared):
             leaving[selection.stream].append(selection)
     return projects.allows(state, record.ownership or r.Ownership(), streams) and all(
         _may_append(state, append, record.restarts, leaving) for append in record.appends
     )
+
+
+def _are_live(tables: Tables, steps: r.Lengthen) -> bool:
+    stream = tables.streams.get(steps.stream)
+    return bool(stream and stream.are_live(np.arange(steps.first, steps.last + 1)).all())
 
 
 def _log_steps(state: State, record: r.Commit) -> None:
@@ -144,6 +178,8 @@ def _remember_uploads(tables: Tables, uploads: list[int], appends: list[r.Append
     spans = tuple((one.stream, one.after + 1, one.after + len(one.expires)) for one in appends)
     for upload in filter(None, dict.fromkeys(uploads)):
         tables.uploads[upload] = tables.uploads.get(upload, ()) + spans
+        for name, first, last in spans if tables.format >= 4 else ():
+            tables.streams[name].uploads += np.array((first, last, upload), UPLOAD).tobytes()
     while len(tables.uploads) > UPLOADS_KEPT:
         del tables.uploads[next(iter(tables.uploads))]
 

@@ -90,6 +90,7 @@ def _number_changes(state: State) -> None:
 
 def _give_fields_their_states(state: State) -> None:
     older_hiding.migrate(state)
+    hiding.supersede_all_saved_again(state)
     runs = state.tables.runs
     for record in (runs[name][project] for name in sorted(runs) for project in sorted(runs[name])):
         for _, orders in sorted(record.withdrawals.items()):

@@ -57,6 +57,7 @@ def drop(state: State, number: int) -> bool:
     for name, first, last in volume.spans:
         state.tables.streams[name].forget_volume(number, first, last)
     state.put_volume(number, None)
+    state.tables.given_up.pop(number, None)
     return True
 
 

@@ -31,6 +31,7 @@ from cubelake.model.moments import Moment, Moments
 from cubelake.simulations import copies
 from cubelake.simulations.record import FieldSelection, RunName, Withdrawal
 
+SAVED_AGAIN = "withdrawn, and then saved again"
 ByStream = list[tuple[Stream, list[FieldSelection]]]
 
 
@@ -149,18 +150,30 @@ def _hide_in(stream: Stream, selections: list[FieldSelection], blank: Hiding) ->
     return change_fields(stream, live, SHOWN, blank)
 
 
-def supersede_withdrawn(state: State, variables: list[int], moments: Moments, reason: str) -> None:
+def supersede_withdrawn(state: State, variables: list[int], moments: Moments) -> None:
     """Makes sure that no withdrawn field with these keys comes back."""
     first, last = _ends(moments)
     groups = dict.fromkeys(state.streams_of[variable] for variable in variables)
     near = {one.name: one for own in groups for one in own.reaching(first, last, SUPERSEDED_STREAM)}
     for stream in (near[name] for name in sorted(near) if near[name].veils):
-        steps = stream.steps_between(first, last)
-        steps = steps[np.isin(stream.moments(steps).sortable(), moments.sortable())]
+        steps = stream.steps_at(moments)
         selection = FieldSelection(stream.name, ranges_of(steps), frozenset(variables))
-        blank = Hiding((), None, state.index, "superseded", reason)
+        blank = Hiding((), None, state.index, "superseded", SAVED_AGAIN)
         if len(steps) and change_fields(stream, [selection], WITHDRAWN, blank):
             state.note_change(stream)
+
+
+def supersede_all_saved_again(state: State) -> None:
+    """Does so for the keys that were saved again before format 4, and can still be read."""
+    for stream in (state.tables.streams[name] for name in sorted(state.tables.streams)):
+        for alike in stream.alike(stream.schema.variables.tolist()) if stream.veils else ():
+            times = stream.moments(stream.in_state(WITHDRAWN, alike[0], stream.all_steps()))
+            by_moments: defaultdict[bytes, list[int]] = defaultdict(list)
+            for variable in alike if len(times) else ():
+                by_moments[times[_are_saved(state, variable, times)].pack()].append(variable)
+            for packed, variables in by_moments.items():
+                if len(moments := Moments.unpack(packed)):
+                    supersede_withdrawn(state, variables, moments)
 
 
 def groups_in(

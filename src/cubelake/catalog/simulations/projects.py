@@ -56,7 +56,10 @@ def give(state: State, stream: Stream, owner: Owner) -> None:
         records = (
             state.tables.runs.get(name, {}).get(owner.project) for name in stream.default_names
         )
-        shown = owner.published or any(one and simulation.name in one.published for one in records)
+        shown = any(one and simulation.name in one.published for one in records)
+        shown = owner.published or (
+            shown and _are_all_published(state, simulation.name, owner.project)
+        )
         given = replace(simulation, project=owner.project, published=shown)
         state.put_simulation(simulation.name, given)
 
@@ -64,8 +67,19 @@ def give(state: State, stream: Stream, owner: Owner) -> None:
 def publish(state: State, names: list[str], project: str | None = None) -> None:
     """Publishes those of the simulations that are of that project, or of any."""
     for simulation in filter(None, map(state.tables.simulations.get, names)):
-        if project in (None, simulation.project):
+        if project in (None, simulation.project) and _are_all_published(
+            state, simulation.name, simulation.project
+        ):
             _change_owner(state, replace(simulation, published=True))
+
+
+def _are_all_published(state: State, name: str, project: str) -> bool:
+    """Whether every run that has that name here is. Another site may have other runs under it."""
+    if state.tables.format < 4:
+        return True
+    runs = {run for one in state.by_simulation[name] if one.expiries for run in one.default_names}
+    records = (state.tables.runs.get(run, {}).get(project) for run in runs)
+    return all(record and name in record.published for record in records)
 
 
 def reassign(state: State, doubtful: RunName, record: RunRecord) -> None:

@@ -29,6 +29,11 @@ class Stamps:
                 return at, behind
         return None, False
 
+    def not_before(self, number: int) -> float:
+        """A time at or after which a change was saved: that of the last stamp up to it, or 0."""
+        place = bisect.bisect_left(self._stamps, (number + 1,))
+        return self._stamps[place - 1][2] if place else 0.0
+
     def by(self, number: int) -> float | None:
         """A time by which a change had been saved: that of the next one with a stamp."""
         place = bisect.bisect_left(self._stamps, (number,))

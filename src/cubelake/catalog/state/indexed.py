@@ -272,6 +272,17 @@ class State:
                 return Saved(stream, sequence, address)
         return None
 
+    def hidden_of(self, upload: int, variable: int, moment: Moment) -> tuple[str, int] | None:
+        """The stream and sequence in which an upload saved a key that is now hidden."""
+        latest, streams = self.tables.variables[variable].latest, self.streams_of[variable]
+        if latest is None or moment > latest:
+            return None
+        if (own := self._steps_at.get(key := (id(streams), moment, ~upload))) is None:
+            steps = self._steps(streams, moment, False)
+            own = self._steps_at[key] = [(s, at) for s, at in steps if s.is_saved_by(upload, at)]
+        hidden = (step for step in own if step[0].is_hidden(variable, step[1]))
+        return next(((one.name, at) for one, at in hidden if one.address(variable, at)), None)
+
     def contents(self, number: int, *, staged: bool = True) -> tuple[Ints, Ints]:
         """The slices of a volume that must be kept, and those that have expired."""
         kept, expired = [np.zeros((2, 0), np.int64)], [np.zeros((2, 0), np.int64)]
@@ -286,6 +297,8 @@ class State:
                 [extents[:, IN_COLUMN].repeat(lengths), aranges(extents[:, AT], lengths)]
             )
             live = stream.are_live(sequences_of(extents))
+            if lost := self.tables.given_up.get(number):
+                live &= ~np.isin(places[0] + 1j * places[1], [complex(*place) for place in lost])
             kept.append(places[:, live])
             expired.append(places[:, ~live])
         if staged:

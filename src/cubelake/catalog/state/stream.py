@@ -42,6 +42,7 @@ SHORT_TRACK = 16 * EXTENT.size  # quicker to take whole than to search
 
 
 SAVING = np.dtype([("first", "<i8"), ("entry", "<i8")])  # the first sequence that an entry saved
+UPLOAD = np.dtype([("first", "<i4"), ("last", "<i4"), ("upload", "<u8")])  # the steps that it saved
 
 
 def timeline_rows(counts: Ints, stretches: NDArray[np.void], skipped: Ints | int = 0) -> Ints:
@@ -86,6 +87,8 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     veils: Veils = ()
     freed: dict[int, float] = {}  # by sequence, the expiry that a step had until it was freed
     copied: Ranges = ()  # the steps that `copy` brought from another site
+    # From format 4 on.
+    uploads: bytes = b""  # UPLOAD rows, from the first that has `first_kept`
 
     @property
     def source(self) -> str:
@@ -99,6 +102,14 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         savings = np.frombuffer(self.savings, SAVING)
         later = savings[np.searchsorted(savings["entry"], entry, "right") :]
         return int(later["first"][0]) - 1 if len(later) else self.last
+
+    def is_saved_by(self, upload: int, sequence: int) -> bool:
+        rows = np.frombuffer(self.uploads, UPLOAD)
+        start, stop = (
+            rows["last"].searchsorted(sequence),
+            rows["first"].searchsorted(sequence, "right"),
+        )
+        return upload in rows["upload"][start:stop].tolist()
 
     def as_of(self, entry: int) -> "Stream":
         """A copy without the steps and hidings of later entries. What has expired stays so."""
@@ -147,6 +158,13 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
 
     def steps_between(self, first: tuple[float, float], last: tuple[float, float]) -> Ints:
         return np.arange(self.first_from(first), self.first_from((last[0], last[1] + 1)))
+
+    def steps_at(self, moments: Moments) -> Ints:
+        """The sequences of those of the ascending moments that it has."""
+        if not len(moments):
+            return np.zeros(0, np.int64)
+        steps = self.steps_between(moments[:1].pairs()[0], moments[-1:].pairs()[0])
+        return steps[np.isin(self.moments(steps).sortable(), moments.sortable())]
 
     def steps_of(self, variable: int, among: Ints) -> Ints:
         """Those of the ascending sequences that have the variable."""
@@ -366,4 +384,6 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         firsts = np.frombuffer(self.savings, SAVING)["first"]
         passed = int(np.searchsorted(firsts, self.first_kept, "right"))
         self.savings = self.savings[max(passed - 1, 0) * SAVING.itemsize :]
+        passed = int(np.frombuffer(self.uploads, UPLOAD)["last"].searchsorted(self.first_kept))
+        self.uploads = self.uploads[passed * UPLOAD.itemsize :]
         self.next_expiry = float(expiries[live].min(initial=math.inf))

@@ -163,6 +163,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     makers: dict[str, dict[int, int]] = {}  # the latest steps of several jobs: each part's job
     lapsed: dict[RunName, Lapsed] = {}  # The project is empty for those that all could read.
     sent: dict[int, tuple[FieldSelection, ...]] = {}  # by the latest jobs of NoteSent
+    given_up: dict[int, frozenset[tuple[int, int]]] = {}  # places of lost fields, by volume
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

@@ -9,6 +9,7 @@ from collections import defaultdict
 from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass
 
+import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
@@ -32,6 +33,7 @@ from cubelake.gateway.simulations.calls import Amend, Purpose, StepCounts, StepQ
 from cubelake.gateway.simulations.reinstating import VersionChooser
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.membership.nodes import Nodes
+from cubelake.model.moments import Moments
 from cubelake.protocol.api import Extended, Published, Reinstated, Withdrawal, Withdrawn
 from cubelake.protocol.snapshot import parse_snapshot, snapshot_text
 from cubelake.query.parse.spelling import canonical_key, shorten
@@ -42,6 +44,9 @@ from cubelake.simulations.record import RunName, RunRecord
 from cubelake.transport.server import Handlers
 
 LONGEST_REASON = 500
+# A correction may take a field's place while it is being extended, and is then extended in turn.
+# A running job never stops adding steps, so the rounds must end.
+EXTENSION_ROUNDS = 3
 Found = dict[str, StepCounts]  # by site
 
 
@@ -82,12 +87,21 @@ class Amender:
                 f"nothing was extended: no step expires before {time_text(int(min(firsts)))},"
                 f" which is later than {time_text(int(expires))}, and nothing shortens an expiry"
             )
-        done, failed = await self._ask([n for n in found if found[n].live], Amend(steps, expires))
-        live = sum(one.live for one in done.values())
-        expired = sum(one.expired for one in (found | done).values())
-        if unasked := silent + failed:
+        for _ in range(EXTENSION_ROUNDS):
+            short = [name for name, one in found.items() if _expires_before(one, expires)]
+            for name in short:
+                target.permit(name)
+            _, failed = await self._ask(short, Amend(steps, expires))
+            silent += failed
+            found, failed = await self._ask(self._answering(target, silent), Amend(steps))
+            silent += failed
+            if not any(_expires_before(one, expires) for one in found.values()):
+                break
+        live = sum(one.live for one in found.values())
+        expired = _expired_everywhere(found)
+        if silent:
             raise Unavailable(
-                f"{live:,} steps were extended, but {', '.join(unasked)} cannot be asked, and may"
+                f"{live:,} steps were extended, but {', '.join(silent)} cannot be asked, and may"
                 " hold more: try again later, or name a site"
             )
         if not live or (expired and _names_times(steps)):
@@ -103,11 +117,11 @@ class Amender:
         reason = asked.reason
         if not (reason.strip() and len(reason) <= LONGEST_REASON and reason.isprintable()):
             raise BadRequest(f"a reason is 1 to {LONGEST_REASON} printable characters")
-        found = await self._find(target, "free" if asked.free else "withdraw", asked.as_of)
+        found, _ = await self._find(target, "free" if asked.free else "withdraw", asked.as_of)
         free_at = self._nodes.now() + self._settings.keep_aside if asked.free else None
         if not asked.dry_run:
             blank = record.Withdrawal("withdrawn", "", "", (), reason, free_at or 0.0)
-            sites = await self._sites_for_copies(target)
+            sites = await self._sites_for_copies(target, asked.free)
             await self._record(self._orders(found, blank, sites), found)
         return Withdrawn(
             sum(one.meant for one in found.values()),
@@ -119,17 +133,17 @@ class Amender:
         )
 
     async def reinstate(self, target: Target, dry_run: bool, as_of: str | None) -> Reinstated:
-        found = await self._find(target, "reinstate", as_of)
+        found, looked = await self._find(target, "reinstate", as_of)
         if not dry_run:
             blank = record.Withdrawal("reinstated", "", "", ())
             await self._record(self._orders(found, blank), found)
         changes = [shown for one in found.values() for shown in one.changes]
         steps = sum(shown.steps for shown in changes)
-        return Reinstated(steps, _sources(found), list(found), changes, _snapshot(found))
+        return Reinstated(steps, _sources(found), list(found), changes, _snapshot(looked))
 
     async def publish(self, target: Target) -> Published:
         """A writer of the project may do so from any site. Doing it twice is safe."""
-        found = await self._find(target, "publish", None)
+        found, _ = await self._find(target, "publish", None)
         if not all(one.whole for one in found.values()):
             raise BadRequest("a simulation is published whole, and the selector names only a part")
         names: defaultdict[RunName, set[str]] = defaultdict(set)
@@ -141,31 +155,38 @@ class Amender:
         await self._record(facts, found)
         return Published(_sources(found), list(found))
 
-    async def _find(self, target: Target, purpose: Purpose, as_of: str | None) -> Found:
-        """Returns what each site has of the steps. Raises unless all answer, and any has some."""
+    async def _find(
+        self, target: Target, purpose: Purpose, as_of: str | None
+    ) -> tuple[Found, Found]:
+        """Returns what each site has of the steps, without and with those where they are gone.
+
+        Raises unless all answer, and any has some.
+        """
         await self._catalog.require_format(3, f"to {purpose}, the site")
-        found, silent = await self._look(target, purpose, parse_snapshot(as_of) if as_of else None)
+        looked, silent = await self._look(target, purpose, parse_snapshot(as_of) if as_of else None)
         if silent:
             raise Unavailable(
                 f"nothing was changed, since {', '.join(silent)} cannot be asked: try again later,"
                 " or name a `site`"
             )
-        if purpose != "publish":
-            found = {name: one for name, one in found.items() if one.meant}
+        found = {name: one for name, one in looked.items() if one.meant or purpose == "publish"}
         if not found:
             live = "" if purpose == "publish" else "live "
             raise NotFound(f"{target.site or 'the lake'} has no {live}{described(target.steps)}")
-        check_one_is_meant(target.steps, found.values())
+        check_one_is_meant(target.steps, (one.keys for one in found.values()))
         for name in found if purpose != "publish" else ():
             target.permit(name)
-        return found
+        return found, looked
 
     def _sites_meant(self, target: Target) -> list[str]:
         request = target.steps.request
         allowed = (request and request.sites) or self._routes.sites
         return [*map(self._routes.check_site, [target.site] if target.site else allowed)]
 
-    async def _sites_for_copies(self, target: Target) -> tuple[str, ...]:
+    def _answering(self, target: Target, silent: list[str]) -> list[str]:
+        return [name for name in self._sites_meant(target) if name not in silent]
+
+    async def _sites_for_copies(self, target: Target, frees: bool) -> tuple[str, ...]:
         """A site that the caller may not change must have none of the steps, even since `as_of`."""
         names, barred = self._sites_meant(target), {}
         for name in names:
@@ -174,7 +195,9 @@ class Amender:
             except Forbidden as error:
                 barred[name] = error
         found, silent = await self._ask(list(barred), Amend(target.steps))
-        if holders := [name for name, one in found.items() if one.live]:
+        if holders := [
+            name for name, one in found.items() if one.live or (frees and one.withdrawn)
+        ]:
             raise barred[holders[0]]
         return tuple(name for name in names if name not in silent)
 
@@ -257,6 +280,18 @@ class Amender:
         return selecting.describe(view, chosen, fields, call.purpose, mark, self._nodes.site)
 
 
+def _expires_before(counts: StepCounts, when: float) -> bool:
+    return counts.first_expiry is not None and counts.first_expiry < when
+
+
+def _expired_everywhere(found: Found) -> int:
+    """Counts the expired steps, apart from those that another site has a live copy of."""
+    live = [Moments.unpack(one.live_at).sortable() for one in found.values()]
+    expired = (Moments.unpack(one.expired_at).sortable() for one in found.values())
+    copied = sum(int(np.isin(own, np.concatenate(live)).sum()) for own in expired)
+    return sum(one.expired for one in found.values()) - copied
+
+
 def _sources(found: Found) -> list[str]:
     return sorted({name for one in found.values() for name in one.sources})
 
@@ -278,9 +313,12 @@ def _names_times(steps: StepQuery) -> bool:
     return steps.first > 1 or steps.last is not None
 
 
-def check_one_is_meant(steps: StepQuery, found: Iterable[StepCounts]) -> None:
-    """Several may be changed at once only by giving every key in which they differ."""
-    simulations = {name: keys for one in found for name, keys in one.keys.items()}
+def check_one_is_meant(steps: StepQuery, found: Iterable[dict[str, dict[str, str]]]) -> None:
+    """Several may be changed at once only by giving every key in which they differ.
+
+    `found` has the keys of each site's simulations, by their default names.
+    """
+    simulations = {name: keys for own in found for name, keys in own.items()}
     if len(simulations) < 2 or not steps.request or steps.request.streams:
         return
     names = sorted({name for keys in simulations.values() for name in keys})

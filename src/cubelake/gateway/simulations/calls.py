@@ -144,6 +144,8 @@ class StepCounts(msgspec.Struct):
     foreign: bool = False  # whether any is of a project that the caller is not in
     whole: bool = True  # whether all that the simulations have is meant
     format: int = 2  # of the site
+    live_at: bytes = b""  # the packed moments of the live steps, and of the expired ones
+    expired_at: bytes = b""
     # The rest answers a purpose.
     meant: int = 0  # steps that it applies to, or had already been applied to
     mark: str = ""

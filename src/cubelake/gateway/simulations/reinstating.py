@@ -1,17 +1,17 @@
 """Which version of a key a reinstatement brings back, where several sites have had that key.
 
 A version that can still be read stays the only one. Otherwise the one that was withdrawn last comes
-back, at every site that has those bytes. Each site applies this rule to its own fields.
+back, at every site that has those bytes, unless the key was saved again and that has expired since.
+Each site applies this rule to its own fields.
 """
 
 import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
-import numpy as np
-
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN
+from cubelake.catalog.simulations.numbering import numbers_of
 from cubelake.catalog.state.spans import SUPERSEDED
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.veils import KINDS, SHOWN, sequences_in
@@ -25,6 +25,7 @@ from cubelake.gateway.simulations.comparing import has_run
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.simulations.spreading import relay
 from cubelake.grib.naming.streams import simulation_name
+from cubelake.model.arrays import without
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment, Moments
 from cubelake.simulations.record import FieldSelection
@@ -42,15 +43,15 @@ class Keys(NamedTuple):
 
 class Version(NamedTuple):
     key: tuple[int, int, Moment]  # which of the call's Keys, which of its variables, and when
-    withdrawn_at: float  # or READABLE
+    withdrawn_at: float  # or READABLE. For an expired version, when it was saved
     site: str
-    digest: bytes  # empty if no node could give it
+    digest: bytes  # empty if it has expired, or no node could give it
     place: Place
     in_doubt: bool  # Just one of the two sites knows the project, so their records differ.
 
 
 class FindVersions(Call[list[Version]]):
-    """Asks for the site's readable and withdrawn fields with these keys."""
+    """Asks for the site's fields with these keys, unless they are superseded."""
 
     keys: list[Keys]
 
@@ -108,8 +109,10 @@ class VersionChooser:
             view = await self._catalog.current()
             await self._catalog.require_format(3, "reinstating")
             for which, keys in enumerate(call.keys):
-                for at, number, stream in _streams_with(view, keys):
-                    found = await self._versions_in(stream, number, Moments.unpack(keys.moments))
+                for at, number, stream in streams_with(view, keys, SUPERSEDED):
+                    moments = Moments.unpack(keys.moments)
+                    found = await self._versions_in(stream, number, moments)
+                    found += self._expired_in(view, stream, number, moments)
                     differs = (view.owner_by_name(stream.name) or OPEN).project != keys.project
                     versions += [Version((which, at, one[0]), *one[1:], differs) for one in found]
         return versions
@@ -117,9 +120,7 @@ class VersionChooser:
     async def _versions_in(
         self, stream: Stream, variable: int, moments: Moments
     ) -> list[tuple[Moment, float, str, bytes, Place]]:
-        steps = stream.steps_between(*_ends(moments))
-        steps = steps[np.isin(stream.moments(steps).sortable(), moments.sortable())]
-        steps = stream.without_withdrawals().readable(variable, steps)
+        steps = stream.without_withdrawals().readable(variable, stream.steps_at(moments))
         times = [
             READABLE if code % KINDS == SHOWN else stream.hidings[code // KINDS - 1].at
             for code in stream.veil_codes(variable, steps).tolist()
@@ -129,6 +130,23 @@ class VersionChooser:
         return [
             (stream.moment(step), at, self._here, digest or b"", Place(stream.name, step, variable))
             for step, at, digest in zip(steps.tolist(), times, digests, strict=True)
+        ]
+
+    def _expired_in(
+        self, view: View, stream: Stream, variable: int, moments: Moments
+    ) -> list[tuple[Moment, float, str, bytes, Place]]:
+        """A copy is no new version."""
+        steps = without(
+            stream.steps_of(variable, stream.steps_at(moments)), sequences_in(stream.copied)
+        )
+        steps, simulation = steps[~stream.are_live(steps)], view.simulation(stream.source)
+        if not (len(steps) and simulation):
+            return []
+        stamps, numbers = view.stamps(stream.source), numbers_of(simulation, stream.name, steps)
+        places = (Place(stream.name, step, variable) for step in steps.tolist())
+        return [
+            (stream.moment(place.sequence), stamps.not_before(number), self._here, b"", place)
+            for place, number in zip(places, numbers.tolist(), strict=True)
         ]
 
 
@@ -146,13 +164,13 @@ def _ends(moments: Moments) -> tuple[Moment, Moment]:
     return moments[:1].pairs()[0], moments[-1:].pairs()[0]
 
 
-def _streams_with(view: View, keys: Keys) -> Iterator[tuple[int, int, Stream]]:
+def streams_with(view: View, keys: Keys, left_out: int) -> Iterator[tuple[int, int, Stream]]:
     """Yields each variable's place among the keys, its number here, and a stream that has it."""
     ends = _ends(Moments.unpack(keys.moments))
     for at, variable in enumerate(keys.variables):
         number = view.numbers.get(variable.identity)
         if number is not None and has_run(view, _run_of(variable, keys)):
-            for stream in view.streams_of(number).reaching(*ends, SUPERSEDED):
+            for stream in view.streams_of(number).reaching(*ends, left_out):
                 yield at, number, stream
 
 

@@ -9,10 +9,11 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.errors import BadRequest, Forbidden, NotFound, Unavailable
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.routes import Routes
+from cubelake.gateway.simulations.amending import check_one_is_meant
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.simulations.selecting import is_foreign, select
 from cubelake.gateway.simulations.spreading import Spreader
-from cubelake.grib.naming.streams import simulation_name
+from cubelake.grib.naming.streams import simulation_keys, simulation_name
 from cubelake.membership.nodes import Nodes
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.protocol.api import Declared
@@ -52,10 +53,13 @@ class Declarer:
         parts, keys = read_schedule(text), _keys_of(steps)
         await self._catalog.require_format(3, "Declaring a schedule")
         found = await self._find(steps)
-        _check_permitted_at_any(list(found), permit)
+        check_one_is_meant(steps, map(_simulations_in, found.values()))
         by_run: dict[RunName, list[Scheduled]] = {}
         for one in (one for own in found.values() for one in own):
             by_run.setdefault(one.run, []).append(one)
+        for run in by_run:
+            holders = [site for site, own in found.items() if any(one.run == run for one in own)]
+            _check_permitted_at_any(holders, permit)
         orders = {run: self._order(run, own, keys, parts) for run, own in sorted(by_run.items())}
         if not any(orders[run].for_variable(one.variable) for run in orders for one in by_run[run]):
             raise BadRequest("the schedule's `param` or `levtype` fits none of these fields")
@@ -114,6 +118,10 @@ def _keys_of(steps: StepQuery) -> dict[str, KeyValues]:
     if request.sites:
         raise BadRequest("a simulation has the same schedule at every site: leave out `site`")
     return {k: v for k, v in request.keys.items() if not v.every and k not in SOFT_KEYS}
+
+
+def _simulations_in(held: list[Scheduled]) -> dict[str, dict[str, str]]:
+    return {one.run.name: simulation_keys(one.variable) for one in held}
 
 
 def _check_permitted_at_any(sites: list[str], permit: Callable[[str], None]) -> None:

@@ -18,9 +18,10 @@ from cubelake.errors import BadRequest
 from cubelake.gateway.simulations.calls import Place, Purpose, StepCounts, StepQuery
 from cubelake.grib.naming.streams import run_name, simulation_keys, simulation_name
 from cubelake.model.arrays import Ints, distinct, without
-from cubelake.model.moments import time_key
+from cubelake.model.moments import Moments, time_key
 from cubelake.protocol.api import Changed
 from cubelake.query import Request, Timing
+from cubelake.query.match.choice import leads_of_part
 from cubelake.security.tokens import Projects, is_member
 from cubelake.simulations import doubt
 from cubelake.simulations.copies import Keys
@@ -41,6 +42,10 @@ class Chosen(NamedTuple):
     @property
     def readable(self) -> Ints:
         return self.stream.readable(self.sample, self.steps)
+
+    @property
+    def other_steps(self) -> Ints:
+        return without(self.stream.all_steps(), self.steps)
 
 
 def select(view: View, steps: StepQuery, *, hidden: bool = False) -> list[Chosen]:
@@ -67,18 +72,25 @@ def count(view: View, chosen: list[Chosen]) -> StepCounts:
         return one.stream.unhidden(one.sample, one.steps[~one.stream.are_live(one.steps)])
 
     live = moments(lambda one: one.readable)
+    gone = without(moments(expired), live)
     expiries = [one.stream.expiry_array()[one.readable - one.stream.first_kept] for one in chosen]
     numbers = {n for one in chosen if len(unexpired(one)) for n in one.variables or ()}
     variables = map(view.variable, sorted(numbers))
     return StepCounts(
         live=len(live),
-        expired=len(without(moments(expired), live)),
+        expired=len(gone),
         withdrawn=len(moments(lambda one: without(unexpired(one), one.readable))),
         first_expiry=min((float(own.min()) for own in expiries if len(own)), default=None),
         sources=sorted({one.stream.source for one in chosen}),
         keys={simulation_name(variable): simulation_keys(variable) for variable in variables},
         format=view.format,
+        live_at=_packed(live),
+        expired_at=_packed(gone),
     )
+
+
+def _packed(times: np.ndarray) -> bytes:
+    return Moments(times.real.astype(np.int64), times.imag.astype(np.int64)).pack()
 
 
 def is_foreign(view: View, chosen: list[Chosen], projects: Projects) -> bool:
@@ -89,10 +101,10 @@ def is_foreign(view: View, chosen: list[Chosen], projects: Projects) -> bool:
 
 
 def is_whole(view: View, chosen: list[Chosen]) -> bool:
-    """Whether the chosen steps hold every readable field of their simulations."""
+    """Whether the chosen steps hold every field of their simulations, withdrawn ones too."""
     covered: defaultdict[str, set[int]] = defaultdict(set)
     for one in chosen:
-        if len(one.readable) == len(one.stream.readable(one.sample, one.stream.all_steps())):
+        if not len(one.stream.without_withdrawals().readable(one.sample, one.other_steps)):
             covered[one.stream.name].update(one.variables or one.stream.schema.variables.tolist())
     sources = sorted({one.stream.source for one in chosen})
     streams = (stream for name in sources for stream in view.streams_in(name).reaching(*ALL_TIME))
@@ -222,18 +234,38 @@ def _count_moments(steps: Iterable[tuple[Stream, Ints]]) -> int:
 
 
 def _by_name(view: View, name: str) -> list[Chosen]:
-    """The steps that were saved under the name, or that have it as their default name."""
-    own = [*view.streams_in(name), *view.streams_by_default_name(name)]
-    whole = {stream.name: stream for stream in own}
-    chosen = [Chosen(stream, None, stream.all_steps()) for stream in whole.values()]
+    """The fields that were saved under the name, or that have it as their default name."""
+    named = {stream.name: stream for stream in view.streams_in(name)}
+    chosen = [Chosen(stream, None, stream.all_steps()) for stream in named.values()]
+    for stream in view.streams_by_default_name(name):
+        if stream.name not in named:
+            chosen += _of_run(view, stream, name, stream.all_steps())
     without_run = name.rpartition("_")[0]
     for stream in view.streams_by_default_name(without_run):
         ends = (run_name(without_run, base) for base, _ in (stream.begins, stream.ends))
-        if stream.name not in whole and next(ends) <= name <= next(ends):
+        if stream.name not in named and next(ends) <= name <= next(ends):
             bases = stream.moments(steps := stream.all_steps()).base
-            runs = [b for b in distinct(bases).tolist() if run_name(without_run, b) == name]
-            chosen += [Chosen(stream, None, steps[bases == base]) for base in runs]
+            for base in distinct(bases).tolist():
+                if run_name(without_run, base) == name:
+                    chosen += _of_run(view, stream, without_run, steps[bases == base])
     return chosen
+
+
+def _of_run(view: View, stream: Stream, default_name: str, steps: Ints) -> list[Chosen]:
+    """Leaves out the fields of other runs that were saved under the same name."""
+    if len(stream.default_names) == 1:
+        return [Chosen(stream, None, steps)]
+    numbers = stream.schema.variables.tolist()
+    own = (n for n in numbers if simulation_name(view.variable(n)) == default_name)
+    return _held_in(stream, own, steps)
+
+
+def _held_in(stream: Stream, variables: Iterable[int], steps: Ints) -> list[Chosen]:
+    return [
+        Chosen(stream, frozenset(alike), own)
+        for alike in stream.alike(variables)
+        if len(own := stream.steps_of(alike[0], steps))
+    ]
 
 
 def _by_sequence(view: View, name: str, first: int, last: int | None) -> list[Chosen]:
@@ -251,7 +283,7 @@ def _by_sequence(view: View, name: str, first: int, last: int | None) -> list[Ch
 
 def _by_keys(view: View, request: Request, left_out: int) -> list[Chosen]:
     streams: dict[str, Stream] = {}
-    held: defaultdict[tuple[str, Timing], list[int]] = defaultdict(list)
+    held: defaultdict[tuple[str, Timing, str | None], list[int]] = defaultdict(list)
     low, high = request.base_bounds()
     bounds = (low, -math.inf), (high, math.inf)
     for number, known, own in view.match(request):
@@ -259,14 +291,14 @@ def _by_keys(view: View, request: Request, left_out: int) -> list[Chosen]:
         for stream in own.reaching(*bounds, left_out):
             if is_asked(request, stream):
                 streams[stream.name] = stream
-                held[stream.name, timing].append(number)
+                held[stream.name, timing, known.variable.key.get("timespan")].append(number)
     chosen = []
-    for (name, timing), numbers in held.items():
+    for (name, timing, timespan), numbers in held.items():
         stream = streams[name]
         steps = stream.steps_between(*bounds)
         if (asked := request.mask(timing, stream.moments(steps))) is not None:
             steps = steps[asked]
-        for alike in stream.alike(numbers):
-            if len(own_steps := stream.steps_of(alike[0], steps)):
-                chosen.append(Chosen(stream, frozenset(alike), own_steps))
+        leads = stream.moments(steps).lead
+        in_parts = [leads_of_part(timespan, part, leads) for part in request.parts]
+        chosen += _held_in(stream, numbers, steps[np.any(in_parts, axis=0)])
     return chosen

@@ -83,7 +83,7 @@ class Copier:
         offers = {site: offer for site, offer in zip(sites, answers, strict=True) if offer}
         if not (offers or after):
             raise NotFound(f"no site but {self._routes.here} has any live {described(steps)}")
-        check_one_is_meant(steps, (offer.counts for offer in offers.values()))
+        check_one_is_meant(steps, (offer.counts.keys for offer in offers.values()))
         done.sources = sorted({*done.sources, *offers})
         done.left = sum(offer.left for offer in offers.values())
         name = min((offer.simulation for offer in offers.values()), default="")

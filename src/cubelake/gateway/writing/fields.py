@@ -68,6 +68,8 @@ class Sorting:
     # Saved in that step by an earlier try at this upload, and since expired or hidden.
     gone: dict[UploadedField, tuple[str, int]] = field(default_factory=dict)
     lost: list[tuple[Address, Saved]] = field(default_factory=list)  # a copy that was sent again
+    # The saved fields among all those whose digests are lost with them.
+    unknown: dict[tuple[int, Moment], Saved] = field(default_factory=dict)
 
     def save_again(self, keys: set[tuple[int, Moment]]) -> None:
         """Counts these keys as new, even with unchanged bytes, since the saved ones give way."""
@@ -112,6 +114,8 @@ async def sort_out(
     for (one, other), pair in zip(pairs, sides, strict=True):
         mine, theirs = (digests[side] if isinstance(side, tuple) else side for side in pair)
         differs = mine and theirs and mine != theirs
+        if isinstance(other, Saved) and not theirs:
+            sorting.unknown[one.key] = other
         if isinstance(other, UploadedField):
             if differs:
                 raise Conflict(f"two different fields have the key {key_of(view, one)}")

@@ -5,7 +5,7 @@ from operator import attrgetter
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.model.arrays import Flags
+from cubelake.model.arrays import Flags, Ints
 from cubelake.model.field import FROM_START, SOFT_KEYS
 from cubelake.query.match.candidates import Candidate, VariableStock
 from cubelake.query.match.explain import ambiguity
@@ -41,18 +41,28 @@ def is_of_part(timespan: str | None, part: StepPart) -> bool:
     return not part.timespan or stored == part.timespan or has_length_once
 
 
+def leads_of_part(timespan: str | None, part: StepPart, leads: Ints) -> Flags:
+    """Which of its steps a variable with that timespan has of the part."""
+    mask = part.step.contains(leads) if part.step else np.ones(len(leads), bool)
+    lead = _only_lead(timespan, part)
+    return mask & is_of_part(timespan, part) & (lead is None or leads == lead)
+
+
+def _only_lead(timespan: str | None, part: StepPart) -> int | None:
+    """The one step at which a total from the start has the part's length."""
+    if part.timespan and fold("timespan", timespan or "") != part.timespan:
+        return parse_duration(part.timespan)
+    return None
+
+
 def narrow(holding: VariableStock, part: StepPart, timelines: Timelines) -> VariableStock:
     """What a holding has of one part. Sites send the steps of all parts, whatever the timespan."""
-    lead = None
-    if part.timespan and fold("timespan", holding.variable.key["timespan"]) != part.timespan:
-        lead = parse_duration(part.timespan)
+    lead = _only_lead(timespan := holding.variable.key.get("timespan"), part)
     if lead is None and part.step is None:
         return holding
 
     def wanted(packed: bytes) -> Flags:
-        leads = timelines.moments(packed).lead
-        mask = part.step.contains(leads) if part.step else np.ones(len(leads), bool)
-        return mask if lead is None else mask & (leads == lead)
+        return leads_of_part(timespan, part, timelines.moments(packed).lead)
 
     expired = timelines.moments(holding.expired)[wanted(holding.expired)].pack()
     if lead is not None:  # A total from the start has this length at that one step.

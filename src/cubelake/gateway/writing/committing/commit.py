@@ -9,9 +9,12 @@ from cubelake.catalog.records import AddFacts, Commit, NoteSent
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.simulations.calls import not_upgraded
+from cubelake.gateway.simulations.calls import Place, not_upgraded
 from cubelake.gateway.simulations.comparing import Comparer, Elsewhere, Key
+from cubelake.gateway.simulations.outlasting import Outlaster
+from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.simulations.spreading import Spreader
+from cubelake.gateway.writing.committing import correcting
 from cubelake.gateway.writing.committing.originals import Original, still_stand
 from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.committing.replacing import Replacement, Replacer, saved_among
@@ -52,6 +55,12 @@ class Order:
     originals: dict[UploadedField, Original] = field(default_factory=dict)  # of a copy
     is_part: bool = False  # of steps that were found saved. It must never form one alone.
 
+    @property
+    def least_expiry(self) -> float:
+        """Of the steps that are there. A correction that names no expiry leaves theirs alone."""
+        keeps = self.terms.replace and self.terms.expires is None and not self.completes
+        return 0.0 if keeps else self.expires
+
     def still_applies(self, view: View, new: list[UploadedField]) -> bool:
         """Whether the steps that it completes still wait, or those that it is part of are saved."""
         staged, places = view.staged, defaultdict(list)
@@ -86,7 +95,9 @@ class Committer:
         comparer: Comparer,
         spreader: Spreader,
         restorer: Restorer,
+        outlaster: Outlaster,
     ) -> None:
+        self._outlaster = outlaster
         self._catalog, self._nodes, self._reader = catalog, nodes, reader
         self._comparer, self._spreader, self._restorer = comparer, spreader, restorer
 
@@ -133,6 +144,8 @@ class Committer:
                 " before any run is superseded. `cubelake status` there shows what it waits for"
             )
         view = await catalog.current() if terms.may_replace else catalog.view
+        if terms.replace:
+            correcting.check_answered(view, runs, others.silent)
         seen, names = view.index, dict.fromkeys(run.of_record for run in runs)
         names |= dict.fromkeys(RunName(run.name) for run in order.owners.begins)
         records_seen = [(name, view.record_changed(name)) for name in names]
@@ -145,6 +158,8 @@ class Committer:
         replacement = replacer.decide(runs if catalog.format >= 3 else {})
         if any(set(own).intersection(sorting.new) for own in replacement.unclaimed.values()):
             await catalog.require_format(4, "Adding variables with `supersede`")
+        if catalog.format >= 4:
+            replacement.give_up(sorting.unknown, others)
         sorting.save_again(replacement.keys)
         behind = any(others.is_ahead(run, min(at for _, at in own)) for run, own in keys.items())
         return Decision(seen, records_seen, sorting, others, replacement, behind, confirmed)
@@ -172,9 +187,11 @@ class Committer:
         return receipt
 
     def _is_outdated(self, order: Order, decision: Decision) -> bool:
-        """Whether an earlier try at this upload was committed while digests were being read."""
+        """Whether a repeated field has gone, or an earlier try was committed, since it looked."""
         view, replaced = self._catalog.view, decision.replacement.keys
-        return view.index != decision.seen and any(
+        if view.index == decision.seen:
+            return False
+        return _lacks_any(view, decision.sorting) or any(
             (one.key not in replaced and view.locate(*one.key))
             or view.saved_by(order.terms.upload, *one.key)
             for one in decision.sorting.new
@@ -194,19 +211,40 @@ class Committer:
                 return False
         elif not (await self._catalog.sync()).has_records(decision.records_seen):
             return False
+        if view.format < 4 and record.lengthen and _lacks_any(self._catalog.view, sorting):
+            return False  # It took the commit, though a repeated step had just expired.
         await self._note_sent(decision.replacement)
         receipt.remember = decision.replacement.to_remember
+        untold = await self._spreader.spread(news) if news else []
+        if order.terms.replace:
+            await self._outlast(order, decision, untold)
         counts = replayed + Counter({step: len(members) for step, members in steps.items()})
         counts.update(sorting.gone.values())
         receipt.steps = receipts(self._catalog.view, counts, {*steps, *restored})
         saved_in = {step.stream for step in receipt.steps if steps and step.status == "saved"}
         receipt.side_streams = sorted(saved_in - {one.stream for one in order.fields})
-        untold = await self._spreader.spread(news) if news else []
         if order.terms.may_replace:
             receipt.unasked = sorted(
                 {*receipt.unasked, *decision.others.holders.intersection(untold)}
             )
         return True
+
+    async def _outlast(self, order: Order, decision: Decision, untold: list[str]) -> None:
+        view = self._catalog.view
+        runs = order.owners.by_run(view, order.fields)
+        asked = sorted(
+            {*correcting.holders(view, runs, self._comparer.others), *decision.others.holders}
+        )
+        keys, expires = (
+            correcting.keys_of(view, runs),
+            order.expires if order.terms.expires else 0.0,
+        )
+        silent = await self._outlaster.outlast(keys, expires, asked)
+        if unconfirmed := sorted({*silent, *untold}.intersection(asked)):
+            raise Unavailable(
+                f"the correction is saved, but {', '.join(unconfirmed)} did not confirm it, and may"
+                " keep the old fields for longer: send it again"
+            )
 
     async def _note_sent(self, replacement: Replacement) -> None:
         for job in replacement.begun_anew:
@@ -218,10 +256,12 @@ class Committer:
     def _is_pressing(self, added: AddFacts) -> bool:
         """Whether other sites should hear of the facts before the writer does.
 
-        That a project's simulation has begun is such a fact, since it may move behind a cut.
+        That a project's simulation has begun is such a fact, since it may move behind a cut. So
+        is a correction, since another site may be saving a copy of the old field.
         """
         run = added.facts.run
-        return added.urgent or (bool(run.project) and not self._catalog.view.record(run).sites)
+        begins = bool(run.project) and not self._catalog.view.record(run).sites
+        return added.urgent or begins or bool(added.facts.withdrawals)
 
     def _record(
         self,
@@ -236,9 +276,10 @@ class Committer:
         if not order.completes and not sizes.keys() <= view.open_volumes:
             raise Unavailable("the upload's volume was closed; send the step again")
         charges = order.owners.charge(view, self._nodes.site, new)
+        inherited = decision.replacement.expiries_of(steps, order.least_expiry)
         record = Commit(
-            appends_for(steps, max(order.expires, decision.replacement.expires)),
-            lengthenings(view, replayed, order.expires),
+            appends_for(steps, order.expires, inherited),
+            lengthenings(view, replayed, order.least_expiry),
             dict(sizes),
             completes=next(iter(order.completes), None),
             also_completes=list(order.completes[1:]),
@@ -250,4 +291,10 @@ class Committer:
         if view.format >= 3:
             record.facts, record.records_seen = decision.replacement.facts, decision.records_seen
             record.copied = bool(order.originals)
+        lost = decision.replacement.given_up.items()
+        record.given_up = selections_of(Place(s.stream.name, s.sequence, n) for (n, _), s in lost)
         return record
+
+
+def _lacks_any(view: View, sorting: Sorting) -> bool:
+    return not all(view.locate(*one.key) for one, _ in sorting.replayed)

@@ -1,7 +1,6 @@
 """What an upload replaces, here and at other sites, and whether it may. No I/O."""
 
 import dataclasses
-import itertools
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -9,15 +8,18 @@ from typing import NamedTuple
 
 from cubelake.catalog.records import AddFacts
 from cubelake.catalog.simulations.sparing import apart_from
+from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.state.veils import sequences_in
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.simulations.calls import Place, Run
 from cubelake.gateway.simulations.comparing import Elsewhere, Key
+from cubelake.gateway.simulations.outlasting import REPLACED
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.writing.committing.claiming import RunUpload
+from cubelake.gateway.writing.committing.correcting import by_moments
+from cubelake.gateway.writing.committing.steps import Step
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, key_of
-from cubelake.model.moments import Moments
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import Attempt, Claims
 from cubelake.simulations.copies import Copies, Keys
@@ -28,7 +30,6 @@ WAY_ON = (
     " `attempt`, or `supersede` to hide all of the run from this step on"
 )
 STILL_RUNNING = 600.0  # seconds for which a job is taken to go on after its last step
-REPLACED = "replaced by a correction"
 
 
 @dataclass
@@ -40,7 +41,30 @@ class Replacement:
     # By job, as in NoteSent: what it sends with `supersede` outside any attempt of its own.
     unclaimed: dict[int, list[UploadedField]] = field(default_factory=dict)
     begun_anew: set[int] = field(default_factory=set)  # the jobs that give up such fields
-    expires: float = 0.0  # the latest expiry of a corrected field
+    expiries: dict[Key, float] = field(default_factory=dict)  # the latest of each corrected field
+    given_up: dict[Key, Saved] = field(default_factory=dict)  # lost fields
+
+    def give_up(self, unknown: dict[Key, Saved], others: Elsewhere) -> None:
+        """Saves these lost fields as new versions, unless another site vouches for their bytes.
+
+        Other bytes in their place would change earlier snapshots, and no subscriber would hear.
+        """
+        for key, saved in unknown.items():
+            if key not in self.keys and key not in others.digests:
+                self.keys.add(key)
+                self.expiries[key] = saved.stream.expiry(saved.sequence)
+            if key in self.keys:
+                self.given_up[key] = saved
+
+    def expiries_of(
+        self, steps: dict[Step, list[UploadedField]], least: float
+    ) -> dict[Step, float]:
+        """Returns the expiry of each new step that has a corrected field."""
+        latest = (
+            (step, max(self.expiries.get(one.key, 0.0) for one in fields))
+            for step, fields in (steps.items() if self.expiries else ())
+        )
+        return {step: max(expiry, least) for step, expiry in latest if expiry}
 
 
 class Chosen(NamedTuple):
@@ -186,14 +210,16 @@ class Replacer:
         for key in corrected:
             if key not in self._sent_before:
                 found.keys.add(key)
+            expiries = [self._others.expiries.get((key, s), 0.0) for s in self._rivals.get(key, ())]
             if key in differing and (saved := view.locate(*key)):
                 places[self._site].append(Place(saved.stream.name, saved.sequence, key[0]))
-                found.expires = max(found.expires, saved.stream.expiry(saved.sequence))
+                expiries.append(saved.stream.expiry(saved.sequence))
             for site in self._rivals.get(key, ()):
                 places[site].append(self._others.places[key, site])
-                found.expires = max(found.expires, self._others.expiries.get((key, site), 0.0))
+            found.expiries[key] = max(expiries, default=0.0)
         marks = self._others.marks | {self._site: str(view.mark())}
-        copies = Copies(_shared_keys(view, corrected), tuple(marks.items()))
+        keys = tuple(Keys.of(*alike) for alike in by_moments(view, corrected))
+        copies = Copies(keys, tuple(marks.items()))
         return tuple(
             Withdrawal("superseded", site, marks[site], selections_of(own), REPLACED, copies=copies)
             for site, own in places.items()
@@ -207,11 +233,3 @@ def _count(selections: Iterable[FieldSelection]) -> int:
 def saved_among(view: View, keys: Iterable[Key]) -> tuple[FieldSelection, ...]:
     found = ((key[0], view.locate(*key)) for key in sorted(keys))
     return selections_of(Place(one.stream.name, one.sequence, n) for n, one in found if one)
-
-
-def _shared_keys(view: View, keys: list[Key]) -> tuple[Keys, ...]:
-    """Takes sorted keys, and puts the variables that have the same moments together."""
-    alike = defaultdict(list)
-    for number, own in itertools.groupby(keys, lambda key: key[0]):
-        alike[tuple(moment for _, moment in own)].append(view.variable(number))
-    return tuple(Keys.of(variables, Moments.of(moments)) for moments, variables in alike.items())

@@ -101,7 +101,10 @@ def _stream_for(view: View, name: str, first: UploadedField) -> Stream:
     return Stream(next(side for side in names if not view.stream(side)))
 
 
-def appends_for(steps: dict[Step, list[UploadedField]], expires: float) -> list[Append]:
+def appends_for(
+    steps: dict[Step, list[UploadedField]], expires: float, apart: dict[Step, float] | None = None
+) -> list[Append]:
+    """The steps `apart` have expiries of their own."""
     by_stream: defaultdict[str, list[int]] = defaultdict(list)
     for name, sequence in steps:
         by_stream[name].append(sequence)
@@ -119,7 +122,8 @@ def appends_for(steps: dict[Step, list[UploadedField]], expires: float) -> list[
         ]
         moments = Moments.of(steps[name, sequence][0].moment for sequence in sequences).pack()
         table = np.array(rows, "<i8").tobytes()
-        appends.append(Append(name, sequences[0] - 1, moments, [expires] * len(sequences), table))
+        expiries = [(apart or {}).get((name, sequence), expires) for sequence in sequences]
+        appends.append(Append(name, sequences[0] - 1, moments, expiries, table))
     return appends
 
 

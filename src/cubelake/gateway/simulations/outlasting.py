@@ -1,0 +1,118 @@
+"""Makes a saved correction last as long as the fields that it hid, at whatever site.
+
+Those may have been extended or copied while it was being saved, so each site is asked afterwards.
+An extension that comes later still finds the correction: see `Amender.extend`.
+"""
+
+from collections import defaultdict
+
+import numpy as np
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import Commit, Lengthen
+from cubelake.catalog.state.spans import HIDDEN
+from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.veils import SUPERSEDED, ranges_of
+from cubelake.catalog.view import View
+from cubelake.flow.tasks import answers_from
+from cubelake.gateway.other_sites.asking import Asker
+from cubelake.gateway.simulations.reinstating import Keys, streams_with
+from cubelake.model.arrays import Ints
+from cubelake.model.moments import Moments
+from cubelake.transport import Call
+from cubelake.transport.server import Handlers
+
+REPLACED = "replaced by a correction"
+
+
+class MatchExpiries(Call[list[list[float]]]):
+    """Asks until when the site keeps the corrected fields of each moment, or 0 if it has none.
+
+    The rest of their steps is to last until `expires`, so that no step expires by halves.
+    """
+
+    keys: list[Keys]
+    expires: float
+
+    def needs_format(self) -> int:
+        return 4
+
+
+class Outlaster:
+    def __init__(self, catalog: Replica, asker: Asker) -> None:
+        self._catalog, self._asker = catalog, asker
+        self.handlers: Handlers = {MatchExpiries: self._match}
+
+    async def outlast(self, keys: list[Keys], expires: float, others: list[str]) -> list[str]:
+        """Lengthens this site's steps with these keys. Returns the sites that did not answer.
+
+        `expires` is what the writer asked for, or 0.
+        """
+        call = MatchExpiries(keys, expires)
+        others = [site for site in others if not self._asker.lacks_format(site, 4)]
+        answers = await answers_from(others, lambda site: self._asker.ask(site, call))
+        told = [await self._match(call, memoryview(b"")), *answers.values()]
+        view, records = self._catalog.view, []
+        for place, own in enumerate(keys):
+            moments, latest = Moments.unpack(own.moments), np.max([one[place] for one in told], 0)
+            for _, number, stream in streams_with(view, own, HIDDEN):
+                steps = stream.readable(number, stream.steps_at(moments))
+                records += _lengthenings(stream, steps, latest[_places(stream, steps, moments)])
+        await self._propose(records)
+        return [site for site in others if site not in answers]
+
+    async def _match(self, call: MatchExpiries, body: memoryview) -> list[list[float]]:
+        view, found, records = await self._catalog.sync(), [], []
+        for keys in call.keys:
+            moments = Moments.unpack(keys.moments)
+            latest, sources = np.zeros(len(moments)), set[str]()
+            for _, number, stream in streams_with(view, keys, 0):
+                if len(steps := _corrected(stream, number, moments)):
+                    places = _places(stream, steps, moments)
+                    latest[places] = np.maximum(latest[places], _expiries(stream, steps))
+                    sources.add(stream.source)
+            found.append(latest.tolist())
+            for source in sorted(sources):
+                records += _for_whole_steps(view, source, moments[latest > 0], call.expires)
+        await self._propose(records)
+        return found
+
+    async def _propose(self, records: list[Lengthen]) -> None:
+        if unique := {(one.stream, one.first, one.last, one.expires): one for one in records}:
+            await self._catalog.propose(Commit([], list(unique.values()), {}))
+
+
+def _corrected(stream: Stream, variable: int, moments: Moments) -> Ints:
+    """Returns the live steps in which a correction took the variable's field out of answers."""
+    steps = stream.in_state(SUPERSEDED, variable, stream.steps_at(moments))
+    hidings, places = stream.hidings_of(variable, steps := steps[stream.are_live(steps)])
+    are_corrections = np.array([one.reason == REPLACED and not one.again for one in hidings], bool)
+    return steps[are_corrections[places]]
+
+
+def _for_whole_steps(view: View, source: str, moments: Moments, expires: float) -> list[Lengthen]:
+    first, last = moments[:1].pairs()[0], moments[-1:].pairs()[0]
+    records = []
+    for stream in view.streams_in(source).reaching(first, last, HIDDEN):
+        steps = stream.readable(None, stream.steps_at(moments))
+        records += _lengthenings(stream, steps, np.full(len(steps), expires))
+    return records
+
+
+def _lengthenings(stream: Stream, steps: Ints, expiries: np.ndarray) -> list[Lengthen]:
+    short, by_expiry = _expiries(stream, steps) < expiries, defaultdict(list)
+    for step, expires in zip(steps[short].tolist(), expiries[short].tolist(), strict=True):
+        by_expiry[expires].append(step)
+    return [
+        Lengthen(stream.name, *ends, expires)
+        for expires, own in by_expiry.items()
+        for ends in ranges_of(np.array(own))
+    ]
+
+
+def _expiries(stream: Stream, steps: Ints) -> np.ndarray:
+    return stream.expiry_array()[steps - stream.first_kept]
+
+
+def _places(stream: Stream, steps: Ints, moments: Moments) -> Ints:
+    return np.searchsorted(moments.sortable(), stream.moments(steps).sortable())

@@ -1,0 +1,51 @@
+"""Which sites a correction concerns, and what it asks them. No I/O."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable
+
+from cubelake.catalog.view import View
+from cubelake.errors import Unavailable
+from cubelake.gateway.simulations.calls import Run
+from cubelake.gateway.simulations.comparing import Key
+from cubelake.gateway.simulations.reinstating import Keys
+from cubelake.gateway.writing.fields import UploadedField
+from cubelake.model.field import Variable
+from cubelake.model.moments import Moments
+
+
+def holders(view: View, runs: Iterable[Run], sites: Iterable[str]) -> list[str]:
+    """Returns those of the sites that are known to have saved steps of the runs, or begun to."""
+    return [
+        site
+        for site in sorted(sites)
+        if any(
+            site in view.record(run.of_record).sites or view.is_written_at(run.name, site)
+            for run in runs
+        )
+    ]
+
+
+def check_answered(view: View, runs: Iterable[Run], silent: list[str]) -> None:
+    """Only a holder knows which bytes it has for a key, and until when."""
+    if sites := holders(view, runs, silent):
+        raise Unavailable(
+            f"nothing was corrected, since {', '.join(sites)} cannot be asked, and may hold the old"
+            " fields: try again later"
+        )
+
+
+def keys_of(view: View, runs: dict[Run, list[UploadedField]]) -> list[Keys]:
+    return [
+        Keys(run.project, variables, moments.pack())
+        for run, fields in runs.items()
+        for variables, moments in by_moments(view, {one.key for one in fields})
+    ]
+
+
+def by_moments(view: View, keys: Iterable[Key]) -> list[tuple[list[Variable], Moments]]:
+    """Puts the variables that have the same moments together."""
+    alike = defaultdict(list)
+    for number, own in itertools.groupby(sorted(keys), lambda key: key[0]):
+        alike[tuple(moment for _, moment in own)].append(view.variable(number))
+    return [(variables, Moments.of(moments)) for moments, variables in alike.items()]

@@ -1,0 +1,178 @@
+"""A change reaches just what it names, and what its receipt says stays true."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import eccodes
+import pytest
+
+import cubelake
+from tests.lake import Simulation, eventually
+
+DAY = 86400
+
+
+@pytest.fixture
+def lake(shared_cluster):
+    return shared_cluster.connect("orca")
+
+
+def acting(cluster, role, site, *projects):
+    admin = cluster.connect(site)
+    return admin.with_token(admin.issue_token("ana", role, site, projects=projects)["token"])
+
+
+def days_left(lake, name):
+    """Returns, by site, the days until the run's first expiry there."""
+    streams = ((site.site, one) for site in lake.ls().sites for one in site.streams)
+    return {
+        site: round((one.first_expiry - time.time()) / DAY)
+        for site, one in streams
+        if one.name == name and one.first_expiry
+    }
+
+
+def rain(first, last):
+    handle = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib2")
+    for key, value in ("paramId", 228228), ("stepType", "accum"), ("stepRange", f"{first}-{last}"):
+        eccodes.codes_set(handle, key, value)
+    message = eccodes.codes_get_message(handle)
+    eccodes.codes_release(handle)
+    return message
+
+
+@pytest.mark.parametrize(
+    ("expver", "words", "count"),
+    [
+        ("m001", {"timespan": "6h"}, 4),
+        ("m002", {"step": "18-24"}, 1),
+        ("m003", {"step": "0-12/12-18/6"}, 3),
+    ],
+)
+def test_withdrawing_a_period_hides_what_keys_lists(lake, expver, words, count):
+    run = {"expver": expver}
+
+    def periods(selector):
+        return {(key["timespan"], key["step"]) for key in lake.keys(selector, partial=True)}
+
+    totals = [rain(0, step) for step in (12, 18, 24)]
+    lake.ingest([rain(step - 6, step) for step in (6, 12, 18, 24)] + totals, set=run)
+    before, named = periods(run), periods(run | words)
+    lake.withdraw(run | words, "wrong buckets")
+    assert before - periods(run) == named and len(named) == count
+
+
+def default_name(lake, run):
+    return lake.ingest(run.steps([0]), dry_run=True).steps[0].stream
+
+
+def test_a_default_name_leaves_out_other_runs_of_the_same_stream(shared_cluster):
+    member = acting(shared_cluster, "write", "orca", "p1")
+    one, other = Simulation("m004"), Simulation("m005")
+    name = default_name(shared_cluster.connect("orca"), one)
+    member.ingest(one.steps(range(2)) + other.steps(range(2)), project="p1", stream="batch")
+    with pytest.raises(cubelake.BadRequest, match="published whole"):
+        member.publish(name)
+    assert member.withdraw(name, "wrong forcing").hidden[0].fields == 4
+    other.check_readable(member, range(2))
+
+
+def test_publishing_spares_another_sites_run_of_the_same_stream_name(shared_cluster):
+    one, other = Simulation("m006"), Simulation("m007")
+    orca, lynx = (acting(shared_cluster, "write", site, "p1") for site in ("orca", "lynx"))
+    orca.ingest(one.steps([0]), project="p1", stream="latest")
+    lynx.ingest(other.steps([0]), project="p1", stream="latest")
+    orca.publish({"expver": one.expver})
+    outsider = acting(shared_cluster, "read", "lynx")
+    one.check_readable(outsider, [0])
+    with pytest.raises(cubelake.Incomplete):
+        other.check_readable(outsider, [0])
+
+
+def test_a_declaration_needs_one_run_and_the_right_to_write_each(shared_cluster):
+    orca, lynx = (acting(shared_cluster, "write", site) for site in ("orca", "lynx"))
+    orca.ingest(Simulation("m008").steps([0, 1]), set={"model": "mine"})
+    lynx.ingest(Simulation("m008").steps([0, 1]), set={"model": "theirs"})
+    with pytest.raises(cubelake.BadRequest, match="fits 2 simulations"):
+        orca.declare({"expver": "m008"}, "irregular")
+    with pytest.raises(cubelake.Forbidden):
+        orca.declare({"expver": "m008", "model": "all"}, "irregular")
+    assert orca.declare({"expver": "m008", "model": "mine"}, "irregular").schedules
+
+
+def test_free_spares_a_withdrawn_copy_at_a_site_that_the_token_may_not_change(shared_cluster):
+    orca, lynx = (acting(shared_cluster, "write", site) for site in ("orca", "lynx"))
+    orca.ingest(Simulation("m009").steps([0]), stream="m009")
+    lynx.copy("m009", "lynx", "1y")
+    lynx.withdraw("m009", "unchecked", site="lynx")
+    order = {"selector": "m009", "reason": "no room", "free": True}
+    tried = orca.call("POST", "/v1/withdrawals?site=orca", order | {"dry_run": True})
+    with pytest.raises(cubelake.Forbidden):
+        orca.call("POST", "/v1/withdrawals", order | {"as_of": tried["snapshot"]})
+
+
+def test_a_copy_can_be_extended_once_its_original_has_expired(lake):
+    run = Simulation("m010")
+    lake.ingest(run.steps(range(2)), site="lynx")
+    lake.withdraw(run.request(range(2)), "set aside", site="lynx")
+    lake.ingest(run.steps(range(2)), site="orca", expires="1s")
+    eventually(lambda: not list(lake.keys(run.request(range(2)), partial=True)))
+    lake.reinstate(run.request(range(2)), site="lynx")
+    assert lake.extend(run.request(range(2)), "1y").steps == 2
+
+
+@pytest.mark.parametrize(("expver", "site"), [("m011", "orca"), ("m012", "lynx")])
+def test_a_correction_that_names_no_expiry_keeps_that_of_each_step(lake, expver, site):
+    wrong, right = Simulation(expver), Simulation(expver, seed=1)
+    before = [lake.ingest(wrong.steps([d]), expires=f"{d + 1}d").steps[0].expires for d in (0, 1)]
+    for _ in range(2):
+        receipt = lake.ingest(right.steps([0, 1], ["2t"]), site, replace=True)
+        assert [step.expires for step in receipt.steps] == before
+
+
+def test_a_step_lasts_as_long_as_its_correction_at_another_site(lake):
+    wrong, right = Simulation("m013"), Simulation("m013", seed=1)
+    name = lake.ingest(wrong.steps([0]), expires="1d").steps[0].stream
+    lake.ingest(right.steps([0], ["2t"]), "lynx", replace=True, expires="9d")
+    assert days_left(lake, name) == {"orca": 9, "lynx": 9}
+
+
+def test_corrections_that_race_an_extension_are_extended(make_cluster):
+    cluster = make_cluster(sites=["orca", "lynx"])
+    cluster.links.set("orca", "lynx", delay=0.03)
+    orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
+    for turn in range(4):
+        wrong, right = (Simulation(f"r00{turn}", seed=seed) for seed in (0, 1))
+        name = orca.ingest(wrong.steps(range(3), ["2t"]), expires="1d").steps[0].stream
+        with ThreadPoolExecutor(1) as job:
+            sent = [job.submit(lynx.ingest, right.field(day), replace=True) for day in range(3)]
+            sent[0].result()
+            time.sleep(0.04 * turn)
+            orca.extend(name, "9d")
+        assert all(one.result() for one in sent) and days_left(orca, name) == {"lynx": 9}
+
+
+def test_a_withdrawn_field_stays_hidden_once_another_sites_successor_has_expired(lake):
+    wrong, right = Simulation("m014"), Simulation("m014", seed=1)
+    lake.ingest(wrong.steps(range(2)))
+    lake.withdraw(wrong.request(range(2)), "wrong")
+    lake.ingest(right.steps([0]), "lynx", expires="1s")
+    eventually(lambda: not list(lake.keys(right.request([0]), partial=True)))
+    assert lake.reinstate({"expver": "m014"}).steps == 1
+    wrong.check_readable(lake, [1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy infers its own schedule")
+def test_a_copy_of_every_other_day_keeps_the_runs_spacing(lake):
+    run = Simulation("m015")
+    lake.ingest(run.steps(range(5)))
+    lake.copy(run.request([0, 2, 4]), "lynx")
+    assert lake.download(run.request([]) | {"date": "all", "site": "lynx"}, partial=True).partial
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each site expires its own part")
+def test_a_variable_that_is_added_at_another_site_expires_with_its_step(lake):
+    run = Simulation("m016")
+    name = lake.ingest(run.steps([0], ["2t"]), expires="1d").steps[0].stream
+    lake.ingest(run.steps([0], ["msl"]), "lynx", expires="9d")
+    assert days_left(lake, name) == {"orca": 9, "lynx": 9}
