@@ -1,0 +1,19 @@
+# 119. `declare` and `free` change a site that the token may not write
+
+**Status:** fixed for `declare` and `free`. Restarts and corrections are unchanged.
+
+**Found by** a model testing access and bad input.
+
+**How it showed.** A writer of one site declared a schedule with a selector that also fitted another team's run elsewhere, and changed both.
+A `free` with the `as_of` of one site's dry run freed a copy that another site had withdrawn (A2).
+
+**Cause.** `declare` asked for the right at any one site of all the runs together. `free` barred a site only if it had readable steps.
+
+**Fix.** `declare` refuses a selector that fits several runs, as `withdraw` does, and needs a right for each. `free` counts withdrawn steps too.
+
+The manual both allowed and forbade that `supersede` hides fields at another site. A writer's token is for one site, and a job that restarts at another must hide its old steps,
+even across a cut. So that stays, and the page on security now says so.
+
+**Cost.** None.
+
+**Tests.** `tests/cluster/simulations/test_amending.py`.

@@ -1,0 +1,23 @@
+# 204. `reinstate` serves a bad older version, or a replaced attempt
+
+**Status:** fixed, but for one narrow case.
+
+**Found by** models testing simulations and upgrades, and a review of the design.
+
+**How it showed.** A day was withdrawn as wrong and saved again. Withdrawing and reinstating the run then brought back the wrong bytes.
+Other histories brought back a field that a restart or a correction had replaced, in answers called whole (M10).
+
+**Cause.** There were four. A step that lost its last field was hidden whole, which overwrote the states of its other fields.
+Versions were ranked by stream, and not for each key. A correction, a new upload or a restart of format 2 passed over withdrawn fields.
+And an expired successor no longer kept its predecessor out.
+
+**Fix.** From format 4 on, a hiding names exactly the fields that it changes (`field_states.py`). Saving a key again supersedes its withdrawn versions at that site,
+and a correction supersedes them at every site. The upgrade redraws stored hidings, and applies those rules and stored restarts to withdrawn fields.
+In any format, the version that was withdrawn last is chosen for each key, and a successor that expired at another site counts as the last.
+
+A plain upload does not supersede what another site has withdrawn, since its writer may have no rights there. So an expired successor is known only by its site's stamps,
+of which 32 are kept for each run. If those are too coarse, or its stream is forgotten, the older version can still come back. So can one whose successor expired before the upgrade.
+
+**Cost.** Format 4. Each hiding keeps its set of variables. An upload that goes back in time looks for withdrawn versions. Fields that format 3 wrongly brought back stay readable.
+
+**Tests.** `tests/simulations/test_reinstating.py` has random histories beside a model, and upgrades of such histories. `tests/cluster/simulations/test_amending.py` has the successor at another site.

@@ -1,0 +1,19 @@
+# 228. A correction outlives its neighbours
+
+**Status:** partly fixed.
+
+**Found by** a model that reproduced the known issues.
+
+**How it showed.** A correction without `expires` got the default 28 days. Once the steps around it had expired, `date=all` was refused (Q12).
+`extend` of named dates failed if the original had expired, though its copy was extended (M12). A copy of every other day is called whole at its own site.
+
+**Cause.** The default expiry applied to corrections too. `extend` added up each site's expired steps. A site infers an undeclared schedule from its own steps.
+
+**Fix.** A correction that names no expiry gives each step that of the fields it replaces, and lengthens nothing that it repeats. One in parts still gets the default.
+`extend` counts a step as expired only if no site has it.
+
+The copy's schedule stays open. Giving it the original's spacing would refuse every copy that is meant to be thinner, such as the midnights of an hourly run.
+
+**Cost.** A correction no longer extends its step by itself.
+
+**Tests.** `tests/cluster/simulations/test_amending.py`, which also shows the open case.
