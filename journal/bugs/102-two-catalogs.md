@@ -12,7 +12,7 @@
 
 - Heartbeats carry a claim: a term, and the name of a store. A node keeps the highest, and refuses entries under a lower one. A store that takes over counts only nodes that hold its claim, so it reads the log after the old store can add no more.
 - A gateway answers only within `silence` and two heartbeats of a node's answer. Nodes make a new store wait for that time and 4 s more, so the old store's last read comes before the new one's first receipt.
-- A gateway whose config names another store starts again in the same process. `federation init` raises the config's `revision` when a store moves, and a lower revision never takes the nodes back. Between equal revisions, as after an edit by hand, the gateway that started later wins, and the other does not retaliate.
+- A gateway whose config names another store starts again in the same process. `federation init` raises the site's revision when a store moves, and a lower revision never takes the nodes back. Between equal revisions, as after an edit by hand, the gateway that started later wins, and the other does not retaliate.
 - `federation init` refuses a change of `data` that would start a node on an empty folder.
 
 Refusing the move in `federation init` was the first idea. It would not have covered a gateway that was off during the deploy, or an old unit that was left running. A claim for each generation was also weighed: two gateways that rebuild one store at once would then fence each other's result.

@@ -8,8 +8,8 @@
 
 **Cause.** Only upkeep heeded a sibling's other fingerprint, and a fingerprint does not say which config is the later.
 
-**Fix.** Heartbeats between gateways carry their config's revision and sites, in both directions, so a gateway also hears from a site that it does not know. Each gateway notes the same in the catalog, for a sibling that starts while it is down. A gateway that learns of a higher revision or a further site rereads its file, and answers 503 until that has caught up. Letting every difference count was rejected: adding a node would have stopped each gateway that the deploy had not yet reached.
+**Fix.** Heartbeats between gateways carry their config's sites and each site's revision, in both directions, so a gateway also hears from a site that it does not know. Each gateway notes the same in the catalog, for a sibling that starts while it is down. A gateway that learns of a higher revision for its site, or of a further site, rereads its file, and serves and changes nothing until that has caught up. Letting every difference count was rejected: adding a node would have stopped each gateway that the deploy had not yet reached. One revision for the whole lake, as a key of the config, was tried first: earlier releases refuse such a file, and a change at one site stopped any other that the deploy had missed.
 
-**Cost.** Such a gateway serves nothing until the next deploy. A gateway that no other has ever reached since the change cannot know of it. Releases before this one cannot read a config with a `revision`, which appears when a site is removed, a catalog moves or `sign_in` changes.
+**Cost.** Such a gateway serves nothing until the next deploy. A gateway that no other has ever reached since the change cannot know of it.
 
 **Tests.** `test_a_gateway_that_missed_a_new_site_answers_nothing_without_it` and the test after it, in `tests/operations/test_out_of_step.py`.

@@ -1,6 +1,6 @@
 # The folder's admin token outlives its revocation if the operator's clock was fast
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -14,9 +14,11 @@ true time has passed the token's date. `token list` does not show this token, so
 clock. Unlike a gateway's tokens, its date never reaches `record_issue`, so `Access.revoke` cannot
 date the revocation after it.
 
-**Fix.** None yet. Refuse a token whose date is ahead of both the site's time and its subject's last
-recorded issue, and record such a date, so that a revocation covers it. Or date the folder's token a
-day back, as certificates are, with a way to follow a revocation.
+**Fix.** A token that is dated over a minute ahead of the site's time, and that no gateway issued, is refused if its subject has ever been revoked, and its id is then revoked too. Otherwise its date is recorded as an issue, so that a later revocation covers it. Dating the folder's token a day back was rejected, since it would lock the operator out for a day after a revocation.
+
+A token that no gateway sees before its date is still missed. `deploy` ends with `reload`, which shows it to every gateway.
+
+**Cost.** One comparison for each call.
 
 **Tests.** `test_the_folder_s_token_is_revoked_whatever_the_operator_s_clock` in
-`tests/operations/test_doubted_clocks.py`, which is expected to fail.
+`tests/operations/test_doubted_clocks.py`.

@@ -1,6 +1,6 @@
 # `token list` forgets working tokens after a jump of the clocks
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -13,7 +13,9 @@ token worked, but was no longer listed.
 doubted jump forwards, into `NoteToken`. Its rule in `catalog/rules/apply.py` drops every token that
 has expired by then.
 
-**Fix.** None yet. Give it `surely_passed()`, or 0 if that is unknown.
+**Fix.** `NoteToken` carries the time by which fields may expire, which no doubted jump moves.
+
+**Cost.** None.
 
 **Tests.** `test_tokens_are_still_listed_after_a_jump_is_undone` in
-`tests/operations/test_doubted_clocks.py`, which is expected to fail.
+`tests/operations/test_doubted_clocks.py`.

@@ -1,6 +1,6 @@
 # A gateway that has left the config goes on serving by its old one
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -20,9 +20,9 @@ lets it list itself again, and the catalog does not say which config is the newe
 holds back only some upkeep, and only if a sibling of the old config still answers. `Gateways.leads`
 makes it the janitor too.
 
-**Fix.** None yet. Number the configs in `federation init`, and record the highest number in the
-catalog. A gateway with a lower one then rereads its file, or answers 503 and proposes nothing. Tell
-in the manual how to remove a gateway.
+**Fix.** `federation init` raises a site's revision when one of its processes leaves, and gateways record their revision in the catalog. One that finds a higher revision there answers 503, proposes nothing and does no upkeep. [The same rule](123-gateway-misses-new-site.md) covers a missed site.
+
+**Cost.** A gateway that missed the removal of one of its site's processes serves nothing until the next deploy. A site records nothing until it has format 4, and a removal under an earlier release, or by hand, raises no revision.
 
 **Tests.** `test_a_gateway_that_has_left_the_config_serves_nothing` in
-`tests/operations/test_removed_gateway.py`, which is expected to fail.
+`tests/operations/test_removed_gateway.py`.

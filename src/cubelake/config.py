@@ -10,6 +10,9 @@ from cubelake.errors import BadRequest
 from cubelake.host.files import write_whole
 
 FORMAT_VERSION = 1
+# Earlier releases refuse a key that they do not know, and read the same file during an upgrade.
+# So `revisions` is saved as a first line that is a comment to them.
+REVISIONS_LINE = b"#: revisions: "
 
 
 class Section(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
@@ -186,8 +189,8 @@ class LakeConfig(Section):
     # Spares admins from handing out tokens. It is off since it needs a provider: set it if the
     # centre has one. See journal/sign-in.md.
     sign_in: SignInConfig | None = None
-    # Of two configs, the later has the higher. See security/federation/changes.py.
-    revision: int = 0
+    # By site. A gateway serves nothing once it knows of a higher one: see membership/editions.py.
+    revisions: dict[str, int] = {}
 
     def url(self, gateway: GatewayConfig) -> str:
         return f"{'https' if self.tls else 'http'}://{gateway.host}:{gateway.port}"
@@ -223,7 +226,8 @@ class LakeConfig(Section):
 
 def load_config(path: Path) -> LakeConfig:
     try:
-        config = msgspec.convert(_migrated(msgspec.yaml.decode(path.read_bytes())), LakeConfig)
+        text = path.read_bytes().replace(REVISIONS_LINE, b"revisions: ", 1)
+        config = msgspec.convert(_migrated(msgspec.yaml.decode(text)), LakeConfig)
     except (OSError, msgspec.MsgspecError) as error:
         raise BadRequest(f"cannot read the config {path}: {error}") from error
     if config.version != FORMAT_VERSION:
@@ -242,4 +246,6 @@ def _migrated(document: object) -> object:
 
 
 def save_config(config: LakeConfig, path: Path) -> None:
-    write_whole(path, msgspec.yaml.encode(config))
+    line = REVISIONS_LINE + msgspec.json.encode(config.revisions) + b"\n"
+    rest = msgspec.yaml.encode(msgspec.structs.replace(config, revisions={}))
+    write_whole(path, line + rest if config.revisions else rest)

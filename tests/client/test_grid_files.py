@@ -161,7 +161,8 @@ def test_an_outsiders_earlier_file_places_no_projects_fields_until_it_is_sent_ag
 ):
     admin, member, outsider = writers
     theirs, ours = f"open{number}", f"ours{number}"
-    outsider.ingest(field(number), set={"case": theirs}, grid=csv_file(tmp_path, shift))
+    grid = csv_file(tmp_path, shift)
+    outsider.ingest(field(number), set={"case": theirs}, grid=grid, project="-")
     member.ingest(field(number), set={"case": ours, "expver": f"ow{number:02}"}, project="gridded")
     assert cells_of(outsider, theirs)
     with pytest.raises(cubelake.BadRequest, match="outside the project gridded"):

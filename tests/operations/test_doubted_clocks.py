@@ -73,9 +73,6 @@ def test_the_advice_of_status_accepts_no_other_site_s_clocks(make_cluster, clock
     assert lake.status("kestrel")["clock_jump"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a new token drops others by the doubted time"
-)
 def test_tokens_are_still_listed_after_a_jump_is_undone(make_cluster, clocks):
     lake = start(make_cluster(start=False), clocks)
     lake.issue_token("ana", "read")
@@ -87,11 +84,6 @@ def test_tokens_are_still_listed_after_a_jump_is_undone(make_cluster, clocks):
     assert "ana" in [token["subject"] for token in lake.tokens()["tokens"]]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the folder's token is dated by the operator's clock, and so after its revocation",
-)
 def test_the_folder_s_token_is_revoked_whatever_the_operator_s_clock(
     make_cluster, clocks, run_cli, tmp_path
 ):

@@ -2,12 +2,17 @@
 
 import http.client
 import json
+import sqlite3
+from contextlib import closing
 
 import pytest
 
+from cubelake.catalog.entries import decode_entry
+from cubelake.catalog.records import NoteEdition
 from cubelake.config import save_config
-from cubelake.errors import Forbidden, Unauthorized
+from cubelake.errors import BadRequest, Forbidden, Unauthorized
 from cubelake.host.file_systems import IN_LOCAL_CLUSTER
+from cubelake.protocol.api import Access
 from tests.lake import Simulation, eventually
 
 FIRST, SECOND = "kestrel-gateway-1", "kestrel-gateway-2"
@@ -78,6 +83,43 @@ def test_a_gateway_that_missed_a_new_site_answers_nothing_without_it(make_cluste
     eventually(lambda: download(ask, cluster, FIRST, [0]).status == 200)
 
 
+def test_a_gateway_learns_from_the_catalog_of_a_site_that_it_missed(make_cluster, ask, health):
+    cluster = make_cluster(nodes=1, gateways=2)
+    before = cluster.config
+    cluster.stop(SECOND)
+    cluster.configure(sites=["orca"], nodes=1, gateways=1)
+    index = cluster.call("GET", "/v1/status")["catalog"]["index"]
+    cluster.reload()
+    eventually(lambda: FIRST in editions_with(cluster, "orca", index))
+    cluster.stop(FIRST)
+    restart_with_own_config(cluster, SECOND, before)
+    eventually(lambda: health(cluster, SECOND))
+    eventually(lambda: b"the site orca" in download(ask, cluster, SECOND, [0]).content)
+
+
+def editions_with(cluster, site, after):
+    """The gateways that have noted that site in the catalog."""
+    with closing(sqlite3.connect(cluster.config.sites["kestrel"].sqlite)) as database:
+        query = "SELECT entry FROM entries, state WHERE number > ? AND number <= shown"
+        entries = database.execute(query, (after,)).fetchall()
+    notes = (one for (e,) in entries for one in decode_entry(e) if isinstance(one, NoteEdition))
+    return {note.gateway for note in notes if site in note.edition}
+
+
+def test_a_new_site_keeps_a_run_private_until_it_has_reached_the_others(make_cluster):
+    cluster = make_cluster(nodes=1)
+    outsider = cluster.connect().issue_token("outsider", "read")["token"]
+    cluster.connect().ingest(RUN.steps([0]), project="p1")
+    cluster.stop(FIRST)
+    cluster.configure(sites=["orca"], nodes=1, gateways=1)
+    cluster.start(*cluster.names("orca"))
+    (access,) = cluster.connect("orca").ingest(RUN.steps([1])).access.values()
+    assert not access.open
+    cluster.start(FIRST)
+    eventually(lambda: cluster.connect("orca").status()["projects"][0]["project"] == "p1")
+    assert not cluster.connect("orca", token=outsider).simulations().simulations
+
+
 def test_a_gateway_without_nodes_or_catalog_says_so(make_cluster, ask, health):
     cluster = make_cluster(nodes=1)
     cluster.kill("kestrel-node-1")
@@ -138,7 +180,7 @@ def test_an_upload_that_ends_after_its_token_was_revoked_saves_nothing(cluster, 
         assert ask(cluster, FIRST, "POST", "/v1/admin/revocations", {"subject": "model"}).json()
 
     assert ask(cluster, FIRST, "POST", "/v1/ingest", body(), token=token).status == 401
-    assert not cluster.call("GET", "/v1/status")["catalog"]["live_steps"]
+    assert cluster.connect().download(RUN.request([0]), partial=True).missing
 
 
 def test_a_sites_admin_is_told_of_a_token_that_it_cannot_revoke(cluster):
@@ -152,6 +194,23 @@ def test_a_sites_admin_is_told_of_a_token_that_it_cannot_revoke(cluster):
     local.revoke(subject="eve")
     with pytest.raises(Unauthorized, match="revoked"):
         admin.with_token(own).ls()
+
+
+def test_a_member_who_names_no_project_opens_nothing(cluster):
+    admin, slipped, parted = cluster.connect("kestrel"), Simulation("slip"), Simulation("part")
+    token = admin.issue_token("member", "write", site="kestrel", projects=["p1"])["token"]
+    member = admin.with_token(token)
+    with pytest.raises(BadRequest, match="name the `project`"):
+        member.ingest(slipped.steps([0]))
+    for day, project in enumerate(["-", None]):
+        (access,) = member.ingest(slipped.steps([day]), project=project).access.values()
+        assert access == Access()
+
+    cluster.stop(*cluster.names("orca", "gateway"))
+    (name,) = member.ingest(parted.steps([0])).access
+    cluster.start(*cluster.names("orca", "gateway"))
+    private = [Access("p1", open=False)]
+    eventually(lambda: member.simulations(name=name).simulations[0].access == private)
 
 
 def test_a_revocation_ends_a_token_from_a_site_that_had_not_heard_of_it(cluster, ask):

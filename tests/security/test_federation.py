@@ -280,13 +280,17 @@ def test_a_domain_that_one_node_names_is_that_of_its_whole_machine(tmp_path):
         ("[a.test, b.test, 10.0.0.3]", "[]", 1),
         ("10.0.0.3", "10.0.0.4", 1),
         ("orca:", "lynx:", 1),
+        ("gateways: [a.test]", "gateways: [b.test]", 1),
+        ("nodes: [a.test,", "nodes: [c.test,", 1),
         ("sites:", "sign_in: {issuer: 'https://id.test', client_id: lake, grants: []}\nsites:", 1),
     ],
 )
 def test_the_revision_rises_with_each_change_that_no_gateway_may_miss(tmp_path, old, new, revision):
     init(tmp_path)
     for _ in range(2):
-        assert init(tmp_path, HOSTS.replace(old, new)).config.revision == revision
+        assert init(tmp_path, HOSTS.replace(old, new)).config.revisions.get("orca", 0) == revision
+    # An earlier release, which may still run on some machine, refuses keys that it does not know.
+    assert "revisions" not in msgspec.yaml.decode((tmp_path / "out" / "lake.yaml").read_bytes())
 
 
 def test_a_node_is_given_another_folder_only_by_name(tmp_path):

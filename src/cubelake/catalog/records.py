@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 
 from cubelake.membership.clocks import ClockNote
+from cubelake.membership.editions import Edition
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
 from cubelake.node.calls import ShardInfo
@@ -55,6 +56,17 @@ class ListGateways(Record):
 
     identities: list[str]
     known: int = 0  # Every reader has by now heard of those that this entry added.
+
+
+class NoteEdition(Record):
+    """Which config a gateway runs on, for a sibling that starts with an older one."""
+
+    gateway: str
+    edition: Edition
+
+
+class EndNewness(Record):
+    """This site has heard from every other, and none knew of a project."""
 
 
 class Retire(Record):
@@ -390,6 +402,8 @@ AnyRecord = (
     | Anchor
     | Identify
     | ListGateways
+    | NoteEdition
+    | EndNewness
     | Retire
     | NoteClock
     | Enrol

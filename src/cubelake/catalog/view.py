@@ -36,6 +36,7 @@ from cubelake.catalog.state.veils import ranges_of
 from cubelake.catalog.storage_view import StorageView
 from cubelake.geometry import needs_coordinates
 from cubelake.grib.naming.streams import simulation_name
+from cubelake.membership.editions import Edition
 from cubelake.model.arrays import Ints
 from cubelake.model.field import GRID_STREAM_PREFIX, GridSpec, Identity, Variable
 from cubelake.model.moments import Moment, Moments
@@ -361,6 +362,15 @@ class View(StorageView):
     def projects_known(self) -> list[str]:
         """Those that have a simulation here, or whose records have come here."""
         return sorted({*self._state.by_project, *self._state.recorded_projects} - {""})
+
+    @property
+    def is_new(self) -> bool:
+        """Whether the lake may have had projects before this site could be told of them."""
+        return self._tables.is_new
+
+    @property
+    def editions(self) -> Mapping[str, Edition]:
+        return self._tables.editions
 
     def runs_in_doubt(self) -> list[RunName]:
         stand_ins = sorted(filter(doubt.is_stand_in, self._state.by_project))

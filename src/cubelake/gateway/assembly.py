@@ -38,6 +38,7 @@ from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.storage import open_storage
 from cubelake.gateway.transfer.source import CopySource
 from cubelake.gateway.transfer.target import Copier
+from cubelake.gateway.upkeep.catalog.editions import record_edition
 from cubelake.gateway.upkeep.catalog.enrolment import enrol_disks
 from cubelake.gateway.upkeep.catalog.forgetting import forget_spent_streams
 from cubelake.gateway.upkeep.catalog.rereading import reread_stored_fields
@@ -87,8 +88,10 @@ class Gateway:
         self._store, self._config_text = section.store, b""
         self.must_restart = asyncio.Event()  # to take up another catalog store
         catalog.tenure = self._tenure = Tenure(
-            nodes, section.store, lambda: gateways.config.revision, settings
+            nodes, section.store, lambda: gateways.editions.revision, settings
         )
+        gateways.editions.recorded = lambda: catalog.view.editions
+        catalog.require_standing = gateways.editions.require_latest
         self.isolation = Isolation(nodes, gateways, settings)
         self._siblings = siblings = Siblings(catalog, gateways)
         if catalog.store.is_remote:
@@ -189,12 +192,15 @@ class Gateway:
             lambda: reread_stored_fields(catalog, gateways, self.reader, self._upload_threads), beat
         )
         repeat(lambda: forget_spent_streams(catalog, gateways), 10 * beat)
+        repeat(self.registry.end_newness, beat)
         repeat(self.registry.settle_doubts, 2 * beat)
         repeat(self.spreader.send_changes, 2 * beat)
         repeat(self._reconciler.look_for_rivals, 2 * beat)
         repeat(self._reconciler.recheck_rivals, 10 * beat)
         repeat(self._reload_if_behind, beat)
+        repeat(lambda: record_edition(catalog, gateways), beat)
         repeat(self.access.spread_revocations, 2 * beat)
+        repeat(self.access.record_postdated, 2 * beat)
 
     async def stop(self) -> None:
         self.background.cancel()
@@ -220,11 +226,9 @@ class Gateway:
 
     async def _reload_if_behind(self) -> None:
         """A gateway that was paused or cut off may have missed the order to reload."""
-        gateways = self.gateways
-        if self._tenure.is_contested() or gateways.is_outdated or not gateways.siblings_agree():
-            with contextlib.suppress(
-                BadRequest, OSError
-            ):  # Status shows the disagreement meanwhile.
+        is_behind = self._tenure.is_contested() or self.gateways.editions.is_outdated
+        if is_behind or not self.gateways.siblings_agree():
+            with contextlib.suppress(BadRequest, OSError):  # Status shows the disagreement.
                 if (text := self._config_path.read_bytes()) != self._config_text:
                     self._config_text = text
                     self.reload()
@@ -234,7 +238,7 @@ class Gateway:
         if not all(node.tried.is_set() for node in self.nodes.all.values()) or self.nodes.unnamed():
             raise Unavailable("starting")
         self.catalog.require_working()
-        self.gateways.require_up_to_date()
+        self.gateways.editions.require_latest()
         self.isolation.require_over()
 
     def _trouble(self) -> str | None:
@@ -256,11 +260,11 @@ class Gateway:
         return self._janitor.hurry_sealing(call.before)
 
     def _greeting(self) -> Greet:
-        return Greet(self.gateways.name, self.catalog.view.index, self.gateways.edition)
+        return Greet(self.gateways.name, self.catalog.view.index, self.gateways.editions.own)
 
     async def _greet(self, call: Greet, body: memoryview) -> Presence:
         catalog = self.catalog
-        self.gateways.note_edition(call.caller, call.edition)
+        self.gateways.editions.note(call.caller, call.edition)
         if any(link.name == call.caller for link in self.gateways.siblings):
             catalog.committed_elsewhere = max(catalog.committed_elsewhere, call.index)
         # Only a site's own status uses the janitor's findings, which take a while to sum up.
@@ -272,8 +276,9 @@ class Gateway:
         )
         return Presence(
             incarnation=self.gateways.incarnation,
-            ready=catalog.ready,
-            edition=self.gateways.edition,
+            ready=catalog.ready and not self.gateways.editions.is_outdated,
+            edition=self.gateways.editions.own,
+            knows_no_project=catalog.ready and not catalog.view.projects_known,
             trouble=self._trouble(),
             oldest_pin=catalog.oldest_pin(),
             revocations=self.access.fingerprint(),

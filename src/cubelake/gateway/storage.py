@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Container, Iterable, Mapping
 
 from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.log.stalls import LOOK_EVERY, Stalls
 from cubelake.catalog.stores import open_store
 from cubelake.catalog.supervisor.coordinator import name_awaited, supervisors_of
 from cubelake.catalog.supervisor.witness import ASK_EVERY, Supervisors
@@ -42,6 +43,9 @@ def open_storage(
         catalog.explain_silence = lambda: name_awaited(peers)
         catalog.witness = supervisors = Supervisors(peers, catalog.sync)
         background.repeat(supervisors.watch, ASK_EVERY)
+    else:
+        catalog.witness = stalls = Stalls()
+        background.repeat(stalls.watch, LOOK_EVERY)
     return catalog, nodes
 
 

@@ -56,7 +56,7 @@ def lay_out(folder: Path, shape: Shape, before: LakeConfig | None) -> LakeConfig
         settings=_settings(before.settings if before else Settings(), shape.settings),
         routes=before.routes if before else {},
         sign_in=before.sign_in if before else None,
-        revision=before.revision if before else 0,
+        revisions=before.revisions if before else {},
     )
 
 

@@ -4,14 +4,13 @@ import asyncio
 import functools
 import math
 from collections.abc import Callable
-from typing import NamedTuple
 
 import msgspec
 
 from cubelake.config import GatewayConfig, LakeConfig, Settings
-from cubelake.errors import Unavailable
 from cubelake.flow.hedging import HedgeBudget
 from cubelake.host.process import Background
+from cubelake.membership.editions import Edition, Editions
 from cubelake.membership.link import Link, look_for_restarts
 from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.protocol.status import Losses
@@ -21,13 +20,6 @@ from cubelake.transport import Call, Credentials, Peer
 PARTNERS = 2
 # One lost packet stalls a connection for a round trip, so a long link gets several.
 DISTANT_LINES = 8
-
-
-class Edition(NamedTuple):
-    """Tells the later of two configs: it has a higher revision, or else a further site."""
-
-    revision: int
-    sites: list[str]
 
 
 class Presence(msgspec.Struct):
@@ -46,6 +38,7 @@ class Presence(msgspec.Struct):
     applied: tuple[int, int] | None = None  # the generation and index of its catalog
     edition: Edition | None = None  # of its config
     trouble: str | None = None  # why it cannot serve users
+    knows_no_project: bool = False
 
 
 class Greet(Call[Presence]):
@@ -136,6 +129,7 @@ class Gateways:
         ]
         self.incarnation = runtime().random.getrandbits(48)
         self.config, self.fingerprint = config, config.fingerprint()  # as last loaded
+        self.editions = Editions(name, config)
         self.by_site: dict[str, list[GatewayLink]] = {}
         self.siblings: list[GatewayLink] = []
         self.hedges = HedgeBudget()
@@ -144,44 +138,10 @@ class Gateways:
         self._background = background
         self._greeting = greeting
         self._heartbeats: dict[GatewayLink, asyncio.Task[None]] = {}
-        self._later: dict[str, Edition] = {}  # of the gateways whose configs are later than this
-        self._known_sites = set(config.sites)  # and those that have left it since the start
-
-    @property
-    def edition(self) -> Edition:
-        return Edition(self.config.revision, list(self.config.sites))
-
-    def note_edition(self, gateway: str, edition: Edition | None) -> None:
-        """Takes what another gateway says of its config, even one that this config lacks."""
-        if edition and self._is_later(edition):
-            self._later[gateway] = edition
-        elif edition:
-            self._later.pop(gateway, None)
-
-    @property
-    def is_outdated(self) -> bool:
-        return bool(self._later)
-
-    def require_up_to_date(self) -> None:
-        """A gateway that missed a change may lack a site, or honour a grant that has gone."""
-        for gateway, edition in self._later.items():
-            lacking = ", ".join(sorted(set(edition.sites) - self._known_sites))
-            has = f"the site {lacking}" if lacking else f"revision {edition.revision}"
-            raise Unavailable(
-                f"the config of {self.name} is out of date, since that of {gateway} has {has}."
-                " Deploy again"
-            )
-
-    def _is_later(self, edition: Edition) -> bool:
-        has_more = not self._known_sites.issuperset(edition.sites)
-        return edition.revision + has_more > self.config.revision
 
     def configure(self, config: LakeConfig) -> None:
-        if config.revision != self.config.revision:
-            self._known_sites = set()
-        self._known_sites.update(config.sites)
+        self.editions.configure(config)
         self.config, self.fingerprint = config, config.fingerprint()
-        self._later = {name: one for name, one in self._later.items() if self._is_later(one)}
         place = [g.name for g in config.sites[self.site].gateways].index(self.name)
         before = {link.name: link for link in self._heartbeats}
         self.by_site = {}
@@ -219,7 +179,8 @@ class Gateways:
 
     def leads(self) -> bool:
         """Whether this gateway does the site's upkeep. Two may for a while, which is harmless."""
-        return all(link.tried.is_set() and not link.serving for link in self._seniors)
+        is_first = all(link.tried.is_set() and not link.serving for link in self._seniors)
+        return is_first and not self.editions.is_outdated
 
     def _connect(
         self, config: LakeConfig, site: str, section: GatewayConfig, route: str | None
@@ -234,7 +195,7 @@ class Gateways:
             spare = sum(other.serving for other in links[: links.index(link)]) >= PARTNERS
             if link.requests or not (distant and spare):  # Only a heartbeat ends a hung call.
                 await link.check()
-                self.note_edition(link.name, link.presence.edition if link.presence else None)
+                self.editions.note(link.name, link.presence.edition if link.presence else None)
             elif link.up:
                 link.close()
 

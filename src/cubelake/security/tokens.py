@@ -21,6 +21,7 @@ OWN_PREFIX = "eyJhbGciOiJIUzI1NiIsInR5cCI6IkpXVCJ9."  # the encoded header that 
 LONGEST_SUBJECT = 200
 KNOWN_TOKENS = 10_000  # whose signatures a gateway remembers having checked
 MOST_PROJECTS = 50  # of a token, which has to fit in a header
+NO_PROJECT = "-"  # as an upload's project, it says that open data is meant
 Projects = tuple[str, ...] | None  # whose simulations a caller may see. None for all
 _PROJECT = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 

@@ -20,11 +20,11 @@ def is_stand_in(project: str) -> bool:
 
 
 def may_be(stand_in: str, project: str) -> bool:
-    return stand_in == _PREFIX or project in _candidates(stand_in)
+    return stand_in == _PREFIX or project in projects_of(stand_in)
 
 
 def is_in_all(projects: Collection[str], stand_in: str) -> bool:
-    return stand_in != _PREFIX and all(one in projects for one in _candidates(stand_in))
+    return stand_in != _PREFIX and all(one in projects for one in projects_of(stand_in))
 
 
 def may_become(project: str, owner: str) -> bool:
@@ -43,5 +43,6 @@ def settled(project: str, owners: Iterable[str], *, is_open: bool) -> str | None
     return min(fitting, default="" if is_open and is_stand_in(project) else None)
 
 
-def _candidates(stand_in: str) -> list[str]:
-    return stand_in.removeprefix(_PREFIX).split(",")
+def projects_of(stand_in: str) -> list[str]:
+    """Those that it stands for. An admin's names none."""
+    return list(filter(None, stand_in.removeprefix(_PREFIX).split(",")))

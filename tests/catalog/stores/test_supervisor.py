@@ -1,24 +1,30 @@
 """Faults told as stories, against real supervisors and real etcd."""
 
 import asyncio
+import os
 import random
 import signal
 import socket
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from cubelake.catalog.stores import Page
 from cubelake.catalog.stores.etcd.client import EtcdClient
 from cubelake.catalog.stores.etcd.store import EtcdStore
 from cubelake.catalog.stores.etcd.wire import EtcdReply, logged_read
 from cubelake.catalog.supervisor.etcd_process import TUNING, EtcdProcess, find_etcd
+from cubelake.catalog.supervisor.membership import Membership
 from cubelake.catalog.supervisor.raft_log import read_raft_log
+from cubelake.errors import Unavailable
+from cubelake.local.ports import reserve_port
 from tests.catalog.stores.etcd_site import (
     NAMES,
     A,
     B,
     C,
+    EtcdSite,
     asynchronous,
     begin,
     closing,
@@ -266,3 +272,36 @@ async def test_supervisors_killed_midway_lose_nothing(site):
         writer.cancel()
         assert (await whole_log(store))[: len(entries)] == entries
     assert not list(site.folder.glob("data/*/aside.*"))
+
+
+@asynchronous
+async def test_a_member_of_another_config_keeps_no_other_from_returning(site):
+    await start_log(site, b"first")
+    await site.healthy()
+    stranger = replace(site.members[C], name="d", peer_port=reserve_port())
+    slip = replace(site.config.sites["orca"], members=[site.members[A], site.members[B], stranger])
+    membership = Membership(replace(site.config, sites={"orca": slip}), "orca", stranger)
+    async with closing(membership.client) as client:
+        url = client.urls[0]
+        with pytest.raises(Unavailable, match="not those of the config"):
+            await membership.enrol_as_learner(url)
+        assert len((await membership._change(url, "list", {})).members) == 3
+        # An earlier release left such a learner behind.
+        learner = {"peerURLs": [f"http://127.0.0.1:{stranger.peer_port}"], "isLearner": True}
+        await membership._change(url, "add", learner)
+    site.kill(B)
+    site.start(B)
+    await site.healthy()
+
+
+@asynchronous
+async def test_etcd_gets_no_proxy_and_is_awaited_on_any_python(tmp_path, monkeypatch):
+    monkeypatch.delattr(os, "pidfd_open", raising=False)
+    for name in "HTTPS_PROXY", "http_proxy", "ETCD_NAME", "ETCD_UNSUPPORTED_ARCH":
+        monkeypatch.setenv(name, "set")
+    site = EtcdSite(tmp_path)
+    etcd = EtcdProcess(site.config, "orca", site.members[A], site.directory(A))
+    with (tmp_path / "printed").open("w") as printed:
+        etcd._child = etcd._spawn(["sh", "-c", "env | grep =set$; sleep 0.2"], printed)
+    assert await etcd.exited() == 0
+    assert (tmp_path / "printed").read_text() == "ETCD_UNSUPPORTED_ARCH=set\n"

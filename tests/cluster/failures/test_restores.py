@@ -1,10 +1,12 @@
 """A catalog, a machine or a whole site comes back from an older copy."""
 
 import shutil
+import time
 
 import pytest
 
 import cubelake
+from cubelake.catalog.log.stalls import LONGEST_GAP
 from cubelake.node.journal import Journal
 from tests.lake import Simulation, eventually, is_mended
 
@@ -56,7 +58,10 @@ def test_a_restored_machine_waits_for_the_node_that_knows_more(make_cluster):
     assert lake.ingest(RUN.steps([4]), stream="run").steps[0].sequence == 5
 
 
-@pytest.mark.parametrize("catalog", ["embedded", "etcd", "etcd under a paused gateway"])
+@pytest.mark.parametrize(
+    "catalog",
+    ["embedded", "etcd", "etcd under a paused gateway", "embedded under a paused gateway"],
+)
 def test_a_snapshot_that_keeps_inodes_is_not_believed_while_a_node_is_silent(make_cluster, catalog):
     cluster = make_cluster(catalog=catalog.split()[0], gateways=2, settings={"repair_after": 1})
     lake, data = cluster.connect(), cluster.folder / "data"
@@ -87,6 +92,7 @@ def test_a_snapshot_that_keeps_inodes_is_not_believed_while_a_node_is_silent(mak
         journal._stamp()
         journal._database.close()
     cluster.start(*(name for name in awake if name != TWO), wait=False)
+    time.sleep(LONGEST_GAP if asleep else 0)
     cluster.resume(*asleep)
     eventually(lambda: f"waits for {TWO}" in (said := refusal(cluster)) and "snapshot" in said)
     cluster.start(TWO)

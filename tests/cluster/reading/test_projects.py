@@ -225,7 +225,7 @@ def test_only_its_writers_change_a_simulation_before_and_after_it_is_published(c
     others = [acting(cluster, "other", "write", site, "p2") for site in ("orca", "lynx")]
 
     for other in others:
-        other.ingest(Simulation("p004").steps([0]), stream="mine")
+        other.ingest(Simulation("p004").steps([0]), stream="mine", project="-")
 
     def check_refusals(refusal):
         texts = set()
@@ -264,7 +264,7 @@ def test_only_its_writers_change_a_simulation_before_and_after_it_is_published(c
     run.check_readable(reader, range(4))
     assert len(list(reader.subscribe(name, timeout=0))) == 4
     assert [one.name for one in reader.simulations("p001").simulations] == [name]
-    others[1].ingest(Simulation("p003").steps([0]))
+    others[1].ingest(Simulation("p003").steps([0]), project="-")
     with pytest.raises(cubelake.Conflict, match="open to all"):
         writer.ingest(Simulation("p003").steps([1]), project="p1")
 
@@ -294,12 +294,11 @@ def test_receipts_and_listings_say_who_may_read_a_run(cluster, run_cli, tmp_path
     writer.publish(name)
     assert (listed(writer, name), listed(reader, name)) == (Access("p9"), Access())
 
-    said = ingest(slipped, "--dry-run")
-    assert "; open to all" in said.stdout and "OPEN TO ALL" in said.stderr
-    receipt = writer.ingest(slipped.steps([0]))
-    (name,) = receipt.opened
+    assert "; open to all" in ingest(slipped, "--dry-run", "--project", "-").stdout
+    assert not writer.ingest(slipped.steps([0]), project="-").opened
+    receipt = writer.ingest(slipped.steps([1]), stream=(name := "a-further-name"))
     assert receipt.access == {name: Access()} and f"{name!r} is OPEN TO ALL" in caplog.text
-    assert not writer.ingest(slipped.steps([1])).opened
+    assert receipt.opened == [name] and not writer.ingest(slipped.steps([2]), stream=name).opened
     assert "open to all" in run_cli("ls", cluster, name).stdout
 
 

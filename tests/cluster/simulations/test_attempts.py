@@ -179,7 +179,7 @@ def test_free_gives_back_whole_steps_unless_they_are_reinstated_in_time(make_clu
 
 def test_projects_and_publications_hold_across_a_cut(make_cluster):
     cluster = make_cluster(sites=["orca", "lynx"])
-    private, published, public = (Simulation(expver) for expver in ("0001", "0002", "0003"))
+    private, published, unnamed = (Simulation(expver) for expver in ("0001", "0002", "0003"))
 
     def acting(role, site, *projects):
         admin = cluster.connect(site)
@@ -197,14 +197,16 @@ def test_projects_and_publications_hold_across_a_cut(make_cluster):
     orca.publish(orca.ingest(published.steps([0]), project="p1").steps[0].stream, "orca")
     lynx.ingest(Simulation("0001", seed=1).steps([1]), supersede=True)
     lynx.ingest(published.steps([1]), project="p1")
-    lynx.ingest(public.steps([0]))
-    assert days(lynx, private) == [1] and days(lynx, public) == [0]
-    assert not any(days(one, run) for one in (outsider, member) for run in (private, public))
+    lynx.ingest(unnamed.steps([0]))
+    assert days(lynx, private) == [1] and days(lynx, unnamed) == [0]
+    assert not any(days(one, run) for one in (outsider, member) for run in (private, unnamed))
     cluster.links.heal("orca", "lynx")
-    eventually(lambda: days(outsider, public) == [0] and days(outsider, published) == [0, 1])
+    eventually(lambda: days(outsider, published) == [0, 1])
     eventually(lambda: days(member, private) == [0, 1])
     lynx.ingest(private.steps([2]))
     assert days(member, private) == [0, 1, 2] and not days(outsider, private)
+    lynx.ingest(unnamed.steps([1]), project="p1")
+    assert days(member, unnamed) == [0, 1] and not days(outsider, unnamed)
 
 
 def test_steps_that_are_in_doubt_at_one_site_still_keep_other_bytes_out_of_another(make_cluster):
@@ -253,7 +255,6 @@ def test_a_snapshot_is_not_refused_because_one_site_has_settled_a_doubt_since(ma
     admin, sites = cluster.connect("orca"), ["kestrel", "orca"]
     tokens = [admin.issue_token("ana", "write", site, projects=["p"])["token"] for site in sites]
     member = admin.with_token(tokens[0])
-    outsider = admin.with_token(admin.issue_token("bo", "read")["token"])
     for site in sites:
         cluster.links.cut(site, "lynx")
     for day, site in enumerate(sites):
@@ -261,7 +262,7 @@ def test_a_snapshot_is_not_refused_because_one_site_has_settled_a_doubt_since(ma
     request = run.request([0, 1]) | {"site": sites}
     snapshot = member.download(request).snapshot
     cluster.links.heal("orca", "lynx")
-    eventually(lambda: list(outsider.keys(run.request([1]) | {"site": "orca"}, partial=True)))
+    eventually(lambda: [one["project"] for one in admin.status()["projects"]] == ["p"])
     again = member.download(request, partial=True, as_of=snapshot)
     assert {missing.reason for missing in again.missing} <= {"unreachable"}
 
@@ -342,7 +343,8 @@ def test_an_upload_that_names_no_project_never_joins_an_outsiders_run_by_mistake
     )
     of_p2, far_outsider = writer("lynx", "p2"), writer("kestrel")
     runs = here, far, in_doubt = [Simulation(expver) for expver in ("0001", "0002", "0003")]
-    member.ingest((own := Simulation("0004")).steps([0]))
+    member.ingest((own := Simulation("0004")).steps([0]), project="-")
+    member.ingest(own.steps([0]))  # Once it has had to ask, the sites agree that the keys are open.
     owner.ingest(Simulation("0005").steps([0]), project="p1")
     for other in "kestrel", "lynx":
         cluster.links.cut("orca", other)

@@ -53,6 +53,7 @@ async def rebuild_store(
         )
     if not recovered.checkpoint.generation:
         state.tables.format = log_replicas.common_format()
+        state.tables.is_new = state.tables.format >= 4
     # Two beyond, to pass an entry that was decided and reached only a silent node.
     state.generation, state.index = new_generation(), state.index + 2
     # The store may still work for another gateway, whose commits since then were not recovered.

@@ -88,6 +88,7 @@ class Replica:
         self.witness: Witness | None = None
         self.tenure: Tenure | None = None
         self.explain_silence: Callable[[], Awaitable[str | None]] | None = None  # of the store
+        self.require_standing: Callable[[], None] = lambda: None  # to change the catalog
         self._read_wait = read_wait
         self._trusted = False  # until the store has been compared with the nodes
         self._is_failing = False  # from a sync that gives up, until one succeeds
@@ -183,13 +184,16 @@ class Replica:
 
     def _is_current(self) -> bool:
         """True only if a glance at the store shows that `sync` has nothing to do."""
-        state, page = self.state, self.store.glance() if self.ready else None
+        is_usable = self.ready and not self._doubt_if_restarted()
+        state, page = self.state, self.store.glance() if is_usable else None
         settled = Page(state.generation, state.index, state.index, self.checkpointed)
         sound = state.generation != self._refuted and self.log_replicas.highest() <= state.index
         return sound and page == settled and (not self.tenure or self.tenure.is_current())
 
     async def propose(self, record: Record) -> int:
         """The record's outcome, once committed. After Unavailable it may still take effect."""
+        if not isinstance(record, records.NoteEdition):
+            self.require_standing()
         if self.format < NEWEST_FORMAT:
             await self.require_format(format_needed(record), "this change")
         try:

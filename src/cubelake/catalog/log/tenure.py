@@ -11,6 +11,7 @@ from collections.abc import Callable
 
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
+from cubelake.membership.editions import OVERRULING
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import StoreClaim
 from cubelake.runtime import runtime
@@ -61,8 +62,7 @@ class Tenure:
         if self._revision() < highest.revision + self._has_held:
             raise Unavailable(
                 f"the site has moved it to {highest.store}, and this gateway's config still names"
-                f" {self._store}. Deploy again. If that config is the right one, give it a"
-                f" `revision` above {highest.revision}"
+                f" {self._store}. Deploy again. {OVERRULING.format(highest.revision)}"
             )
         self.has_taken_over = True
         return StoreClaim(highest.term + 1, self._store, self._revision())

@@ -111,6 +111,10 @@ def apply(state: State, record: r.AnyRecord) -> int:
             added = state.index if tables.gateways else 0
             since = {one: tables.gateways.get(one, added) for one in record.identities}
             tables.gateways = {one: 0 if at == record.known else at for one, at in since.items()}
+        case r.NoteEdition():
+            tables.editions[record.gateway] = record.edition
+        case r.EndNewness():
+            tables.is_new = False
         case r.Retire():
             tables.retired = frozenset(record.nodes)
         case r.NoteClock():

@@ -14,6 +14,7 @@ from cubelake.catalog.records import Restart, StagePart
 from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.state.stream import Stream
 from cubelake.membership.clocks import ClockNote
+from cubelake.membership.editions import Edition
 from cubelake.membership.register import Enrolled
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
@@ -121,6 +122,8 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     disks: dict[str, Enrolled] = {}  # by serial; replaced as a whole when it changes
     gateways: dict[str, int] = {}  # the entry that listed each; 0 for those of the first list
     retired: frozenset[str] = frozenset()  # nodes that are given no entries of the log
+    editions: dict[str, Edition] = {}  # of each gateway's config
+    is_new: bool = False  # so that the lake may have projects of which it has not been told
     clock: ClockNote | None = None
     anchored: int = 0  # the generation last anchored
     eras: list[Era] = []  # the latest

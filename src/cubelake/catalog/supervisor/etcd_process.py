@@ -64,14 +64,10 @@ def _spare_ports() -> tuple[int, int]:
         return one.getsockname()[1], other.getsockname()[1]
 
 
-async def _until_exit(pid: int) -> None:
-    loop, ended, watch = asyncio.get_running_loop(), asyncio.Event(), os.pidfd_open(pid)
-    loop.add_reader(watch, ended.set)
-    try:
-        await ended.wait()
-    finally:
-        loop.remove_reader(watch)
-        os.close(watch)
+def _is_for_etcd(variable: str) -> bool:
+    """It would take others for flags, or call its peers through the proxy."""
+    is_flag = variable.startswith("ETCD_") and variable != "ETCD_UNSUPPORTED_ARCH"
+    return not (is_flag or variable.lower().endswith("_proxy"))
 
 
 class EtcdProcess:
@@ -173,7 +169,7 @@ class EtcdProcess:
             if os.getppid() != supervisor:
                 os._exit(1)
 
-        inherited = {k: v for k, v in os.environ.items() if not k.startswith("ETCD_")}
+        inherited = {k: v for k, v in os.environ.items() if _is_for_etcd(k)}
         return subprocess.Popen(
             command,
             stdin=subprocess.DEVNULL,
@@ -185,7 +181,7 @@ class EtcdProcess:
 
     async def exited(self) -> int:
         while self._child and self._child.poll() is None:
-            await _until_exit(self._child.pid)
+            await asyncio.to_thread(self._child.wait)
         return self._child.returncode if self._child else 0
 
     def signal(self, number: int) -> None:

@@ -17,6 +17,8 @@ PROBE_WAIT = 2.0
 class _Listed(msgspec.Struct):
     id: int = msgspec.field(name="ID")
     peer_urls: list[str] = msgspec.field(name="peerURLs", default_factory=list)
+    name: str = ""  # empty until it has started
+    learner: bool = msgspec.field(name="isLearner", default=False)
 
 
 class _Members(EtcdReply):
@@ -71,15 +73,27 @@ class Membership:
 
     async def enrol_as_learner(self, url: str) -> tuple[int, list[MemberConfig]]:
         """Retire this member's id for good. Gives the new one, and who is in the cluster now."""
-        for listed in (await self._change(url, "list", {})).members:
-            if self._own_peer_url in listed.peer_urls:
+        members = (await self._change(url, "list", {})).members
+        # etcd allows one learner, and one that was added for another config will never start.
+        self._require_configured([one for one in members if one.name or not one.learner])
+        for listed in members:
+            if self._own_peer_url in listed.peer_urls or not self._is_configured(listed):
                 await self._change(url, "remove", {"ID": listed.id})
         learner = {"peerURLs": [self._own_peer_url], "isLearner": True}
         changed = await self._change(url, "add", learner)
+        self._require_configured(changed.members)
+        if changed.member is None:
+            raise Unavailable("etcd did not say which member it added")
         peer_urls = [peer_url for listed in changed.members for peer_url in listed.peer_urls]
-        if changed.member is None or not set(peer_urls) <= set(self._by_peer_url):
-            raise Unavailable(f"etcd's members {peer_urls} are not those of the config")
         return changed.member.id, [self._by_peer_url[peer_url] for peer_url in peer_urls]
+
+    def _is_configured(self, member: _Listed) -> bool:
+        return set(member.peer_urls) <= set(self._by_peer_url)
+
+    def _require_configured(self, members: list[_Listed]) -> None:
+        if not all(map(self._is_configured, members)):
+            peer_urls = [peer_url for listed in members for peer_url in listed.peer_urls]
+            raise Unavailable(f"etcd's members {peer_urls} are not those of the config")
 
     async def promote(self, member_id: int) -> bool:
         """Make the learner a voter if it has caught up."""

@@ -63,7 +63,7 @@ OUTCOMES = {
 @click.option("--supersede", is_flag=True, help="Hide all of the old run from the first step on.")
 @click.option("--replace", is_flag=True, help="Correct only these fields.")
 @dry_run_option
-@click.option("--project", help="Only its members see the simulation, until it is published.")
+@click.option("--project", help="Only its members see the run, until it is published. - for none.")
 @click.option("--part", type=click.IntRange(0), help="Which part of each step these files are.")
 @click.option("--of", type=click.IntRange(1), help="How many parts each step has.")
 @click.option(

@@ -48,9 +48,9 @@ async def _complaint(config: LakeConfig, name: str) -> str | None:
     try:
         if isinstance(section, GatewayConfig):
             presence = await ask(section.peer_port, Greet())
-            if not presence.ready:
-                return f"{name} has not read its site's catalog"
-            return presence.trouble and f"{name} cannot serve: {presence.trouble}"
+            if presence.trouble:
+                return f"{name} cannot serve: {presence.trouble}"
+            return None if presence.ready else f"{name} has not read its site's catalog"
         if isinstance(section, NodeConfig):
             vitals = await ask(section.port, Pulse(accepted=""))
             damaged = set(vitals.damaged).difference(vitals.damaged_strays)

@@ -63,8 +63,6 @@ def identify(request: web.Request, token: str | None) -> Identity:
     identity = request.app[GATEWAY].access.identify(token)
     if (behind := _behind.get()) and request.path not in FOR_REPAIRS:
         raise Unavailable(behind)
-    if identity.signed_in:
-        request.app[GATEWAY].gateways.require_up_to_date()
     _caller.set((token, identity))
     analyst.set(identity.subject)
     note(subject=identity.subject, token_id=identity.id)

@@ -167,6 +167,7 @@ def _terms(request: web.Request, query: IngestQuery, writer: tokens.Identity) ->
     if malformed := [pair for pair in query.set if "=" not in pair]:
         raise BadRequest(f"`set` takes KEY=VALUE, not {malformed[0]!r}")
     overrides = dict(pair.split("=", 1) for pair in query.set)
+    is_open = query.project == tokens.NO_PROJECT  # It then acts as a writer who is in none.
     return Terms(
         query.expires,
         query.stream,
@@ -175,8 +176,8 @@ def _terms(request: web.Request, query: IngestQuery, writer: tokens.Identity) ->
         query.part,
         query.of,
         query.supersede,
-        query.project,
-        writer.sees,
+        None if is_open else query.project,
+        () if is_open else writer.sees,
         _hashed(writer, request.headers.get(IDEMPOTENCY_KEY)),
         _hashed(writer, request.headers.get(JOB)),
         query.attempt,

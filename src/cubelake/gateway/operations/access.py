@@ -6,6 +6,8 @@ import math
 from collections.abc import Collection
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteToken, Revoke
 from cubelake.config import LakeConfig
@@ -16,6 +18,7 @@ from cubelake.host.process import Background
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.security import tokens
+from cubelake.security.claims import CLOCK_LEEWAY
 from cubelake.security.provider import Provider, check_config
 from cubelake.security.tokens import KNOWN_TOKENS, Identity
 from cubelake.transport import Call, Credentials
@@ -61,6 +64,7 @@ class Access:
         self.provider: Provider | None = None
         self._fetching: asyncio.Task[None] | None = None
         self.signed_in: dict[str, Identity] = {}  # the token that each subject last showed here
+        self._postdated: dict[str, Identity] = {}  # by id, until the catalog has them
         self.handlers: Handlers = {MergeRevocations: self._merge}
 
     def configure(self, config: LakeConfig, background: Background) -> None:
@@ -86,6 +90,7 @@ class Access:
         identity = self.identify_unchecked(token)
         self._catalog.require_ready()
         if identity.signed_in:
+            self._gateways.editions.require_latest()
             self.signed_in[identity.subject] = identity
         return identity
 
@@ -97,19 +102,39 @@ class Access:
                 raise Unavailable("too few nodes answer to tell whether the token has expired")
             tokens.require_unexpired(identity, now)
         self._require_unrevoked(identity)
+        if self._is_postdated(identity, now):
+            self._postdated[identity.id] = identity
+            self._require_unrevoked(replace(identity, issued=0.0))
         return identity
+
+    def _is_postdated(self, identity: Identity, now: float) -> bool:
+        """As a folder's token is if the operator's clock was fast. Its date then proves nothing."""
+        if identity.signed_in or identity.issued <= now + CLOCK_LEEWAY:
+            return False
+        return identity.issued > self._catalog.view.revoked.get(
+            last_issue_name(identity.subject), 0
+        )
+
+    async def record_postdated(self) -> None:
+        """Keeps such a token from outliving a revocation, earlier or later, when its date comes."""
+        for token in list(self._postdated.values()):
+            if self.is_revoked(replace(token, issued=0.0)):
+                await self._announce(revocation_name(None, token.id, None), self._nodes.now())
+            else:
+                await self._catalog.propose(Revoke({last_issue_name(token.subject): token.issued}))
+            del self._postdated[token.id]
 
     async def catch_up(self) -> None:
         """Learns of every revocation that the site has acknowledged."""
         self._catalog.require_ready()
         await self._catalog.current()
-        self._gateways.require_up_to_date()
+        self._gateways.editions.require_latest()
 
     async def confirm(self, token: str, identity: Identity) -> None:
         """Raises unless a call that has begun may go on. It may outlast its token's expiry."""
         if not self._catalog.fresh_index:  # An upload asks this for each chunk.
             await self._catalog.current()
-        self._gateways.require_up_to_date()
+        self._gateways.editions.require_latest()
         self._require_unrevoked(identity)
         if identity.signed_in and self._bearer(token) != identity:
             raise Unavailable(f"the rights of {identity.subject!r} have changed; send it again")
@@ -151,7 +176,9 @@ class Access:
     async def note_token(self, identity: Identity) -> None:
         """Keeps what a new token says, for `token list`."""
         if self._catalog.format >= 3:
-            await self._catalog.propose(NoteToken(identity, self._nodes.now()))
+            await self._catalog.propose(
+                NoteToken(identity, self._nodes.clock.surely_passed() or 0.0)
+            )
 
     async def revoke(self, name: str, subject: str | None) -> list[str]:
         """Returns the sites that could not be told yet. They are told when they return."""

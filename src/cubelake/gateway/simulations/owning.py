@@ -3,6 +3,7 @@
 A site that is cut off may treat keys as open only if no other site can give them to a project
 meanwhile. So keys that are reserved as open pass to a project only once every site has heard of
 that. All keys count as reserved as open until every site has heard that the lake has projects.
+A site that is added later has not heard so, and knows nothing until it has reached all the others.
 """
 
 import asyncio
@@ -10,7 +11,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import AddFacts, Commit, Learn
+from cubelake.catalog.records import AddFacts, Commit, EndNewness, Learn
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import answers_from
@@ -47,9 +48,16 @@ class Reserve(Call[bool]):
 class Holders:
     found: dict[str, list[Holder]] = field(default_factory=dict)  # by default name
     silent: bool = False  # whether any site could not be asked
+    unacquainted: bool = False  # whether this site cannot tell if the lake has projects
 
     def projects_of(self, name: str) -> set[str]:
         return {one.project for one in self.found.get(name, ())}
+
+    def has_open(self, view: View, name: str) -> bool:
+        """Whether open data has been begun under that default name, here or elsewhere."""
+        record = view.record(RunName(name))
+        owners = {view.project_by_keys(name), *self.projects_of(name)}
+        return "" in owners or bool(record.sites) or view.is_surely_open(name)
 
 
 def may_begin(view: View, run: RunName) -> bool:
@@ -74,6 +82,7 @@ class Registry:
     ) -> None:
         self._catalog, self._gateways, self._here = catalog, gateways, gateways.site
         self._asker, self._spreader = asker, spreader
+        self._without_projects: set[str] = set()  # the other sites that were heard to know none
         self.handlers: Handlers = {FindOwners: self._find_owners, Reserve: self._reserve}
 
     @property
@@ -84,7 +93,7 @@ class Registry:
         """Returns the owners of these default names, at the sites that can be asked."""
         asked = self._asker.others if names else []
         answers = await answers_from(asked, lambda site: self._asker.ask(site, FindOwners(names)))
-        holders = Holders(silent=len(answers) < len(asked))
+        holders = Holders({}, len(answers) < len(asked), not self._is_acquainted())
         for answer in answers.values():
             for name, holder in answer.items():
                 holders.found.setdefault(name, []).append(holder)
@@ -102,6 +111,20 @@ class Registry:
         if is_agreed := sum(answers.values()) == len(asked):
             await self._learn([RunRecord(run, agreed=True) for run in runs])
         return is_agreed
+
+    async def end_newness(self) -> None:
+        if self._catalog.ready and self._catalog.view.is_new and self._is_acquainted():
+            await self._catalog.propose(EndNewness())
+
+    def _is_acquainted(self) -> bool:
+        """Once it is, no project can begin without this site's knowledge."""
+        if not self._catalog.view.is_new:
+            return True
+        for site in self._asker.others:
+            heard = (link.presence for link in self._gateways.by_site[site])
+            if any(presence and presence.knows_no_project for presence in heard):
+                self._without_projects.add(site)
+        return self._without_projects.issuperset(self._asker.others)
 
     async def announce_projects(self) -> None:
         """Tells every site that the lake has projects, if all can be told and have not been."""
@@ -130,13 +153,23 @@ class Registry:
         on_duty = self._catalog.ready and self._gateways.leads()
         in_doubt = self._catalog.view.runs_in_doubt() if on_duty else []
         holders = await self.owners_elsewhere([run.name for run in in_doubt])
+        view = self._catalog.view
         for name, stand_in in in_doubt:
             owners = holders.projects_of(name)
             project = doubt.settled(stand_in, owners, is_open=not holders.silent)
-            if project == "" and not any(owners) and not await self.reserve([RunName(name)]):
+            if project == "" and doubt.projects_of(stand_in) and not holders.has_open(view, name):
+                await self._keep_private(name, doubt.projects_of(stand_in))
+            elif project == "" and not any(owners) and not await self.reserve([RunName(name)]):
                 continue
-            if project is not None:
+            elif project is not None:
                 await self.settle(RunName(name, project))
+
+    async def _keep_private(self, name: str, projects: list[str]) -> None:
+        """A member has begun a run, and named no project. Of several, a later upload names one."""
+        if len(projects) == 1:
+            await self.prepare(run := RunName(name, *projects))
+            if may_begin(self._catalog.view, run):
+                await self.settle(run)
 
     async def _learn(self, records: list[RunRecord]) -> None:
         news = [one for one in records if is_news(self._catalog.view.record(one.run), one)]

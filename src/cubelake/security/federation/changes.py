@@ -1,18 +1,28 @@
 """What a new config means for a federation that runs on an earlier one."""
 
-from cubelake.config import LakeConfig
+from cubelake.config import LakeConfig, SiteConfig
 from cubelake.errors import BadRequest
 from cubelake.security.federation.description import Description, Host
 
 
-def revision_after(earlier: LakeConfig, config: LakeConfig) -> int:
-    """It rises with each change that a gateway must not miss, so that it can tell if it has.
+def revisions_after(earlier: LakeConfig, config: LakeConfig) -> dict[str, int]:
+    """A site's rises with each change that its gateways must not miss.
 
-    A further site speaks for itself, and so can be added while an earlier release still runs.
+    A further node or gateway is none, and a further site speaks for itself.
     """
-    stores = {name: site.store for name, site in config.sites.items()}
-    is_same = all(stores.get(name) == site.store for name, site in earlier.sites.items())
-    return earlier.revision + (not is_same or config.sign_in != earlier.sign_in)
+    concerns_all = (
+        config.sign_in != earlier.sign_in or not earlier.sites.keys() <= config.sites.keys()
+    )
+    revisions = dict(earlier.revisions)
+    for name, before in earlier.sites.items():
+        site = config.sites.get(name, before)
+        if concerns_all or site.store != before.store or _addresses(before) - _addresses(site):
+            revisions[name] = revisions.get(name, 0) + 1
+    return revisions
+
+
+def _addresses(site: SiteConfig) -> set[tuple[str, int]]:
+    return {(process.host, process.port) for process in site.processes()}
 
 
 def require_folders_kept(description: Description, earlier: LakeConfig, config: LakeConfig) -> None:

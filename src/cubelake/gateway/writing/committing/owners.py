@@ -1,18 +1,18 @@
 """Which project an upload's simulations belong to, and whether its writer may add to them."""
 
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN, Owner, Ownership
 from cubelake.catalog.view import View
-from cubelake.errors import Conflict, Forbidden, OverQuota, Unavailable
+from cubelake.errors import BadRequest, Conflict, Forbidden, OverQuota, Unavailable
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.simulations.owning import Holders, Registry, check_may_begin
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run
 from cubelake.model.field import GRID_FILE_KEY
-from cubelake.security.tokens import Projects, is_member
+from cubelake.security.tokens import NO_PROJECT, Projects, is_member
 from cubelake.simulations import doubt
 from cubelake.simulations.record import RunName
 
@@ -22,7 +22,7 @@ NOT_YOURS = "this token may not write under that name or those keys: choose othe
 UNSURE = (
     "is open here, but a site that cannot be asked may have these keys for one of your projects."
     " Nothing was saved: name the `project`, or wait for that site. To add to open data meanwhile,"
-    " use a token that is in no project"
+    f" give the project {NO_PROJECT!r}"
 )
 
 
@@ -84,7 +84,8 @@ async def find_owners(
     samples = list({(one.stream, one.variable): one for one in fields}.values())
     known = all(view.owner_by_name(one.stream) and view.streams_of(one.variable) for one in samples)
     is_all_open = not (terms.project or view.has_projects)
-    if is_all_open and (registry.is_alone or (known and _goes_on_openly(view, samples, terms))):
+    is_alone = registry.is_alone and (known or not terms.projects)
+    if is_all_open and (is_alone or (known and _goes_on_openly(view, samples, terms))):
         return Owners()
     defaults = _default_names(view, samples)
     if not known:
@@ -117,12 +118,18 @@ async def _ask_and_choose(
     asked = sorted({one for name, one in pairs if _must_ask(view, name, one, terms)})
     holders = await registry.owners_elsewhere(asked)
     owners = _Chooser(view, terms, holders, summaries).choose(defaults)
+    for name, project in owners.by_keys.items() if terms.projects else ():
+        if not (project or holders.has_open(view, name)):
+            raise BadRequest(
+                f"{name!r} would be open to all, for good, and this token is in a project. Nothing"
+                f" was saved: name the `project`, or give {NO_PROJECT!r} for none"
+            )
     if holders.silent or terms.dry_run or terms.projects == ():
         return owners
     free = (one for one in asked if not (owners.by_keys[one] or any(holders.projects_of(one))))
     if await registry.reserve([*map(RunName, free)]):
         return owners
-    return _Chooser(view, terms, Holders(holders.found, silent=True), summaries).choose(defaults)
+    return _Chooser(view, terms, replace(holders, silent=True), summaries).choose(defaults)
 
 
 def _default_names(view: View, samples: list[UploadedField]) -> Defaults:
@@ -222,7 +229,7 @@ class _Chooser:
             return project != doubt.stand_in(projects)
         if project or not self._holders.silent:
             return False
-        if projects is None and not view.projects_known:
+        if projects is None and not (view.projects_known or self._holders.unacquainted):
             return False
         return not all(_is_meant_open(view, one, self._terms) for one in defaults)
 
