@@ -1,5 +1,6 @@
 """A deep stripe that is sealed again volume by volume frees nothing until its last has left."""
 
+import dataclasses
 from collections import Counter
 
 from msgspec.structs import replace
@@ -83,3 +84,19 @@ def test_a_full_site_ends_one_before_it_borrows_for_the_next():
         site.finish(site.backlog.jobs[0])
         site.look()
     assert site.used.total() == 0.75 * full
+
+
+def test_sealing_leaves_a_new_disk_the_room_that_repair_has_yet_to_fill():
+    site = FullSite(stripes=2)
+    site.look()
+    health = site.nodes.health()
+    disks = dict(health.disks)
+    old, shards = disks.pop("n5"), site.used["n5"]
+    disks["new"] = dataclasses.replace(old, name="new", free=shards + 5, replaces={"n5"})
+    site.nodes.health = lambda: dataclasses.replace(health, disks=disks)
+    for disk in "n0", "n1", "n2", "n3", "n4":
+        disks[disk] = dataclasses.replace(disks[disk], free=100 * VOLUME)
+    look = Round(site.view, site.nodes, site.backlog, site.settings, cubes=True)
+    closed, stripe = site.closed_volume(), min(site.backlog.to_review)
+    assert not look.has_room([site.backlog.unit(closed, (closed,))])
+    assert look.has_room([site.backlog.unit(stripe, site.view.volumes[stripe].stripe.volumes[:1])])

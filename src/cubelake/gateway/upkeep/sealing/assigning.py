@@ -30,6 +30,8 @@ class Round:
         self.code = site_code(health, nodes.copies)
         self.is_full = room.is_nearly_full(health, nodes.copies)
         self.most_bytes = health.volume_bytes(settings.volume_bytes)  # of a stripe
+        self._heirs = room.heirs_of(view, health)
+        self._left = room.after_repair(view, health, self._heirs) if self._heirs else health
         self.assigned: list[SealJob] = []
         self.waiting: list[int] = []  # the oldest volume of each job that was not assigned
         self.obstacle: str | None = None
@@ -55,7 +57,7 @@ class Round:
         """Work that only makes reads quicker is not worth a narrower code, or an alarm."""
         size, code = _bytes_of(units), self.code_for(units)
         scratch = scratch_bytes(size, by_copying=self.can_copy(units))
-        roomy = room.for_shards(self.health, self._held(units), {})
+        roomy = room.for_shards(self._left, self._held(units), {})
         disks = self._shard_disks(0, code, size, roomy)
         return bool(code == self.code and room.builders(self.health, scratch, Counter()) and disks)
 
@@ -64,14 +66,17 @@ class Round:
 
     def code_for(self, units: list[Unit]) -> StripeCode:
         """Room that running jobs have taken comes back, and is no reason for a narrower code."""
-        roomy = room.for_shards(self.health, self._held(units), {})
+        roomy = room.for_shards(self._left, self._held(units), {})
         code = site_code(roomy, self._nodes.copies, _bytes_of(units))
         if self.is_full and all(unit.number in self._backlog.dead_since for unit in units):
             return room.without_lost_disks(code, self.health, self._nodes.least_copies)
         return code
 
     def _held(self, units: list[Unit]) -> Counter[str]:
-        return room.held_now(self.view, units, self._backlog.emptying)
+        """What a lost disk had counts for its heir, since repair then need not put it there."""
+        held = room.held_now(self.view, units, self._backlog.emptying)
+        held.update({heir: held[lost] for lost, heir in self._heirs.items() if held[lost]})
+        return held
 
     def _job_for(self, family: int, units: list[Unit]) -> SealJob | None:
         """The node that builds is one that has the most of it already, unless those are busy."""
@@ -84,7 +89,7 @@ class Round:
         if nodes and not idle:
             return None
         code = self.code_for(units)
-        disks = self._shard_disks(family, code, size, room.for_shards(self.health, held, promised))
+        disks = self._shard_disks(family, code, size, room.for_shards(self._left, held, promised))
         if not (disks and idle):
             self._note_no_room(code, size)
             return None
