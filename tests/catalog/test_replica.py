@@ -434,3 +434,10 @@ def test_a_node_that_the_last_entry_takes_back_is_awaited(tmp_path):
                 await replica.sync()
 
     asyncio.run(main())
+
+
+def test_a_gateway_without_its_store_pins_only_what_its_siblings_still_have():
+    replica = Replica(None, LogReplicas(), 1.0)
+    replica.committed_elsewhere = 40
+    with replica.pinned():
+        assert replica.oldest_pin() == 40

@@ -112,6 +112,7 @@ class Place(Record):
     volume: int
     before: int  # the volume's `placed`, as the proposer saw it
     disks: list[str]
+    moved: bool = False  # A shard went to even out the disks, so its old copy need not be kept.
 
 
 class BeginStripe(Record):

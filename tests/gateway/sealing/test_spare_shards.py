@@ -186,6 +186,16 @@ def test_a_holder_that_vouches_for_a_shard_is_told_to_ignore_older_deletions():
     assert ("n3", InspectShard(stripe, True, site.view.index)) in site.calls
 
 
+@pytest.mark.parametrize(("moved", "reason"), [(True, "replaced"), (False, "surplus")])
+def test_any_janitor_frees_a_moved_shard_without_counting_it_as_a_clean_up(moved, reason):
+    site = Site()
+    stripe = site.build()
+    site.held["n3"][stripe] = site.held["n0"][stripe]
+    site.apply(records.Place(stripe, site.view.volumes[stripe].placed, ["n3", "n1", "n2"], moved))
+    site.tidy(stripe)
+    assert [call.reason for _, call in site.calls if isinstance(call, Delete)] == [reason]
+
+
 def test_a_stripe_that_is_being_built_leaves_no_job_unfinished():
     site = Site()
     site.building.add(stripe := site.build(seal=False))

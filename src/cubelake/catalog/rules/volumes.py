@@ -43,6 +43,9 @@ def place(state: State, record: r.Place) -> bool:
     if volume is None or volume.writer or volume.placed != record.before:
         return False
     disks = (*map(intern, record.disks),)
+    if volume.stripe:
+        givers = tuple(disk for disk in volume.disks if disk not in disks)
+        volume = replace(volume, replaced=givers if record.moved else ())
     state.put_volume(record.volume, replace(volume, disks=disks, placed=state.index))
     return True
 

@@ -54,7 +54,7 @@ class Volume(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkn
     sealed_in: int = 0  # a stripe. It then has disks only after a lost field was restored.
     slot: int = 0  # in that stripe
     stripe: Stripe | None = None  # if it is one
-    replaced: tuple[str, ...] = ()  # the disks of its copies when it was sealed
+    replaced: tuple[str, ...] = ()  # the disks of its copies when sealed, or of a moved shard
 
 
 class Known(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknown_fields=True):

@@ -52,7 +52,6 @@ class Strays:
         scheduler.strays.run_with(self._settle)
         self._on_disk: dict[str, set[int]] = {}
         self._expired: dict[int, bytes] = {}  # of volumes dropped lately, for a node that missed it
-        self._moved: set[tuple[int, str]] = set()  # shards that were moved to even out the disks
         self._read_back: dict[int, float] = {}  # stripes, in order, and when
         self._rereading: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
         self._deletions = 0
@@ -62,9 +61,8 @@ class Strays:
         self._on_disk[disk] = set(numbers)
         self._scheduler.strays.add(numbers)
 
-    def left_behind(self, number: int, disks: Iterable[str], *, moved: bool = False) -> None:
+    def left_behind(self, number: int, disks: Iterable[str]) -> None:
         for disk in disks:
-            (self._moved.add if moved else self._moved.discard)((number, disk))
             self._on_disk.setdefault(disk, set()).add(number)
         self._scheduler.strays.add([number])
 
@@ -196,9 +194,9 @@ class Strays:
             self._on_disk[disk].discard(number)
         return True
 
-    def _is_leaving(self, node: NodeLink, disk: str, number: int) -> bool:
+    def _is_leaving(self, node: NodeLink, disk: str, volume: Volume) -> bool:
         """Whether the shard goes for a drain or a move, which no clean-up's brake holds up."""
-        return node.name in self._catalog.view.draining or (number, disk) in self._moved
+        return node.name in self._catalog.view.draining or disk in volume.replaced
 
     async def _settle_shard(self, disk: str, number: int) -> bool:
         """It goes once the holder of the same shard has reread it. Until then repair uses it."""
@@ -210,7 +208,7 @@ class Strays:
                 self._on_disk[disk].discard(number)
             return True
         node = self._nodes.by_disk.get(disk)
-        if node and _has_stopped_clean_up(node) and not self._is_leaving(node, disk, number):
+        if node and _has_stopped_clean_up(node) and not self._is_leaving(node, disk, volume):
             return True  # The node would keep it, so repair must still count it as there.
         await self._requests.outlast(volume.placed)
         report = (await inspect(self._nodes, number, [disk])).get(disk)
@@ -226,10 +224,9 @@ class Strays:
             self._scheduler.repairs.add([number], urgent=True)
             return False
         call = spare_copy_deletion(view, number, view.index, drained=node.name in view.draining)
-        if (number, disk) in self._moved:
+        if disk in volume.replaced:
             call.reason = "replaced"
         await node.control.ask(call, CALL_WAIT)
-        self._moved.discard((number, disk))
         self._on_disk[disk].discard(number)
         return True
 

@@ -7,9 +7,7 @@ from cubelake.catalog.view import View
 from cubelake.layout import SealedLayout, SiteHealth
 from cubelake.layout.sealed import underfilled
 
-# Onto it or off it, in one round. A new janitor takes the last round's old shards for surplus,
-# and twice as many of those can stop a disk's clean-up.
-MOVES_A_DISK = 8
+MOVES_A_DISK = 8  # onto it or off it, in one round
 GIVERS = 4  # the fullest disks, whose stripes are looked through
 LEAST_GAP = 1 << 20  # bytes between two disks. Their journals alone differ by less.
 

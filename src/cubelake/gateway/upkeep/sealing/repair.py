@@ -111,10 +111,10 @@ class StripeRepairer:
 
         # 3. Record the disks that now have theirs.
         if (disks := layout.placed(shards.holders(plan, lacking))) != layout.disks:
-            if not await self._catalog.propose(Place(number, volume.placed, list(disks))):
+            if not await self._catalog.propose(Place(number, volume.placed, list(disks), is_move)):
                 return False
             left = [disk for disk in layout.disks if disk not in disks]
-            self._strays.left_behind(number, left, moved=is_move)
+            self._strays.left_behind(number, left)
 
         # 4. Note what is still wrong, for the status and for sealing it again.
         faults = shards.faults(plan, lacking, disks, health)
