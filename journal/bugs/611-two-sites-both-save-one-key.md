@@ -1,6 +1,6 @@
 # Two sites both save other bytes for one key, with every link up
 
-**Status:** open.
+**Status:** fixed for uploads, and open for a race with `reinstate`.
 
 **Found by:** a model testing the storage core.
 
@@ -10,6 +10,8 @@ The promise: other bytes for a saved key get `Conflict`, or replace it. The manu
 
 **Cause:** `Committer._decide` in `gateway/writing/committing/commit.py` asks the other sites, and `_save` then commits here alone. Nothing reserves the keys in between, so each site finds the other empty. The reconciler later notes the rivals, and settles nothing.
 
-**Fix:** none yet. Have a site that is asked about keys remember the question for a few seconds, and make its own upload of those keys ask again, with the sites' names to break the tie.
+**Fix:** from format 4 on, a site that is asked about steps which are about to be saved notes that in its catalog before it answers. A commit is turned down if its site was asked about the same times of the run since it began to ask. So at least one of two racing uploads asks again, and finds the other. The site whose name comes later waits first. A note in a gateway's memory would have missed the site's other gateways.
+
+**Cost:** while a run is written at several sites, each upload waits for one catalog entry at the others. Jobs that write the same step at two sites at one moment take turns. `reinstate` makes no such note, so it can still race an upload at another site. So can an upload while the other site's catalog takes over a second for the note.
 
 **Tests:** `tests/cluster/writing/test_racing_writers.py::test_other_bytes_for_one_key_at_two_sites_leave_one_version`.

@@ -256,6 +256,21 @@ class NoteSent(Record):
     fields: tuple[FieldSelection, ...]
 
 
+class Reach(NamedTuple):
+    """The times that an upload has of a simulation."""
+
+    name: str  # the default name
+    first: Moment
+    last: Moment
+
+
+class NoteInquiry(Record):
+    """Another site has asked what this one holds of some steps, since it is about to save them."""
+
+    site: str
+    reaches: list[Reach]
+
+
 class Commit(Record):
     appends: list[Append]
     lengthen: list[Lengthen]
@@ -272,6 +287,8 @@ class Commit(Record):
     records_seen: list[tuple[RunName, int]] = []  # each one's last change, as the proposer saw it
     copied: bool = False  # whether the steps are copies of another site's
     given_up: tuple[FieldSelection, ...] = ()  # lost fields, whose keys it saves anew
+    # The entry at which the proposer began to ask other sites about its steps. See elsewhere.py.
+    asked: tuple[int, list[Reach]] | None = None
 
 
 class Withdraw(Record):
@@ -438,4 +455,5 @@ AnyRecord = (
     | Revoke
     | NoteToken
     | NoteSent
+    | NoteInquiry
 )

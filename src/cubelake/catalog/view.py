@@ -13,11 +13,12 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.records import MoveCursor, NoteRivals, Owner, Restart
+from cubelake.catalog.records import MoveCursor, NoteRivals, Owner, Reach, Restart
 from cubelake.catalog.rules import filling, forgetting, migration, scheduling
 from cubelake.catalog.simulations import (
     changes,
     cursors,
+    elsewhere,
     hiding,
     numbering,
     overtaking,
@@ -427,6 +428,9 @@ class View(StorageView):
         """Those that had been applied by that entry. A site has none from format 3 on."""
         known = self._state.restarts_of.get(default_name, ())
         return [one.restart for one in known if one.entry <= entry]
+
+    def inquirers(self, since: int, reaches: list[Reach]) -> set[str]:
+        return elsewhere.inquirers(self._tables, since, reaches)
 
     def is_written_at(self, default_name: str, site: str) -> bool:
         return (default_name, site) in self._tables.writers

@@ -46,9 +46,6 @@ def cluster(make_module_cluster):
     return cluster
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="both sites save their bytes, and reads then get Conflict"
-)
 @pytest.mark.parametrize("replace", [False, True])
 def test_other_bytes_for_one_key_at_two_sites_leave_one_version(cluster, replace):
     lake, expver = cluster.connect("orca"), f"r00{replace:d}"

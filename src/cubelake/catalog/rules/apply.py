@@ -61,6 +61,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
             projects.accept_grid_file(tables, record)
         case r.NoteWriter():
             elsewhere.note_writer(tables, record)
+        case r.NoteInquiry():
+            elsewhere.note_inquiry(tables, record, state.index)
         case r.NoteRivals():
             elsewhere.note_rivals(tables, record)
         case r.Relabel():

@@ -10,7 +10,15 @@ from msgspec.structs import replace
 from cubelake.catalog import records as r
 from cubelake.catalog.rules import filling, migration, revising, scheduling, staging
 from cubelake.catalog.rules.forgetting import forgotten_steps
-from cubelake.catalog.simulations import epochs, hiding, numbering, projects, recording, stamps
+from cubelake.catalog.simulations import (
+    elsewhere,
+    epochs,
+    hiding,
+    numbering,
+    projects,
+    recording,
+    stamps,
+)
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import SAVING, UPLOAD, Stream
@@ -135,6 +143,8 @@ def _may_commit(state: State, record: r.Commit, completed: list[tuple[str, float
         and not all(_are_live(tables, one) for one in record.lengthen)
     ):
         return False  # The upload repeats a step that has expired meanwhile.
+    if record.asked and elsewhere.inquirers(tables, *record.asked):
+        return False
     if record.restarts_seen not in (None, len(tables.restarts)):
         return False
     if any(tables.runs_changed.get(run, 0) != entry for run, entry in record.records_seen):

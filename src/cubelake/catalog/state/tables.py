@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Era
-from cubelake.catalog.records import Restart, StagePart
+from cubelake.catalog.records import NoteInquiry, Restart, StagePart
 from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.state.stream import Stream
 from cubelake.membership.clocks import ClockNote
@@ -167,6 +167,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     lapsed: dict[RunName, Lapsed] = {}  # The project is empty for those that all could read.
     sent: dict[int, tuple[FieldSelection, ...]] = {}  # by the latest jobs of NoteSent
     given_up: dict[int, frozenset[tuple[int, int]]] = {}  # places of lost fields, by volume
+    inquiries: list[tuple[int, NoteInquiry]] = []  # the latest, each with its entry
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

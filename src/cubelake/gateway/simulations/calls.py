@@ -70,6 +70,10 @@ class Survey(Call[Surveyed]):
     caller: str
     spans: list[Span]
     restarts: list[Restart]  # as in Surveyed
+    saving: bool = False  # whether the caller is about to save those steps
+
+    def needs_format(self) -> int:
+        return 4 if self.saving else 2
 
 
 class Place(NamedTuple):

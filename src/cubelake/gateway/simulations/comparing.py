@@ -1,6 +1,7 @@
 """Answers other sites' questions about this site's fields, and puts such questions to them."""
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -9,7 +10,7 @@ import numpy as np
 from cachetools import LRUCache
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import AddFacts, NoteWriter, Record
+from cubelake.catalog.records import AddFacts, NoteInquiry, NoteWriter, Reach, Record
 from cubelake.catalog.simulations.numbering import latest_step
 from cubelake.catalog.state.spans import HIDDEN
 from cubelake.catalog.view import View
@@ -46,12 +47,14 @@ from cubelake.transport.server import Handlers
 Key = tuple[int, Moment]  # a variable's number here, and a moment
 ABSENCE_HOLDS = 60.0  # seconds, unless the other site says sooner that it writes the simulation
 ABSENCES_KEPT = 10_000
+NOTE_WAIT = 1.0  # A site whose catalog takes no changes saves nothing, and must still answer.
 
 
 @dataclass
 class Elsewhere:
     """What the other sites hold of an upload's simulations."""
 
+    is_for_saving: bool = False  # Those sites then hold back their own uploads of the same steps.
     silent: list[str] = field(default_factory=list)
     holders: set[str] = field(default_factory=set)  # sites with live steps of any
     older: set[str] = field(default_factory=set)  # sites that are not in format 3 yet
@@ -114,13 +117,13 @@ class Comparer:
         return self._asker.others
 
     async def look_elsewhere(
-        self, keys: dict[Run, list[Key]], ahead: bool, places: bool
+        self, keys: dict[Run, list[Key]], ahead: bool, places: bool, saving: bool = False
     ) -> Elsewhere:
         """Asks the other sites for these keys.
 
         With `ahead` it asks for their later steps too, and with `places` for where they lie.
         """
-        found = Elsewhere()
+        found = Elsewhere(saving)
         if keys and self.others:
             await self._catalog.current()
             looks = [self._look_at(name, keys, ahead, places, found) for name in self.others]
@@ -134,8 +137,9 @@ class Comparer:
         here = {self._here: await self._preview(call, memoryview(b""), spared)}
         return here | await answers_from(sites, lambda site: self._asker.ask(site, call))
 
-    async def survey(self, name: str, spans: list[Span]) -> Surveyed:
-        call = Survey(self._here, spans, restarts_in(self._catalog.view, spans))
+    async def survey(self, name: str, spans: list[Span], saving: bool = False) -> Surveyed:
+        saving = saving and self._asker.reads(name, 4)
+        call = Survey(self._here, spans, restarts_in(self._catalog.view, spans), saving)
         surveyed = await self._asker.ask(name, call)
         await adopt(self._catalog, self._asker, surveyed.restarts)
         return surveyed
@@ -178,8 +182,9 @@ class Comparer:
     ) -> list[tuple[Span, Held, dict[int, bytes] | None]]:
         """Surveys the site, but not for runs that it lately lacked, unless `afresh`."""
         outages = sum(link.outages for link in self._gateways.by_site[name])
-        spans = [span for span in spans if afresh or not self._lacks(name, span.run.name, outages)]
-        surveyed = await self.survey(name, spans) if spans else Surveyed([], [])
+        shared = [span for span in spans if not self._lacks(name, span.run.name, outages)]
+        spans, saving = spans if afresh else shared, found.is_for_saving and bool(shared)
+        surveyed = await self.survey(name, spans, saving) if spans else Surveyed([], [])
         steps: Sequence[dict[int, bytes] | None] = surveyed.steps or [None] * len(spans)
         pairs = list(zip(spans, surveyed.held, steps, strict=True))
         for span, held, _ in pairs:
@@ -236,11 +241,19 @@ class Comparer:
     async def _survey(self, call: Survey, body: memoryview) -> Surveyed:
         view, names = await self._catalog.current(), sorted({span.run.name for span in call.spans})
         unheard = [name for name in names if not view.is_written_at(name, call.caller)]
-        await self._propose([NoteWriter(name, call.caller) for name in unheard])
+        writers = self._propose([NoteWriter(name, call.caller) for name in unheard])
+        await asyncio.gather(writers, self._note_inquiry(call))
         await adopt(self._catalog, self._asker, call.restarts)
         view, spans = self._catalog.view, call.spans
         held, steps = [_held(view, one) for one in spans], [_steps_in(view, one) for one in spans]
         return Surveyed(held, restarts_in(view, spans), view.format, steps)
+
+    async def _note_inquiry(self, call: Survey) -> None:
+        reaches = [Reach(span.run.name, span.first, span.last) for span in call.spans]
+        if call.saving and self._catalog.format >= 4:
+            with contextlib.suppress(TimeoutError, Unavailable):
+                async with asyncio.timeout(NOTE_WAIT):
+                    await self._catalog.propose(NoteInquiry(call.caller, reaches))
 
     async def _compare(self, call: Compare, body: memoryview) -> Compared:
         with self._catalog.pinned():

@@ -1,11 +1,12 @@
 """Makes uploaded fields visible, unless this site or another holds other bytes for their keys."""
 
+import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import AddFacts, Commit, NoteSent
+from cubelake.catalog.records import AddFacts, Commit, NoteSent, Reach
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
@@ -38,6 +39,7 @@ from cubelake.gateway.writing.fields import (
 from cubelake.membership.nodes import Nodes
 from cubelake.model.slices import VOLUME
 from cubelake.protocol.api import Receipt
+from cubelake.runtime import runtime
 from cubelake.simulations.record import RunName
 
 TRIES = 20
@@ -84,6 +86,7 @@ class Decision:
     replacement: Replacement
     behind: bool  # whether another site has later steps
     is_confirmed: bool  # by the sites that it is a copy of
+    asked: tuple[int, list[Reach]]  # as in Commit
 
 
 class Committer:
@@ -108,6 +111,7 @@ class Committer:
         """
         restored = set[Step]()
         for _ in range(TRIES):
+            began = runtime().monotonic()
             decision = await self._decide(order)
             receipt = await self._begin_receipt(order, decision)
             for sent, lost in decision.sorting.lost:
@@ -119,6 +123,9 @@ class Committer:
                 return None
             if await self._save(order, decision, receipt, restored):
                 return receipt
+            inquirers = self._catalog.view.inquirers(*decision.asked)
+            if any(site < self._nodes.site for site in inquirers):
+                await asyncio.sleep(2 * (runtime().monotonic() - began))  # That site goes first.
         raise Unavailable("other writers kept changing the stream; send the step again")
 
     async def rehearse(self, order: Order) -> Receipt:
@@ -133,8 +140,10 @@ class Committer:
         terms, catalog = order.terms, self._catalog
         runs = order.owners.by_run(catalog.view, order.fields)
         keys = {run: [one.key for one in own] for run, own in runs.items()}
+        times = ((run, [moment for _, moment in own]) for run, own in keys.items())
+        asked = catalog.view.index, [Reach(run.name, min(own), max(own)) for run, own in times]
         others = await self._comparer.look_elsewhere(
-            keys, terms.supersede, terms.replace or bool(order.originals)
+            keys, terms.supersede, terms.replace or bool(order.originals), not terms.dry_run
         )
         if terms.may_replace and (older := others.older & others.holders):
             raise not_upgraded(older)
@@ -162,7 +171,7 @@ class Committer:
             replacement.give_up(sorting.unknown, others)
         sorting.save_again(replacement.keys)
         behind = any(others.is_ahead(run, min(at for _, at in own)) for run, own in keys.items())
-        return Decision(seen, records_seen, sorting, others, replacement, behind, confirmed)
+        return Decision(seen, records_seen, sorting, others, replacement, behind, confirmed, asked)
 
     async def _rivals(self, fields: list[UploadedField], others: Elsewhere) -> dict[Key, list[str]]:
         """Returns the other sites that hold other bytes for each key."""
@@ -291,6 +300,8 @@ class Committer:
         if view.format >= 3:
             record.facts, record.records_seen = decision.replacement.facts, decision.records_seen
             record.copied = bool(order.originals)
+        if view.format >= 4 and steps and self._comparer.others:
+            record.asked = decision.asked
         lost = decision.replacement.given_up.items()
         record.given_up = selections_of(Place(s.stream.name, s.sequence, n) for (n, _), s in lost)
         return record
