@@ -341,6 +341,11 @@ class View(StorageView):
         return bool(self._state.by_project)
 
     @property
+    def had_projects(self) -> bool:
+        """Whether the site has forgotten any project's simulation."""
+        return any(run.project for run in self._tables.lapsed)
+
+    @property
     def quotas(self) -> Mapping[str, int]:
         return self._tables.quotas
 
@@ -355,6 +360,12 @@ class View(StorageView):
         """The projects that have saved steps under these keys, as far as records have come here."""
         records = self._tables.runs.get(default_name, {}).values()
         return [r.run.project for r in records if r.sites and not doubt.is_stand_in(r.run.project)]
+
+    def former_projects(self, default_name: str) -> set[str]:
+        """As `recorded_owners`, but only projects, and with those whose run was forgotten here."""
+        lapsed = (run.project for run in self._tables.lapsed if run.name == default_name)
+        owners = {*lapsed, *self.recorded_owners(default_name)}
+        return {one for one in owners if one and not doubt.is_stand_in(one)}
 
     def is_surely_open(self, default_name: str) -> bool:
         return recording.is_surely_open(self._tables, default_name)

@@ -73,11 +73,11 @@ def test_a_part_that_is_sent_again_lengthens_the_steps_expiry(lake):
     ids=["one writer is ahead", "only the slower names it"],
 )
 def test_parts_that_come_before_a_projects_first_step_is_whole_are_its_too(lake, expver, order):
-    run, writer = Simulation(expver), acting(lake, "write", "orca", "p")
+    run = Simulation(expver)
     for number, day, *named in order:
         field = run.field(int(day), PARAMS[int(number)])
-        part(writer, field, int(number), project=named[0] if named else None)
-    run.check_readable(writer, [0, 1])
+        part(lake, field, int(number), project=named[0] if named else None)
+    run.check_readable(acting(lake, "read", None, "p"), [0, 1])
     assert not list(acting(lake, "read").keys({"expver": expver}))
 
 

@@ -14,12 +14,18 @@ from cubelake.flow.fair_queue import Turn
 from cubelake.flow.tasks import all_of
 from cubelake.flow.workshop import Workshop
 from cubelake.gateway.coordinator.admission import Admission, Slots
-from cubelake.gateway.coordinator.histories import Lag, lagging, snapshot_of, uncompared
+from cubelake.gateway.coordinator.histories import (
+    Lag,
+    lagging,
+    refuse_two_owners,
+    snapshot_of,
+    uncompared,
+)
 from cubelake.gateway.coordinator.judging import Evidence, Judge, Ruling
 from cubelake.gateway.coordinator.site_stream import FetchedCells, Outlet, SiteOrder, SiteStream
 from cubelake.gateway.coordinator.strays import stray_points
 from cubelake.gateway.other_sites.routes import Routes
-from cubelake.gateway.reading.calls import STRAYS, Digests, RunHistory
+from cubelake.gateway.reading.calls import STRAYS, Digests, Opened, RunHistory
 from cubelake.gateway.simulations.reconciling import note_rivals
 from cubelake.gateway.simulations.spreading import relay
 from cubelake.grib.naming.streams import simulation_name
@@ -178,7 +184,10 @@ class Answer:
             log.warning("%s is left out of an answer: %s", name, error)
 
     def _lagging(self) -> dict[str, list[Lag]]:
-        return lagging({name: stream.opened for name, stream in self._streams_in_order().items()})
+        return lagging(self._opened())
+
+    def _opened(self) -> dict[str, Opened]:
+        return {name: stream.opened for name, stream in self._streams_in_order().items()}
 
     async def _tell(self, name: str, lags: list[Lag]) -> set[str]:
         """Gives a site the news that it lacks. Returns the sites that must be read again."""
@@ -262,6 +271,7 @@ class Answer:
                 for name, lags in behind.items():
                     self._withdraw(name, may_be_higher=any(lag.in_doubt for lag in lags))
                 continue
+            refuse_two_owners(self._opened(), self._order.request)
             ruling = await self._rule(evidence)
             if ruling.missing and not self._order.partial:
                 hints = [with_address(hint, self._routes.url) for hint in ruling.hints]

@@ -9,13 +9,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.rules.migration import records_of
-from cubelake.errors import Missing
+from cubelake.errors import Conflict, Missing
 from cubelake.gateway.reading.calls import Opened, ResultHistory, RunHistory
 from cubelake.gateway.reading.packing import unpack
 from cubelake.grib.naming.streams import simulation_keys, simulation_name
 from cubelake.model.moments import Moments, time_key
 from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.protocol.snapshot import NOT_HEARD, snapshot_text
+from cubelake.query import Request
 from cubelake.simulations import attempts, doubt
 from cubelake.simulations.record import RunName
 
@@ -74,6 +75,24 @@ def uncompared(site: str, opened: Opened) -> list[Missing]:
         for name in names
         if _delivers(opened, name)
     ]
+
+
+def refuse_two_owners(opened: Mapping[str, Opened], request: Request) -> None:
+    """Runs that began behind a cut may have the same keys, and one is then no part of the other."""
+    for site, own in opened.items():
+        runs = (one.run for one in own.history.runs)
+        for run in (run for run in runs if run.project and not doubt.is_stand_in(run.project)):
+            for other, theirs in opened.items():
+                told = (one.run for one in theirs.history.runs if one.run.name == run.name)
+                owner = next(told, RunName(run.name)).project
+                if owner == run.project or doubt.may_become(owner, run.project):
+                    continue
+                is_meant = request.streams is None or _delivers(own, run.name)
+                if is_meant and _delivers(theirs, run.name):
+                    raise Conflict(
+                        f"{site} has these keys for {run.project}, and {other} for another run:"
+                        " add `site` or `source` to the request"
+                    )
 
 
 def _delivers(opened: Opened, name: str) -> bool:

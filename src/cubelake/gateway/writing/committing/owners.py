@@ -83,7 +83,7 @@ async def find_owners(
     view = catalog.view
     samples = list({(one.stream, one.variable): one for one in fields}.values())
     known = all(view.owner_by_name(one.stream) and view.streams_of(one.variable) for one in samples)
-    is_all_open = not (terms.project or view.has_projects)
+    is_all_open = not (terms.project or view.has_projects or (not known and view.had_projects))
     is_alone = registry.is_alone and (known or not terms.projects)
     if is_all_open and (is_alone or (known and _goes_on_openly(view, samples, terms))):
         return Owners()
@@ -158,7 +158,7 @@ async def _settle_doubts(
 def _goes_on_openly(view: View, samples: list[UploadedField], terms: Terms) -> bool:
     """It goes by the names that saved streams have, since working them out is slow."""
     names = {name for one in samples for name in view.streams_of(one.variable)[0].default_names}
-    return all(_is_meant_open(view, name, terms) for name in names)
+    return all(_is_meant_open(view, one, terms) and not _is_contested(view, one) for one in names)
 
 
 def _must_ask(view: View, name: str, default: str, terms: Terms) -> bool:
@@ -166,9 +166,14 @@ def _must_ask(view: View, name: str, default: str, terms: Terms) -> bool:
     if project is None:
         return True
     if not project:
-        return not _is_meant_open(view, default, terms)
+        return not _is_meant_open(view, default, terms) or _is_contested(view, default)
     # A project's next forecast is asked about: it may have been published where it began.
     return not view.owner_by_name(name)
+
+
+def _is_contested(view: View, default: str) -> bool:
+    """Whether a project has used these open keys too, as it can behind a cut."""
+    return any(view.recorded_owners(default))
 
 
 def _is_meant_open(view: View, default: str, terms: Terms) -> bool:
@@ -216,10 +221,14 @@ class _Chooser:
         """Returns the projects that have these keys at other sites, as far as they bear on it."""
         here, terms = self._here(default), self._terms
         theirs = self._holders.projects_of(default)
-        if here is not None:  # Open data here is no part of the run that the writer's project has.
-            return set() if here else {one for one in theirs if is_member(terms.projects, one)}
+        if here is not None:  # A project's run goes on, but open data must give way to one.
+            return set() if here else theirs
         if not theirs and self._holders.silent:
             theirs = set(self._view.recorded_owners(default))
+        if not (theirs or terms.project or terms.projects == ()):  # The run may be forgotten.
+            theirs = {
+                p for p in self._view.former_projects(default) if is_member(terms.projects, p)
+            }
         return (theirs & {terms.project}) or (theirs - {""}) or theirs
 
     def _may_mean_another(self, project: str, defaults: list[str]) -> bool:
