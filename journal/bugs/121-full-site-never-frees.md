@@ -8,12 +8,14 @@
 
 | Seed | What happens |
 | --- | --- |
-| 1303210 | The only disk of one domain is replaced at a full site with 2+2 stripes. It had filled while its reserve for sealing was smaller, and repair may not use that reserve. So the last shard, of 2.15 MB, never fits again. Stripes that repair cannot mend are sealed again as 1+2, which fills two other disks, and that one finds no room either |
+| 1303210 | The only disk of one domain is replaced at a full site with 2+2 stripes. Repair is paced, and is still refilling it when steps expire. Sealing is not, and takes the 7 MB that repair still needed, so the last shard, of 2.15 MB, never fits. Other stripes are sealed again as 1+2, which fills two more disks |
 | 1303710 | Nothing is stuck. A disk of 18.6 MB is refilled at a `repair_rate` of 150 kB/s, which takes 124 s, and the check allows 120. The log has new copies in every ten seconds until then. [Seed 951300](../last-storage-seeds.md) is the same. The check is unchanged, so such a seed can still fail |
 
 **Cause.** A deep stripe that has thinned out is rewritten volume by volume, and frees nothing until the last has left. Each job borrowed the reserve as if it freed the stripe, so many stripes were half done when it ran out. Even one could stop: the reserve covered its new shards, but not the last job's scratch space beside them.
 
-**Fix.** Of the stripes that go in parts, only the one nearest to its end may borrow. The others use only room that is really free. The reserve covers that stripe's shards and one job, and a stripe that has begun goes on in single volumes. A disk that replaces a lost one may fill its reserve with that disk's shards.
+**Fix.** Of the stripes that go in parts, only the one nearest to its end may borrow. The others use only room that is really free. The reserve covers that stripe's shards and one job, and a stripe that has begun goes on in single volumes.
+
+For seed 1303210, the first try let a disk that replaces a lost one fill its reserve with that disk's shards, as the old one had. That stays, but the seed still failed. Sealing now also leaves such a disk the room that repair has yet to fill. With these two changes on 69555ef5, applied only to nearly full disks so that the seed keeps its history, it breaks no rule. Ingest can still take that room, down to the disk's reserves.
 
 **Cost.** A disk with deep stripes keeps up to twice the reserve: up to 240 GB by default, or 23% of a disk under 1 TB. A full site frees thinned stripes one at a time.
 
