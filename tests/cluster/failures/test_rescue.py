@@ -148,7 +148,9 @@ def test_a_moved_volume_is_kept_and_a_silent_node_undoes_nothing(make_cluster, r
     RUN.check_readable(lake, [0, 1])
 
 
-def test_an_entry_that_cannot_be_applied_stops_the_gateway(make_cluster, rescue, tmp_path):
+@pytest.fixture
+def stopped_by_an_entry(make_cluster):
+    """A site whose gateway has met an entry that a rule fails on, and that entry's number."""
     cluster = make_cluster()
     lake = cluster.connect()
     lake.ingest(RUN.steps([0]), stream="run")
@@ -170,11 +172,22 @@ def test_an_entry_that_cannot_be_applied_stops_the_gateway(make_cluster, rescue,
     eventually(lambda: cluster.pid(GATEWAY) is None)
     log = cluster.processes.log(GATEWAY).read_text()
     assert f"entry {index} of the catalog cannot be applied" in log
+    return cluster, index
 
+
+def test_a_gateway_starts_again_without_an_entry_that_cannot_be_applied(stopped_by_an_entry):
+    lake = stopped_by_an_entry[0].up().connect()
+    RUN.check_readable(lake, [0])
+    lake.ingest(RUN.steps([1]), stream="run")
+    assert [event.sequence for event in lake.subscribe("run", timeout=0)] == [1, 2]
+
+
+def test_a_rescue_leaves_out_an_entry_that_cannot_be_applied(stopped_by_an_entry, rescue, tmp_path):
+    cluster, index = stopped_by_an_entry
     forget_catalog(cluster)
     said = rescue(cluster, "--accept-loss", tmp_path / "found").stdout
     assert f"Entry {index} cannot be applied" in said
-    cluster.up()
+    lake = cluster.up().connect()
     assert lake.ls().sites[0].streams[0].sequence == 1
     RUN.check_readable(lake, [0])
 

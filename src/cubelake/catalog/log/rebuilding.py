@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.log_replicas import LogReplicas
-from cubelake.catalog.rules.apply import apply_entry
+from cubelake.catalog.rules.apply import HalfApplied, apply_entry
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.stores.base import Checkpoint, LogStore, Page
@@ -30,6 +30,23 @@ def replay(checkpoint: Checkpoint, entries: list[bytes] | None = None) -> State:
     return state
 
 
+def _replay_what_counts(checkpoint: Checkpoint, entries: list[bytes]) -> State:
+    """Leaves out a last entry on which a rule fails, since no gateway can have acknowledged it.
+
+    If an entry follows it, or the failure came from the machine, some gateway may have applied it.
+    """
+    try:
+        return replay(checkpoint, entries)
+    except HalfApplied as error:
+        is_last = error.index == checkpoint.index + len(entries)
+        if not is_last or isinstance(error.__cause__, MemoryError | OSError | RecursionError):
+            raise Unavailable(str(error)) from error
+        log.error("%s, and is left out. Report this bug", error, exc_info=True)
+    state = replay(checkpoint, entries[:-1])
+    state.index += 1
+    return state
+
+
 def new_generation() -> int:
     return runtime().random.getrandbits(62) + 1
 
@@ -39,7 +56,7 @@ async def rebuild_store(
 ) -> None:
     """Refills a store that is empty or behind the nodes. A new site starts this way too."""
     recovered = await log_replicas.recover()
-    state = await asyncio.to_thread(replay, recovered.checkpoint, recovered.entries)
+    state = await asyncio.to_thread(_replay_what_counts, recovered.checkpoint, recovered.entries)
     log_replicas.require_whole(recovered, state)
     if not state.has_passed(served()):
         raise Unavailable(

@@ -475,8 +475,8 @@ class Replica:
                 began = (clock := runtime().thread_clock())()
                 try:
                     outcomes = apply_entry(state, entry)
-                except HalfApplied as error:  # Running requests hold the state too.
-                    halt(f"{error}, so the gateway stops")
+                except HalfApplied as error:
+                    self._give_up(state, error)
                 self.replay_seconds += clock() - began
                 self.logged_bytes += len(entry)
                 if self.shortcut:
@@ -488,6 +488,14 @@ class Replica:
                     self._outcomes[entry] = outcomes
                 self.changed.set()
                 self.changed = asyncio.Event()
+
+    def _give_up(self, state: State, error: HalfApplied) -> NoReturn:
+        """A gateway that is starting drops the state, and has the store rebuilt from the nodes."""
+        if self._current_at > -math.inf:  # Running requests hold the state too.
+            halt(f"{error}, so the gateway stops")
+        self.state = State()
+        self.view = View(self.state)
+        self._refute(state.generation, str(error))
 
     async def _load(self, outdated: State) -> None:
         async with self._loading:
