@@ -1,6 +1,6 @@
 # A copy is placed by the target's other grid file
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** a model testing the clients and connectors.
 
@@ -10,6 +10,8 @@ docs/simulations.md says that a copy keeps the run's grid file.
 
 **Cause:** The target (`gateway/transfer/target.py`) fetches only those of `offer.grid_files` for which it has no stream at all. It never compares its file with the source's.
 
-**Fix:** none yet. Compare the newest versions before any field is sent, and refuse with `Conflict`, naming `--replace-grid`.
+**Fix:** Before any field is sent, the target compares the digests of the two sites' newest files, and refuses with `Conflict` if they differ. The message names `--replace-grid`.
 
-**Tests:** `tests/client/test_grid_file_versions.py`: `test_a_copy_keeps_its_places_or_is_refused`.
+**Cost:** Each site reads its file once, unless it has it in memory. A copy to a site that already has a file for the grid waits until the source runs this release.
+
+**Tests:** `tests/client/test_grid_file_versions.py`: `test_a_copy_is_refused_until_both_sites_have_the_same_grid_file`.

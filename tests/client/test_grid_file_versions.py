@@ -1,7 +1,5 @@
 """Grid files that differ between sites or over time, and NEMO's repeated columns."""
 
-import contextlib
-
 import numpy as np
 import pytest
 import xarray as xr
@@ -11,10 +9,6 @@ from cubelake import grib
 from tests import gribs
 from tests.client.test_grid_files import AREA, BOX, INSIDE, LATITUDE, LONGITUDE, SIZE, field
 from tests.frontends.conftest import PATIENT, SHAPE, address, away_from_home  # noqa: F401
-
-
-def known_to_fail(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @pytest.fixture(scope="module")
@@ -53,14 +47,15 @@ def test_an_area_statistic_is_refused_if_the_sites_files_disagree(lake, grid_fil
     assert isinstance(got, cubelake.Conflict)
 
 
-@known_to_fail("the copy is placed by the other file that the target already had")
-def test_a_copy_keeps_its_places_or_is_refused(lake, grid_file):
+def test_a_copy_is_refused_until_both_sites_have_the_same_grid_file(lake, grid_file):
     run = {"expver": "copy"}
     lake.add_grid(grid_file(5), field(2), "orca")
     lake.ingest(field(2), "kestrel", set=run, grid=grid_file())
-    with contextlib.suppress(cubelake.Conflict):
+    with pytest.raises(cubelake.Conflict, match="orca has another grid file"):
         lake.copy(run, "orca")
-        lake.withdraw(run, reason="moved", site="kestrel", free=True)
+    lake.add_grid(grid_file(), field(2), "orca", replace=True)
+    lake.copy(run, "orca")
+    lake.withdraw(run, reason="moved", site="kestrel", free=True)
     assert lake.extract(run, feature=BOX).series()[0].index.tolist() == INSIDE.tolist()
 
 

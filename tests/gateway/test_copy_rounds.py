@@ -15,7 +15,7 @@ from cubelake.protocol.api import Copied
 @pytest.mark.parametrize("conflicts", [2, 9])
 def test_only_other_bytes_that_stay_end_a_copy(monkeypatch, conflicts):
     monkeypatch.setattr(target, "PAUSES", (0, 0), raising=False)
-    copier, done = target.Copier(AsyncMock(), AsyncMock(), None, None, Mock()), Copied("lynx")
+    copier, done = target.Copier(AsyncMock(), AsyncMock(), None, None, Mock(), None), Copied("lynx")
     offers = [{"orca": SimpleNamespace(simulation="run", project="", turn=n)} for n in range(3)]
     copier._next_offers = AsyncMock(side_effect=[*offers, {}])
     copier._round = AsyncMock(side_effect=[*[Conflict("other bytes")] * conflicts, None])

@@ -36,6 +36,7 @@ from cubelake.gateway.simulations.reinstating import VersionChooser
 from cubelake.gateway.simulations.schedules import Declarer
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.storage import open_storage
+from cubelake.gateway.transfer.grid_files import GridFileComparer
 from cubelake.gateway.transfer.source import CopySource
 from cubelake.gateway.transfer.target import Copier
 from cubelake.gateway.upkeep.catalog.editions import record_edition
@@ -132,7 +133,8 @@ class Gateway:
             volumes,
             committer,
         )
-        self.copier = Copier(catalog, routes, reader, spreader, self.ingest)
+        grid_files = GridFileComparer(catalog, routes, reads.grid_files)
+        self.copier = Copier(catalog, routes, reader, spreader, self.ingest, grid_files)
         self._reconciler = Reconciler(catalog, gateways, routes, reader, comparer)
 
         # Upkeep and operators.
@@ -159,6 +161,7 @@ class Gateway:
             registry,
             versions,
             outlaster,
+            grid_files,
             self.declarer,
             Summarizer(catalog),
             source,

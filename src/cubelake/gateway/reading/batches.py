@@ -127,7 +127,7 @@ class Batcher:
         threads: Workshop,
     ) -> None:
         self._catalog, self._settings, self._threads = catalog, settings, threads
-        self._grid_files = GridFiles(site_name, catalog, reader, settings, threads)
+        self.grid_files = GridFiles(site_name, catalog, reader, settings, threads)
         self._reader = reader
         self._latest_grid = ""  # whose tables are therefore built
 
@@ -189,7 +189,7 @@ class Batcher:
             sealed = _sealed_share(self._catalog.view, plan.slices[grid.name])
             return _whole_fields(grid, site_result, call.request_id, sealed)
         sealed = _sealed_share(self._catalog.view, plan.slices[grid.name]) if reduction else 0.0
-        file = await self._grid_files.find(grid, as_of, plan.past.names)
+        file = await self.grid_files.find(grid, as_of, plan.past.names)
         coordinates = file.coordinates if file else None
         if reduction and reduction.area:
             facts = grid, feature, coordinates, reduction, call.request_id, sealed

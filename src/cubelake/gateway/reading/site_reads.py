@@ -83,6 +83,7 @@ class SiteReads:
         self._held: dict[str, Snapshot] = {}
         self._plans = Plans(site_name, settings.most_fields)
         self._batcher = Batcher(site_name, catalog, reader, settings, threads)
+        self.grid_files = self._batcher.grid_files
         self._opened, self._turnstile = asyncio.Event(), Turnstile()
         self._batch_turns, self._message_turns = FairQueue(BATCH_TURNS), FairQueue(BATCH_TURNS)
         turns = reducing_turns(section)

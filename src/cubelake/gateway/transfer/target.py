@@ -19,11 +19,12 @@ from cubelake.gateway.simulations.amending import check_one_is_meant, described
 from cubelake.gateway.simulations.calls import Amend, StepQuery
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.transfer.calls import ListSteps, Offer
+from cubelake.gateway.transfer.grid_files import GridFileComparer
 from cubelake.gateway.transfer.link import Link
 from cubelake.gateway.transfer.rounds import Round
 from cubelake.gateway.writing.fields import Terms
 from cubelake.gateway.writing.ingest import Ingest
-from cubelake.grib.grids.gridfields import FOR_GOOD
+from cubelake.grib.grids.gridfields import FOR_GOOD, stream_of
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.protocol.api import Copied
 from cubelake.query import Schedule
@@ -41,9 +42,10 @@ class Copier:
         reader: FieldReader,
         spreader: Spreader,
         ingest: Ingest,
+        grid_files: GridFileComparer,
     ) -> None:
         self._catalog, self._routes, self._reader = catalog, routes, reader
-        self._spreader, self._ingest = spreader, ingest
+        self._spreader, self._ingest, self._grid_files = spreader, ingest, grid_files
         self._turns = FairQueue(ROUNDS_AT_ONCE)
 
     async def copy(self, steps: StepQuery, expires: str | None, analyst: str, done: Copied) -> None:
@@ -113,8 +115,11 @@ class Copier:
             names = sorted(set(map(simulation_name, offer.variables.values())))
             runs = [RunName(name, offer.project) for name in names]
             await self._spreader.relay(runs, site, self._routes.here)
-            for name in (name for name in offer.grid_files if not self._catalog.view.stream(name)):
-                if file := await self._offer_of(site, ListSteps(StepQuery(name), None)):
+            grids = {stream_of(name): grid for name, grid in offer.grids.items()}
+            for name in offer.grid_files:
+                if self._catalog.view.stream(name):
+                    await self._grid_files.check_alike(site, grids[name])
+                elif file := await self._offer_of(site, ListSteps(StepQuery(name), None)):
                     terms = Terms(FOR_GOOD, projects=_terms(offers, None).projects)
                     await self._round({site: file}, terms, analyst, Copied(self._routes.here))
 
