@@ -9,9 +9,13 @@ Lost fields that were sent again with `replace` could be read, but status called
 
 **Cause.** A field's digest is lost with it, and the upload was written into its place unchecked. With `replace` the old field was hidden, but still counted as one to keep.
 
-**Fix.** From format 4 on, a field is restored in place only if a digest vouches for it, here or at another site. Otherwise it is saved as a new version, and the lost one is given up:
-it is superseded, and upkeep treats its place like that of an expired field. A digest in the catalog for every field would not fit in memory.
+**Fix.** From format 4 on, the catalog keeps a checksum of each step's digests. A lost field is restored in place only if that agrees, or another site has the same digest.
+Bytes that are known to differ get `Conflict` without `replace`. Where nothing can tell, the field is saved as a new version, and the lost one is given up:
+it is superseded, and upkeep treats its place like that of an expired field. A digest for every field would not fit in memory.
 
-**Cost.** Even for the same bytes, subscribers then hear a withdrawal and the step again, and earlier snapshots stay incomplete.
+The first try had no checksum, and made every such field a new version. The simulator showed that subscribers then heard steps twice which had only been sent again (seed 101).
+
+**Cost.** Four bytes for each live step. Nothing can tell for a step from before format 4, or one whose lost fields come in several uploads.
+Even for the same bytes, subscribers then hear a withdrawal and the step again, and earlier snapshots stay incomplete.
 
 **Tests.** `tests/cluster/failures/test_loss.py`.

@@ -156,6 +156,7 @@ class Append(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     moments: bytes
     expires: list[float]
     extents: bytes  # rows of APPENDED_EXTENT, by variable and sequence
+    checksums: list[int] = []  # of each step's fields. See gateway/writing/checksums.py.
 
 
 class Lengthen(Record):
@@ -181,6 +182,7 @@ class StagePart(Record, tag="Stage"):
     named: bool = False  # whether the writer gave that number
     job: int = 0  # a hash that is the same in all that one connection sends
     unless: list[str] = []  # other names for the step. It does not begin while one of them waits.
+    digests: list[bytes | None] = []  # of its fields
 
     def replaces(self, other: "StagePart") -> bool:
         """Whether another part of the same step must have been left by an earlier job."""

@@ -67,21 +67,30 @@ def test_lost_fields_are_listed_withhold_nothing_and_can_be_sent_again(make_clus
     eventually(lambda: not any(map(lake.status("orca").get, ["lost_fields", "missing_copies"])))
 
 
-@pytest.mark.parametrize("replace", [False, True])
-def test_a_lost_field_that_nothing_vouches_for_is_saved_as_a_new_version(make_cluster, replace):
+def test_lost_fields_are_restored_in_place_only_if_they_are_known_to_be_the_same(make_cluster):
     cluster = make_cluster(settings=COPIES)
     lake, lost, other = cluster.connect(), Simulation(), Simulation(seed=1)
-    lake.ingest(lost.steps(range(2)))
-    before = lake.extract(request := lost.request(range(2), feature=BOX))
-    spoil(cluster, "kestrel", 1, delete)
-    eventually(lambda: lake.status()["lost_fields"] == 4)
-    lake.ingest(other.steps(range(2)), replace=replace)
-    other.check_readable(lake, range(2))
+    for part, param in enumerate(["2t", "msl"]):
+        with lake.step(part=part, of=2, attempt=0) as step:
+            step.put(lost.field(0, param))
+    lake.ingest(lost.steps([1, 2, 3]))
+    snapshot = lake.extract(lost.request(range(4), feature=BOX)).snapshot
+    for volume in {path.stem for path in volume_files(cluster, cluster.names(role="node")[0])}:
+        spoil(cluster, "kestrel", int(volume), delete)
+    eventually(lambda: lake.status()["lost_fields"] == 8)
+    with pytest.raises(cubelake.Conflict, match="different bytes"):
+        lake.ingest(other.steps([2]))
+    lake.ingest(lost.steps([0]))
+    assert not lake.ingest(lost.steps([1]), replace=True).hidden
+    lake.ingest(other.steps([2]), replace=True)
+    for param in "2t", "msl":  # Half a step has no checksum.
+        lake.ingest(other.field(3, param))
+    other.check_readable(lake, [2, 3])
     eventually(lambda: not any(map(lake.status().get, ["lost_fields", "missing_copies"])))
-    with pytest.raises(cubelake.Incomplete):
-        lake.extract(request | {"date": "all"}, as_of=before.snapshot)
-    kinds = [event.kind for event in lake.subscribe({"expver": lost.expver}, timeout=0.5)]
-    assert kinds == ["step"] * 2 + ["withdrawn"] * 2 + ["step"] * 2
+    then = lake.extract(lost.request(range(4), feature=BOX), as_of=snapshot, partial=True)
+    lost.check(then, [0, 1])
+    events = lake.subscribe({"expver": lost.expver}, timeout=0.5)
+    assert [e.key["date"][-1] for e in events if e.kind == "withdrawn"] == ["3", "4", "4"]
 
 
 def test_unnoticed_damage_is_no_replay_and_only_the_same_bytes_restore_it(make_cluster):

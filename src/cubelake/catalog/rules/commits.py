@@ -235,7 +235,7 @@ def _append(state: State, append: r.Append) -> list[int]:
             new.born = state.index
             numbering.enter(state, new, forgotten_steps(state.tables, new.name))
     stream, moments = state.tables.streams[append.stream], Moments.unpack(append.moments)
-    stream.add_steps(moments, append.expires)
+    stream.add_steps(moments, append.expires, append.checksums)
     state.note_new_steps()
     rows = np.frombuffer(append.extents, r.APPENDED_EXTENT)
     if newcomers := stream.add_extents(rows["variable"], rows["extent"]):

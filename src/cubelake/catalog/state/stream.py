@@ -5,7 +5,7 @@ import copy
 import math
 import struct
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from operator import attrgetter
 
 import msgspec
@@ -89,6 +89,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     copied: Ranges = ()  # the steps that `copy` brought from another site
     # From format 4 on.
     uploads: bytes = b""  # UPLOAD rows, from the first that has `first_kept`
+    checksums: bytes = b""  # uint32 for each of its last steps, or 0. See Append.
 
     @property
     def source(self) -> str:
@@ -102,6 +103,10 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         savings = np.frombuffer(self.savings, SAVING)
         later = savings[np.searchsorted(savings["entry"], entry, "right") :]
         return int(later["first"][0]) - 1 if len(later) else self.last
+
+    def checksum(self, sequence: int) -> int:
+        at = len(self.checksums) - 4 * (self.last + 1 - sequence)
+        return struct.unpack_from("<I", self.checksums, at)[0] if at >= 0 else 0
 
     def is_saved_by(self, upload: int, sequence: int) -> bool:
         rows = np.frombuffer(self.uploads, UPLOAD)
@@ -269,7 +274,11 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         kept = sequences - self.first_kept
         return (kept >= 0) & (self.expiry_array().take(kept, mode="clip") != EXPIRED)
 
-    def add_steps(self, moments: Moments, expires: list[float]) -> None:
+    def add_steps(
+        self, moments: Moments, expires: list[float], checksums: Sequence[int] = ()
+    ) -> None:
+        if checksums or self.checksums:
+            self.checksums += np.array(checksums or [0] * len(moments), "<u4").tobytes()
         stretches = bytearray(self.stretches)
         for base, lead in zip(moments.base.tolist(), moments.lead.tolist(), strict=True):
             self.last += 1
@@ -386,4 +395,5 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         self.savings = self.savings[max(passed - 1, 0) * SAVING.itemsize :]
         passed = int(np.frombuffer(self.uploads, UPLOAD)["last"].searchsorted(self.first_kept))
         self.uploads = self.uploads[passed * UPLOAD.itemsize :]
+        self.checksums = self.checksums[max(len(self.checksums) - len(self.expiries) // 2, 0) :]
         self.next_expiry = float(expiries[live].min(initial=math.inf))

@@ -10,6 +10,7 @@ from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import Run
+from cubelake.gateway.writing.checksums import compare_lost
 from cubelake.grib.naming.streams import is_operational_forecast, simulation_name
 from cubelake.model.field import GRID_FILE_KEY, key_text
 from cubelake.model.moments import Moment
@@ -68,7 +69,7 @@ class Sorting:
     # Saved in that step by an earlier try at this upload, and since expired or hidden.
     gone: dict[UploadedField, tuple[str, int]] = field(default_factory=dict)
     lost: list[tuple[Address, Saved]] = field(default_factory=list)  # a copy that was sent again
-    # The saved fields among all those whose digests are lost with them.
+    # The saved fields among all those that are lost, and may have had other bytes.
     unknown: dict[tuple[int, Moment], Saved] = field(default_factory=dict)
 
     def save_again(self, keys: set[tuple[int, Moment]]) -> None:
@@ -107,19 +108,26 @@ async def sort_out(
 ) -> Sorting:
     """Compares the fields with those saved."""
     view, sorting = catalog.view, Sorting()
+    may_correct = terms.supersede or terms.replace
     pairs = _pair_up(view, fields, terms.upload, sorting)
     sides = [(_source(one), _source(other)) for one, other in pairs]
     addresses = sorted({side for pair in sides for side in pair if isinstance(side, tuple)})
     digests = dict(zip(addresses, await reader.digests(addresses), strict=True))
+    lost = [
+        (one, saved)
+        for one, saved in pairs
+        if isinstance(saved, Saved) and not digests[saved.address]
+    ]
+    sent = {saved.address: one.digest for one, saved in lost}
+    are_same = await compare_lost(reader, [saved for _, saved in lost], sent)
+    sorting.unknown = {one.key: saved for one, saved in lost if not are_same.get(saved.address)}
     for (one, other), pair in zip(pairs, sides, strict=True):
         mine, theirs = (digests[side] if isinstance(side, tuple) else side for side in pair)
         differs = mine and theirs and mine != theirs
-        if isinstance(other, Saved) and not theirs:
-            sorting.unknown[one.key] = other
         if isinstance(other, UploadedField):
             if differs:
                 raise Conflict(f"two different fields have the key {key_of(view, one)}")
-        elif differs or ((terms.supersede or terms.replace) and not theirs):
+        elif differs or (one.key in sorting.unknown and (may_correct or other.address in are_same)):
             sorting.differing.append(one)
         elif not (theirs or one.address):
             raise Unavailable("a saved field was lost during the upload; send it again")

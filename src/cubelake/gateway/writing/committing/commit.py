@@ -22,6 +22,7 @@ from cubelake.gateway.writing.committing.replacing import Replacement, Replacer,
 from cubelake.gateway.writing.committing.restoring import Restorer
 from cubelake.gateway.writing.committing.steps import (
     Step,
+    add_checksums,
     appends_for,
     is_there,
     lengthenings,
@@ -302,6 +303,8 @@ class Committer:
             record.copied = bool(order.originals)
         if view.format >= 4 and steps and self._comparer.others:
             record.asked = decision.asked
+        if view.format >= 4:
+            add_checksums(record.appends, steps)
         lost = decision.replacement.given_up.items()
         record.given_up = selections_of(Place(s.stream.name, s.sequence, n) for (n, _), s in lost)
         return record

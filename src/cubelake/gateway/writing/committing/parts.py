@@ -200,6 +200,7 @@ class Parts:
             attempt=terms.attempt or 0,
             named=terms.attempt is not None,
             unless=[name for name in self._names_of(fields) if name != step],
+            digests=[one.digest for one in fields] if self._catalog.format >= 4 else [],
         )
 
     async def _complete(self, steps: dict[str, Whole]) -> Receipt | None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import itertools
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
@@ -46,9 +47,11 @@ async def abandon(catalog: Replica, steps: Iterable[tuple[str, float]]) -> None:
 def fields_of(step: str, parts: Iterable[StagePart]) -> list[UploadedField]:
     stream, moment = place_of(step)
     return [
-        UploadedField(variable, stream, moment, (volume, *at) if volume else None, size, None)
+        UploadedField(variable, stream, moment, (volume, *at) if volume else None, size, digest)
         for part in parts
-        for variable, volume, *at, size in np.frombuffer(part.fields, STAGED_FIELD).tolist()
+        for (variable, volume, *at, size), digest in itertools.zip_longest(
+            np.frombuffer(part.fields, STAGED_FIELD).tolist(), part.digests
+        )
     ]
 
 

@@ -16,6 +16,7 @@ from cubelake.catalog.state.veils import ranges_of
 from cubelake.catalog.summaries.listing import termination_notice
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
+from cubelake.gateway.writing.checksums import checksum_of
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, key_of
 from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.protocol.api import StepReceipt
@@ -125,6 +126,13 @@ def appends_for(
         expiries = [(apart or {}).get((name, sequence), expires) for sequence in sequences]
         appends.append(Append(name, sequences[0] - 1, moments, expiries, table))
     return appends
+
+
+def add_checksums(appends: list[Append], steps: dict[Step, list[UploadedField]]) -> None:
+    for append in appends:
+        sequences = range(append.after + 1, append.after + 1 + len(append.expires))
+        own = (steps[append.stream, sequence] for sequence in sequences)
+        append.checksums = [checksum_of(one.digest for one in fields) for fields in own]
 
 
 def lengthenings(view: View, replayed: Iterable[Step], expires: float) -> list[Lengthen]:
