@@ -10,7 +10,7 @@
 
 **Fix.** Once any disk or the catalog has a label, a disk with volumes needs proof: a journal of this catalog, fields that equal a labelled disk's, or fields and shards that equal what the catalog's stripes hold. One difference refuses it. Refusing every disk that has no copy to compare with would have been simpler, but would refuse a site's own node that was away during the upgrade.
 
-The exception is a disk that holds a live volume of which no labelled disk can have a copy, as with `copies: 1`. There a foreign disk with an empty journal can still pass. So can one in the very first start after version 0.1, if it shares no address with any other disk. The comparison takes a sample of 8 volumes, or 512 if the journal is of another catalog.
+The exception is a disk that holds every live address of some volume of which no labelled disk can have a copy, as with `copies: 1`. The catalog keeps no digests, so there a disk with an empty journal from a lake that was fed alike can still pass, and refusing it would refuse the only copy of the site's own fields too. So can one in the very first start after version 0.1, if it shares no address with any other disk. The comparison takes a sample of 8 volumes, or 512 if the journal is of another catalog.
 
 **Cost.** A site's own unlabelled disk is refused while the other holders of its volumes are down, or if all its fields have expired. The message says what to do.
 

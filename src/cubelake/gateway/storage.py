@@ -90,11 +90,9 @@ class _Register(Register):
         volume = self._catalog().view.volumes.get(number)
         return volume.stripe.mark if volume and volume.stripe else 0
 
-    def sealed_fields(self, number: int) -> Ints:
+    def live_fields(self, number: int) -> Ints:
         view = self._catalog().view
-        if (volume := view.volumes.get(number)) and volume.sealed_in:
-            return view.contents(number)[0]
-        return super().sealed_fields(number)
+        return view.contents(number)[0] if number in view.volumes else super().live_fields(number)
 
     async def digests(self, addresses: list[Address]) -> list[bytes | None]:
         return await self._read_digests(addresses)

@@ -101,7 +101,7 @@ class Recogniser:
         # In this order, since copies that have gone meanwhile are in a stripe by then.
         agrees = await self._compare(node, disks)
         catalog = CatalogEvidence(
-            await self._compare_with_stripes(node, own), self._is_sole_holder(node, disks)
+            await self._compare_with_stripes(node, own), await self._is_sole_holder(node, disks)
         )
         refusal = belonging.judge_contents(node.name, disks, agrees, owner, catalog)
         if refusal:
@@ -129,7 +129,7 @@ class Recogniser:
                 report = await node.inquiry.ask(InspectShard(number, reread=False), CALL_WAIT)
                 if report.info:
                     alike.append(report.info.mark == mark)
-            elif len(live := register.sealed_fields(number)):
+            elif len(live := register.live_fields(number)):
                 entries = await _contents(node, number)
                 entries = entries[np.isin(_address_keys(entries), expand(live).address_keys())]
                 entries = entries[:: len(entries) // SAMPLED_FIELDS + 1]
@@ -142,11 +142,17 @@ class Recogniser:
                 return False
         return True if alike else None
 
-    def _is_sole_holder(self, node: NodeLink, disks: dict[str, DiskEvidence]) -> bool:
+    async def _is_sole_holder(self, node: NodeLink, disks: dict[str, DiskEvidence]) -> bool:
+        """Whether it has all the live fields of some volume that no disk with a label can have."""
+        own, register = disks[node.name], self._register
         others = [one.volumes for name, one in disks.items() if name != node.name and one.lake]
-        return any(
-            map(self._register.lacks_known_holder, disks[node.name].volumes.difference(*others))
-        )
+        alone = filter(register.lacks_known_holder, own.volumes.difference(*others))
+        for number in _sample(alone, own):
+            held = _address_keys(await _contents(node, number))
+            live = expand(register.live_fields(number)).address_keys()
+            if len(live) and np.isin(live, held).all():
+                return True
+        return False
 
     async def _survey(self, node: NodeLink, vitals: Vitals) -> DiskEvidence | None:
         """One serves all who ask at about the same time, as a starting gateway's heartbeats do."""

@@ -46,8 +46,8 @@ class Register:
         """What the shards of that stripe bear. 0 if there is no such stripe."""
         return 0
 
-    def sealed_fields(self, number: int) -> Ints:
-        """The live slices of a volume that is in a stripe."""
+    def live_fields(self, number: int) -> Ints:
+        """The slices of a volume that must be kept."""
         return table_of(b"")
 
     async def digests(self, addresses: list[Address]) -> list[bytes | None]:

@@ -147,6 +147,28 @@ def test_a_disk_without_a_label_is_held_to_what_was_sealed_meanwhile(
     run.check_readable(lake, range(3))
 
 
+def test_with_one_copy_a_disk_without_a_label_must_hold_what_the_catalog_names(
+    make_cluster, other_lake, tmp_path
+):
+    cluster, run = make_cluster(nodes=2, copies=1, settings=COPIES), RUNS[0]
+    lake = cluster.connect()
+    lake.ingest(run.steps(range(20)))
+    for other in RUNS[1:]:  # so that the other lake's volumes are not beyond this one's
+        lake.ingest(other.steps(range(20)))
+    node = next(name for name in (ONE, TWO) if (cluster.data(name) / "v1/volumes/1.data").exists())
+    cluster.stop(node)
+    own = shutil.copytree(cluster.data(node), tmp_path / "own")
+    for folder, state in (other_lake.data(ONE), "refused"), (own, "up"):
+        cluster.stop(node)
+        put_in(cluster, node, folder)
+        strip_label(cluster.data(node))
+        strip_journal(cluster.data(node))
+        cluster.start(node, wait=False)
+        eventually(lambda state=state: nodes_of(lake)[node][state], timeout=20)
+    eventually(lambda: is_mended(lake))  # It has a new name, so its volumes must be adopted.
+    run.check_readable(lake, range(20))
+
+
 def test_a_disk_of_a_copy_of_the_lake_is_refused(make_cluster):
     ours, copy = make_cluster(settings=COPIES), make_cluster(settings=COPIES, start=False)
     with ours.connect() as lake:
