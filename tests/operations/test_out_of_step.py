@@ -13,7 +13,7 @@ from cubelake.config import save_config
 from cubelake.errors import BadRequest, Forbidden, Unauthorized
 from cubelake.host.file_systems import IN_LOCAL_CLUSTER
 from cubelake.protocol.api import Access
-from tests.lake import Simulation, eventually
+from tests.lake import Simulation, eventually, pause_between_commits
 
 FIRST, SECOND = "kestrel-gateway-1", "kestrel-gateway-2"
 RUN = Simulation()
@@ -63,14 +63,14 @@ def test_a_site_has_one_catalog_while_its_gateways_name_two_stores(make_cluster,
     RUN.check_readable(cluster.connect(), range(3))
 
 
-def test_a_gateway_that_missed_a_new_site_answers_nothing_without_it(make_cluster, ask, health):
+def test_a_gateway_that_missed_a_new_site_answers_nothing_without_it(make_cluster, ask):
     cluster = make_cluster(nodes=1)
     cluster.connect().ingest(RUN.steps([0]))
     own = restart_with_own_config(cluster, FIRST, cluster.config)
     cluster.wait_ready(FIRST)
     cluster.configure(sites=["orca"], nodes=1, gateways=1)
     cluster.start(*cluster.names("orca"), wait=False)
-    eventually(lambda: health(cluster, FIRST) == 503)
+    eventually(lambda: b"the site orca" in ask(cluster, FIRST, "GET", "/v1/health").content)
     order = {"selector": {"expver": RUN.expver}, "reason": "wrong"}
     for refused in (
         download(ask, cluster, FIRST, [0]),
@@ -152,7 +152,7 @@ def test_a_paused_gateway_refuses_a_token_that_was_revoked_meanwhile(cluster, as
     calls = [("POST", "/v1/admin/tokens", json.dumps({"subject": "bob2", "role": "admin"}))]
     calls += [("GET", "/v1/simulations", None), ("GET", "/v1/admin/tokens", None)]
     connections = [kept_connection(cluster, SECOND) for _ in calls]
-    cluster.pause(SECOND)
+    pause_between_commits(cluster, SECOND)
     try:
         assert (
             ask(cluster, FIRST, "POST", "/v1/admin/revocations", {"subject": "bob"}).status == 200

@@ -8,7 +8,7 @@ import pytest
 import cubelake
 from cubelake.catalog.log.stalls import LONGEST_GAP
 from cubelake.node.journal import Journal
-from tests.lake import Simulation, eventually, is_mended
+from tests.lake import Simulation, eventually, is_mended, pause_between_commits
 
 RUN = Simulation()
 ONE, TWO, THREE = (f"kestrel-node-{n}" for n in (1, 2, 3))
@@ -69,6 +69,8 @@ def test_a_snapshot_that_keeps_inodes_is_not_believed_while_a_node_is_silent(mak
     eventually(lambda: is_mended(lake))
     asleep = ["kestrel-gateway-1"] if "paused" in catalog else []
     awake = [name for name in cluster.names() if name not in asleep]
+    if asleep and not cluster.names(role="catalog"):
+        pause_between_commits(cluster, *asleep)
     cluster.pause(*asleep)
     cluster.kill(*awake)
     members = cluster.names(role="catalog")
