@@ -14,13 +14,14 @@ upload's earliest field, whatever that was.
 
 **Fix.** A job's attempt now serves all its members, and each member goes on in its own. Files that
 open no attempt are noted in the catalog (`NoteSent`), and the job's claims spare them. Silence
-matters only if that site has written the run, and the upload is then refused. An unchanged field
-whose variable has no other time does not move the restart back.
+matters only if that site has written the run, or was last heard to have it with other variables,
+and the upload is then refused. An unchanged field whose variable has no other time does not move
+the restart back.
 
 **Cost.** One more catalog entry for a file with `supersede` that opens no attempt. Such a file with
 new variables is refused until the site has format 4. Only files at the site that takes the restart
-are spared. A site that has none of a run, and cannot ask the site that has, still takes `supersede`
-as a restart, which is how a job moves behind a cut.
+are spared. A test that is expected to fail shows this. A site that never heard of the run takes
+`supersede` as a restart, which is how a job moves behind a cut.
 
 **Tests.** `test_one_restart_is_one_attempt_for_all_its_members`,
 `test_a_restart_keeps_the_files_that_it_sent_before_it_changed_anything`,

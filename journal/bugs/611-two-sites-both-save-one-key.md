@@ -14,4 +14,4 @@ The promise: other bytes for a saved key get `Conflict`, or replace it. The manu
 
 **Cost:** while a run is written at several sites, each upload waits for one catalog entry at the others. Jobs that write the same step at two sites at one moment take turns. `reinstate` makes no such note, so it can still race an upload at another site. So can an upload while the other site's catalog takes over a second for the note.
 
-**Tests:** `tests/cluster/writing/test_racing_writers.py::test_other_bytes_for_one_key_at_two_sites_leave_one_version`.
+**Tests:** `tests/cluster/writing/test_racing_writers.py::test_other_bytes_for_one_key_at_two_sites_leave_one_version`. The next test there races `reinstate`, and is expected to fail.

@@ -34,6 +34,8 @@ from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.query import parse_request
 from tests.simulations.paper import NAME, RUN, VARIABLES, Site, date
 
+UNHEARD = SimpleNamespace(last_known=lambda *_: asyncio.sleep(0, []))  # as a site's summaries
+
 
 class Catalog:
     format = 3
@@ -156,7 +158,9 @@ def test_a_restart_opens_an_attempt_though_the_runs_site_answers_only_in_part():
         return Surveyed([Held(True, True, (3 * DAY, 0))], [])
 
     gateways = SimpleNamespace(site="lynx", by_site={"orca": []})
-    comparer = Comparer(Catalog(lynx), gateways, SimpleNamespace(others=["orca"], ask=ask), *[0, 0])
+    comparer = Comparer(
+        Catalog(lynx), gateways, SimpleNamespace(others=["orca"], ask=ask), 0, 0, UNHEARD
+    )
     run, field = Run(NAME, None, ""), UploadedField(0, NAME, (2 * DAY, 0), (1, 0, 0), 1, None)
     others = asyncio.run(comparer.look_elsewhere({run: [field.key]}, True, False))
     upload = RunUpload(lynx.view, run, [field])
@@ -179,7 +183,7 @@ def test_a_site_hears_of_all_restarts_of_one_that_has_not_been_upgraded(version)
 
     catalog, gateways = Catalog(lynx), SimpleNamespace(site="lynx", by_site={"orca": []})
     catalog.format = version
-    comparer = Comparer(catalog, gateways, SimpleNamespace(others=["orca"], ask=ask), *[0, 0])
+    comparer = Comparer(catalog, gateways, SimpleNamespace(others=["orca"], ask=ask), 0, 0, UNHEARD)
     asyncio.run(comparer.look_elsewhere({Run(NAME, None): [(0, (3 * DAY, 0))]}, False, False))
     lynx.apply(Upgrade(4))
     assert lynx.record.claims == records_of(restarts)[RUN].claims

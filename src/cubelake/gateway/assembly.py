@@ -111,7 +111,7 @@ class Gateway:
         # Writes.
         asker = Asker(routes, settings)
         self.spreader = spreader = Spreader(catalog, nodes, gateways, asker)
-        comparer = Comparer(catalog, gateways, asker, spreader, reader)
+        comparer = Comparer(catalog, gateways, asker, spreader, reader, summaries)
         self.registry = registry = Registry(catalog, gateways, asker, spreader)
         versions = VersionChooser(catalog, asker, reader, nodes.site)
         self.amender = Amender(catalog, nodes, routes, spreader, versions, settings)

@@ -67,13 +67,16 @@ def test_steps_that_are_saved_behind_a_cut_join_the_attempt_and_hide_nothing(mak
     lynx.ingest(old.steps([0]))
     orca.ingest(new.steps([0]), attempt=2)
     orca.ingest((alone := Simulation("0002")).steps([0, 1]))
+    lynx.ingest((far := Simulation("0003")).steps([0, 1]))
+    orca.ls()
     cluster.links.cut("orca", "lynx")
     assert lynx.ingest(old.steps([1], ["msl"])).attempt == 0
     assert orca.ingest(new.steps([1], ["2t"]) + new.steps([2])).attempt == 2
     # Only a site that has the run could make this a restart.
     assert not impatient.ingest(alone.steps([0, 1], THIRD), supersede=True).hidden
-    with pytest.raises(cubelake.Unavailable, match="lynx has steps of this run"):
-        impatient.ingest(new.steps([2], THIRD), supersede=True)
+    for added in new.steps([2], THIRD), far.steps([0], THIRD):
+        with pytest.raises(cubelake.Unavailable, match="lynx has steps of this run"):
+            impatient.ingest(added, supersede=True)
     cluster.links.heal("orca", "lynx")
     eventually(lambda: not orca.ingest(new.steps([1, 2], THIRD), attempt=2).unasked)
     with pytest.raises(cubelake.Conflict, match="belongs to attempt 2"):
@@ -126,6 +129,14 @@ def test_a_restart_keeps_the_files_that_it_sent_before_it_changed_anything(conne
     new.check_readable(job, range(3), ["2t", *THIRD])
     old.check_readable(job, range(3), ["msl"])
     assert hidden(job.ingest(old.steps([1], THIRD), supersede=True)) == [("orca", 2, 6, date(1))]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are spared only at one site")
+def test_a_restart_keeps_the_files_that_it_sent_to_another_site_before(connect):
+    (old, new), job = versions("j013"), connect()
+    connect().ingest(old.steps([0]))
+    job.ingest(new.steps([0], THIRD), supersede=True)
+    assert hidden(job.ingest(new.steps([0]), "lynx", supersede=True)) == [("orca", 1, 2, date(0))]
 
 
 def test_a_job_that_changes_a_file_which_it_had_only_repeated_starts_again(connect):

@@ -63,6 +63,19 @@ def test_other_bytes_for_one_key_at_two_sites_leave_one_version(cluster, replace
     assert not all(len(lake.download(request, partial=True)) for request in requests)
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="both versions stand, and reads then get Conflict")
+def test_other_bytes_that_race_a_reinstatement_at_another_site_leave_one_version(cluster):
+    lake, old, new = cluster.connect("orca"), Simulation("r004"), Simulation("r004", seed=1)
+    lake.ingest(old.steps([0]), "lynx")
+    lake.ingest(old.steps([1]))
+    lake.withdraw(old.request([1]), "a slip")
+    with ThreadPoolExecutor(1) as threads, contextlib.suppress(cubelake.Conflict):
+        threads.submit(lake.reinstate, old.request([1]), site="orca")
+        lake.ingest(new.steps([1]), "lynx")
+    requests = (old.request([1], site=site) for site in ("orca", "lynx"))
+    assert not all(len(lake.download(request, partial=True)) for request in requests)
+
+
 def test_threads_may_make_their_first_uploads_together(cluster, tmp_path):
     large, small = tmp_path / "large", tmp_path / "small"
     large.write_bytes(Simulation("r002", nside=1024).field(0))

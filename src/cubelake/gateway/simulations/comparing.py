@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -17,6 +18,7 @@ from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.asking import Asker
+from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import (
     Compare,
@@ -34,10 +36,13 @@ from cubelake.gateway.simulations.calls import (
 from cubelake.gateway.simulations.restarts import adopt, restarts_in
 from cubelake.gateway.simulations.selecting import summarize
 from cubelake.gateway.simulations.spreading import Spreader
+from cubelake.grib.naming.streams import simulation_keys, simulation_name
 from cubelake.membership.gateways import Gateways
 from cubelake.model.arrays import Flags
+from cubelake.model.field import Variable
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Changed
+from cubelake.query import parse_request
 from cubelake.runtime import runtime
 from cubelake.simulations import doubt
 from cubelake.simulations.attempts import end_of
@@ -63,6 +68,8 @@ class Elsewhere:
     overlapping: set[Run] = field(default_factory=set)  # those with steps among the upload's
     # Each site's steps that have fields, by member, and the head of any site that does not tell.
     steps: dict[Run, list[dict[int, bytes] | Moment]] = field(default_factory=dict)
+    # The silent sites that were last heard to have each run, but none of the upload's variables.
+    of_other_variables: dict[Run, set[str]] = field(default_factory=dict)
     heads: dict[Run, Moment] = field(default_factory=dict)
     digests: dict[Key, dict[str, bytes]] = field(default_factory=dict)  # by site
     latest: dict[tuple[Run, int], Moment] = field(default_factory=dict)  # of each variable
@@ -99,7 +106,9 @@ class Comparer:
         asker: Asker,
         spreader: Spreader,
         reader: FieldReader,
+        summaries: Summaries,
     ) -> None:
+        self._summaries = summaries
         self._catalog, self._gateways, self._asker = catalog, gateways, asker
         self._spreader, self._reader, self._here = spreader, reader, gateways.site
         # By site and name: until when it need not be asked again, and its links' outages so far.
@@ -128,6 +137,9 @@ class Comparer:
             await self._catalog.current()
             looks = [self._look_at(name, keys, ahead, places, found) for name in self.others]
             await asyncio.gather(*looks)
+        for name, (run, own) in itertools.product(found.silent if ahead else (), keys.items()):
+            if await self._had_only_others(name, run, {number for number, _ in own}):
+                found.of_other_variables.setdefault(run, set()).add(name)
         return found
 
     async def preview(self, added: list[AddFacts], sites: list[str]) -> dict[str, list[Changed]]:
@@ -176,6 +188,14 @@ class Comparer:
             formats = [link.presence.reads_format for link in links if link.presence]
             found.older.update([name] * any(one < 3 for one in formats))
             found.perhaps_older.update([name] * any(one < 4 for one in formats))
+
+    async def _had_only_others(self, name: str, run: Run, numbers: set[int]) -> bool:
+        """Whether the site was last heard to have the run, but none of these variables."""
+        own = [self._catalog.view.variable(number) for number in sorted(numbers)]
+        request = parse_request(simulation_keys(own[0]))
+        known = await self._summaries.last_known(name, request, (run.project,))
+        theirs = [one.variable for one in known if simulation_name(one.variable) == run.name]
+        return bool(theirs) and set(map(_on_any_grid, own)).isdisjoint(map(_on_any_grid, theirs))
 
     async def _holdings(
         self, name: str, spans: list[Span], afresh: bool, found: Elsewhere
@@ -308,6 +328,10 @@ def has_run(view: View, run: Run) -> bool:
         or doubt.may_become(here, run.project)
         or doubt.may_become(run.project, here)
     )
+
+
+def _on_any_grid(variable: Variable) -> frozenset[tuple[str, str]]:
+    return frozenset((variable.key | {"gridspec": ""}).items())
 
 
 def _steps_in(view: View, span: Span) -> dict[int, bytes]:

@@ -213,16 +213,18 @@ class RunUpload:
 
         So a file for each variable makes one attempt, and any file can be sent twice.
         """
-        head = self._head(others)
-        if head is None or head < self.first or self._goes_back(news, others):
+        if self._goes_back(news, others):
             return False
-        if news and (silent := self._writers(others).intersection(others.silent)):
+        head, silent = self._head(others), others.of_other_variables.get(self.run, set())
+        if is_there := head is not None and self.first <= head:
+            silent = self._writers(others).intersection(others.silent) | silent
+        if news and silent:
             raise Unavailable(
                 f"{min(silent)} has steps of this run, and cannot be asked whether this upload"
                 " restarts it. Nothing was saved: name the `attempt` if it does, or leave out"
                 " `supersede` if it only adds variables"
             )
-        return True
+        return is_there
 
     def _goes_back(self, news: list[UploadedField], others: Elsewhere) -> bool:
         """Whether any site has one of these variables at the time of its new field, or later."""
