@@ -68,9 +68,9 @@ def prefer_the_first_grid() -> None:
 
 def swallow_backfills() -> None:
     """Subscribers hear only of steps at the head."""
-    event = merging._event
-    merging._event = lambda log, entry, kind, sequence: (
-        None if kind == "backfill" else event(log, entry, kind, sequence)
+    move = merging._move
+    merging._move = lambda position, log, events, counts: move(
+        position, log, [event for event in events if event.kind != "backfill"], counts
     )
 
 

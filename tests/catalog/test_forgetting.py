@@ -48,7 +48,7 @@ def test_only_the_latest_spent_streams_are_kept(monkeypatch):
         assert len(kept.numbers) == 3
         write(kept, "s0", 5, 99.0)
         changes = View(kept).changes("s0", Bookmark().unheard(View(kept).last_change("s0")))
-        assert [(c.number, c.key.get("date")) for c in changes] == [(1, None), (2, "19700106")]
+        assert [(c.number, c.moment) for c in changes] == [(1, None), (2, (5 * 86400, 0))]
 
 
 def test_other_gateways_drop_a_forgotten_stream_once():

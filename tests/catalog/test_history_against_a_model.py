@@ -140,11 +140,11 @@ def test_every_snapshot_and_the_log_follow_the_model(seed):
             )
             assert (listed.fields, listed.steps) == (len(live), len({day for _, day in live}))
     numbers = Bookmark().unheard(site.view.last_change(NAME))
-    told = [(one.kind, one.key, one.hiding, one.epoch) for one in site.view.changes(NAME, numbers)]
+    told = [(c.kind, c.moment, c.hiding, c.epoch) for c in site.view.changes(NAME, numbers)]
     site.apply(records.Upgrade(3))
     site.state = State(0, site.state.index, site.state.pack())
     assert site.read() == live and all(site.read(entry) == then for entry, then in past.items())
-    assert [(c.kind, c.key, c.hiding, c.epoch) for c in site.view.changes(NAME, numbers)] == told
+    assert [(c.kind, c.moment, c.hiding, c.epoch) for c in site.view.changes(NAME, numbers)] == told
 
 
 def test_late_news_of_a_restart_spares_what_a_later_one_saved():

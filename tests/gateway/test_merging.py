@@ -6,13 +6,15 @@ import random
 from dataclasses import dataclass
 
 import pytest
+from msgspec.structs import replace
 
 from cubelake.catalog.records import Expire
 from cubelake.catalog.simulations.bookmarks import Bookmark
-from cubelake.errors import Conflict
+from cubelake.errors import BadRequest, Conflict, TooLarge
 from cubelake.gateway.following.calls import Entry, Followed, SiteSource
-from cubelake.gateway.following.merging import Log, Silence, merge
+from cubelake.gateway.following.merging import Silence, merge
 from cubelake.gateway.following.position import Position
+from cubelake.gateway.following.site_log import Log
 from cubelake.gateway.following.sources import SourceReader
 from cubelake.model.moments import DAY
 from cubelake.simulations.attempts import claims_in
@@ -245,6 +247,17 @@ def side_by_side(seed):
 
 @pytest.mark.parametrize("seed", range(60))
 def test_of_jobs_side_by_side_each_step_is_told_once_and_withdrawn_before_its_winner(seed):
+    left, heard = side_by_side(seed)
+    for events in heard:
+        assert picture(events) == left
+
+
+@pytest.mark.parametrize("seed", range(15))
+def test_the_logs_of_gateways_that_send_no_history_are_merged_too(seed, monkeypatch):
+    read = SourceReader.read
+    monkeypatch.setattr(
+        SourceReader, "read", lambda *given: replace(read(*given), history=None, live={}, keys=[])
+    )
     left, heard = side_by_side(seed)
     for events in heard:
         assert picture(events) == left
@@ -527,3 +540,33 @@ def test_a_copy_that_lands_just_after_its_original_was_withdrawn_is_never_told()
     lynx.withdraw([1], 4)
     for events in *heard_in_each_order(*sites), live.catch_up(sites):
         assert [kind for kind, *_ in events] == ["step", "withdrawn"]
+
+
+@pytest.mark.parametrize(
+    "ahead",
+    [((3, 3), (3, 3)), ((5, 6), (2, 3)), ((4, 3),), tuple((n, n) for n in range(2, 10**6, 9))],
+    ids=["repeated", "unsorted", "backwards", "huge"],
+)
+def test_a_position_that_no_subscriber_can_reach_is_refused(ahead):
+    with pytest.raises((BadRequest, TooLarge)):
+        Position.parse(Position(0, {"orca": {NAME: Bookmark(0, ahead)}}).text())
+
+
+def test_a_bookmark_is_the_set_of_the_numbers_added_to_it():
+    dice, bookmark, heard = random.Random(1), Bookmark(), set()
+    for number in dice.choices(range(1, 40), k=150):
+        bookmark, heard = bookmark.adding(number), heard | {number}
+        assert bookmark.is_in_order and heard == set(filter(bookmark.has, range(1, 42)))
+        assert bookmark.unheard(41).tolist() == sorted(set(range(1, 42)) - heard)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a copy is new once its source has left the lake"
+)
+def test_a_copy_is_not_announced_when_its_source_site_leaves():
+    orca, lynx, subscriber = Site("orca"), Site("lynx"), Subscriber()
+    orca.save(1, 1)
+    subscriber.catch_up([orca, lynx])
+    lynx.save(1, 2)
+    lynx.view.stream(NAME).note_copied(1)
+    assert len(subscriber.catch_up([lynx])) == 1

@@ -9,7 +9,7 @@ import pytest
 from cubelake.catalog.records import Learn, Open, Restart, Upgrade
 from cubelake.catalog.rules.migration import records_of
 from cubelake.config import Settings
-from cubelake.errors import Conflict, Unavailable
+from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.gateway.coordinator import answer
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.histories import Lag
@@ -247,3 +247,31 @@ def test_two_attempts_are_rivals_only_once_their_sites_surely_share_one_record(
     both = SimpleNamespace(site_a="orca", site_b="lynx", series_a=0, rows_a=slice(None))
     with pytest.raises(error):
         asyncio.run(asked._compare(both, SimpleNamespace(site_results=[result])))
+
+
+def follower_of(routes):
+    reader = SimpleNamespace(subject="ana", sees=None)
+    return Follower(Lookout(None, routes, Settings(), None, Followed(NAME), reader, None))
+
+
+def test_a_site_that_is_added_during_a_call_is_asked_before_a_later_step_is_told():
+    orca, lynx = Site("orca"), Site("lynx")
+    (routes := Routes([orca, lynx])).sites = ["orca"]
+    follower, routes.sites = follower_of(routes), ["orca", "lynx"]
+    lynx.save(1, 1)
+    orca.save(2, 2)
+    events = asyncio.run(follower.poll(Position(), None, 0.0)).events
+    assert [event.key["date"] for event in events] == [date(1), date(2)]
+
+
+def test_a_sequence_gives_the_gap_that_a_second_site_filled_or_is_refused():
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    for day in 1, *range(3, 41):
+        orca.save(day, day)
+    lynx.save(2, 50, behind=True)
+    events = asyncio.run(follower_of(Routes(sites)).poll(39, None, 0.0)).events
+    assert [(event.kind, event.key["date"]) for event in events] == [("backfill", date(2))]
+    for day in range(51, 99):  # Orca no longer knows which of its steps came before.
+        orca.save(day, day)
+    with pytest.raises(BadRequest, match="resume with the `position`"):
+        asyncio.run(follower_of(Routes(sites)).poll(39, None, 0.0))

@@ -84,7 +84,7 @@ def test_an_upgrade_changes_no_snapshot_and_no_event(seed):
 
     def events():
         changes = site.view.changes(NAME, Bookmark().unheard(site.view.last_change(NAME)))
-        return [(c.kind, c.moment, c.hidden, c.hiding and c.hiding.reason) for c in changes]
+        return [(c.kind, c.moment, c.variables, c.hiding and c.hiding.reason) for c in changes]
 
     told = events()
     take_up_format_4(site)

@@ -71,13 +71,14 @@ def poll(
 def follow_event_streams(clients: Clients, dice: random.Random, pace: float) -> None:
     """As a browser does: each new connection, to any gateway, gives the last id that it heard."""
     while clients.rest(dice, pace):
-        progress, last_id = clients.pick_stream(dice), 0
+        progress, last_id, after = clients.pick_stream(dice), "0", 0
         for _ in range(dice.randint(1, 4) if progress.name else 0):
-            call = _listen(clients, dice, progress, last_id, None)
+            call = _listen(clients, dice, progress, after, None)
             call.server_sent = True
-            with clients.calling(call), _event_stream(clients, dice, progress, call) as lines:
+            stream = _event_stream(clients, dice, progress, call, last_id)
+            with clients.calling(call), stream as lines:
                 for event_id, event in _server_sent(lines):
-                    last_id = event_id
+                    last_id, after = event_id, event["sequence"]
                     call.events.append(_heard(event))
                     if dice.random() < 0.15 or clients.stopping.is_set():
                         break
@@ -85,10 +86,10 @@ def follow_event_streams(clients: Clients, dice: random.Random, pace: float) -> 
 
 @contextlib.contextmanager
 def _event_stream(
-    clients: Clients, dice: random.Random, progress: Progress, call: Listen
+    clients: Clients, dice: random.Random, progress: Progress, call: Listen, last_id: str
 ) -> Iterator[Iterable[bytes]]:
     path = "/v1/events?" + urlencode({"site": progress.stream.site, "stream": progress.name})
-    headers = {"Accept": "text/event-stream", "Last-Event-ID": str(call.after)}
+    headers = {"Accept": "text/event-stream", "Last-Event-ID": last_id}
     with contextlib.ExitStack() as stack:
 
         def connect(url: str) -> Iterable[bytes]:
@@ -97,7 +98,7 @@ def _event_stream(
         yield clients.at_any_gateway(dice, call.entry, connect)
 
 
-def _server_sent(lines: Iterable[bytes]) -> Iterator[tuple[int, dict[str, Any]]]:
+def _server_sent(lines: Iterable[bytes]) -> Iterator[tuple[str, dict[str, Any]]]:
     """Each whole event with its id, until the stream ends or is quiet."""
     event: dict[bytes, bytes] = {}
     with contextlib.suppress(TimeoutError):
@@ -109,7 +110,7 @@ def _server_sent(lines: Iterable[bytes]) -> Iterator[tuple[int, dict[str, Any]]]
             if event.get(b"event") == b"error":
                 raise error_of(event[b"data"])
             if b"data" in event and event.get(b"event") not in (b"notice", b"waiting"):
-                yield int(event[b"id"]), json.loads(event[b"data"])
+                yield event[b"id"].decode(), json.loads(event[b"data"])
             event = {}
 
 

@@ -255,6 +255,7 @@ class Event(msgspec.Struct):
     reason: str | None = None  # of a withdrawal
     position: str | None = None  # to resume from, as `after`
     result: Any = None  # with a feature: as an extraction in the format `json`
+    scope: dict[str, str] = {}  # what a request needs beside `key`, to have all its fields
 
 
 class Events(msgspec.Struct):
@@ -262,7 +263,6 @@ class Events(msgspec.Struct):
     events: list[Event]
     position: str | None = None  # where it ends: the next call's `after`
     notice: str | None = None  # that nothing matches yet
-    one_log: bool = False  # whether a sequence says as much as a position
     start: str | None = None  # the named cursor's position, if this batch starts there
 
 

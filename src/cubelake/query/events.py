@@ -16,12 +16,15 @@ def split_selector(given: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, 
     return {name: given[name] for name in given if name not in extraction}, extraction
 
 
-def request_for(event: Event, extraction: Mapping[str, Any]) -> dict[str, Any] | None:
-    """None for an event whose fields cannot be read."""
-    if event.expired or event.kind == "withdrawn":
-        return None
-    place = {"site": event.site, "source": event.stream}
-    return {"param": "all", **event.key, **place, **extraction}
+def requests_for(event: Event, extraction: Mapping[str, Any]) -> list[dict[str, Any]]:
+    """The first of them to have any field gives the event's result.
+
+    The second asks every site, since the run may have been moved while the event was waiting.
+    """
+    if event.expired or event.kind == "withdrawn" or not extraction:
+        return []
+    keys = {"param": "all", **event.key, "source": event.stream, **event.scope, **extraction}
+    return [{"site": event.site} | keys, {name: keys[name] for name in keys if name != "site"}]
 
 
 def check_reached(missing: list[Missing]) -> None:

@@ -1,5 +1,7 @@
 """Which changes of one log a subscriber has heard."""
 
+import bisect
+import itertools
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -24,21 +26,32 @@ class Bookmark(NamedTuple):
     def furthest(self) -> int:
         return self.ahead[-1][1] if self.ahead else self.after
 
+    @property
+    def is_in_order(self) -> bool:
+        pairs = itertools.pairwise(((0, self.after), *self.ahead))
+        return all(end < first <= last for (_, end), (first, last) in pairs)
+
     def has(self, number: int) -> bool:
         if number <= self.after or not self.ahead:
             return number <= self.after
-        return any(first <= number <= last for first, last in self.ahead)
+        at = bisect.bisect_left(self.ahead, (number + 1,))
+        return at > 0 and number <= self.ahead[at - 1][1]
 
     def unheard(self, last: int) -> Ints:
         numbers = np.arange(min(self.after, last) + 1, last + 1)
-        for first, end in self.ahead:
-            numbers = numbers[(numbers < first) | (numbers > end)]
-        return numbers
+        if not self.ahead:
+            return numbers
+        firsts, ends = np.array(self.ahead, np.int64).T
+        return numbers[np.searchsorted(firsts, numbers, "right") == np.searchsorted(ends, numbers)]
 
     def adding(self, number: int) -> "Bookmark":
         if number == self.after + 1 and not self.ahead:
             return Bookmark(number)
-        return self.union(Bookmark(0, ((number, number),)))
+        at = bisect.bisect_left(self.ahead, (number + 1,))
+        before, after = self.ahead[: max(at - 1, 0)], self.ahead[at + 1 :]
+        near = Bookmark(self.after, self.ahead[len(before) : at + 1])
+        near = near.union(Bookmark(0, ((number, number),)))
+        return Bookmark(near.after, before + near.ahead + after)
 
     def union(self, other: "Bookmark") -> "Bookmark":
         ranges = [(0, max(self.after, other.after))]

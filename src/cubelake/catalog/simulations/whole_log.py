@@ -3,45 +3,62 @@
 A gateway keeps it between calls, and reads only the changes that are new.
 """
 
+from collections.abc import Iterator
+from enum import IntEnum
+
 import numpy as np
 
 from cubelake.catalog.simulations import epochs
-from cubelake.catalog.simulations.changes import hiding_at
-from cubelake.catalog.simulations.numbering import ChangeKind, log_rows
+from cubelake.catalog.simulations.altered import WITHDRAWALS, Alterations, Numbers
+from cubelake.catalog.simulations.numbering import ChangeKind, log_rows, streams_of
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import SimulationRow
-from cubelake.catalog.state.veils import sequences_in
+from cubelake.catalog.state.veils import SHOWN, sequences_in
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Moments
 
+
+class Act(IntEnum):
+    """What a change does to its fields. Those of a forgotten stream are not known, and have 0."""
+
+    SAVE = 1
+    COPY = 2  # from another site
+    REINSTATE = 3
+    WITHDRAW = 4
+    SUPERSEDE = 5
+
+
 CHANGES_A_TURN = 500  # that need Python for each. A row of plain steps counts as one.
-MOST_TOUCHES = 16  # partial withdrawals of one step that are followed. Later ones are passed over.
-_WITHDRAWALS = ChangeKind.WITHDRAWAL, ChangeKind.THINNING, ChangeKind.CLEARING
 _COLUMNS = {
-    "slot": np.int64,  # of its stream, plus 1. Those of forgotten streams have 0.
+    "act": np.int8,
+    "fields": np.int64,  # the number of its set of variables
+    "slot": np.int64,  # of its stream
     "sequence": np.int64,
+    "live": bool,  # whether that step has yet to expire
     "time": complex,
-    "copied": bool,  # from another site
     "withdraws": bool,
-    "whole": bool,  # a withdrawal of every variable
-    "lost": np.int64,  # for any other withdrawal, the number of its set of variables
+    "whole": bool,  # a withdrawal that leaves nothing of its step
     "logged_in": complex,  # the epoch
     "since": complex,  # for a withdrawal, the epoch of its step's last change
     "epoch": complex,  # in which it is told, which for a withdrawal may be an earlier one
     "opens": bool,  # one of the withdrawals with which that epoch begins
-    "touched_by": np.int64,  # the step's next withdrawal, or 0
-    "undone_by": np.int64,  # its next whole withdrawal, or 0
+    "undone_by": np.int64,  # the step's next whole withdrawal, or 0
 }
-Losses = list[tuple[frozenset[int], Ints]]
+ByFields = Iterator[tuple[Numbers, Ints]]
 
 
 class WholeLog:
     """Each column is indexed by a change's number."""
 
     def __init__(self, state: State) -> None:
-        self._state, self.last, self._late_taken = state, 0, 0
-        self._sets: dict[frozenset[int], int] = {frozenset(): 0}
+        self._state = state
+        self._begin()
+
+    def _begin(self) -> None:
+        self.last, self._late_taken, self._unread = 0, 0, dict(self._state.tables.unread)
+        self._index = self._state.index  # up to which expiries have been noted
+        self._sets: dict[Numbers, int] = {Numbers(): 0}
         self._columns: dict[str, np.ndarray] = {
             name: np.zeros(64, kind) for name, kind in _COLUMNS.items()
         }
@@ -51,6 +68,9 @@ class WholeLog:
 
     def catch_up(self, simulation: SimulationRow) -> bool:
         """Reads some more of the log. Returns whether it has now read all."""
+        if self._unread != self._state.tables.unread:  # Fields may have other variables now.
+            self._begin()
+        self._note_expiries()
         if self.last < simulation.last:
             self._read(simulation)
             if self.last < simulation.last:
@@ -75,44 +95,54 @@ class WholeLog:
 
     @property
     def saves(self) -> Flags:
-        return (self["slot"] > 0) & ~self["withdraws"]
+        return (self["act"] > 0) & ~self["withdraws"]
 
-    def by_shape(self, numbers: Ints) -> list[tuple[Stream, Ints]]:
-        """Groups changes whose streams have the same variables, with one of those streams."""
-        spans, slots = self._state.spans, self["slot"][numbers] - 1
-        order = np.argsort(shapes := spans.shapes[slots], kind="stable")
-        groups = np.split(order, np.flatnonzero(np.diff(shapes[order])) + 1) if len(order) else []
-        return [
-            (stream, numbers[own]) for own in groups if (stream := spans.streams[slots[own[0]]])
-        ]
+    def by_fields(self, which: Flags) -> ByFields:
+        """Groups the numbers of those changes by their variables."""
+        numbers, sets = np.flatnonzero(which), list(self._sets)
+        numbers = numbers[np.argsort(self["fields"][numbers], kind="stable")]
+        for own in np.split(numbers, np.flatnonzero(np.diff(self["fields"][numbers])) + 1):
+            if len(own):
+                yield sets[self["fields"][own[0]]], own
 
-    def by_loss(self, withdrawals: Ints, counted: Flags | None = None) -> Losses:
-        """Groups places among these withdrawals by the variables that each takes.
+    def standing(self, heard: Flags) -> ByFields:
+        """Yields the fields whose last heard change saved them, by the numbers of those changes."""
+        time, heard = self["time"], heard & (self["act"] > 0)
+        touched = heard & np.isin(time, time[heard & self["withdraws"]])
+        yield from self.by_fields(heard & ~touched)
+        groups, alike = list(self.by_fields(touched)), list[Numbers]()
+        for variables, _ in groups:
+            parts = [part for own in alike for part in (own & variables, own - variables)]
+            alike = list(filter(None, [*parts, variables.difference(*alike)]))
+        for own in alike:
+            numbers = np.sort(np.concatenate([n for among, n in groups if own <= among]))[::-1]
+            last = numbers[np.unique(time[numbers], return_index=True)[1]]
+            yield own, last[~self["withdraws"][last]]
 
-        With `counted` it adds those of the step's later partial withdrawals, and keeps to the
-        ones that are counted. A 0 stands for no withdrawal.
-        """
-        known, losses, at = list(self._sets), [frozenset[int]()], withdrawals
-        groups = np.zeros(len(at), np.int64)
-        for _ in range(1 if counted is None else MOST_TOUCHES):
-            if not (lost := self["lost"][at]).any():
-                break
-            more = lost if counted is None else lost * counted[at]
-            pairs, groups = np.unique(groups * len(known) + more, return_inverse=True)
-            losses = [losses[n // len(known)] | known[n % len(known)] for n in pairs.tolist()]
-            at = self["touched_by"][at] * (lost > 0)
-        return [(own, np.flatnonzero(groups == group)) for group, own in enumerate(losses)]
+    def readable(self) -> ByFields:
+        """Likewise for the fields that can be read now."""
+        for variables, numbers in self.standing(np.ones(self.last + 1, bool)):
+            yield variables, numbers[self["live"][numbers]]
+
+    def _note_expiries(self) -> None:
+        spans, slots, live = self._state.spans, self["slot"], self["live"]
+        for slot in np.unique(slots[live & (spans.changed[slots] > self._index)]).tolist():
+            if (stream := spans.streams[slot]) and stream.expired_at > self._index:
+                own = np.flatnonzero(live & (slots == slot))
+                live[own] = stream.are_live(self["sequence"][own])
+        self._index = self._state.index
 
     def _read(self, simulation: SimulationRow) -> None:
-        first, work = self.last + 1, 0
+        first, work, tables = self.last + 1, 0, self._state.tables
+        altered = Alterations(simulation, streams_of(self._state, simulation.name), tables.format)
         for number, count, place, sequence, kind in log_rows(simulation, first, simulation.last):
-            withdraws = kind in _WITHDRAWALS
-            count = min(count, CHANGES_A_TURN) if withdraws else count
-            self._grow(number + count - 1)
-            if stream := self._state.tables.streams.get(simulation.streams[place]):
-                numbers = np.arange(number, number + count)
-                self._add(simulation, stream, numbers, numbers - number + sequence, kind)
-            if (work := work + (count if withdraws else 1)) >= CHANGES_A_TURN:
+            is_plain = kind < ChangeKind.WITHDRAWAL
+            taken = count if is_plain else min(count, CHANGES_A_TURN)
+            self._grow(number + taken - 1)
+            if stream := tables.streams.get(simulation.streams[place]):
+                numbers = np.arange(number, number + taken)
+                self._add(simulation, altered, stream, numbers, numbers - number + sequence, kind)
+            if (work := work + (1 if is_plain else taken)) >= CHANGES_A_TURN:
                 break
         else:
             self._grow(simulation.last)
@@ -120,46 +150,62 @@ class WholeLog:
 
     def _grow(self, last: int) -> None:
         self.last = last
-        if last >= len(self._columns["slot"]):
+        if last >= len(self._columns["act"]):
             for name, column in self._columns.items():
                 self._columns[name] = np.append(column, np.zeros(last, column.dtype))
 
     def _add(
-        self, row: SimulationRow, stream: Stream, numbers: Ints, steps: Ints, kind: int
+        self,
+        row: SimulationRow,
+        altered: Alterations,
+        stream: Stream,
+        numbers: Ints,
+        steps: Ints,
+        kind: int,
     ) -> None:
         logged = epochs.rows_for(row, numbers)
-        self["slot"][numbers] = self._state.spans.slot_of(stream) + 1
-        self["sequence"][numbers], self["time"][numbers] = steps, stream.moments(steps).sortable()
+        self["slot"][numbers], self["sequence"][numbers] = self._state.spans.slot_of(stream), steps
+        self["live"][numbers] = stream.are_live(steps)
+        self["time"][numbers] = stream.moments(steps).sortable()
         self["logged_in"][numbers] = self["epoch"][numbers] = logged["epoch"]
-        if stream.copied and kind < ChangeKind.WITHDRAWAL:
-            self["copied"][numbers] = np.isin(steps, sequences_in(stream.copied))
-        if kind in _WITHDRAWALS:
-            causes = zip(steps.tolist(), logged["entry"].tolist(), strict=True)
-            hidings = [hiding_at(stream, *cause, kind) for cause in causes]
-            self["withdraws"][numbers] = True
-            self["whole"][numbers] = [one.variables is None for one in hidings]
-            named = (one.variables or frozenset() for one in hidings)
-            self["lost"][numbers] = [self._sets.setdefault(own, len(self._sets)) for own in named]
-            self["opens"][numbers] = [one.kind == "superseded" for one in hidings]
+        if kind < ChangeKind.WITHDRAWAL:
+            sets, which = altered.saved(stream, steps)
+            self["fields"][numbers] = np.array([*map(self._number_of, sets)])[which]
+            are_copies = np.isin(steps, sequences_in(stream.copied))
+            self["act"][numbers] = np.where(are_copies, Act.COPY, Act.SAVE)
+            return
+        causes = zip(steps.tolist(), numbers.tolist(), logged["entry"].tolist(), strict=True)
+        made = [altered.of(stream, step, number, kind, entry) for step, number, entry in causes]
+        self["fields"][numbers] = [self._number_of(one.variables) for one in made]
+        self["act"][numbers] = Act.REINSTATE
+        if kind in WITHDRAWALS:
+            hidings = [one.hiding for one in made]
+            for_good = [one.kind == "superseded" for one in hidings]
+            self["withdraws"][numbers], self["opens"][numbers] = True, for_good
+            self["act"][numbers] = np.where(for_good, Act.SUPERSEDE, Act.WITHDRAW)
+            if kind != ChangeKind.THINNING:
+                self["whole"][numbers] = [h.variables is None or h.leaves != SHOWN for h in hidings]
+
+    def _number_of(self, variables: Numbers) -> int:
+        return self._sets.setdefault(variables, len(self._sets))
 
     def _link_withdrawals(self, first: int) -> None:
         """Ties each withdrawal from that number on to the earlier changes of its step."""
         if not len(new := first + np.flatnonzero(self["withdraws"][first:])):
             return
         time, undone_by = self["time"], self["undone_by"]
-        near = (time >= time[new].min()) & (time <= time[new].max()) & (self["slot"] > 0)
+        near = (time >= time[new].min()) & (time <= time[new].max()) & (self["act"] > 0)
         near = np.flatnonzero(near & (undone_by == 0))
         near = near[np.argsort(time[near], kind="stable")]
         after, before = near[1:], near[:-1]
         follows = (time[after] == time[before]) & (after >= first) & self["withdraws"][after]
         self["since"][after[follows]] = self["logged_in"][before[follows]]
         self["opens"][new] &= self["since"][new] < self["logged_in"][new]
-        for column, kind in ("touched_by", "withdraws"), ("undone_by", "whole"):
-            if len(places := np.flatnonzero(self[kind][near])):
-                earlier = near[: places[-1]]
-                later = near[places[np.searchsorted(places, np.arange(places[-1]), "right")]]
-                unlinked = (time[earlier] == time[later]) & (self[column][earlier] == 0)
-                self[column][earlier[unlinked]] = later[unlinked]
+        if len(places := np.flatnonzero(self["whole"][near])):
+            earlier = near[: places[-1]]
+            later = near[places[np.searchsorted(places, np.arange(places[-1]), "right")]]
+            same_step = time[earlier] == time[later]
+            undone_by[earlier[same_step]] = later[same_step]
 
     def _move_forward(self, late: np.void) -> None:
         """Gives a late attempt the withdrawals that it would have made, had it come in time."""

@@ -47,7 +47,7 @@ def subscribe(
             simulation, site, after, cursor, timeout, feature=feature, reduce=reduce
         )
         for event in itertools.islice(events, count):
-            line = {name: getattr(event, name) for name in Event.__struct_fields__}
+            line = {n: getattr(event, n) for n in Event.__struct_fields__ if n != "scope"}
             if event.result is not None:
                 with tempfile.TemporaryDirectory() as folder:
                     text = event.result.save(Path(folder, "result.json"), False).read_bytes()

@@ -17,7 +17,7 @@ from cubelake.client.result import Result
 from cubelake.errors import BadRequest, CubelakeError, NotFound, Overloaded, Unavailable
 from cubelake.protocol.api import CursorMove, Event, EventKind, Events
 from cubelake.query import parse_request
-from cubelake.query.events import check_reached, check_stepwise, request_for, split_selector
+from cubelake.query.events import check_reached, check_stepwise, requests_for, split_selector
 
 LONG_POLL = 20.0  # seconds
 PAUSE = 0.25  # after every gateway has failed
@@ -123,9 +123,11 @@ class Subscription(Iterator[StepEvent]):
 
     def _take(self) -> StepEvent:
         event, result = self._waiting[0], None
-        if self._followed.extraction and (asked := request_for(event, self._followed.extraction)):
+        for asked in requests_for(event, self._followed.extraction):
             result = self._extract(asked)
             check_reached(result.missing)
+            if len(result):
+                break
         self.after = self._waiting.popleft().sequence
         gone = result is not None and not len(result)
         return StepEvent(

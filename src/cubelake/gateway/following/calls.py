@@ -4,6 +4,7 @@ import msgspec
 import xxhash
 
 from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.catalog.simulations.whole_log import Act
 from cubelake.model.moments import Moment
 from cubelake.protocol.api import Cursor, EventKind
 from cubelake.query import Request
@@ -40,7 +41,7 @@ class Entry(msgspec.Struct, array_like=True):
     key: dict[str, str]
     moment: Moment | None  # None if it expired so long ago that it is forgotten
     expired: bool = False
-    hidden: bool = False  # by now withdrawn or superseded
+    hidden: bool = False  # All its fields are withdrawn or superseded by now.
     reason: str | None = None
     selected: bool = True
     opened: float = 0.0  # with `named`, its epoch: see catalog/simulations/epochs.py
@@ -48,24 +49,41 @@ class Entry(msgspec.Struct, array_like=True):
     saved_at: float | None = None  # known for the latest ones
     behind: bool = False  # another site had later steps by then
     unused: bool = False  # It keeps the places of the rest, for gateways of format 2.
-    stream: str = ""  # in full: names its stream's shape
-    partial: bool = False  # a withdrawal of only some variables
-    undone_by: int = 0  # in full: the step's next withdrawal, even if it was reinstated since
+    stream: str = ""  # in full: names its variables
+    partial: bool = False  # It leaves other fields of its step alone.
+    undone_by: int = 0  # in full: the step's next whole withdrawal, even if it was reinstated since
     undone_at: float | None = None  # Only gateways of format 2 set or read it.
     rivalled: bool = False  # a withdrawal of other bytes than another site has
     named: int = 0
     saved_by: float | None = None  # no earlier than it was saved
-    lost: str = ""  # in full: names the variables that it withdraws, or that it later loses
-    own_key: dict[str, str] | None = None  # in full: if it lacks variables of its stream
+    lost: str = ""  # for gateways of format 3: names the variables of a partial withdrawal
+    own_key: dict[str, str] | None = None  # Only gateways of format 3 set or read it.
     copied: bool = False  # in full: from another site
+    varying: tuple[str, ...] = ()  # the keys in which its variables differ
+    shown: str = ""  # in full: names those of its variables that are not hidden, unless all are
+    ordered_at: float = 0.0  # the stamp of the order that made it, if any
 
     @property
     def epoch(self) -> Epoch:
         return self.named, self.opened
 
     @property
+    def made_at(self) -> float:
+        """0 if that is no longer known."""
+        return self.ordered_at or self.saved_at or 0.0
+
+    @property
     def is_undone(self) -> bool:
         return self.hidden or self.undone_by > 0
+
+
+class Acts(msgspec.Struct, array_like=True):
+    """The changes of a log that do the same to the same variables, each at its own moment."""
+
+    act: Act
+    variables: str
+    numbers: bytes  # packed like moments, with no leads
+    moments: bytes
 
 
 class SiteSource(msgspec.Struct):
@@ -86,11 +104,15 @@ class SiteSource(msgspec.Struct):
     # Only if asked for in full. Moments are packed.
     variables: dict[str, bytes] = {}  # by the name of a set of them: a hash of each
     standing: dict[str, bytes] = {}  # by their variables: moments heard, and not withdrawn
+    copied: int = 0  # steps that it has as copies from other sites
+    history: list[Acts] | None = None  # of the whole log
+    live: dict[str, bytes] = {}  # by their variables: the moments that can be read
+    keys: list[bytes] = []  # of the variables, packed: see naming.py
+    # Gateways before format 4 send and read these in place of the last three.
     withdrawing: bytes = b""  # the moments of unheard withdrawals
     losing: dict[str, bytes] = {}  # those of them that are partial, by the variables that they take
     saving: bytes = b""  # the moments of unheard steps that are no copies
     copying: bytes = b""  # those of unheard copies that stand
-    copied: int = 0  # steps that it has as copies from other sites
     readable: list[bytes] = []  # the moments of its live steps, if other sites have had steps too
 
 

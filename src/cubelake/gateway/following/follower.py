@@ -13,8 +13,9 @@ from cubelake.flow.tasks import all_of
 from cubelake.gateway.following.calls import ForgetCursor, SaveCursor
 from cubelake.gateway.following.logs import past_the_head
 from cubelake.gateway.following.lookout import SILENT_WAIT, Lookout, Simulations
-from cubelake.gateway.following.merging import Log, Silence, merge
+from cubelake.gateway.following.merging import Silence, merge
 from cubelake.gateway.following.position import Position
+from cubelake.gateway.following.site_log import Log
 from cubelake.protocol.api import Cursor, Event, Events
 from cubelake.query.match.index import KEY_NAMES
 from cubelake.runtime import runtime
@@ -22,6 +23,7 @@ from cubelake.runtime import runtime
 EVENTS_A_CALL = 1000
 RETRY_PAUSE = 0.25  # while something is held back
 NUMBERS_A_REPLY = 20_000  # Every event has a position, with a number for each source.
+MOVES_AT_ONCE = 256  # of the parts of one cursor
 UNHEARD_ATTEMPT = "a site has yet to hear of an attempt: try again"
 
 
@@ -75,12 +77,16 @@ class Follower:
             raise NotFound(self._notice())
         name, before = self._followed.cursor_name(name), since.bookmarks if since else {}
         moves = [
-            self._save(Cursor(site, source, name, heard.after), heard.ahead, position.sequence)
+            (Cursor(site, source, name, heard.after), heard.ahead)
             for site in [*map(self.lookout.routes.check_site, position.bookmarks)]
             for source, heard in position.bookmarks[site].items()
             if heard != before.get(site, {}).get(source)
         ]
-        return max([position.sequence, *await all_of(moves)])
+        reached = [position.sequence]
+        for first in range(0, len(moves), MOVES_AT_ONCE):
+            some = moves[first : first + MOVES_AT_ONCE]
+            reached += await all_of([self._save(*move, position.sequence) for move in some])
+        return max(reached)
 
     async def forget_cursor(self, name: str) -> None:
         followed, lookout = self._followed, self.lookout
@@ -120,8 +126,7 @@ class Follower:
                 if exchanged or lookout.look_further(unread):
                     continue
             notice = None if logs else self._notice()
-            alone = self._followed.name and sum(map(len, position.bookmarks.values())) <= 1
-            return Events(start, events, position.text(), notice, bool(alone), self._start), logs
+            return Events(start, events, position.text(), notice, start=self._start), logs
 
     async def _look(self, position: Position, cursor: str | None, asked: list[str]) -> Simulations:
         """Also takes up the parts of a named cursor, as their sites answer."""
@@ -139,7 +144,8 @@ class Follower:
         self, simulations: Simulations, position: Position, most: int, exchanged: bool
     ) -> tuple[list[Event], bool]:
         """Returns the events, and whether the position moved at all."""
-        most = min(most, max(1, NUMBERS_A_REPLY // max(sum(map(len, simulations)), 1)))
+        size = max(sum(map(len, simulations)), position.size(), 1)
+        most = min(most, max(1, NUMBERS_A_REPLY // size))
         events, moved, silence = list[Event](), False, self.lookout.silence
         merged = (merge(logs, position, silence, exchanged=exchanged) for logs in simulations)
         for event in itertools.chain.from_iterable(merged):
@@ -176,10 +182,21 @@ class Follower:
                 log.settled = log.source.last
             for _ in merge(logs, position, Silence(), exchanged=True):  # when they were heard
                 if position.sequence == sequence:
+                    self._refuse_if_unordered(logs)
                     break
             if all(k.heard == k.source.heard for k in logs) and not lookout.look_further(logs):
                 raise Unavailable(UNHEARD_ATTEMPT)
         return position
+
+    def _refuse_if_unordered(self, logs: list[Log]) -> None:
+        """Raises if a gap was counted as filled before a step that may have been heard first."""
+        for log, other in itertools.permutations(logs, 2):
+            fills = (e for e in log.source.entries if e.behind and log.heard.has(e.number))
+            if other.entries and not other.entries[0].saved_at and any(fills):
+                raise BadRequest(
+                    f"a second site has filled a gap in {self._described()}, so a sequence does not"
+                    " say what was heard: resume with the `position` of an event"
+                )
 
     def _longest_wait(self, wait: float, *, has_begun: bool) -> float:
         """That nothing matches is said at once, or soon to one who may not look for it."""

@@ -5,7 +5,7 @@ import contextlib
 import functools
 import itertools
 from collections import defaultdict
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from contextlib import AbstractAsyncContextManager
 from typing import TypeVar
 
@@ -14,8 +14,9 @@ from cubelake.config import Settings
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import abandon, all_of
 from cubelake.gateway.following.calls import AwaitChange, Followed, Look, Looked
-from cubelake.gateway.following.merging import Log, Silence, differing_records
+from cubelake.gateway.following.merging import Silence, differing_records
 from cubelake.gateway.following.position import Position
+from cubelake.gateway.following.site_log import Log
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.simulations.spreading import relay
@@ -45,9 +46,7 @@ class Lookout:
         self._catalog, self._settings, self._summaries = catalog, settings, summaries
         self.routes, self.followed, self.reader, self._turn = routes, followed, reader, turn
         self.named_site = named_site and routes.check_site(named_site)
-        asked = followed.request and followed.request.sites
-        names = dict.fromkeys(map(routes.check_site, asked or routes.sites))
-        self.sites = sorted(names, key=lambda name: name != named_site)
+        self.sites = self._sites_now()
         self.has_looked = False
         self.looks: dict[str, Looked] = {}  # the latest of each site that answered
         self.silence = Silence()
@@ -55,6 +54,11 @@ class Lookout:
         self._in_full = False
         # By site: how far all logs were known to go when it was last asked.
         self._known: dict[str, dict[tuple[str, str], int]] = {}
+
+    def _sites_now(self) -> list[str]:
+        asked = self.followed.request and self.followed.request.sites
+        names = dict.fromkeys(map(self.routes.check_site, asked or self.routes.sites))
+        return sorted(names, key=lambda name: name != self.named_site)
 
     async def look(
         self, position: Position, cursor: str | None, only: Collection[str] = ()
@@ -64,6 +68,8 @@ class Lookout:
         With `only`, the last replies of the other sites are used again. The position must not have
         moved since then.
         """
+        if (sites := self._sites_now()) != self.sites:  # The config was reloaded during the call.
+            self.sites, self._known, only = sites, {}, ()
         asked = [site for site in self.sites if site in only or not only]
         known = {(site, s.name): s.last for site, own in self.looks.items() for s in own.sources}
         self._known |= dict.fromkeys(asked, known)
@@ -157,10 +163,12 @@ class Lookout:
         """Whether a change's kind may depend on steps that its own log does not show with it."""
         if any(log.entries for logs in simulations if len(logs) > 1 for log in logs):
             return True
-        # A backfill may be the latest step that the selector has.
+        # A backfill may be the latest step that a selector has, and a key must spare other fields.
         entries = (entry for logs in simulations for log in logs for entry in log.entries)
-        return bool(self.followed.request) and any(
-            entry.kind == "backfill" and entry.selected for entry in entries
+        return any(
+            entry.partial or (self.followed.request and entry.kind == "backfill")
+            for entry in entries
+            if entry.selected
         )
 
     def _take_bookmarks(self, position: Position) -> None:
@@ -178,7 +186,7 @@ class Lookout:
         at_named_site = named.sources if named else []
         defaults = {name for source in at_named_site for name in source.default_names}
         known = [source.simulation for looked in self.looks.values() for source in looked.sources]
-        simulations: defaultdict[str, list[Log]] = defaultdict(list)
+        named_logs = list[tuple[list[str], Log]]()
         for site, looked in self.looks.items():
             if self.followed.name and at_named_site and site != self.named_site:
                 # A namesake with other keys is no part of the run that was asked for.
@@ -189,5 +197,23 @@ class Lookout:
                 owned = (one for one in known if one.startswith(f"{source.simulation} of "))
                 name = next(owned, source.simulation) if source.in_doubt else source.simulation
                 log = Log(site, source, looked.mark, min(lasts, default=source.last))
-                simulations[name].append(log)
+                named_logs.append((_parts_of(name, source.default_names), log))
+        simulations, joined = defaultdict[str, list[Log]](list), _joined(n for n, _ in named_logs)
+        for names, log in named_logs:
+            simulations[joined[names[0]]].append(log)
         return sorted(simulations.values(), key=lambda own: min(k.source.began or 0 for k in own))
+
+
+def _parts_of(simulation: str, defaults: list[str]) -> list[str]:
+    """A source that is named by several default names is part of the simulation of each."""
+    name, of, project = simulation.partition(" of ")
+    return [one + of + project for one in defaults] if name == "+".join(defaults) else [simulation]
+
+
+def _joined(groups: Iterable[list[str]]) -> dict[str, str]:
+    """Maps each name to the first of all that it shares a group with, directly or not."""
+    together: dict[str, frozenset[str]] = {}
+    for names in groups:
+        own = frozenset(names).union(*(together.get(name, ()) for name in names))
+        together |= dict.fromkeys(own, own)
+    return {name: min(own) for name, own in together.items()}

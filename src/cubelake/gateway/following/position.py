@@ -7,17 +7,22 @@ import zlib
 import msgspec
 
 from cubelake.catalog.simulations.bookmarks import Bookmark, Count
-from cubelake.errors import BadRequest
+from cubelake.errors import BadRequest, TooLarge
 
 PLAIN, COMPRESSED = "p", "z"
-MOST_PLAIN_BYTES, MOST_BYTES = 300, 8 << 20
+MOST_PLAIN_BYTES, MOST_BYTES = 300, 4 << 20
+MOST_NUMBERS = 50_000  # sources, and ranges that were heard ahead
 _URL_SAFE = bytes.maketrans(b"+/", b"-_")
 
 
-class Position(msgspec.Struct, array_like=True):
+class Position(msgspec.Struct, array_like=True, omit_defaults=True):
     sequence: Count = 0
     bookmarks: dict[str, dict[str, Bookmark]] = {}  # by site and source
     marks: dict[str, str] = {}  # by site, once it has answered. It shows a restore
+    begun: tuple[int, ...] = ()  # hashes of the events so far of a change that takes several
+
+    def size(self) -> int:
+        return sum(1 + len(one.ahead) for own in self.bookmarks.values() for one in own.values())
 
     def text(self) -> str:
         form, packed = PLAIN, msgspec.msgpack.encode(self)
@@ -34,7 +39,16 @@ class Position(msgspec.Struct, array_like=True):
             if zlib.crc32(packed).to_bytes(4, "big") == checked[-4:]:
                 if text[0] == COMPRESSED:
                     packed = zlib.decompressobj().decompress(packed, MOST_BYTES)
-                return msgspec.msgpack.decode(packed, type=cls)
+                return msgspec.msgpack.decode(packed, type=cls)._checked()
         except (ValueError, zlib.error, msgspec.MsgspecError):
             pass
         raise BadRequest(f"{text[:40]!r} is neither a sequence nor the whole position of an event")
+
+    def _checked(self) -> "Position":
+        if self.size() > MOST_NUMBERS:
+            raise TooLarge(
+                f"a position can keep {MOST_NUMBERS:,} simulations: subscribe to fewer at once"
+            )
+        if not all(one.is_in_order for own in self.bookmarks.values() for one in own.values()):
+            raise ValueError
+        return self

@@ -29,7 +29,7 @@ from cubelake.gateway.http.reads import NO_TURN, body_turn, is_quick_to_parse
 from cubelake.gateway.writing.ingest import check_name
 from cubelake.protocol.api import CursorMove, Event, Events, Query
 from cubelake.query import jsonable, parse_request
-from cubelake.query.events import check_stepwise, request_for, split_selector
+from cubelake.query.events import check_stepwise, requests_for, split_selector
 
 routes = web.RouteTableDef()
 Packed = dict[str, msgspec.Raw]  # as JSON, which takes an eighth of the memory
@@ -81,11 +81,11 @@ async def _send_events(
     crowd = request.app[GATEWAY].crowd
 
     async def with_result(event: Event) -> Event:
-        if not (asked := request_for(event, extraction)):
-            return event
-        async with crowd.results.turn(subject):
-            result = await request.app[EXTRACT](request, Query(asked, partial=True))
-        return replace(event, result=result and msgspec.Raw(result), expired=not result)
+        for asked in requests_for(event, extraction):
+            async with crowd.results.turn(subject):
+                if result := await request.app[EXTRACT](request, Query(asked, partial=True)):
+                    return replace(event, result=msgspec.Raw(result))
+        return replace(event, expired=True)
 
     async def poll(after: int | Position, wait: float) -> Events:
         # Made each time, since a token can end while a stream is open.
@@ -203,11 +203,7 @@ def _start(after: int | str) -> int | Position:
 
 def _server_sent(batch: Events, noticed: bool) -> bytes:
     lines = [
-        b"id: %s\ndata: %s\n\n"
-        % (
-            str(event.sequence if batch.one_log else event.position or event.sequence).encode(),
-            msgspec.json.encode(event),
-        )
+        b"id: %s\ndata: %s\n\n" % (str(event.position).encode(), msgspec.json.encode(event))
         for event in batch.events
     ]
     if batch.notice and not noticed:

@@ -1,0 +1,128 @@
+"""Selectors that name some of a step's fields, and none of its others."""
+
+import functools
+import weakref
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+import msgspec
+import xxhash
+from cachetools import LRUCache
+
+from cubelake.catalog.simulations.altered import Numbers
+from cubelake.catalog.view import View
+from cubelake.model.field import SOFT_KEYS, Variable
+from cubelake.model.moments import TIME_AXES
+
+Key = dict[str, str]
+Keys = dict[int, Key]  # of variables, by their hashes
+VARIABLES_KEPT = 200_000  # in all the sets that are remembered
+
+
+@dataclass
+class VariableSet:
+    """What subscribers are told of some variables."""
+
+    variables: list[Variable]
+
+    @functools.cached_property
+    def keys(self) -> list[Key]:
+        return [variable.key for variable in self.variables]
+
+    @functools.cached_property
+    def hashes(self) -> list[int]:
+        """They stand for the variables between sites, whose catalogs number them differently."""
+        identities = (msgspec.msgpack.encode(one.identity) for one in self.variables)
+        return [int.from_bytes(xxhash.xxh3_64_digest(one), "little") for one in identities]
+
+    @functools.cached_property
+    def packed_hashes(self) -> bytes:
+        return b"".join(one.to_bytes(8, "little") for one in self.hashes)
+
+    @functools.cached_property
+    def packed_keys(self) -> bytes:
+        return zlib.compress(msgspec.msgpack.encode(dict(zip(self.hashes, self.keys, strict=True))))
+
+    @functools.cached_property
+    def name(self) -> str:
+        return xxhash.xxh3_64_hexdigest(self.packed_hashes)
+
+    @functools.cached_property
+    def shared(self) -> Key:
+        """The keys that they all have alike."""
+        pairs = set(self.keys[0].items()).intersection(*(key.items() for key in self.keys))
+        return {n: v for n, v in self.keys[0].items() if (n, v) in pairs and n not in SOFT_KEYS}
+
+    @functools.cached_property
+    def varying(self) -> tuple[str, ...]:
+        """The keys that a request must leave free to have them all."""
+        names = {name for key in self.keys for name in key}
+        differing = {n for n in names if len({key.get(n) for key in self.keys}) > 1}
+        hard = sorted(differing.difference(SOFT_KEYS))
+        is_enough = len({tuple(map(key.get, hard)) for key in self.keys}) == len(self.keys)
+        return tuple(hard if is_enough else sorted(differing))
+
+    @functools.cached_property
+    def is_mixed(self) -> bool:
+        return len({variable.axes for variable in self.variables}) > 1
+
+    @functools.cached_property
+    def axes(self) -> tuple[str, ...]:
+        """Enough to tell the steps of each apart. A date says the year and the month too."""
+        axes = {axis for variable in self.variables for axis in variable.axes}
+        implied = ("year", "month") if "date" in axes and self.is_mixed else ()
+        return tuple(axis for axis in TIME_AXES if axis in axes and axis not in implied)
+
+
+_sets = weakref.WeakKeyDictionary[View, LRUCache[Numbers, VariableSet]]()
+
+
+def variable_set(view: View, numbers: Numbers) -> VariableSet:
+    if (known := _sets.get(view.whole)) is None:
+        known = LRUCache(VARIABLES_KEPT, lambda one: min(len(one.variables) + 10, VARIABLES_KEPT))
+        _sets[view.whole] = known
+    if (found := known.get(numbers)) is None:
+        found = known[numbers] = VariableSet([*map(view.variable, sorted(numbers))])
+    return found
+
+
+def unpack_keys(packed: bytes) -> Keys:
+    return msgspec.msgpack.decode(zlib.decompress(packed), type=Keys)
+
+
+def narrowed(key: Key, own: Sequence[Key], others: Iterable[Key]) -> Key:
+    """Fits a selector to those variables, and adds the keys that leave out the others."""
+    key, left = dict(key), list(others)
+    for name in sorted(own[0], key=SOFT_KEYS.__contains__):
+        if all(name in one for one in own):
+            values = dict.fromkeys(one[name] for one in own)
+            named = [other for other in left if other.get(name) in values]
+            if name in key or len(named) < len(left) or (len(values) < 2 and name not in SOFT_KEYS):
+                key[name], left = "/".join(values), named
+    return key
+
+
+def split(own: Keys, spared: Sequence[Key]) -> list[Keys]:
+    """Parts variables, so that a selector for each part leaves out those that are to be spared."""
+    names = sorted({name for key in own.values() for name in key})
+    values = {name: {key.get(name) for key in own.values()} for name in names}
+    shared = [name for name in names if None not in values[name]]
+    spared = [key for key in spared if all(key.get(name) in values[name] for name in shared)]
+    choices = [parts for name in names if spared and len(parts := _parts_by(name, own)) > 1]
+    if not choices:
+        return [own]
+    return [some for part in min(choices, key=len) for some in split(part, spared)]
+
+
+def _parts_by(name: str, keys: Keys) -> list[Keys]:
+    """Groups variables by one key. Values that come with the same other keys stay together."""
+    by_value = defaultdict[str | None, Keys](dict)
+    for code, key in keys.items():
+        by_value[key.get(name)][code] = key
+    parts = defaultdict[object, Keys](dict)
+    for value, own in by_value.items():
+        rests = frozenset(frozenset((key | {name: ""}).items()) for key in own.values())
+        parts[value and rests] |= own
+    return list(parts.values())

@@ -1,0 +1,163 @@
+"""One site's log of a simulation, as far as a subscriber has heard it. No I/O."""
+
+import functools
+from collections import Counter, defaultdict, deque
+from collections.abc import Collection, Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from cubelake.catalog.simulations.whole_log import Act
+from cubelake.gateway.following.calls import Entry, SiteSource
+from cubelake.gateway.following.naming import Key, unpack_keys
+from cubelake.model.moments import Moment, Moments
+
+Variables = frozenset[int]  # by their hashes
+NONE = Variables()
+HIDES = Act.WITHDRAW, Act.SUPERSEDE
+
+
+class Deed(NamedTuple):
+    """What one change does to the followed fields of its step."""
+
+    number: int
+    act: Act
+    variables: Variables
+
+
+class Log:
+    def __init__(self, site: str, source: SiteSource, mark: str, settled: int) -> None:
+        self.site, self.source, self.mark = site, source, mark
+        self.settled = settled  # Changes up to it were there before the other sites were asked.
+        self.entries, self.heard = deque(source.entries), source.heard
+        self.is_short = False  # whether the merge needs a change beyond `entries`
+        # These three have only the steps that were unpacked.
+        self.standing = defaultdict[Moment, Variables](Variables)  # heard, and not withdrawn
+        self.deeds = defaultdict[Moment, list[Deed]](list)  # heard or not, in order
+        self._live = defaultdict[Moment, Variables](Variables)
+
+    @property
+    def is_heard(self) -> bool:
+        return self.heard.after >= self.source.last
+
+    @property
+    def is_settled(self) -> bool:
+        return bool(self.entries) and self.entries[0].number <= self.settled
+
+    @functools.cached_property
+    def variables(self) -> dict[str, Variables]:
+        hashes = self.source.variables.items()
+        return {name: frozenset(np.frombuffer(own, "<u8").tolist()) for name, own in hashes}
+
+    @functools.cached_property
+    def keys(self) -> dict[int, Key]:
+        return {code: key for own in self.source.keys for code, key in unpack_keys(own).items()}
+
+    @functools.cached_property
+    def _sent(self) -> dict[int, Entry]:
+        return {entry.number: entry for entry in self.source.entries}
+
+    def entry_of(self, deed: Deed) -> Entry | None:
+        """Returns None, and asks for more, if the site has not sent it."""
+        self.is_short |= deed.number not in self._sent
+        return self._sent.get(deed.number)
+
+    def unpack(self, wanted: Collection[Moment]) -> None:
+        """Takes in these steps, and the latest other one that stands. The source is `in_full`."""
+        source, times = self.source, Moments.of(wanted).sortable()
+        for name, packed in source.standing.items():
+            moments = Moments.unpack(packed)
+            if len(others := np.flatnonzero(~(taken := np.isin(moments.sortable(), times)))):
+                taken[others[moments[others].sortable().argmax()]] = True
+            for moment in moments[taken].pairs():
+                self.standing[moment] |= self.variables[name]
+        for name, packed in source.live.items():
+            for moment in _among(packed, times):
+                self._live[moment] |= self.variables[name]
+        if source.history is None:
+            return self._unpack_older(times)
+        found = defaultdict[Moment, dict[int, Deed]](dict)
+        for acts in source.history:
+            moments, variables = Moments.unpack(acts.moments), self.variables[acts.variables]
+            taken = np.isin(moments.sortable(), times)
+            numbers = Moments.unpack(acts.numbers).base[taken].tolist()
+            for number, moment in zip(numbers, moments[taken].pairs(), strict=True):
+                part = found[moment].get(number)
+                own = variables | part.variables if part else variables
+                found[moment][number] = Deed(number, acts.act, own)
+        self.deeds.update((moment, sorted(own.values())) for moment, own in found.items())
+
+    def _unpack_older(self, times: np.ndarray) -> None:
+        """A gateway from before format 4 says less of the changes beyond its entries."""
+        source, every = self.source, NONE.union(*self.variables.values())
+        beyond = Counter((Act.WITHDRAW, at) for at in _among(source.withdrawing, times))
+        beyond.update((Act.SAVE, at) for at in _among(source.saving, times))
+        beyond.update((Act.COPY, at) for at in _among(source.copying, times))
+        known: dict[int, tuple[Moment, Deed]] = {}
+        for entry in source.entries:
+            if not (entry.moment and entry.selected):
+                continue
+            act, own = Act.COPY if entry.copied else Act.SAVE, self.variables[entry.stream]
+            if entry.kind == "withdrawn":
+                act, own = Act.WITHDRAW, self.variables.get(entry.lost, every)
+            known[entry.number] = entry.moment, Deed(entry.number, act, own)
+            if end := entry.undone_by:
+                known.setdefault(end, (entry.moment, Deed(end, Act.WITHDRAW, every)))
+        for _, (moment, deed) in sorted(known.items()):
+            beyond[deed.act, moment] -= not self.heard.has(deed.number)
+            self.deeds[moment].append(deed)
+        for act, moment in +beyond:
+            self.deeds[moment].append(Deed(source.last + 1, act, every))
+        for packed in source.readable:
+            self._live.update(dict.fromkeys(_among(packed, times), every))
+
+    def coming(self, moment: Moment) -> Iterator[Deed]:
+        return (one for one in self.deeds.get(moment, ()) if not self.heard.has(one.number))
+
+    def next_deeds(self, moment: Moment, variables: Variables, after: int = 0) -> Iterator[Deed]:
+        """Yields the next unheard change of each of these fields, with those that it is for."""
+        for deed in self.coming(moment):
+            if deed.number > after and (own := deed.variables & variables):
+                yield deed._replace(variables=own)
+                if not (variables := variables - own):
+                    return
+
+    def hidden_next(self, moment: Moment, variables: Variables, after: int = 0) -> Variables:
+        deeds = self.next_deeds(moment, variables, after)
+        return NONE.union(*(one.variables for one in deeds if one.act in HIDES))
+
+    def will(self, act: Act, moment: Moment) -> Variables:
+        """The fields to which an unheard change does that."""
+        return NONE.union(*(one.variables for one in self.coming(moment) if one.act == act))
+
+    def readable(self, moment: Moment) -> Variables:
+        return self._live.get(moment, NONE)
+
+    def holding(self, moment: Moment) -> Variables:
+        """The fields that stand and have not expired. Only live fields are ever hidden."""
+        if not (held := self.standing.get(moment, NONE)):
+            return NONE
+        deeds = list(self.next_deeds(moment, held))
+        leaving = NONE.union(*(one.variables for one in deeds if one.act in HIDES))
+        staying = held.difference(*(one.variables for one in deeds))
+        # An older gateway says what can be read only if it knows that other sites have had steps.
+        source = self.source
+        is_known = source.history is not None or (source.seen and source.written_at[1:])
+        return leaving | (staying & self.readable(moment) if is_known else staying)
+
+    def bring_forward(self, moment: Moment) -> bool:
+        """Puts the next change of that step first. Returns False if the site has not sent it."""
+        if change := self.entry_of(next(self.coming(moment))):
+            self.entries.remove(change)
+            self.entries.appendleft(change)
+        return change is not None
+
+    def hear(self, number: int) -> None:
+        self.heard = self.heard.adding(number)
+        while self.entries and self.heard.has(self.entries[0].number):
+            self.entries.popleft()
+
+
+def _among(packed: bytes, times: np.ndarray) -> list[Moment]:
+    moments = Moments.unpack(packed)
+    return moments[np.isin(moments.sortable(), times)].pairs()

@@ -1,0 +1,185 @@
+"""Events, field by field, for random saves, copies, corrections, withdrawals and expiries."""
+
+import itertools
+import random
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from cubelake.catalog.records import Expire
+from cubelake.catalog.simulations import stamps
+from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.gateway.following.calls import Followed
+from cubelake.gateway.following.merging import Silence, merge
+from cubelake.gateway.following.position import Position
+from cubelake.gateway.following.site_log import Log
+from cubelake.gateway.following.sources import SourceReader, names_of
+from cubelake.model.field import Variable
+from cubelake.query import parse_request
+from tests.simulations.paper import NAME, Site, date
+
+KEYS = [{"number": m, "param": p} for m in "12" for p in ("167", "165", "151")]
+VARIABLES = [Variable({"expver": NAME, "gridspec": "g"} | key, ("date",)) for key in KEYS]
+DAYS = 1, 2, 3
+FIELDS = [(n, day) for n in range(len(KEYS)) for day in DAYS]
+SELECTORS = None, {}, {"param": "167"}, {"number": "1", "param": "165/151"}
+
+
+def named_by(key):
+    """Returns the fields that a selector names."""
+
+    def fits(own):
+        return all(value in key.get(name, value).split("/") for name, value in own.items())
+
+    return {(n, day) for n, day in FIELDS if fits(KEYS[n] | {"date": date(day)})}
+
+
+class Lake:
+    """Three real catalogs, and beside them each site's version and state of each field."""
+
+    def __init__(self, version=4):
+        names = "kestrel", "orca", "lynx"
+        self.sites = [Site(name, variables=VARIABLES, version=version) for name in names]
+        self.shown, self.withdrawn = ({site: {} for site in self.sites} for _ in range(2))
+        self.now, self.lapsed, self.ever = 100, set(), set()
+
+    def readable(self):
+        return {field: v for own in self.shown.values() for field, v in own.items()}
+
+    def save(self, site, fields, versions=None):
+        for day in sorted({day for _, day in fields}):
+            lasts = {name: one.last for name, one in site.state.tables.streams.items()}
+            members = sorted(n for n, own in fields if own == day)
+            site.save(day, self.now, members=members, attempt=1)
+            for name, stream in site.state.tables.streams.items() if versions else ():
+                if stream.last > lasts.get(name, 0):
+                    stream.note_copied(stream.last)
+        for field in fields:
+            self.shown[site][field] = versions[field] if versions else self.now
+            self.withdrawn[site].pop(field, None)
+        self.ever |= fields
+
+    def order(self, site, kind, days, keys):
+        added = site.order(
+            "reinstate" if kind == "reinstated" else "withdraw", days, self.now, **keys
+        )
+        orders = tuple(replace(one, kind=kind) for one in added.facts.withdrawals[site.name])
+        site.apply(replace(added, facts=replace(added.facts, withdrawals={site.name: orders})))
+
+    def change(self, dice, acts):
+        self.now += 1
+        act, site = dice.choice(acts), dice.choice(self.sites)
+        days = dice.choice([DAYS, [dice.choice(DAYS)]])
+        keys = {
+            "number": dice.choice(["1", "2", "1/2", "1/2"]),
+            "param": dice.choice(["167", "165", "167/151", "167/165/151", "167/165/151"]),
+        }
+        fields, readable = {f for f in named_by(keys) if f[1] in days}, self.readable()
+        self.said = act, site.name, days, keys
+        if act == "save":
+            self.save(site, fields - readable.keys())
+        elif act == "copy":
+            self.save(site, (fields & readable.keys()) - self.shown[site].keys(), readable)
+        elif act == "correct":
+            for one in self.sites:
+                self.order(one, "superseded", days, keys)
+                self.shown[one] = {f: v for f, v in self.shown[one].items() if f not in fields}
+            self.save(site, fields)
+        elif act in ("withdraw", "withdraw there"):
+            for one in self.sites if act == "withdraw" else [site]:
+                self.order(one, "withdrawn", days, keys)
+                for field in fields & self.shown[one].keys():
+                    self.withdrawn[one][field] = self.shown[one].pop(field)
+        elif act == "reinstate":
+            for one in dice.choice([self.sites, [site]]):
+                own, now = self.withdrawn[one], self.readable()
+                if all(now.get(f, own[f]) == own[f] for f in fields & own.keys()):
+                    self.order(one, "reinstated", days, keys)
+                    self.shown[one] |= {field: own.pop(field) for field in fields & own.keys()}
+        elif act == "expire":
+            site.apply(Expire(2e9))
+            self.lapsed |= self.shown[site].keys()
+            self.shown[site], self.withdrawn[site] = {}, {}
+        for one, other in itertools.product(self.sites, self.sites):
+            one.hear(other)
+        for one in self.sites:
+            assert {(n, day) for n, day in FIELDS if one.holds(day, n)} == self.shown[one].keys()
+
+
+class Subscriber:
+    """It keeps the text of its position, and the version of each field that it last read."""
+
+    def __init__(self, lake, selector):
+        self.lake, self.position, self.mirror = lake, Position().text(), {}
+        self.missed = set()
+        self.fields, self.followed = named_by(selector or {}), Followed(NAME)
+        if selector is not None:
+            self.followed = Followed(request=parse_request({"expver": NAME} | selector))
+
+    def poll(self, limit, most):
+        position, logs = Position.parse(self.position), []
+        for site in (one for one in self.lake.sites if names_of(one.view, self.followed)):
+            heard = position.bookmarks.get(site.name, {}).get(NAME, Bookmark())
+            source = SourceReader(site.view, self.followed, in_full=True).read(NAME, heard, limit)
+            logs.append(Log(site.name, source, "", source.last))
+        events = list(itertools.islice(filter(None, merge(logs, position, Silence())), most))
+        if position.text() == self.position and any(log.is_short for log in logs):
+            return self.poll(2 * limit, most)
+        is_done = not events and all(log.is_heard for log in logs)
+        assert is_done or position.text() != self.position
+        self.position = position.text()
+        return None if is_done else events
+
+    def catch_up(self, dice):
+        """Returns how often each field was told, and how often it was withdrawn."""
+        told, withdrawn, limit = Counter(), Counter(), dice.choice([3, 1000, 1000])
+        while (events := self.poll(limit, dice.choice([1, 1000, 1000]))) is not None:
+            for event in events:
+                fields = named_by(event.key)
+                assert fields <= self.fields
+                (site,) = (one for one in self.lake.sites if one.name == event.site)
+                if event.kind == "withdrawn":
+                    assert fields & (self.mirror.keys() | self.missed)
+                    withdrawn.update(fields & self.mirror.keys())
+                    self.mirror = {f: v for f, v in self.mirror.items() if f not in fields}
+                    continue
+                readable = self.lake.readable()
+                self.missed |= fields if event.expired else fields - readable.keys()
+                fields &= self.lake.ever if event.expired else readable.keys()
+                assert fields & self.mirror.keys() <= self.lake.lapsed, "told twice"
+                if not event.expired:
+                    assert fields & self.lake.shown[site].keys()
+                    told.update(fields)
+                    self.mirror |= {field: readable[field] for field in fields}
+        readable = {f: v for f, v in self.lake.readable().items() if f in self.fields}
+        assert readable.items() <= self.mirror.items()
+        assert self.mirror.keys() - readable.keys() <= self.lake.lapsed
+        return told, withdrawn
+
+
+ACTS = 3 * ["save", "copy"] + 2 * ["reinstate", "withdraw there"] + ["correct", "withdraw"]
+
+
+def follow(seed, acts, say=None):
+    dice, lake = random.Random(seed), Lake()
+    selector = dice.choice(SELECTORS)
+    live, lagging, late = (Subscriber(lake, selector) for _ in range(3))
+    for _ in range(dice.choice([6, 12, 20])):
+        before = lake.readable().items()
+        lake.change(dice, acts)
+        say and say(lake.said)
+        now, (told, withdrawn) = lake.readable().items(), live.catch_up(dice)
+        assert told == Counter({field for field, _ in now - before} & live.fields)
+        gone = {field for field, _ in before - now} & live.fields
+        assert withdrawn == Counter(gone if lake.said[0] != "expire" else ())
+        if dice.random() < 0.2:
+            lagging.catch_up(dice)
+    lagging.catch_up(dice)
+    late.catch_up(dice)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_each_field_is_told_as_it_comes_and_goes(seed, monkeypatch):
+    monkeypatch.setattr(stamps, "STAMPS_KEPT", 2 if seed % 2 else 32)
+    follow(seed, ACTS + ["expire"] * (seed % 4 > 1))
