@@ -14,6 +14,7 @@ from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.gateway.following import merging
 from cubelake.gateway.following.follower import Follower
+from cubelake.gateway.operations.access import Access
 from cubelake.gateway.reading.site_reads import SiteReads
 from cubelake.query.completeness import verdict
 
@@ -36,7 +37,11 @@ def read_a_stale_catalog() -> None:
     async def current_unless_reading(catalog: Replica) -> View:
         return catalog.view if reading.get() else await current(catalog)
 
+    async def check_token_hastily(access: Access) -> None:
+        pass
+
     SiteReads._open, Replica.current = open_hastily, current_unless_reading
+    Access.catch_up = check_token_hastily
 
 
 def repeat_an_event() -> None:
