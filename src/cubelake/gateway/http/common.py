@@ -48,10 +48,12 @@ async def catch_up_first(request: web.Request, handler: Handler) -> web.StreamRe
     _behind.set(None)
     _caller.set(None)
     if "Authorization" in request.headers:
-        access = request.app[GATEWAY].access
+        gateway, is_for_repairs = request.app[GATEWAY], request.path in FOR_REPAIRS
         try:
-            async with asyncio.timeout(REPAIRS_WAIT if request.path in FOR_REPAIRS else None):
-                await access.catch_up()
+            if not is_for_repairs:  # Its client should go elsewhere now, and not wait for nodes.
+                gateway.isolation.require_over()
+            async with asyncio.timeout(REPAIRS_WAIT if is_for_repairs else None):
+                await gateway.access.catch_up()
         except (Unavailable, TimeoutError) as error:
             _behind.set(str(error) or "the site's catalog does not answer")
     return await handler(request)
