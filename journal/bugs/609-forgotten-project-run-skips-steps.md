@@ -1,6 +1,6 @@
 # A project's forgotten run skips its subscribers past new steps
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** a model testing the storage core.
 
@@ -10,6 +10,8 @@ The promise: a subscriber gets each step once.
 
 **Cause:** `forget` in `catalog/rules/forgetting.py` keeps no last number for a private simulation, so that its name gives nothing away. The new steps are numbered from 1, and bookmarks still say that 1 to 3 were heard.
 
-**Fix:** none yet. Keep the last number under a hash of the name and the project, and show it only to members.
+**Fix:** From format 4 on, the last number is kept under a hash of the project and the name. Only that project's next run of the name, and its members, get it.
+
+**Cost:** 16 bytes for each such run. One that was forgotten before the upgrade is still numbered from 1.
 
 **Tests:** `tests/cluster/simulations/test_forgotten_runs.py::test_a_cursor_gets_every_new_step_of_a_projects_run`.

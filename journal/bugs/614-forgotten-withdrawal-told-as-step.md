@@ -1,6 +1,6 @@
 # A forgotten stream's withdrawals are told as steps, or never
 
-**Status:** open.
+**Status:** partly fixed.
 
 **Found by:** a model testing the storage core.
 
@@ -10,6 +10,8 @@ The promise: a hidden step gives the event `withdrawn`, also to a late subscribe
 
 **Cause:** `read` in `catalog/simulations/changes.py` makes every change of a forgotten stream a `step` with no moment. A selector no longer finds the log, since its variables are forgotten too.
 
-**Fix:** none yet. Keep the kinds, which a simulation's log has. If a position has unheard changes that are forgotten, tell the subscriber so, by an event or by `Conflict`.
+**Fix:** A stream with hidden fields is not forgotten while its simulation has live steps at any site. A run that is gone everywhere is still forgotten with its withdrawals, and by name its changes then come as undated, expired steps. Calling those `withdrawn` was dropped: the key would name the whole run. Keeping every such stream for good would keep the variables of every run that was ever moved or restarted.
+
+**Cost:** As for [610](610-forgotten-original-copy-announced-again.md).
 
 **Tests:** `tests/cluster/simulations/test_forgotten_runs.py::test_a_late_subscriber_hears_that_its_steps_were_withdrawn`.

@@ -1,6 +1,6 @@
 # A published run is private again once it is forgotten
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** a model testing the storage core.
 
@@ -10,6 +10,8 @@ The promise: publishing is for the whole run, and for good.
 
 **Cause:** `forget` in `catalog/rules/forgetting.py` drops the simulation's row, which has the mark `published`. The new row takes its owner from the upload and the other sites. The run's record is kept, but `learn` in `catalog/simulations/recording.py` applies only publications that are new to it.
 
-**Fix:** none yet. Take `published` from the run's record when a simulation's row is made.
+**Fix:** The record was not kept after all: `_forget_records` dropped one that held only a publication. From format 4 on it stays.
+
+**Cost:** A record for each published run.
 
 **Tests:** `tests/cluster/simulations/test_forgotten_runs.py::test_a_published_run_stays_published`.

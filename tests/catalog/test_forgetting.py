@@ -99,3 +99,14 @@ def test_a_snapshot_passes_over_the_streams_that_it_never_had():
         assert [key["expver"] for key in view.forgotten_since(request)] == [name]
         lines.append(lines_run(lambda view=view: list(view.forgotten_since(request))))
     assert lines[0] == lines[1]
+
+
+def test_a_stream_stays_while_another_site_has_live_steps_of_its_simulation(monkeypatch):
+    monkeypatch.setattr(forgetting, "SPENT_KEPT", 1)
+    monkeypatch.setattr(forgetting, "FORGOTTEN_AT_ONCE", 1)
+    apply(state := State(), records.Upgrade(4))
+    for number in range(4):
+        volume = write(state, f"s{number}", 0, 1.0)
+        for record in records.Expire(2.0), records.Close([volume]), records.Drop(volume):
+            assert apply(state, record)
+    assert forgetting.due(state, {"s1"}) == ["s0", "s2"]

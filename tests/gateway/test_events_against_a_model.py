@@ -1,5 +1,6 @@
 """Events, field by field, for random saves, copies, corrections, withdrawals and expiries."""
 
+import functools
 import itertools
 import random
 from collections import Counter
@@ -8,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from cubelake.catalog.records import Expire
+from cubelake.catalog.rules.apply import apply
 from cubelake.catalog.simulations import stamps
 from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.gateway.following.calls import Followed
@@ -183,3 +185,36 @@ def follow(seed, acts, say=None):
 def test_each_field_is_told_as_it_comes_and_goes(seed, monkeypatch):
     monkeypatch.setattr(stamps, "STAMPS_KEPT", 2 if seed % 2 else 32)
     follow(seed, ACTS + ["expire"] * (seed % 4 > 1))
+
+
+@pytest.mark.parametrize("version", [3, 4])
+@pytest.mark.parametrize("seed", range(8))
+def test_several_orders_in_one_entry_are_told_in_turn(seed, version):
+    dice, lake = random.Random(seed), Lake(version)
+    site, fields = lake.sites[0], {(n, 1) for n in range(len(KEYS))}
+    for part in {(0, 1), (1, 1)}, fields - {(0, 1), (1, 1)}:
+        lake.save(site, part)
+    (subscriber := Subscriber(lake, None)).catch_up(dice)
+    site.apply, withdrawals = functools.partial(apply, site.state), Counter()
+    site.state.index += 1
+    for _ in range(6):
+        lake.now += 1
+        keys = {
+            "number": dice.choice(["1", "1/2"]),
+            "param": dice.choice(["167", "165/151", "all"]),
+        }
+        named = named_by(keys if keys["param"] != "all" else {"number": keys["number"]}) & fields
+        is_withdrawal = dice.random() < 0.6
+        lake.order(site, "withdrawn" if is_withdrawal else "reinstated", [1], keys)
+        held = {field for field in fields if site.holds(1, field[0])}
+        withdrawals.update((lake.shown[site].keys() - held) & named)
+        lake.shown[site] = dict.fromkeys(held, 100)
+    assert subscriber.catch_up(dice)[1].keys() == withdrawals.keys()
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, reason="with no times, one of several sites' versions is told twice"
+)
+def test_a_late_subscriber_hears_once_of_a_field_that_several_sites_corrected(monkeypatch):
+    monkeypatch.setattr(stamps, "STAMPS_KEPT", 2)
+    follow(2865, ACTS)

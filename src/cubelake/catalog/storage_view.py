@@ -230,5 +230,5 @@ class StorageView:
         """The first expiry of each stream that has one due, ascending."""
         return [when for when, _ in self._state.live_streams.up_to(now)]
 
-    def due_to_be_forgotten(self) -> list[str]:
-        return forgetting.due(self._state)
+    def due_to_be_forgotten(self, live_elsewhere: Set[str]) -> list[str]:
+        return forgetting.due(self._state, live_elsewhere)

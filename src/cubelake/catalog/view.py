@@ -260,7 +260,8 @@ class View(StorageView):
         if simulation := self.simulation(name):
             return simulation.last
         hidden = name in self._tables.simulations or name in self._tables.streams
-        return 0 if hidden else forgetting.forgotten_steps(self._tables, name)
+        projects = self._state.recorded_projects if self._projects is None else self._projects
+        return 0 if hidden else forgetting.forgotten_steps(self._tables, name, projects)
 
     def changes(self, name: str, numbers: Ints) -> list[Change]:
         return changes.read(self._tables, self._logged(name), self.streams_in(name), numbers)
@@ -274,9 +275,6 @@ class View(StorageView):
         is_read = log.catch_up(simulation)
         logs[key] = log
         return log, is_read
-
-    def shape_of(self, stream: Stream) -> int:
-        return int(self._state.spans.shapes[self._state.spans.slot_of(stream)])
 
     def _logged(self, name: str) -> SimulationRow:
         simulation = self.simulation(name) or SimulationRow(name, last=self.last_change(name))

@@ -194,7 +194,7 @@ class Gateway:
         repeat(
             lambda: reread_stored_fields(catalog, gateways, self.reader, self._upload_threads), beat
         )
-        repeat(lambda: forget_spent_streams(catalog, gateways), 10 * beat)
+        repeat(lambda: forget_spent_streams(catalog, gateways, self.summaries), 10 * beat)
         repeat(self.registry.end_newness, beat)
         repeat(self.registry.settle_doubts, 2 * beat)
         repeat(self.spreader.send_changes, 2 * beat)

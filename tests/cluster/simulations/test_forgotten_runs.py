@@ -7,7 +7,8 @@ import pytest
 from tests.lake import BOX, Simulation
 from tests.skipping import BELIEVE_SKIPS, BRIEF, SkippingCluster
 
-PRIVATE, COPIED, WITHDRAWN, PUBLISHED = RUNS = [Simulation(f"f00{n}") for n in range(4)]
+PRIVATE, COPIED, WITHDRAWN, PUBLISHED, GONE, SECRET = (Simulation(f"f00{n}") for n in range(6))
+GONE_NAME, SECRET_NAME = "gone", "secret"
 REMEMBER_ONE = """
 from cubelake.catalog.rules import forgetting
 forgetting.SPENT_KEPT = forgetting.FORGOTTEN_AT_ONCE = 1
@@ -36,11 +37,11 @@ def named(run):
     return {"expver": run.expver}
 
 
-def wait_until_forgotten(orca):
+def wait_until_forgotten(orca, runs):
     """Has other runs expire. It asserts nothing, lest its failure pass for an expected one."""
     for number in range(100):
         orca.ingest(Simulation(f"{number:04d}").field(0), expires="1s")
-        requests = (run.request([0], site="orca", feature=BOX) for run in RUNS)
+        requests = (run.request([0], site="orca", feature=BOX) for run in runs)
         answers = (orca.extract(request, partial=True) for request in requests)
         if all({one.reason for one in answer.missing} == {"absent"} for answer in answers):
             return
@@ -50,7 +51,7 @@ def wait_until_forgotten(orca):
 
 @pytest.fixture(scope="module")
 def orca(make_module_cluster):
-    """A site that has forgotten each run's first days, of which a cursor had heard."""
+    """A site that has forgotten what it may of each run's first days, which a cursor had heard."""
     settings = {"seal_after": 0.5, "keep_aside": 1.0}
     cluster = make_module_cluster(ForgetfulCluster, ("orca", "lynx"), settings=settings)
     orca = cluster.connect("orca")
@@ -61,40 +62,45 @@ def orca(make_module_cluster):
     orca.publish(named(PUBLISHED))
     orca.ingest(COPIED.steps([0, 1]), expires=BRIEF)
     orca.copy(named(COPIED), to="lynx", expires="1y")
-    for run in RUNS:
-        hear(orca, named(run))
+    orca.ingest(SECRET.steps([0]), stream=SECRET_NAME, project="p1", expires=BRIEF)
+    orca.ingest(GONE.steps([0]), stream=GONE_NAME)
+    for followed in GONE_NAME, *map(named, (PRIVATE, COPIED, WITHDRAWN, PUBLISHED)):
+        hear(orca, followed)
     orca.withdraw(named(WITHDRAWN), reason="wrong forcing", site="orca", free=True)
+    orca.withdraw(GONE_NAME, reason="wrong forcing", free=True)
     cluster.expire_brief_steps()
-    wait_until_forgotten(orca)
+    wait_until_forgotten(orca, [PRIVATE, PUBLISHED, GONE, SECRET])
     return orca
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a project's forgotten run is numbered from 1 again"
-)
 def test_a_cursor_gets_every_new_step_of_a_projects_run(orca):
     orca.ingest(PRIVATE.steps([2, 3, 4]), project="p1")
     assert hear(orca, named(PRIVATE)) == [("step", f"1990010{day}") for day in (3, 4, 5)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a forgotten original's copy is announced as new"
-)
-def test_a_copy_is_not_announced_once_its_original_is_forgotten(orca):
+def test_a_copy_is_not_announced_long_after_its_original_expired(orca):
     assert hear(orca, named(COPIED)) == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a forgotten stream's withdrawals are never told"
-)
 def test_a_late_subscriber_hears_that_its_steps_were_withdrawn(orca):
     assert {kind for kind, _ in hear(orca, named(WITHDRAWN))} == {"withdrawn"}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a forgotten run is no longer published"
-)
 def test_a_published_run_stays_published(orca):
     orca.ingest(PUBLISHED.steps([2]), project="p1")
     outsider = orca.with_token(orca.issue_token("outsider", "read")["token"])
     assert not outsider.extract(PUBLISHED.request([2], feature=BOX), partial=True).missing
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a run that is gone everywhere loses its withdrawals"
+)
+def test_a_late_subscriber_hears_that_a_whole_run_was_withdrawn(orca):
+    assert [kind for kind, _ in hear(orca, GONE_NAME)] == ["withdrawn"]
+
+
+def test_only_its_project_can_tell_that_a_private_run_was_forgotten(orca):
+    outsider = orca.with_token(orca.issue_token("stranger", "read")["token"])
+    assert len(list(orca.subscribe(SECRET_NAME, timeout=0))) == 1
+    with pytest.warns(UserWarning, match="no site has a simulation"):
+        assert not list(outsider.subscribe(SECRET_NAME, timeout=0))

@@ -75,7 +75,8 @@ def commit(state: State, record: r.Commit) -> bool:
         _give_up(state, record)
     for append in record.appends if tables.format >= 4 else ():
         _supersede_earlier_versions(state, append)
-    newcomers = {append.stream: _append(state, append) for append in record.appends}
+    owners = record.ownership or r.Ownership()
+    newcomers = {append.stream: _append(state, append, owners) for append in record.appends}
     for append in record.appends if record.copied else ():
         tables.streams[append.stream].note_copied(append.after + 1)
     _fill_volumes(state, record)
@@ -227,13 +228,14 @@ def _extents(append: r.Append) -> Iterator[tuple[int, int, int, int]]:
     return zip(rows["variable"].tolist(), first, length, spacing, strict=True)
 
 
-def _append(state: State, append: r.Append) -> list[int]:
+def _append(state: State, append: r.Append, owners: r.Ownership) -> list[int]:
     """Returns the variables that are new to the stream."""
     if append.stream not in state.tables.streams:
         state.tables.streams[append.stream] = new = Stream(intern(append.stream))
         if state.tables.format >= 2:
             new.born = state.index
-            numbering.enter(state, new, forgotten_steps(state.tables, new.name))
+            project = owners.of_stream(new.name).project
+            numbering.enter(state, new, forgotten_steps(state.tables, new.name, [project]))
     stream, moments = state.tables.streams[append.stream], Moments.unpack(append.moments)
     stream.add_steps(moments, append.expires, append.checksums)
     state.note_new_steps()

@@ -2,10 +2,11 @@
 
 Each leaves 16 bytes: a hash of its name, and the last number that was given out under that name.
 Its simulation also leaves its keys and times, so that a snapshot which had it can be refused.
+A stream stays while the subscribers of a run that lives on need it.
 """
 
 import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Set
 
 import numpy as np
 import xxhash
@@ -36,9 +37,16 @@ def forgotten_names(traces: bytes) -> set[int]:
     return set(np.frombuffer(traces, TRACE)["name"].tolist())
 
 
-def forgotten_steps(tables: Tables, name: str) -> int:
+def forgotten_steps(tables: Tables, name: str, projects: Iterable[str]) -> int:
+    """The last number of a forgotten simulation that all could read, or that is these projects'."""
     traces = np.frombuffer(tables.forgotten, TRACE)
-    return int(traces["last"][traces["name"] == name_hash(name)].max(initial=0))
+    names = [name, *(_within(project, name) for project in projects if project)]
+    own = np.isin(traces["name"], np.array([*map(name_hash, names)], np.uint64))
+    return int(traces["last"][own].max(initial=0))
+
+
+def _within(project: str, name: str) -> str:
+    return f"{project}\n{name}"
 
 
 def is_spent(stream: Stream) -> bool:
@@ -48,13 +56,26 @@ def is_spent(stream: Stream) -> bool:
     return not table_of(b"".join(stream.tracks))[:, IN_VOLUME].any()
 
 
-def due(state: State) -> list[str]:
-    """The spent streams to forget, oldest first. It gives none until enough have gathered."""
+def due(state: State, live_elsewhere: Set[str] = frozenset()) -> list[str]:
+    """The spent streams to forget, oldest first. It gives none until enough have gathered.
+
+    `live_elsewhere` names the simulations of which other sites have live steps.
+    """
     streams = state.tables.streams
     if len(streams) - len(state.live_streams) < SPENT_KEPT + FORGOTTEN_AT_ONCE:
         return []
-    oldest = [name for _, name in state.by_change.above(-1) if not streams[name].expiries]
-    spent = (name for name in oldest[:-SPENT_KEPT] if is_spent(streams[name]))
+    live_here = {stream.source for stream in streams.values() if stream.expiries}
+
+    def is_needed(stream: Stream) -> bool:
+        """It shows that other sites' steps are copies, or says what was withdrawn."""
+        is_shared = not live_elsewhere.isdisjoint((stream.source, *stream.default_names))
+        return is_shared or bool(stream.hidings and stream.source in live_here)
+
+    expired = (streams[name] for _, name in state.by_change.above(-1) if not streams[name].expiries)
+    oldest = [stream for stream in expired if not is_needed(stream)]
+    if len(oldest) < SPENT_KEPT + FORGOTTEN_AT_ONCE:
+        return []
+    spent = (stream.name for stream in oldest[:-SPENT_KEPT] if is_spent(stream))
     return list(itertools.islice(spent, 4 * FORGOTTEN_AT_ONCE))
 
 
@@ -74,6 +95,8 @@ def forget(state: State, names: list[str]) -> None:
         used = {stream.name: 0}
         if not (any(kept) or secret):
             used[simulation.name] = simulation.last
+        elif not any(kept) and tables.format >= 4:  # Only its project is to know of it.
+            used[_within(simulation.project, simulation.name)] = simulation.last
         traces += [(name_hash(name), last) for name, last in used.items()]
         tables.unread.pop(stream.name, None)
     state.lapsed_spans = None
@@ -89,10 +112,11 @@ def forget(state: State, names: list[str]) -> None:
 
 
 def _forget_records(state: State, names: set[str]) -> None:
-    """Forgets the records that have become no more than a name. Attempts are kept for good."""
+    """Forgets the records that have become no more than a name. Attempts and publications stay."""
     for name in sorted(names - state.by_default_name.keys()):
         for record in list(state.tables.runs.get(name, {}).values()):
-            if not record.seen and record.sites <= {state.tables.site}:
+            is_published = record.published and state.tables.format >= 4
+            if not (record.seen or is_published) and record.sites <= {state.tables.site}:
                 state.put_record(record.run, None)
 
 

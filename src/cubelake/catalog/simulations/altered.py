@@ -7,7 +7,7 @@ outlast its expiry. Those of a withdrawal or a reinstatement are in the stream's
 import itertools
 import weakref
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -71,12 +71,13 @@ class Alterations:
     def of(self, stream: Stream, step: int, number: int, kind: int, entry: int) -> Altered:
         """What a withdrawal or a reinstatement did. Before format 3, its `entry` is 0."""
         own = self._history(stream, step, entry)
-        if len(own) > 1:
-            own = _share_of(own, self._changes_of(stream, step, entry), number)
         if not own:  # Its fields have since been given to other variables. See relabelling.py.
             unknown = Hiding(((step, step),), None, entry, "withdrawn", "")
             return Altered(self.saved_in(stream, step), unknown)
         hiding = own[-1].hiding
+        if len(own) > 1:
+            own = _share_of(own, self._changes_of(stream, step, entry), number)
+            hiding = own[-1].hiding if own else hiding
         if kind == ChangeKind.CLEARING or (kind == ChangeKind.WITHDRAWAL and not entry):
             moment = stream.moment(step)  # One change stands for all streams that lost the step.
             for other in self._streams.reaching(moment, moment, 0):
@@ -165,22 +166,29 @@ def _shows(altered: Altered) -> bool:
 def _share_of(history: list[Altered], changes: dict[int, bool], number: int) -> list[Altered]:
     """Deals a step's hidings out to its changes, in order. Returns those of one change.
 
-    A change takes those of one order. The last of its kind in a row takes any that are left.
+    A change takes those of one order, or of several that cannot be told apart. The last of its kind
+    in a row takes any that are left.
     """
     if not changes:
         return history
-    left = deque(history)
-    for (own, shows), following in itertools.zip_longest(changes.items(), [*changes.values()][1:]):
-        while left and _shows(left[0]) != shows:  # It was logged under another stream.
-            left.popleft()
-        share = [left.popleft()] if left else []
-        while left and _shows(left[0]) == shows and left[0].hiding.entry == share[0].hiding.entry:
-            if following == shows and not _is_one_order(left[0].hiding, share[0].hiding):
+    left, kinds = deque(history), list(changes.values())
+    for at, (own, shows) in enumerate(changes.items()):
+        if shows and _times_hidden(map(_shows, left)) > _times_hidden(kinds[at:]):
+            while left and not _shows(left[0]):  # These were logged under another stream.
+                left.popleft()
+        share, is_last = list[Altered](), kinds[at + 1 : at + 2] != [shows]
+        while left and _shows(left[0]) == shows:
+            first, hiding = (share or left)[0].hiding, left[0].hiding
+            if hiding.entry != first.entry or not (is_last or _is_one_order(hiding, first)):
                 break
             share.append(left.popleft())
         if own == number:
             return share
     return []
+
+
+def _times_hidden(shows: Iterable[bool]) -> int:
+    return sum(not kind for kind, _ in itertools.groupby(shows))
 
 
 def _is_one_order(one: Hiding, other: Hiding) -> bool:

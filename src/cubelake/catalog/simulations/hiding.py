@@ -208,7 +208,8 @@ def _reinstate(
     for selection in selections:
         for own in reinstatable(state, selection, entry):
             stream = state.tables.streams[own.stream]
-            stream.hide((Hiding(own.steps, own.variables, state.index, "reinstated", ""),))
+            hiding = Hiding(own.steps, own.variables, state.index, "reinstated", "")
+            stream.hide((replace(hiding, at=at) if state.tables.format >= 4 else hiding,))
             stream.restore_expiries(sequences_in(own.steps))
             state.note_change(stream)
             state.note_new_steps()

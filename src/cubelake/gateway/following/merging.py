@@ -97,7 +97,7 @@ def _events(logs: list[Log], log: Log, told: Told, news: News) -> Iterator[Event
         return
     keys = {code: key for one in logs for code, key in one.keys.items()}
     own, kind = {code: key for code, key in log.keys.items() if code in news.variables}, news.kind
-    spared = others & told.in_use(entry.moment, with_untold=bool(news.readers))
+    spared = others & told.spared(entry.moment, news)
     for part in split(own, [keys[code] for code in spared if code in keys]):
         rest = (keys[code] for code in (others | news.variables) - part.keys() if code in keys)
         readers = [one for one, held in news.readers.items() if not held.isdisjoint(part)]

@@ -1,6 +1,5 @@
 """Selectors that name some of a step's fields, and none of its others."""
 
-import functools
 import weakref
 import zlib
 from collections import defaultdict
@@ -13,6 +12,7 @@ from cachetools import LRUCache
 
 from cubelake.catalog.simulations.altered import Numbers
 from cubelake.catalog.view import View
+from cubelake.model.caching import cached_property
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import TIME_AXES
 
@@ -27,35 +27,35 @@ class VariableSet:
 
     variables: list[Variable]
 
-    @functools.cached_property
+    @cached_property
     def keys(self) -> list[Key]:
         return [variable.key for variable in self.variables]
 
-    @functools.cached_property
+    @cached_property
     def hashes(self) -> list[int]:
         """They stand for the variables between sites, whose catalogs number them differently."""
         identities = (msgspec.msgpack.encode(one.identity) for one in self.variables)
         return [int.from_bytes(xxhash.xxh3_64_digest(one), "little") for one in identities]
 
-    @functools.cached_property
+    @cached_property
     def packed_hashes(self) -> bytes:
         return b"".join(one.to_bytes(8, "little") for one in self.hashes)
 
-    @functools.cached_property
+    @cached_property
     def packed_keys(self) -> bytes:
         return zlib.compress(msgspec.msgpack.encode(dict(zip(self.hashes, self.keys, strict=True))))
 
-    @functools.cached_property
+    @cached_property
     def name(self) -> str:
         return xxhash.xxh3_64_hexdigest(self.packed_hashes)
 
-    @functools.cached_property
+    @cached_property
     def shared(self) -> Key:
         """The keys that they all have alike."""
         pairs = set(self.keys[0].items()).intersection(*(key.items() for key in self.keys))
         return {n: v for n, v in self.keys[0].items() if (n, v) in pairs and n not in SOFT_KEYS}
 
-    @functools.cached_property
+    @cached_property
     def varying(self) -> tuple[str, ...]:
         """The keys that a request must leave free to have them all."""
         names = {name for key in self.keys for name in key}
@@ -64,11 +64,11 @@ class VariableSet:
         is_enough = len({tuple(map(key.get, hard)) for key in self.keys}) == len(self.keys)
         return tuple(hard if is_enough else sorted(differing))
 
-    @functools.cached_property
+    @cached_property
     def is_mixed(self) -> bool:
         return len({variable.axes for variable in self.variables}) > 1
 
-    @functools.cached_property
+    @cached_property
     def axes(self) -> tuple[str, ...]:
         """Enough to tell the steps of each apart. A date says the year and the month too."""
         axes = {axis for variable in self.variables for axis in variable.axes}

@@ -1,6 +1,5 @@
 """One site's log of a simulation, as far as a subscriber has heard it. No I/O."""
 
-import functools
 from collections import Counter, defaultdict, deque
 from collections.abc import Collection, Iterator
 from typing import NamedTuple
@@ -10,6 +9,7 @@ import numpy as np
 from cubelake.catalog.simulations.whole_log import Act
 from cubelake.gateway.following.calls import Entry, SiteSource
 from cubelake.gateway.following.naming import Key, unpack_keys
+from cubelake.model.caching import cached_property
 from cubelake.model.moments import Moment, Moments
 
 Variables = frozenset[int]  # by their hashes
@@ -44,16 +44,16 @@ class Log:
     def is_settled(self) -> bool:
         return bool(self.entries) and self.entries[0].number <= self.settled
 
-    @functools.cached_property
+    @cached_property
     def variables(self) -> dict[str, Variables]:
         hashes = self.source.variables.items()
         return {name: frozenset(np.frombuffer(own, "<u8").tolist()) for name, own in hashes}
 
-    @functools.cached_property
+    @cached_property
     def keys(self) -> dict[int, Key]:
         return {code: key for own in self.source.keys for code, key in unpack_keys(own).items()}
 
-    @functools.cached_property
+    @cached_property
     def _sent(self) -> dict[int, Entry]:
         return {entry.number: entry for entry in self.source.entries}
 

@@ -137,7 +137,7 @@ class _SourceWriter:
     def add_entries(self, changes: list[Change], log: WholeLog | None) -> None:
         for change, own in zip(changes, self._selection.of_each(changes), strict=True):
             self._source.entries.append(entry := self._entry(change))
-            entry.selected = bool(own or not self._selection.request)
+            entry.selected = bool(own or not (self._selection.request or change.stream))
             if own:
                 self._name_fields(entry, change, own)
             if log:

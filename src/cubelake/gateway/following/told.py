@@ -41,9 +41,11 @@ class Told:
     def held(self, moment: Moment) -> Variables:
         return NONE.union(*(log.standing.get(moment, NONE) for log in self._logs))
 
-    def in_use(self, moment: Moment, *, with_untold: bool) -> Variables:
-        """The fields that stand and have not expired, and perhaps any others that can be read."""
-        untold = (log.readable(moment) for log in self._logs if with_untold)
+    def spared(self, moment: Moment, news: News) -> Variables:
+        """The fields that the key of an event must not name, unless it is about them."""
+        if news.kind == "withdrawn":
+            return self.held(moment)
+        untold = (log.readable(moment) for log in self._logs if news.readers)
         return NONE.union(*(log.holding(moment) for log in self._logs), *untold)
 
     def known(self, moment: Moment) -> Variables:
@@ -107,8 +109,8 @@ class Told:
     def _outlasting(self, log: Log, moment: Moment, deed: Deed) -> Log | None:
         """Returns a log that saves the fields of an expired original, to be told in its place."""
         lapsed = deed.variables - log.hidden_next(moment, deed.variables, deed.number)
-        for other in self._others(log) if deed.act == Act.SAVE else ():
-            if any(one.act == Act.SAVE for one in other.next_deeds(moment, lapsed)):
+        for other in self._others(log) if not self._was_copied(moment) else ():
+            if any(deed.act == one.act == Act.SAVE for one in other.next_deeds(moment, lapsed)):
                 return other
         return None
 
@@ -177,7 +179,7 @@ class Told:
         if deed.act == Act.COPY:
             new = own.difference(*(self._told_by(other, moment) for other in self._logs))
             if new == own and self._came_too_late(log, moment, deed):
-                new, own = NONE, self._pass_over(log, moment, deed._replace(variables=own))
+                new = own = self._pass_over(log, moment, deed._replace(variables=own))
         else:
             new = own - self._covered(log, moment, deed)
             if entry.expired and not self._readers(log, entry, new):

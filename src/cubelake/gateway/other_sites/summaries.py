@@ -115,6 +115,18 @@ class Summaries:
         whole = heard and not heard.unfinished and heard.when
         return whole - 2 * self._settings.heartbeat if whole else 0.0
 
+    def live_elsewhere(self) -> set[str] | None:
+        """The simulations that other sites have live steps of. None until all have been heard."""
+        others = [name for name in self._routes.sites if name != self._routes.here]
+        if not all(map(self.last_heard, others)):
+            return None
+        return {
+            heard.simulation_of.get(name, name)
+            for heard in map(self._heard.__getitem__, others)
+            for name, stream in heard.streams.items()
+            if stream.steps
+        }
+
     def live_streams(self, name: str) -> list[StreamSummary]:
         """The site's streams that had live steps when it was last heard."""
         heard = self._heard[name]
