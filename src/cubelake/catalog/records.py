@@ -157,6 +157,7 @@ class Append(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     expires: list[float]
     extents: bytes  # rows of APPENDED_EXTENT, by variable and sequence
     checksums: list[int] = []  # of each step's fields. See gateway/writing/checksums.py.
+    sizes: list[int] = []  # each step's bytes of GRIB
 
 
 class Lengthen(Record):

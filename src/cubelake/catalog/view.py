@@ -413,9 +413,6 @@ class View(StorageView):
     def use_of(self, project: str) -> int:
         return projects.use(self._state, project)
 
-    def has_quota_for(self, project: str, more: int) -> bool:
-        return projects.has_room(self._state, project, more)
-
     # Filling up
 
     def live_bytes(self) -> int:

@@ -237,7 +237,7 @@ def _append(state: State, append: r.Append, owners: r.Ownership) -> list[int]:
             project = owners.of_stream(new.name).project
             numbering.enter(state, new, forgotten_steps(state.tables, new.name, [project]))
     stream, moments = state.tables.streams[append.stream], Moments.unpack(append.moments)
-    stream.add_steps(moments, append.expires, append.checksums)
+    stream.add_steps(moments, append.expires, append.checksums, append.sizes)
     state.note_new_steps()
     rows = np.frombuffer(append.extents, r.APPENDED_EXTENT)
     if newcomers := stream.add_extents(rows["variable"], rows["extent"]):
@@ -302,7 +302,8 @@ def _fill_volumes(state: State, record: r.Commit) -> None:
             )
             state.whereabouts.note(number)
             stream.live_fields += count
-            stream.live_bytes += size
+            stream.live_bytes += 0 if append.sizes else size
+        stream.live_bytes += sum(append.sizes)
         state.note_change(stream)
 
 

@@ -27,7 +27,7 @@ from cubelake.catalog.state.extents import (
 )
 from cubelake.catalog.state.schema import NO_TRACK, TRACK, Schema
 from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding, Ranges, Veils
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Beat, Moment, Moments
 from cubelake.model.slices import Address, table_of
 
@@ -90,6 +90,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     # From format 4 on.
     uploads: bytes = b""  # UPLOAD rows, from the first that has `first_kept`
     checksums: bytes = b""  # uint32 for each of its last steps, or 0. See Append.
+    sizes: bytes = b""  # int64 bytes of GRIB for each of its last steps, or 0 if that is not known
 
     @property
     def source(self) -> str:
@@ -275,8 +276,14 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         return (kept >= 0) & (self.expiry_array().take(kept, mode="clip") != EXPIRED)
 
     def add_steps(
-        self, moments: Moments, expires: list[float], checksums: Sequence[int] = ()
+        self,
+        moments: Moments,
+        expires: list[float],
+        checksums: Sequence[int] = (),
+        sizes: Sequence[int] = (),
     ) -> None:
+        if sizes or self.sizes:
+            self.sizes += np.array(sizes or [0] * len(moments), "<i8").tobytes()
         if checksums or self.checksums:
             self.checksums += np.array(checksums or [0] * len(moments), "<u4").tobytes()
         stretches = bytearray(self.stretches)
@@ -360,6 +367,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         """Expires the steps that are due, of which there must be one. Returns their volumes."""
         expiries = self.expiry_array().copy()
         due = np.flatnonzero((expiries != EXPIRED) & (expiries <= now))
+        due_bytes = self._bytes_of(due, expiries != EXPIRED)
         expiries[due] = EXPIRED
         sequences = due + self.first_kept
         self._set_expiries(expiries)
@@ -368,8 +376,23 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         extents, tracks = self.extents_around(int(sequences[0]), int(sequences[-1]))
         counts = count_held(extents, sequences)
         left = self.live_fields - int(counts @ self.schema.sizes[tracks])
-        self.live_fields, self.live_bytes = left, self.live_bytes * left // self.live_fields
+        by_share = self.live_bytes * left // self.live_fields
+        self.live_fields = left
+        self.live_bytes = by_share if due_bytes is None else self.live_bytes - due_bytes
         return extents[counts > 0, IN_VOLUME].tolist()
+
+    def _bytes_of(self, places: Ints, live: Flags) -> int | None:
+        """Of live steps, by their places among the expiries. None if no step's size is known.
+
+        Steps from before format 4 share alike what the others leave of the live bytes.
+        """
+        if not self.sizes:
+            return None
+        known = np.frombuffer(self.sizes, "<i8")
+        sizes = np.concatenate([np.zeros(len(live) - len(known), np.int64), known])
+        unknown, rest = live & (sizes == 0), self.live_bytes - int(sizes[live].sum())
+        shared = rest * int(unknown[places].sum()) // max(1, int(unknown.sum()))
+        return int(sizes[places].sum()) + shared
 
     def volumes_with_expired_steps(self) -> set[int]:
         """Those not yet dropped, which in a rolling stream are only the oldest few."""
@@ -396,4 +419,5 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         passed = int(np.frombuffer(self.uploads, UPLOAD)["last"].searchsorted(self.first_kept))
         self.uploads = self.uploads[passed * UPLOAD.itemsize :]
         self.checksums = self.checksums[max(len(self.checksums) - len(self.expiries) // 2, 0) :]
+        self.sizes = self.sizes[max(len(self.sizes) - len(self.expiries), 0) :]
         self.next_expiry = float(expiries[live].min(initial=math.inf))

@@ -93,7 +93,7 @@ class Ingest:
         await self._require_format(terms, declared)
         upload = self._new_upload(terms, self._uploads)
         self._uploads.add(upload)
-        brought = self.intake.total
+        brought, order = self.intake.total, None
         try:
             fields = await receive(upload)
             if terms.running:
@@ -126,7 +126,7 @@ class Ingest:
             return self._with_access(receipt, order, opened)
         finally:
             self._uploads.remove(upload)
-            upload.finish(committed=receipt is not None)
+            upload.finish(committed=receipt is not None, proposed=bool(order and order.is_proposed))
 
     def _with_access(self, receipt: Receipt, order: Order, opened: list[str]) -> Receipt:
         for name in sorted({step.stream for step in receipt.steps}):

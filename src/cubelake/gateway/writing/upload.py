@@ -127,7 +127,6 @@ class Upload:
         self._last_placed: asyncio.Event | None = None
         self._appends: Appends = {}
         self._left_behind: Appends = {}  # those of them whose fields went to another volume
-        self._may_be_named = False  # its fields, by a commit
 
     async def receive(self, chunks: AsyncIterator[bytes]) -> list[UploadedField]:
         """Returns once every field is synced on its nodes."""
@@ -161,18 +160,16 @@ class Upload:
         if self._batch_bytes:
             self._start_batch()
         await asyncio.gather(*[task for task, _ in self._batches])
-        fields = await self._numbered()
-        self._may_be_named = not self._terms.dry_run
-        return fields
+        return await self._numbered()
 
-    def finish(self, *, committed: bool) -> None:
-        """If a commit failed, its fields are kept aside once their volumes have closed."""
+    def finish(self, *, committed: bool, proposed: bool) -> None:
+        """If a record that was `proposed` failed, its fields are kept aside, as it may yet hold."""
         abandon([*self._preparing, *(task for task, _ in self._batches)])
         for deposit in self._deposits:
             deposit.release()
         for volume in self._used:
             volume.retired |= not committed
-        if unnamed := self._left_behind if self._may_be_named else self._appends:
+        if unnamed := self._left_behind if committed or proposed else self._appends:
             self._background.spawn(self._take_back(unnamed))
         else:
             self._leave_volumes()

@@ -22,7 +22,7 @@ from cubelake.gateway.writing.committing.replacing import Replacement, Replacer,
 from cubelake.gateway.writing.committing.restoring import Restorer
 from cubelake.gateway.writing.committing.steps import (
     Step,
-    add_checksums,
+    add_checksums_and_sizes,
     appends_for,
     is_there,
     lengthenings,
@@ -57,6 +57,7 @@ class Order:
     completes: Sequence[tuple[str, float]] = ()  # the staged steps that the fields are from
     originals: dict[UploadedField, Original] = field(default_factory=dict)  # of a copy
     is_part: bool = False  # of steps that were found saved. It must never form one alone.
+    is_proposed: bool = False  # whether a record may have named its fields
 
     @property
     def least_expiry(self) -> float:
@@ -217,6 +218,7 @@ class Committer:
         record = self._record(order, decision, steps, replayed)
         news = [added.facts.run for added in record.facts if self._is_pressing(added)]
         if steps or record.lengthen or record.completes or record.facts:
+            order.is_proposed = True
             if not await self._catalog.propose(record):
                 return False
         elif not (await self._catalog.sync()).has_records(decision.records_seen):
@@ -304,7 +306,7 @@ class Committer:
         if view.format >= 4 and steps and self._comparer.others:
             record.asked = decision.asked
         if view.format >= 4:
-            add_checksums(record.appends, steps)
+            add_checksums_and_sizes(record.appends, steps)
         lost = decision.replacement.given_up.items()
         record.given_up = selections_of(Place(s.stream.name, s.sequence, n) for (n, _), s in lost)
         return record

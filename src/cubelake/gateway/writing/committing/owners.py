@@ -55,12 +55,7 @@ class Owners:
         for one in new if any(self.by_keys.values()) else ():
             charges[self.project_of(one)] += one.size
         for project, more in charges.items():
-            if not view.has_quota_for(project, more):
-                raise OverQuota(
-                    f"{project} keeps {view.use_of(project):,} bytes at {site}, and {more:,} more"
-                    f" would pass its quota of {view.quotas[project]:,}. They were not saved: wait"
-                    " for steps to expire, or ask the site's admin for more"
-                )
+            _check_quota(view, site, project, more)
         return dict(charges)
 
     def for_commit(
@@ -70,6 +65,22 @@ class Owners:
         owned = {name: self.by_name.get(own[0].stream, OPEN) for (name, _), own in steps.items()}
         owned = {name: owner for name, owner in owned.items() if owner.project}
         return Ownership(owned, self.by_keys, charges) if self.by_keys else None
+
+
+def _check_quota(view: View, site: str, owner: str, more: int) -> None:
+    """A run in doubt counts for each project that it may turn out to be."""
+    is_in_doubt = doubt.is_stand_in(owner)
+    for project in doubt.projects_of(owner) if is_in_doubt else [owner]:
+        if (quota := view.quotas.get(project)) is None:
+            continue
+        doubted = (one for one in view.count_by_project() if doubt.is_stand_in(one))
+        own = [project, *(one for one in doubted if project in doubt.projects_of(one))]
+        if (use := sum(map(view.use_of, own))) + more > quota:
+            raise OverQuota(
+                f"{project} keeps {use:,} bytes at {site}, and {more:,} more would pass its quota"
+                f" of {quota:,}. They were not saved: wait for steps to expire, or ask the site's"
+                " admin for more" + ". If the run is not that project's, name its own" * is_in_doubt
+            )
 
 
 async def find_owners(

@@ -65,6 +65,7 @@ class Parts:
         self._name_steps(sorted(order.fields, key=lambda one: one.moment))
         sorting = await sort_out(self._catalog, self._reader, order.fields, self._terms)
         order.owners.charge(self._catalog.view, self._nodes.site, sorting.new)
+        order.is_proposed = True
         for _ in range(TRIES):
             await self._settle_those_there()
             await self._stage_or_complete()

@@ -128,11 +128,12 @@ def appends_for(
     return appends
 
 
-def add_checksums(appends: list[Append], steps: dict[Step, list[UploadedField]]) -> None:
+def add_checksums_and_sizes(appends: list[Append], steps: dict[Step, list[UploadedField]]) -> None:
     for append in appends:
         sequences = range(append.after + 1, append.after + 1 + len(append.expires))
-        own = (steps[append.stream, sequence] for sequence in sequences)
+        own = [steps[append.stream, sequence] for sequence in sequences]
         append.checksums = [checksum_of(one.digest for one in fields) for fields in own]
+        append.sizes = [sum(one.size for one in fields) for fields in own]
 
 
 def lengthenings(view: View, replayed: Iterable[Step], expires: float) -> list[Lengthen]:
