@@ -181,7 +181,7 @@ def follow(seed, acts, say=None):
     late.catch_up(dice)
 
 
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", [*range(40), 974, 2343, 6779])
 def test_each_field_is_told_as_it_comes_and_goes(seed, monkeypatch):
     monkeypatch.setattr(stamps, "STAMPS_KEPT", 2 if seed % 2 else 32)
     follow(seed, ACTS + ["expire"] * (seed % 4 > 1))
@@ -217,4 +217,4 @@ def test_several_orders_in_one_entry_are_told_in_turn(seed, version):
 )
 def test_a_late_subscriber_hears_once_of_a_field_that_several_sites_corrected(monkeypatch):
     monkeypatch.setattr(stamps, "STAMPS_KEPT", 2)
-    follow(2865, ACTS)
+    follow(5897, ACTS)

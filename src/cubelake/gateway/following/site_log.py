@@ -62,6 +62,10 @@ class Log:
         self.is_short |= deed.number not in self._sent
         return self._sent.get(deed.number)
 
+    def time_of(self, deed: Deed) -> float:
+        """0 if that is no longer known, or the site has not sent the change."""
+        return entry.made_at if (entry := self._sent.get(deed.number)) else 0.0
+
     def unpack(self, wanted: Collection[Moment]) -> None:
         """Takes in these steps, and the latest other one that stands. The source is `in_full`."""
         source, times = self.source, Moments.of(wanted).sortable()
@@ -129,6 +133,14 @@ class Log:
     def will(self, act: Act, moment: Moment) -> Variables:
         """The fields to which an unheard change does that."""
         return NONE.union(*(one.variables for one in self.coming(moment) if one.act == act))
+
+    def copies(self, moment: Moment) -> Variables:
+        """The fields that were last heard to be saved as copies."""
+        copies = NONE
+        for number, act, own in self.deeds.get(moment, ()):
+            if act in (Act.SAVE, Act.COPY) and self.heard.has(number):
+                copies = copies | own if act == Act.COPY else copies - own
+        return copies
 
     def readable(self, moment: Moment) -> Variables:
         return self._live.get(moment, NONE)

@@ -65,6 +65,8 @@ class Told:
         if deed.act == Act.COPY:
             gone = deed.variables if entry.expired else fleeting
             return next(self._with_original(log, moment, deed, gone), None)
+        if earlier := next(self._ending_sooner(log, moment, deed), None):
+            return earlier
         if self._is_in_passing(log, moment, deed):
             return None
         new = self._of_new_version(moment, deed)
@@ -86,12 +88,24 @@ class Told:
         Fields that have gone again pass for copies of any version, and others of the last.
         """
         due = copy.variables - (gone & self.held(moment))
-        ends = log.next_deeds(moment, due, copy.number)
-        replaced = NONE.union(*(one.variables for one in ends if one.act == Act.SUPERSEDE))
+        replaced = _superseded_next(log, moment, copy)
         for other in self._others(log):
             hidden = other.will(Act.WITHDRAW, moment) | other.will(Act.SUPERSEDE, moment)
             if other.will(Act.SAVE, moment) & due - (replaced - hidden):
                 yield other
+
+    def _ending_sooner(self, log: Log, moment: Moment, deed: Deed) -> Iterator[Log]:
+        """Yields the logs with an unheard version that was superseded before this one was hidden.
+
+        The time of an order is kept for good, and that of a save only for a while.
+        """
+        for end in log.next_deeds(moment, deed.variables, deed.number):
+            ends_at = log.time_of(end) if end.act in HIDES and deed.act == Act.SAVE else 0.0
+            for other in self._others(log) if ends_at else ():
+                rivals = end.variables & other.will(Act.SAVE, moment)
+                ends = (one for one in other.coming(moment) if one.act == Act.SUPERSEDE)
+                if any(e.variables & rivals and 0 < other.time_of(e) < ends_at for e in ends):
+                    yield other
 
     def _of_new_version(self, moment: Moment, deed: Deed) -> Variables:
         """The fields of an original, or those of a reinstatement that others may hold otherwise."""
@@ -128,9 +142,11 @@ class Told:
                     is_first = bool(own - rewritten or alike)
                     returns = log.next_deeds(moment, own, deed.number)
                     if any(one.act == Act.REINSTATE for one in returns):
-                        is_first &= _time_of(other, rise) <= entry.made_at
+                        is_first &= other.time_of(rise) <= entry.made_at
                 elif rise.act == Act.REINSTATE and own - self._in_several_versions(moment):
-                    is_first = 0 < _time_of(other, rise) < entry.made_at
+                    is_first = (
+                        bool(other.entry_of(rise)) and 0 < other.time_of(rise) < entry.made_at
+                    )
                 else:
                     is_first = self._had_lapsed(other, moment, rise, entry)
                 if is_first:
@@ -200,9 +216,13 @@ class Told:
         return log.holding(moment) | log.standing[moment].difference(*withdrawn)
 
     def _covered(self, log: Log, moment: Moment, deed: Deed) -> Variables:
-        """The fields that others hold, but for a version that is about to give way to this one."""
+        """The fields that others hold, but for a version that is about to give way to this one.
+
+        A copy covers no original, since it may have been heard too early.
+        """
         new = NONE if self._is_in_passing(log, moment, deed) else self._of_new_version(moment, deed)
-        held = ((other, other.holding(moment)) for other in self._others(log))
+        doubted = deed.variables if deed.act == Act.SAVE else NONE
+        held = ((k, k.holding(moment) - (doubted & k.copies(moment))) for k in self._others(log))
         return NONE.union(*(own - other.hidden_next(moment, own & new) for other, own in held))
 
     def _came_too_late(self, log: Log, moment: Moment, copy: Deed) -> bool:
@@ -244,17 +264,20 @@ class Told:
         assert moment
         readers = {log: NONE if entry.expired or entry.hidden else variables & shown}
         lacking = variables - readers[log]
-        for other in self._logs if lacking else ():
-            for deed in other.coming(moment):
-                is_own = other is log and deed.number == entry.number
-                if not is_own and (
-                    deed.act == Act.SAVE or (other, deed.act) == (log, Act.SUPERSEDE)
-                ):
-                    lacking -= deed.variables
+        if lacking:
+            lacking -= log.will(Act.SUPERSEDE, moment)
+            lacking = lacking.difference(*self._saved_later(log, entry, moment))
         for other in self._logs:
             readers[other] = readers.get(other, NONE) | (lacking & other.readable(moment))
             lacking -= readers[other]
         return {one: own for one, own in readers.items() if own}
+
+    def _saved_later(self, log: Log, entry: Entry, moment: Moment) -> Iterator[Variables]:
+        """Yields the fields of the other unheard originals that are not superseded next."""
+        for other in self._logs:
+            for deed in other.coming(moment):
+                if deed.act == Act.SAVE and (other, deed.number) != (log, entry.number):
+                    yield deed.variables - _superseded_next(other, moment, deed)
 
     def _others(self, log: Log) -> Iterator[Log]:
         return (other for other in self._logs if other is not log)
@@ -267,6 +290,6 @@ def _deed_of(log: Log, entry: Entry, moment: Moment) -> Deed:
     return next(one for one in log.deeds[moment] if one.number == entry.number)
 
 
-def _time_of(log: Log, deed: Deed) -> float:
-    entry = log.entry_of(deed)
-    return entry.made_at if entry else 0.0
+def _superseded_next(log: Log, moment: Moment, deed: Deed) -> Variables:
+    ends = log.next_deeds(moment, deed.variables, deed.number)
+    return NONE.union(*(one.variables for one in ends if one.act == Act.SUPERSEDE))
