@@ -8,7 +8,7 @@ import pytest
 ROOT = Path(__file__).parent.parent
 PAGES = [
     path
-    for folder in (".", "docs", "journal", "examples", "benchmarks")
+    for folder in (".", "docs", "journal", "journal/bugs", "examples", "benchmarks")
     for path in sorted((ROOT / folder).glob("*.md"))
 ]
 

@@ -20,6 +20,7 @@ class NodeStatus(msgspec.Struct):
     aside_bytes: int = 0  # of those used: removed, and kept for `keep_aside`
     held_volumes: int = 0  # at which an unusually large clean-up has stopped
     unfit_file_system: str | None = None  # why it may lose what it has synced
+    since_heard: float = 0.0  # seconds since it last answered a heartbeat
 
 
 class LinkStatus(msgspec.Struct):

@@ -27,7 +27,9 @@ def settle(lake: str, site: str | None, timeout: float | None) -> None:
     with open_lake(lake, site, cubelake.Timeouts(retry=0, silence=10)) as connected:
         names = [connected.site] if site else list(connected.sites)
         while time.monotonic() - troubled < CALM_FOR:
-            if troubles := [f"{n}: {t}" for n in names if (t := _trouble_at(connected, n))]:
+            waited = max(time.monotonic() - began, CALM_FOR - 2 * LOOK_EVERY)
+            found = ((name, _trouble_at(connected, name, waited)) for name in names)
+            if troubles := [f"{name}: {trouble}" for name, trouble in found if trouble]:
                 troubled = time.monotonic()
                 if timeout is not None and troubled - began > timeout:
                     raise Unavailable("not settled. " + "; ".join(troubles))
@@ -37,7 +39,8 @@ def settle(lake: str, site: str | None, timeout: float | None) -> None:
     click.echo("Settled.")
 
 
-def _trouble_at(lake: "cubelake.Lake", site: str) -> str | None:
+def _trouble_at(lake: "cubelake.Lake", site: str, waited: float) -> str | None:
+    """A node that has just hung still counts as up, so each must have been heard since `waited`."""
     try:
         seen = msgspec.convert(lake.status(site), SiteStatus)
     except Unavailable as error:
@@ -45,7 +48,7 @@ def _trouble_at(lake: "cubelake.Lake", site: str) -> str | None:
     if not seen.catalog.available:
         return "the catalog is not available"
     absent = [member.name for member in seen.catalog.members if not member.healthy]
-    absent += [node.name for node in seen.nodes if not node.up]
+    absent += [node.name for node in seen.nodes if not node.up or node.since_heard > waited]
     if absent:
         return f"waiting for {', '.join(absent)}"
     if seen.lost_fields:

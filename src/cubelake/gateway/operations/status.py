@@ -238,4 +238,5 @@ class Reporter:
             aside_bytes=vitals.aside if vitals else 0,
             held_volumes=vitals.held if vitals else 0,
             unfit_file_system=vitals.unfit if vitals else None,
+            since_heard=runtime().monotonic() - node.heard,
         )

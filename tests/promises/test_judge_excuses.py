@@ -1,0 +1,82 @@
+"""A fault should excuse only what it can cause, where and while it can."""
+
+import pytest
+
+from checks.promises import record as r
+from checks.promises.judge import History
+from checks.promises.judge.refusals import has_a_cause
+from checks.promises.judge.simulations.mistakes import judge_mistakes
+from cubelake.errors import Missing
+from tests.promises.test_judge import download, rules, sent  # noqa: F401
+
+RUN = r.Run(seed=0, expver="test", sites=["orca", "lynx"], start=0, seconds=60, wall_offset=0)
+KEYS = [r.Key(1, 1, param, 0) for param in (167, 151)]
+
+
+def too_lenient(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def one_node(site, start, end):
+    return r.Fault(kind="kill", targets=[site, f"{site}-node-1"], start=start, end=end)
+
+
+def mend(at, kind, **more):
+    return r.Mend(start=at, end=at + 1, run=0, kind=kind, day=0, site="orca", **more)
+
+
+def mistakes(*entries, delivered=(), missing):
+    digests = [r.digest(message) for message in delivered]
+    read = r.MendedRead(
+        start=40, end=41, run=0, entry="lynx", keys=KEYS, digests=digests, missing=[missing]
+    )
+    saved = mend(10, "save", messages={167: b"one", 151: b"two"})
+    return [one.rule for one in judge_mistakes(History([RUN, saved, *entries, read]))]
+
+
+def gap(params, reason):
+    key = {"generation": "1", "realization": "1", "param": params, "date": r.date_text(0)}
+    return Missing(key, reason, None, "orca")
+
+
+@too_lenient("any fault in a site is taken for a cut")
+def test_the_loss_of_one_node_parts_no_sites():
+    assert not one_node("orca", 0, 5).may_part("orca", "lynx")
+
+
+@too_lenient("one node's restart excuses 20 s of unreachable")
+def test_one_nodes_restart_does_not_explain_a_silent_site_afterwards():
+    late = download(20, gap="unreachable", site="lynx")
+    assert not has_a_cause(History([RUN, one_node("lynx", 0, 5), late]), late)
+
+
+@too_lenient("an entry that says unreachable excuses half a step")
+def test_half_a_step_is_found_though_the_rest_is_called_unreachable():
+    assert mistakes(delivered=[b"one"], missing=gap("151", "unreachable"))
+
+
+@too_lenient("any fault anywhere excuses a long read that loses its snapshot")
+def test_a_fault_at_another_site_does_not_excuse_a_lost_snapshot(rules):  # noqa: F811
+    slow = download(100, gap="expired", first_values=101, end=120)
+    assert rules(slow, one_node("lynx", 105, 106)) == {"a step expires early"}
+
+
+@too_lenient("any fault anywhere excuses a revoked token")
+def test_a_fault_at_another_site_does_not_excuse_a_revoked_token(rules):  # noqa: F811
+    revoke = r.Revoke(start=20, end=21, subject="ana", site="orca")
+    knock = r.Knock(start=500, end=501, subject="ana", gateway="orca-gateway-1")
+    assert rules(revoke, one_node("lynx", 495, 496), knock) == {"a revoked token works"}
+
+
+def freed_and_reinstated(*faults):
+    calls = mend(20, "free", free_at=900.0), mend(30, "reinstate")
+    return mistakes(*calls, *faults, missing=gap("167/151", "withdrawn"))
+
+
+def test_a_reinstatement_that_does_nothing_is_found():
+    assert freed_and_reinstated() == ["a reinstatement brings back too much or too little"]
+
+
+@too_lenient("one clock fault excuses every reinstatement that does nothing")
+def test_a_later_clock_fault_elsewhere_does_not_excuse_that():
+    assert freed_and_reinstated(r.Fault(kind="clock-jump", targets=["lynx"], start=50, end=55))
