@@ -213,7 +213,7 @@ class Lake:
     ) -> Keys:
         """Every stored key that matches. A key left out of the selector matches anything.
 
-        With `whole`, a hole between a series' first and last live step counts as missing.
+        With `whole`, all that `extract` would lack counts as missing.
         """
         query = encode_query(selector or {}, partial, as_of=as_of)
         return self._gateways.read_frames(target("/v1/keys", whole=whole or None), query, Keys)

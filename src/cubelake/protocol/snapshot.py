@@ -7,7 +7,21 @@ from urllib.parse import quote, unquote
 from cubelake.errors import BadRequest
 
 NOT_HEARD = "-"  # a site that did not answer, or was not asked
-_PART = re.compile(r"([\w.%-]+):(-|[0-9]{1,18}\.[0-9a-f]{1,8})", re.ASCII)
+_PART = re.compile(r"([\w.%-]+):(-[0-9]{0,18}|[0-9]{1,18}\.[0-9a-f]{1,8})", re.ASCII)
+
+
+def silent_since(last_heard: float) -> str:
+    """The mark of a site that did not answer, where it matters since when it had not."""
+    return f"{NOT_HEARD}{int(last_heard * 1000) or ''}"
+
+
+def is_unheard(mark: str) -> bool:
+    return mark.startswith(NOT_HEARD)
+
+
+def last_heard_in(mark: str) -> float:
+    """When an unheard site had last been heard, or 0 if the mark does not say."""
+    return int(mark.removeprefix(NOT_HEARD) or 0) / 1000
 
 
 def snapshot_text(marks: Mapping[str, str]) -> str:

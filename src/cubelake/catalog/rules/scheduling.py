@@ -1,6 +1,7 @@
 """The rules by which each variable's schedule is recorded as its steps are saved."""
 
 import functools
+import itertools
 from collections import defaultdict
 from collections.abc import Iterable
 
@@ -10,14 +11,17 @@ from msgspec.structs import replace
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import ALL_TIME, SUPERSEDED
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import Known
+from cubelake.catalog.state.tables import Known, Redeclared
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints, without
 from cubelake.model.moments import Moment
 from cubelake.query import Schedule
 from cubelake.query.schedules.declared import Declarations
+from cubelake.query.schedules.steps import pack_set, unpack_set
 from cubelake.simulations.record import RunName
 from cubelake.simulations.schedules import Order, orders_in
+
+MOST_REDECLARED = 4096  # An older snapshot is judged by the earliest declarations that are left.
 
 
 def note_steps(state: State, stream: Stream, variables: Iterable[int], sequences: Ints) -> None:
@@ -81,11 +85,40 @@ def declare(state: State, variables: list[int], declarations: Declarations) -> N
     declared = functools.cache(
         lambda packed: Schedule.unpack(packed).declaring(declarations).pack()
     )
+    changed: defaultdict[bytes, list[int]] = defaultdict(list)  # by their records until now
     for number in variables:
-        knowns[number] = replace(knowns[number], cadence=declared(knowns[number].cadence))
+        if (packed := declared(before := knowns[number].cadence)) != before:
+            knowns[number] = replace(knowns[number], cadence=packed)
+            changed[before].append(number)
+    if state.tables.format >= 4:
+        _note_redeclared(state, changed)
     state.note_reshaped(variables)
     for stream in {s.name: s for n in variables for s in state.streams_of[n][-1:]}.values():
         state.note_change(stream)  # Other sites hear of a page only with a stream.
+
+
+def _note_redeclared(state: State, by_record: dict[bytes, list[int]]) -> None:
+    alike: defaultdict[bytes, list[int]] = defaultdict(list)
+    for packed, numbers in by_record.items():
+        alike[Schedule.unpack(packed).declared.pack()] += numbers
+    kept = state.tables.redeclared
+    kept += [Redeclared(state.index, pack_set(np.array(own)), was) for was, own in alike.items()]
+    del kept[:-MOST_REDECLARED]
+
+
+def declared_by(
+    entry: int, redeclared: list[Redeclared], now: dict[int, bytes]
+) -> dict[int, bytes]:
+    """Those of these variables' records that had other declarations at an entry, with those."""
+
+    @functools.cache
+    def packed(record: bytes, declared: bytes) -> bytes:
+        return replace(Schedule.unpack(record), declared=Declarations.unpack(declared)).pack()
+
+    then: dict[int, bytes] = {}
+    for one in itertools.takewhile(lambda one: one.entry > entry, reversed(redeclared)):
+        then |= dict.fromkeys(now.keys() & unpack_set(one.variables).tolist(), one.before)
+    return {number: packed(now[number], declared) for number, declared in then.items()}
 
 
 def note_restart(state: State, variables: list[int], first: Moment, last_base: float) -> None:

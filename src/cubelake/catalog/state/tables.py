@@ -66,6 +66,14 @@ class Known(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkno
     rescheduled: int = 0  # the last entry that changed what was due until then; from format 3 on
 
 
+class Redeclared(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """What was declared for some variables until an entry, which earlier snapshots still need."""
+
+    entry: int
+    variables: bytes  # a packed set
+    before: bytes  # packed Declarations
+
+
 class Staged(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     begun: float
     parts: dict[int, StagePart]
@@ -168,6 +176,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     sent: dict[int, tuple[FieldSelection, ...]] = {}  # by the latest jobs of NoteSent
     given_up: dict[int, frozenset[tuple[int, int]]] = {}  # places of lost fields, by volume
     inquiries: list[tuple[int, NoteInquiry]] = []  # the latest, each with its entry
+    redeclared: list[Redeclared] = []  # the latest, oldest first
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

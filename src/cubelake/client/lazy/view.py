@@ -19,6 +19,7 @@ from cubelake.client.lazy.chunked import Selectable
 from cubelake.client.lazy.fields import Fields, LazySeries, LazySource, Reader, Timeline
 from cubelake.client.lazy.ground import FeatureAxes, HorizontalAxes, OutsideView, Whole
 from cubelake.client.lazy.index import CellIndex
+from cubelake.client.read.listing import Keys
 from cubelake.client.results.extraction import Extraction
 from cubelake.client.results.series import Series, merge
 from cubelake.errors import BadRequest, Incomplete, Missing, NotFound
@@ -30,6 +31,7 @@ from cubelake.protocol.api import Query
 _OF_THE_GROUND = ("feature", "area", "grid", "interpolation")
 _SMALLEST_TILE, _MOST_TILES = 32, 768  # cells along its side; tiles in a grid
 _OF_EVERY_READ = ("site", "source")
+_NO_MATCH = "no stored field matches the selector"
 
 
 class LazyView:
@@ -43,7 +45,7 @@ class LazyView:
         if "reduce" in asked:
             raise BadRequest("a lazy view has stored fields; `extract` takes `reduce`")
         self._cut = {name: asked.pop(name) for name in _OF_THE_GROUND if name in asked}
-        listing = lake.keys(Query(asked, partial), whole=True)
+        listing = _listed(lake, Query(asked, partial))
         self._ledger, self._partial = listing.ledger, partial
         self._strays: dict[str, list[Missing]] = {}  # the points that are off each grid
         always = {name: asked[name] for name in _OF_EVERY_READ if name in asked}
@@ -86,7 +88,7 @@ class LazyView:
         """The listed fields, on their whole grid or on the cells that a feature takes."""
         listed = Extraction(self._ledger, 0).series()
         if not listed:
-            raise NotFound("no stored field matches the selector")
+            raise NotFound(_NO_MATCH)
         grids = {each.key["gridspec"]: each for each in listed}
         spec = listed[0].cells and listed[0].cells.grid
         if len(grids) > 1 and not self._cut:
@@ -135,6 +137,17 @@ class LazyView:
 class _OfAView(xr.backends.BackendEntrypoint):
     def open_dataset(self, filename_or_obj: Any, *, drop_variables: Any = None) -> xr.Dataset:
         return filename_or_obj.dataset()
+
+
+def _listed(lake: Reader, query: Query) -> Keys:
+    """A selector that matches nothing is more likely a mistake than a gap."""
+    try:
+        return lake.keys(query, whole=True)
+    except Incomplete as error:
+        are_absent = all(entry.reason == "absent" for entry in error.missing)
+        if are_absent and not Extraction(lake.keys(query, whole=False).ledger, 0).series():
+            raise NotFound(_NO_MATCH) from error
+        raise
 
 
 def _selector_of(lake: Reader, name: str) -> dict[str, Any]:

@@ -17,8 +17,8 @@ from cubelake.gateway.coordinator.admission import Admission, Slots
 from cubelake.gateway.coordinator.histories import (
     Lag,
     lagging,
+    marks_of,
     refuse_two_owners,
-    snapshot_of,
     uncompared,
 )
 from cubelake.gateway.coordinator.judging import Evidence, Judge, Ruling
@@ -36,7 +36,7 @@ from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.answer import End
 from cubelake.protocol.api import Cost, SiteCost, with_address
 from cubelake.protocol.delivery import Delivery, deliveries
-from cubelake.protocol.snapshot import NOT_HEARD
+from cubelake.protocol.snapshot import is_unheard, snapshot_text
 from cubelake.query.completeness.gaps import LOST, UNREACHABLE
 from cubelake.query.parse.spelling import A_POINT
 from cubelake.simulations import doubt
@@ -144,11 +144,15 @@ class Answer:
         streams, ruling = self._streams_in_order(), self._ruling
         site_bytes = sum(stream.site_bytes for stream in streams.values())
         read_bytes = sum(stream.read_bytes for stream in streams.values())
-        sites = list(self._order.request.as_of or self._routes.sites)
-        snapshot = snapshot_of(
-            sites, {name: stream.opened.history for name, stream in streams.items()}
-        )
+        marks = self.marks()
+        snapshot = snapshot_text(marks) if all(marks.values()) else None
         return End(list(streams), ruling.missing, ruling.omitted, site_bytes, read_bytes, snapshot)
+
+    def marks(self) -> dict[str, str]:
+        """Its snapshot, by site."""
+        then = self._order.request.as_of or {}
+        histories = {name: stream.opened.history for name, stream in self._streams.items()}
+        return marks_of(list(then or self._routes.sites), histories, self._ruling.heard)
 
     def close(self) -> None:
         for stream in self._streams.values():
@@ -159,7 +163,7 @@ class Answer:
 
     async def _open_stream(self, name: str, *, last_try: bool = False) -> None:
         """Fields on silent nodes are given up last, since another gateway may reach them."""
-        if (self._order.request.as_of or {}).get(name) == NOT_HEARD:
+        if is_unheard((self._order.request.as_of or {}).get(name, "")):
             return
         tolerated = [LOST, UNCOVERED] + [UNREACHABLE] * last_try + [STRAYS] * self._order.partial
         eager = bool(self._place) and self._order.size == "small"

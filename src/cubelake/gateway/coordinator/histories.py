@@ -15,7 +15,7 @@ from cubelake.gateway.reading.packing import unpack
 from cubelake.grib.naming.streams import simulation_keys, simulation_name
 from cubelake.model.moments import Moments, time_key
 from cubelake.protocol.answer import SeriesRows, SiteResult
-from cubelake.protocol.snapshot import NOT_HEARD, snapshot_text
+from cubelake.protocol.snapshot import silent_since
 from cubelake.query import Request
 from cubelake.simulations import attempts, doubt
 from cubelake.simulations.record import RunName
@@ -106,13 +106,9 @@ def _name_of(series: SeriesRows) -> str:
     return simulation_name(replace(variable, key=variable.key | (series.own_keys or {})))
 
 
-def doubts(
-    histories: Sequence[ResultHistory], silent: Sequence[str], missing: Sequence[Missing]
-) -> list[Missing]:
+def doubts(histories: Sequence[ResultHistory], silent: Sequence[str]) -> list[Missing]:
     """What else keeps the answer from being whole: a rival that cannot be asked, and expiry."""
     rivals = [entry for one in histories for entry in one.rivals if entry.site in silent]
-    if any(entry.reason == "expired" for entry in missing):
-        return rivals
     return rivals + [entry for one in histories for entry in one.lapsed]
 
 
@@ -151,6 +147,10 @@ def _first_before(results: Sequence[SiteResult], name: str, claim: np.void) -> d
     return simulation_keys(variable) | time_key(variable.axes, int(first.real), int(first.imag))
 
 
-def snapshot_of(sites: Sequence[str], histories: Mapping[str, ResultHistory]) -> str | None:
-    marks = {name: histories[name].mark if name in histories else NOT_HEARD for name in sites}
-    return snapshot_text(marks) if all(marks.values()) else None
+def marks_of(
+    sites: Sequence[str], histories: Mapping[str, ResultHistory], heard: Mapping[str, float]
+) -> dict[str, str]:
+    """`heard` is by silent site. A snapshot keeps it wherever `seams` would ask for it."""
+    has_restarts = any(run.restarts for own in histories.values() for run in runs_in(own))
+    unheard = {name: silent_since(heard.get(name, 0.0) * has_restarts) for name in sites}
+    return unheard | {name: own.mark for name, own in histories.items()}

@@ -18,6 +18,7 @@ from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.answer import Omission, SiteResult
 from cubelake.protocol.api import LastKnownVariable
 from cubelake.protocol.delivery import deliveries
+from cubelake.protocol.snapshot import is_unheard, last_heard_in
 from cubelake.query.completeness.gaps import Gap, with_gaps
 from cubelake.query.completeness.reasons import with_reasons
 from cubelake.security.tokens import Projects
@@ -33,7 +34,7 @@ class Evidence(msgspec.Struct, frozen=True):
     gaps: dict[str, list[Gap]]  # by site
     histories: dict[str, ResultHistory] = {}  # by site
     projects: Projects = ()
-    whole: bool = False  # a listing must have no holes
+    whole: bool = False  # a listing is judged as an extraction is
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,6 +44,7 @@ class Ruling:
     duplicates: list[query.Duplicate] = field(default_factory=list)
     hints: list[str] = field(default_factory=list)
     last_known: list[LastKnownVariable] = field(default_factory=list)  # of the silent sites
+    heard: dict[str, float] = field(default_factory=dict)  # when each of those last was
 
 
 WHOLE = Ruling()
@@ -67,12 +69,11 @@ def rule(
     missing = with_reasons(
         verdict.missing, results, {n: h.gone for n, h in histories.items()}, again
     )
-    if not evidence.listing:
-        missing = missing + doubts(list(histories.values()), evidence.silent, missing)
-        for site in evidence.silent:
-            if not any(entry.site == site for entry in missing):
-                missing = missing + seams(results, list(histories.values()), site, heard[site])
-    return Ruling(missing, verdict.omitted, first.duplicates, hints, last_known)
+    missing = missing + doubts(list(histories.values()), evidence.silent)
+    for site in evidence.silent:
+        if not any(entry.site == site for entry in missing):
+            missing = missing + seams(results, list(histories.values()), site, heard[site])
+    return Ruling(missing, verdict.omitted, first.duplicates, hints, last_known, heard)
 
 
 def _off_grid(verdict: query.Verdict, results: list[SiteResult]) -> list[str]:
@@ -115,11 +116,16 @@ class Judge:
             name: await self._summaries.last_known(name, request, evidence.projects)
             for name in evidence.silent
         }
-        heard = {name: self._summaries.last_heard(name) for name in evidence.silent}
+        heard = {name: self._last_heard(name, request) for name in evidence.silent}
         ruling = await self._threads.run_mostly_short(rule, evidence, by_site, heard)
         if said and ruling == WHOLE and whole.size < KEPT_BYTES // 4:
             self._whole[key] = whole
         return ruling
+
+    def _last_heard(self, site: str, request: query.Request) -> float:
+        """What a site has told since a snapshot that lacks it is no part of that snapshot."""
+        mark = (request.as_of or {}).get(site, "")
+        return last_heard_in(mark) if is_unheard(mark) else self._summaries.last_heard(site)
 
 
 def _key(

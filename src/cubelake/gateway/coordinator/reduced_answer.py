@@ -25,6 +25,7 @@ from cubelake.geometry import is_points
 from cubelake.model.reduction import Mask, Reduction
 from cubelake.protocol.answer import BASES, Basis, SiteResult, frame_head
 from cubelake.protocol.api import Cost
+from cubelake.protocol.snapshot import is_unheard
 from cubelake.query.completeness.runs import untold
 from cubelake.query.limits import MAX_UNFINISHED, check_limit
 from cubelake.reductions.planning.dates import for_days_wanted
@@ -54,6 +55,7 @@ class ReducedAnswer(Answer):
     _key: int
     _round: _Round
     _masks: dict[str, bytes]
+    _mask_marks: dict[str, str]  # of the sites that only its masks were read at
     _settled = False  # on what the request's dates mean
 
     async def open(self) -> None:
@@ -63,7 +65,7 @@ class ReducedAnswer(Answer):
             self.close()
             self._streams, self._order = {}, replace(self._order, request=reworded.request)
             await self._open_with_guess()
-        self._masks = {}
+        self._masks, self._mask_marks = {}, {}
         try:
             await self._read_masks()
         except BaseException:
@@ -75,6 +77,9 @@ class ReducedAnswer(Answer):
             labels = len(frame_head(stream.site_result))
             stream.opened.cost.answer_bytes = self._round.answer_bytes[name] + labels
         return super().cost()
+
+    def marks(self) -> dict[str, str]:
+        return super().marks() | self._mask_marks
 
     def whole(self) -> None:
         return None
@@ -145,8 +150,10 @@ class ReducedAnswer(Answer):
 
     async def _read_mask(self, mask: Mask, grid: str) -> bytes:
         request = query.parse_request(mask.selector | {"gridspec": grid})
-        if not self._order.request.sites:  # or the snapshot may not know the mask's site
-            request.as_of = self._order.request.as_of
+        request.as_of = then = self._order.request.as_of
+        if then and self._order.request.sites:  # A site that it did not ask was not silent.
+            heard = {name: mark for name, mark in then.items() if not is_unheard(mark)}
+            request.as_of = heard or then
         order = replace(
             self._order, request=request, want="messages", partial=False, guess=None, size="small"
         )
@@ -160,6 +167,8 @@ class ReducedAnswer(Answer):
             if fields != 1:
                 raise BadRequest(f"reduce: a mask is one field, and its keys name {fields:,}")
             await answer.relay(outlet)
+            marks = answer.marks()
+        self._mask_marks |= {name: marks[name] for name in marks if name not in self._names}
         return await self._threads.run(pack_ranges, outlet.last_message(), mask)
 
 

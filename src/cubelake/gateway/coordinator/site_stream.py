@@ -66,7 +66,7 @@ class SiteOrder:
     projects: Projects = ()
     newest_tiles: int = FIRST_TILES
     guess: Guess | None = None
-    whole: bool = False  # a listing of keys must have no holes
+    whole: bool = False  # a listing of keys is judged as an extraction is
     size: Size = "small"  # of its work at a site
 
     @property

@@ -43,7 +43,7 @@ NO_TURN = contextlib.nullcontext()
 
 
 class KeysQuery(msgspec.Struct):
-    whole: bool = False  # whether holes in a series count as missing
+    whole: bool = False  # whether it is judged as an extraction is
 
 
 @routes.post("/v1/extract")

@@ -10,13 +10,14 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteRivals
 from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.veils import sequences_in
 from cubelake.errors import Unavailable
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import Run, Span, Tell
 from cubelake.gateway.simulations.comparing import Comparer, Key
 from cubelake.membership.gateways import Gateways
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Ints, distinct
 from cubelake.model.moments import Moment, Moments
 
 log = logging.getLogger(__name__)
@@ -67,7 +68,7 @@ class Reconciler:
             fresh = [
                 (stream, steps, Span(self._run(default_name), *_ends(stream, steps)))
                 for stream in streams[at : at + SPANS_A_CALL]
-                if len(steps := _saved_since(stream, since))
+                if len(steps := _shown_since(stream, since))
                 for default_name in stream.default_names
             ]
             spans = [span for *_, span in fresh]
@@ -126,9 +127,14 @@ async def note_rivals(
     return False
 
 
-def _saved_since(stream: Stream, entry: int) -> Ints:
+def _shown_since(stream: Stream, entry: int) -> Ints:
+    """The steps that have gained a readable field since an entry, by being saved or reinstated."""
     first = max(stream.last_at(entry) + 1, stream.first_kept)
-    return stream.readable(None, np.arange(first, stream.last + 1))
+    later = stream.hidings[stream.count_hidings_by(entry) :]
+    back = [sequences_in(hiding.steps) for hiding in later if hiding.kind == "reinstated"]
+    return stream.readable(
+        None, distinct(np.concatenate([np.arange(first, stream.last + 1), *back]))
+    )
 
 
 def _ends(stream: Stream, steps: Ints) -> tuple[Moment, Moment]:

@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Callable
 
 import msgspec
+from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.errors import BadRequest, Forbidden, NotFound, Unavailable
@@ -13,14 +14,16 @@ from cubelake.gateway.simulations.amending import check_one_is_meant
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.simulations.selecting import is_foreign, select
 from cubelake.gateway.simulations.spreading import Spreader
-from cubelake.grib.naming.streams import simulation_keys, simulation_name
+from cubelake.grib.naming.streams import base_in_name, simulation_keys, simulation_name
 from cubelake.membership.nodes import Nodes
 from cubelake.model.field import SOFT_KEYS, Variable
+from cubelake.model.moments import DAY
 from cubelake.protocol.api import Declared
 from cubelake.query import Schedule
 from cubelake.query.parse.schedules import SchedulePart, read_schedule
+from cubelake.query.schedules.steps import unpack_set
 from cubelake.query.schedules.wording import describe
-from cubelake.query.selection import KeyValues
+from cubelake.query.selection import Axis, KeyValues
 from cubelake.simulations import schedules
 from cubelake.simulations.record import RunName, RunRecord
 from cubelake.transport import Call
@@ -60,7 +63,10 @@ class Declarer:
         for run in by_run:
             holders = [site for site, own in found.items() if any(one.run == run for one in own)]
             _check_permitted_at_any(holders, permit)
-        orders = {run: self._order(run, own, keys, parts) for run, own in sorted(by_run.items())}
+        orders = {
+            run: self._order(run, own, keys, _within_name(steps.name, own, parts))
+            for run, own in sorted(by_run.items())
+        }
         if not any(orders[run].for_variable(one.variable) for run in orders for one in by_run[run]):
             raise BadRequest("the schedule's `param` or `levtype` fits none of these fields")
         declared, untold = Declared([], []), set[str]()
@@ -118,6 +124,28 @@ def _keys_of(steps: StepQuery) -> dict[str, KeyValues]:
     if request.sites:
         raise BadRequest("a simulation has the same schedule at every site: leave out `site`")
     return {k: v for k, v in request.keys.items() if not v.every and k not in SOFT_KEYS}
+
+
+def _within_name(
+    name: str | None, held: list[Scheduled], parts: list[SchedulePart]
+) -> list[SchedulePart]:
+    """The name of one forecast stands for its date. No declaration holds for less than a day."""
+    run = held[0].run.name
+    if (base := base_in_name(name or "", run)) is None:
+        return parts
+    day, time = divmod(base, DAY)
+    date = Axis(spans=((day, day),))
+    if any(own.date and own.date.bounds != date.bounds for _, own in parts):
+        raise BadRequest(f"{name} is one forecast. To declare other dates, name {run}")
+    times = {t for one in held for t in unpack_set(Schedule.unpack(one.record).packed_times)}
+    times |= {t for _, own in parts if own.time for t in own.time.listed}
+    if times - {time}:
+        raise BadRequest(
+            f"a schedule holds for whole days, and {run} has forecasts at other times than {name}."
+            f" Name {run}, and give a part for each time, as in"
+            f" 'date={date.text('date')}, time=0000, step=...; date=..., time=1200, step=...'"
+        )
+    return [part._replace(output=replace(part.output, date=date)) for part in parts]
 
 
 def _simulations_in(held: list[Scheduled]) -> dict[str, dict[str, str]]:

@@ -1,9 +1,10 @@
 """The default name of the stream that a field belongs to."""
 
 import re
+from datetime import datetime
 
 from cubelake.model.field import Variable
-from cubelake.model.moments import time_key
+from cubelake.model.moments import EPOCH, time_key
 
 _SIMULATION_KEYS = {
     "class": "{}",
@@ -44,6 +45,15 @@ def simulation_keys(variable: Variable) -> dict[str, str]:
 
 def run_name(simulation: str, base: int) -> str:
     return simulation + "_" + "-".join(time_key(("date", "time"), base, 0).values())
+
+
+def base_in_name(name: str, simulation: str) -> int | None:
+    """The base for which `run_name` gives that name, if there is one."""
+    try:
+        begins = datetime.strptime(name.removeprefix(simulation), "_%Y%m%d-%H%M")
+    except ValueError:
+        return None
+    return int((begins - EPOCH).total_seconds())
 
 
 def simulation_name(variable: Variable) -> str:

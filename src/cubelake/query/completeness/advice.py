@@ -4,7 +4,6 @@ import json
 import re
 import shlex
 from collections.abc import Callable, Iterator
-from copy import copy
 
 import numpy as np
 
@@ -35,10 +34,8 @@ def declaration_for(
     for text in _schedules(series, holes):
         if len(text) <= LONGEST_TEXT:
             issued = series.schedule.declared.last_issued + 1
-            tried = copy(series)
             declarations = declarations_for(read_schedule(text), variable, issued)
-            tried.schedule = series.schedule.declaring(declarations)
-            if not len(cover(tried).holes):
+            if not len(cover(series.declaring(declarations)).holes):
                 return text
     return None
 

@@ -93,11 +93,15 @@ class _Asked:
     def cover_window(self, window: Window) -> Coverage:
         series, valid = self._series, ValidTimes(self._request, self.closed, window, self._series)
         if not (axes := valid.axes()):
-            coverage = self.report(self.holes() if len(series.delivered) else series.expired)
+            coverage = self.report(
+                self._due_under_all() if len(series.delivered) else series.expired
+            )
         else:
             lacking = series.undelivered(self._masked(valid.within(series.named(*axes))))
-            lacking = valid.without_stand_ins(lacking)
-            coverage = self.report(lacking if window.is_closed else united([lacking, self.holes()]))
+            lacking = valid.without_stand_ins(lacking, self._declared_beyond_ends(axes))
+            if not window.is_closed:
+                lacking = united([lacking, self._due_under_all()])
+            coverage = self.report(lacking)
             hours = [name for name in series.axes if name in ("time", "step")]
             coverage.spelled = valid.is_daily and self._is_spelled(hours, axes[0])
         coverage.spelled = valid.spelled or (coverage.spelled and bool(axes))
@@ -133,7 +137,7 @@ class _Asked:
 
     def _cover_open(self, fixed: list[str]) -> Coverage:
         series = self._series
-        exact = united([self.holes(), self._declared_beyond_ends()])
+        exact = self._due_under_all()
         unmet = NOTHING if len(series.delivered) else Moments.of([(0, 0)])
         if fixed:
             unmet = _projected(self._masked(series.named(*self._axes())), fixed)
@@ -149,12 +153,15 @@ class _Asked:
             coverage.lacking += [TimeBox(box.key | rest, None) for box in self._spell(unmet, fixed)]
         return coverage
 
-    def _declared_beyond_ends(self) -> Moments:
+    def _due_under_all(self) -> Moments:
+        return united([self.holes(), self._declared_beyond_ends(self._axes())])
+
+    def _declared_beyond_ends(self, axes: tuple[Axis, Axis, Axis]) -> Moments:
         """What a writer declared and has yet to write, on the days asked or in a run begun."""
         series, schedule = self._series, self._series.schedule
         if not schedule.declared:
             return NOTHING
-        due = series.undelivered(self._masked(series.scheduled(*self._axes(), declared=True)))
+        due = series.undelivered(self._masked(series.scheduled(*axes, declared=True)))
         is_due = ~among(due, series.expired)
         if not self._gives_dates:
             first, last = (end[0] for end in series.ends or [(0, 0), (-1, 0)])

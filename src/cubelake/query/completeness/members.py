@@ -1,6 +1,6 @@
 """Which members and levels are due: each member of a parameter has every level of the others.
 
-A family is the series that differ in nothing but member and level. They share one schedule.
+A family is the series that differ in nothing but member and level. They share one spacing.
 """
 
 from collections.abc import Iterator

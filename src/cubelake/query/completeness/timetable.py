@@ -1,8 +1,10 @@
 """One series in an answer: what was delivered, what has gone, and what its schedule makes due."""
 
 from collections.abc import Iterator, Sequence
+from copy import copy
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.model.arrays import Flags, Ints, distinct, without
 from cubelake.model.caching import cached_property
@@ -11,16 +13,20 @@ from cubelake.model.moments import DAY, Moment, Moments, ends_of
 from cubelake.query.completeness.runs import LiveSpan, digest
 from cubelake.query.match.table import Stock
 from cubelake.query.match.timelines import Timelines, among, united
-from cubelake.query.schedules.rules import Rule, bases_of, lattice, moments_of
-from cubelake.query.schedules.schedule import Schedule
+from cubelake.query.schedules.declared import Declarations
+from cubelake.query.schedules.joined import JoinedRun, Stretch, joined_stretches
+from cubelake.query.schedules.rules import Rule, bases_of, last_months, lattice, moments_of
+from cubelake.query.schedules.schedule import SHORTEST_MONTH, Schedule
 from cubelake.query.schedules.steps import LAST_WIDENING
 from cubelake.query.selection import Axis
 
 ANY = Axis()
+MEAN_MONTH = 365.25 * DAY / 12
 
 
 class Timetable:
-    """`family` has the stocks of its other members and levels, which share its schedule.
+    """`family` has the stocks of its other members and levels. It shares the spacing that they
+    show, but nothing that was declared for them.
 
     `run` says how far the variables of its run are live.
     """
@@ -36,7 +42,15 @@ class Timetable:
     ) -> None:
         self.axes, self.dating, self._run = axes, dating, run
         self.stocks, self._family, self._timelines = stocks, family, timelines
-        self.schedule: Schedule = timelines.schedule(tuple(s.cadence for s in (*stocks, *family)))
+        self.schedule = self._schedule_of(stocks, family)
+        self._joined = self._joined_runs() if self.schedule.declared else []
+
+    def declaring(self, declarations: Declarations) -> "Timetable":
+        """As it would be if all of its runs had these too."""
+        tried = copy(self)
+        tried.schedule = self.schedule.declaring(declarations)
+        tried._joined = [run.declaring(declarations) for run in self._joined]
+        return tried
 
     @cached_property
     def delivered(self) -> Moments:
@@ -116,11 +130,61 @@ class Timetable:
                 runs[0] = distinct(np.concatenate([runs[0], extra]))
             for rule, bases in zip(rules, runs, strict=True):
                 moments = moments_of(bases, self._leads(rule, steps))
-                parts.append(rule.within_reach(moments) if steps.every else moments)
+                parts.append(self._without_unwritten(rule, moments, steps))
         return united(parts)
 
-    def _stretches(self, dates: Axis, *, cautious: bool) -> Iterator[tuple[int, int, list[Rule]]]:
-        return self.schedule.rules(self.axes, self.dating, *dates.bounds, cautious=cautious)
+    @staticmethod
+    def _without_unwritten(rule: Rule, moments: Moments, steps: Axis) -> Moments:
+        """A step that is listed is due even where the schedule does not have it."""
+        if steps.every:
+            return rule.within_reach(moments)
+        if not (steps.spans and rule.months_a_step):
+            return moments
+        is_listed = np.isin(moments.lead, steps.listed)
+        return moments[is_listed | last_months(moments, rule.months_a_step)]
+
+    def _stretches(self, dates: Axis, *, cautious: bool) -> Iterator[Stretch]:
+        def stretches(schedule: Schedule, low: int, high: int) -> Iterator[Stretch]:
+            return schedule.rules(self.axes, self.dating, low, high, cautious=cautious)
+
+        if self._joined:
+            found = joined_stretches(self._joined, *dates.bounds, stretches)
+        else:
+            found = stretches(self.schedule, *dates.bounds)
+        if not (months := self._months_a_step):
+            return found
+        return ((low, high, [r.lasting(months) for r in rules]) for low, high, rules in found)
+
+    @cached_property
+    def _months_a_step(self) -> int:
+        """For means or totals whose one step is the length of their months, how many those are."""
+        shortest, longest = self.schedule.lead_bounds.tolist()
+        months = round(longest / MEAN_MONTH)
+        if not (self.dating.has_period and 0 < months * SHORTEST_MONTH <= shortest < longest):
+            return 0
+        known = united([self.delivered, Moments.of(sorted(self._live_ends(self.stocks)))])
+        return months if last_months(known, months).all() else 0
+
+    def _schedule_of(self, stocks: Sequence[Stock], family: Sequence[Stock]) -> Schedule:
+        own = tuple(stock.cadence for stock in stocks)
+        shared = self._timelines.schedule(own + tuple(stock.cadence for stock in family))
+        if not (family and shared.declared):
+            return shared
+        return replace(shared, declared=self._timelines.schedule(own).declared)
+
+    def _joined_runs(self) -> list[JoinedRun]:
+        """Empty unless it joins several. One that declares nothing has the spacing of them all."""
+        places = sorted({stock.precedence for stock in self.stocks if not stock.silent})
+        runs = []
+        for place in places if len(places) > 1 else ():
+            stocks, family = (
+                [stock for stock in own if stock.precedence == place and not stock.silent]
+                for own in (self.stocks, self._family)
+            )
+            own = self._schedule_of(stocks, family)
+            schedule = own if own.declared else replace(self.schedule, declared=own.declared)
+            runs.append(JoinedRun(own.first // DAY, own.last // DAY, schedule))
+        return runs
 
     def _unscheduled_runs(
         self, rule: Rule, days: list[Ints], runs: list[Ints], listed_days: Ints, times: Axis

@@ -58,8 +58,11 @@ class ValidTimes:
     def within(self, moments: Moments) -> Moments:
         return moments[self._window.contains(self._dating.valid_times(moments))]
 
-    def without_stand_ins(self, lacking: Moments) -> Moments:
-        """Where runs overlap, those that are not yet made, or were never kept, leave no gap."""
+    def without_stand_ins(self, lacking: Moments, declared: Moments) -> Moments:
+        """Where runs overlap, those that are not yet made, or were never kept, leave no gap.
+
+        The steps that were `declared` for a run that has begun do.
+        """
         series, schedule = self._series, self._series.schedule
         valid = self._dating.valid_times(lacking)
         if self._is_forecast and self._run is None and "date" not in self._given:
@@ -72,6 +75,7 @@ class ValidTimes:
                 np.isin(valid, self._delivered),
             )
             is_due = ~is_covered | series.are_within_ends(lacking) | among(lacking, series.expired)
+            is_due |= among(lacking, declared)
             lacking, valid = lacking[is_due], valid[is_due]
         self._reported = valid
         return lacking

@@ -44,6 +44,7 @@ from cubelake.query.match.explain import INFERRED, ambiguity, check_keys_known, 
 from cubelake.query.match.rows import Duplicate, RowLedger
 from cubelake.query.match.table import Column, SeriesTable, Stock
 from cubelake.query.match.timelines import Timelines
+from cubelake.query.parse.spelling import canonical_key
 from cubelake.query.request import Request, StepPart
 from cubelake.query.schedules.declared import LEVEL_KEY
 from cubelake.query.selection import ALL, Axis, KeyValues
@@ -64,17 +65,19 @@ def _effort(request: Request, results: list[SiteResult], unheard_series: int) ->
     return A_SERIES * max(series, combinations) + A_MOMENT * fields + request.effort
 
 
-def _table_with_holes(
-    request: Request,
-    results: list[SiteResult],
-    silent: Mapping[str, list[LastKnownVariable]],
-    timelines: Timelines,
-) -> SeriesTable:
-    """Returns the series, with a row for each member or level that is asked for and not stored."""
-    lacking = [hole for result in results for hole in result.holes]
-    table = SeriesTable(results, silent, lacking)
-    more = holes(request, table, timelines)
-    return SeriesTable(results, silent, lacking + more) if more else table
+def _with_all_for_left_out(request: Request, table: SeriesTable) -> Request:
+    """The extraction that a listing stands for. `valid` speaks for every time axis."""
+    names = set(map(canonical_key, table.names)).difference(SOFT_KEYS, request.join)
+    axes = {name for _, own in table.shapes.values for name in own if not request.valid}
+    if request.axes.keys() & {"date", "year"}:
+        axes -= {"date", "year"}
+    if "date" in request.axes:
+        axes -= {"month"}
+    return replace(
+        request,
+        keys=request.keys | dict.fromkeys(sorted(names - request.keys.keys()), KeyValues()),
+        axes=request.axes | dict.fromkeys(sorted(axes - request.axes.keys()), Axis()),
+    )
 
 
 def judge(
@@ -88,30 +91,32 @@ def judge(
     """Raises BadRequest for an unknown key, or a left-out key with several values.
 
     With `listing`, left-out keys mean `all`, and only a silent site makes anything missing.
-    A listing that is to be `whole` must also have no hole in any series.
+    A listing that is to be `whole` lacks what an extraction would.
     """
     charge(_effort(request, results, sum(map(len, unreachable.values()))))
     if not unreachable:
         check_keys_known(request, results)
-    missing = [] if listing else unjoined(request, results, sorted(unreachable))
+    is_judged = whole or not listing
+    missing = unjoined(request, results, sorted(unreachable)) if is_judged else []
     results, inferred = ranked(request, results), False
-    asked, (request, by_site) = request, as_joined(request, {} if listing else unreachable)
-    timelines = Timelines()
-    if listing:
-        table = SeriesTable(results, by_site, [])
-    else:
-        table = _table_with_holes(request, results, by_site, timelines)
+    asked, (request, by_site) = request, as_joined(request, unreachable if is_judged else {})
+    timelines, lacking = Timelines(), [hole for own in results if is_judged for hole in own.holes]
+    table = SeriesTable(results, by_site, lacking)
+    if listing and whole:
+        request = _with_all_for_left_out(request, table)
+    if is_judged and (more := holes(request, table, timelines)):
+        table = SeriesTable(results, by_site, lacking + more)
     sorting, ledger = RowCodes(request, table), RowLedger(table, timelines)
     families, runs = Families(request, sorting, timelines), live_spans(table, results)
     declarations: list[tuple[dict[str, str], str]] = []
     for part in request.parts:
         judged = _PartJudge(
-            request, part, sorting, families, runs, sorted(unreachable), timelines, ledger
+            request, part, sorting, families, runs, sorted(unreachable), timelines, ledger, listing
         )
-        if listing:
-            judged.keep_everything(whole)
-        else:
+        if is_judged:
             judged.decide(asked.selector(part))
+        else:
+            judged.keep_everything()
         missing += judged.missing
         inferred |= judged.inferred
         declarations += judged.declarations
@@ -137,7 +142,9 @@ class _PartJudge:
         silent: list[str],
         timelines: Timelines,
         ledger: RowLedger,
+        listing: bool,
     ) -> None:
+        self.listing = listing  # which has every variable, where an extraction must choose
         self.request, self.part, self.silent = request, part, silent
         self.sorting, self.families, self.table = sorting, families, sorting.table
         self.timelines, self.ledger, self.runs = timelines, ledger, runs
@@ -155,13 +162,10 @@ class _PartJudge:
         of_part = [is_of_part(span, part) for span in spans.values]
         self.rows = np.flatnonzero(sorting.wanted & np.array(of_part, bool)[spans.codes])
 
-    def keep_everything(self, whole: bool) -> None:
+    def keep_everything(self) -> None:
         for case in self.sorting.cases(self.rows, *self.traits):
             for candidate in self._rivals(case):
-                holdings = settle_precedence(candidate.holdings, self.timelines)
-                self.ledger.keep(holdings, case)
-                if whole:
-                    self._report_gaps(candidate, holdings, case, only_holes=True)
+                self.ledger.keep(settle_precedence(candidate.holdings, self.timelines), case)
 
     def decide(self, selector: dict[str, str]) -> None:
         answered: set[Terms] = set()
@@ -193,7 +197,7 @@ class _PartJudge:
     def _decide_case(self, case: Ints) -> bool:
         """Whether anything was delivered or reported missing."""
         chosen = rivals = self._rivals(case)
-        if len(rivals) > 1:
+        if len(rivals) > 1 and not self.listing:
             chosen = choose(rivals)
             if len(chosen) > 1:
                 if delivers(chosen[0]) or not self.silent:
@@ -215,7 +219,7 @@ class _PartJudge:
 
     def _account_for(self, candidate: Candidate, case: Ints, *, only_holes: bool = False) -> bool:
         holdings = settle_precedence(candidate.holdings, self.timelines)
-        if len(holdings) > 1 and len({h.soft for h in holdings}) > 1:
+        if len(holdings) > 1 and not self.listing and len({h.soft for h in holdings}) > 1:
             holdings = settle_soft_keys(holdings, self.request, self.part, self.timelines)
         self.ledger.keep(holdings, case)
         return self._report_gaps(candidate, holdings, case, only_holes=only_holes)

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.flow.effort import charge
-from cubelake.model.arrays import Ints, distinct
+from cubelake.model.arrays import Flags, Ints, distinct
 from cubelake.model.dating import add_months
 from cubelake.model.moments import DAY, Moments, duration_text
 from cubelake.query.limits import A_MOMENT, MAX_MOMENTS, check_limit
@@ -29,6 +29,7 @@ class Rule(NamedTuple):
     longest_steps: tuple[tuple[int, int], ...] = ()  # by the time of day at which a run starts
     declares_bases: bool = False
     declares_steps: bool = False
+    months_a_step: int = 0  # if each run has just the step that is the length of so many months
 
     @property
     def is_declared(self) -> bool:
@@ -72,8 +73,15 @@ class Rule(NamedTuple):
             bases = bases_of(days, self.times[times.contains(self.times)])
         return bases if self.start is None else bases[bases >= self.start]
 
+    def lasting(self, months: int) -> "Rule":
+        """For periods of so many calendar months, whose lengths are stated in hours."""
+        lengths = Axis(((28 * DAY * months, 31 * DAY * months, DAY),))
+        return self if self.declares_steps else self._replace(steps=lengths, months_a_step=months)
+
     def within_reach(self, moments: Moments) -> Moments:
         """Leaves out the steps that lie beyond the end of their run."""
+        if self.months_a_step:
+            return moments[last_months(moments, self.months_a_step)]
         if not self.longest_steps:
             return moments
         times, longest = np.array(self.longest_steps).T
@@ -94,6 +102,12 @@ class Rule(NamedTuple):
             times = np.array([self.anchor % DAY]) if with_time or self.is_off_beat else times[:1]
         time = f", time={axis_of(times).text('time')}"
         return f"every={every}" + time * bool(with_time or times.any())
+
+
+def last_months(moments: Moments, months: int) -> Flags:
+    """Whether each step ends so many calendar months after its base."""
+    ends_then: Flags = moments.base + moments.lead == add_months(moments.base, months)
+    return ends_then
 
 
 def lattice(anchor: int, stride: int, low: int, high: int) -> Ints:

@@ -213,13 +213,25 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
     ) -> list[Rule]:
         """One rule, or several if the spacing changes within that day."""
         rules, start = [], None
-        for until, part in (*self.earlier, (LATEST + 1, self)):
+        for until, part in self._believed_parts():
             if until > day * DAY:
                 rules.append(part._inferred_rule(axes, dating, cautious)._replace(start=start))
                 start = until
             if until >= (day + 1) * DAY:
                 break
         return rules
+
+    def _believed_parts(self) -> list[tuple[int, "Schedule"]]:
+        """An earlier spacing of days may only have fitted a few fields that lie far apart.
+
+        Unless it was seen between neighbours often enough, the next one holds in its place.
+        """
+        parts = [(LATEST + 1, self)]
+        for until, part in reversed(self.earlier):
+            later, seen = parts[0][1], np.count_nonzero(np.diff(part.first_days) == part.day_stride)
+            is_chance = part.day_stride > later.day_stride and seen < REPEATS
+            parts.insert(0, (until, later._with_steps_of(part) if is_chance else part))
+        return parts
 
     def _inferred_rule(self, axes: tuple[str, ...], dating: Dating, cautious: bool) -> Rule:
         filled = _months_filled(axes, dating)

@@ -1,0 +1,107 @@
+"""A snapshot gives the verdict and the fields that it gave at first, or says what has gone."""
+
+import time
+from datetime import datetime
+
+import pytest
+
+import cubelake
+from tests.cluster.reading.test_completeness import POINT, field, missing, times
+from tests.lake import Simulation, eventually
+
+
+@pytest.fixture
+def lake(shared_cluster):
+    return shared_cluster.connect()
+
+
+def test_steps_that_have_expired_since_are_missing_from_every_kind_of_read(lake):
+    run, selector = Simulation("laps"), {"expver": "laps", "param": "2t"}
+    lake.ingest(run.steps([1, 2, 3, 5]), "orca")
+    lake.ingest(run.steps([4]), "orca", expires="1s")  # a hole that the snapshot has already
+    eventually(lambda: len(list(lake.keys(selector))) == 4)
+    lake.ingest(run.steps([0]), "orca", expires="8s")
+    snapshot = lake.keys(selector).snapshot
+    eventually(lambda: len(list(lake.keys(selector))) == 4)
+    for result in (
+        lake.extract(selector | {"date": "all"}, True, feature=POINT, as_of=snapshot),
+        lake.keys(selector, True, as_of=snapshot),
+    ):
+        assert "since the snapshot" in [gap.note for gap in result.missing]
+    with pytest.raises(cubelake.Incomplete, match="expired"):
+        lake.open_dataset(selector | {"date": "19900101/19900102"}, as_of=snapshot)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="today's declarations are used")
+def test_a_later_declaration_changes_no_snapshot(lake):
+    selector = {"expver": "decl", "param": "2t"}
+    request = selector | {"date": "all", "time": "all"}
+    lake.ingest(Simulation("decl").steps([0, 1, 2, 4]), "orca")
+    seen = []
+    for schedule in "12h", "date=19900104, irregular", "irregular", "1d":
+        result = lake.extract(request, True, feature=POINT)
+        seen.append((result.snapshot, result.missing))
+        lake.declare(selector, schedule)
+    assert len({str(gaps) for _, gaps in seen}) == 4
+    for snapshot, gaps in seen:
+        assert lake.extract(request, True, feature=POINT, as_of=snapshot).missing == gaps
+
+
+@pytest.mark.parametrize("site", ["orca", "lynx"])
+def test_a_snapshot_keeps_its_mask_though_the_request_names_a_site(lake, site):
+    run = Simulation(expver := f"ma{site[:2]}")
+    lake.ingest(run.steps([0], ["2t"]), "orca")
+    lake.ingest(run.steps([0], ["msl"]), site)
+    request = {"expver": expver, "param": "2t", "site": "orca", "area": "80/0/-80/300"}
+    level = lake.extract(request | {"param": "msl", "site": site}, reduce="area-mean")
+    mask = {"expver": expver, "param": "msl", "above": level.series()[0].values.item()}
+
+    def mean(**options):
+        result = lake.extract(request, reduce={"area": "mean", "mask": mask}, **options)
+        return result.series()[0].values.item(), result.snapshot
+
+    before, snapshot = mean()
+    lake.ingest(Simulation(expver, seed=1).steps([0], ["msl"]), site, replace=True)
+    assert mean()[0] != before == mean(as_of=snapshot)[0]
+
+
+def test_the_name_of_one_forecast_declares_that_forecast_alone(lake):
+    keys = {"class": "od", "type": "fc", "expver": "onef"}
+    days = times("2000-01-01", 4, 24)
+    for day in days[:3]:
+        steps = [s for s in range(0, 49, 6) if (day, s) != (days[1], 18)]
+        lake.ingest([field(day, step=step) for step in steps], set=keys)
+    receipt = lake.ingest([field(days[3], step=step) for step in range(0, 49, 12)], set=keys)
+    name, request = receipt.steps[0].stream, keys | {"date": "all", "step": "all"}
+    lake.declare(name, "step=0/to/48/by/12")
+    assert missing(lake, request, "date", "step") == [("20000102", "18")]
+    with pytest.raises(cubelake.BadRequest, match="is one forecast"):
+        lake.declare(name, "date=20000102, step=0/to/48/by/12")
+    lake.ingest(field(datetime(2000, 1, 4, 12)), set=keys)
+    with pytest.raises(cubelake.BadRequest, match="holds for whole days"):
+        lake.declare(name, "step=0/to/48/by/24")
+
+
+def test_a_snapshot_keeps_its_verdict_when_a_silent_site_returns(make_cluster):
+    cluster = make_cluster(sites=["orca", "lynx"])
+    orca, old, new = cluster.connect("orca"), Simulation(), Simulation(seed=1)
+    orca.ingest(old.steps(range(4)), attempt=1)
+    orca.ingest(new.steps([1, 2, 3]), attempt=2, supersede=True)
+    key, restarted = next(orca.keys(old.request([1], ["2t"]))), time.time()
+
+    def heard_since(moment):
+        """With room for the two heartbeats by which a summary may lag."""
+        return all(site.heard > moment + 3 for site in orca.simulations().sites)
+
+    eventually(lambda: heard_since(restarted))
+    cluster.links.cut("orca", "lynx")
+    whole = orca.download(across_first := key | {"date": [19900101, 19900102]})
+    orca.ingest(Simulation(seed=2).steps([3]), attempt=3, supersede=True)
+    mixed = orca.download(across_last := key | {"date": [19900103, 19900104]}, partial=True)
+    assert mixed.partial
+    cluster.links.heal("orca", "lynx")
+    healed = time.time()
+    eventually(lambda: heard_since(healed))
+    assert not orca.download(across_last).partial
+    assert orca.download(across_last, partial=True, as_of=mixed.snapshot).missing == mixed.missing
+    assert orca.download(across_first, as_of=whole.snapshot) == whole

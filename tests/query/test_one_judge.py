@@ -1,0 +1,116 @@
+"""Each series is held to its own schedule, and a listing lacks what an extraction would."""
+
+from collections import Counter
+from itertools import pairwise
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from tests.query.lake import Lake, every, forecast, monthly, seconds, variable
+from tests.query.test_schedules import counts
+
+WHOLE_LISTING = {"listing": True, "whole": True}
+FORECAST = "date time step"
+
+
+@pytest.mark.parametrize("name", ["number", "levelist"])
+@pytest.mark.parametrize("values", ["1/2", "all"])
+def test_what_one_member_or_level_declares_hides_no_gap_of_another(name, values):
+    twice, daily = every("2000-01-01", 12, hours=12), every("2000-01-01", 6)
+    lake = Lake().add(variable(**{name: 1}), twice[:7] + twice[8:])
+    lake.add(variable(**{name: 2}), daily, schedule="1d")
+    [gap] = lake.ask(f"{name}={values}, date=all, time=all")[1].missing
+    assert (gap.key[name], gap.key["date"], gap.key["time"]) == ("1", "20000104", "1200")
+
+
+@pytest.mark.parametrize("dates", ["all", "20000101/to/20000112"])
+@pytest.mark.parametrize("daily_first", [True, False])
+def test_what_a_joined_run_declares_holds_for_its_own_days(dates, daily_first):
+    starts = ["2000-01-01", "2000-01-07"][:: 1 if daily_first else -1]
+    daily, twice = every(starts[0], 6), every(starts[1], 12, hours=12)
+    raw = f"expver=0001/0005, join=expver, date={dates}, time=all"
+    for stored, lacking in (twice, []), (twice[:5] + twice[6:], [("absent", 1)]):
+        lake = Lake().add(variable(expver="0001"), daily, schedule="1d")
+        assert counts(lake.add(variable(expver="0005"), stored), raw) == lacking
+
+
+def test_the_days_between_joined_runs_are_due_unless_a_declaration_names_them():
+    raw = "expver=0001/0005, join=expver, date=all, time=all"
+    for schedule, lacking in [
+        ("irregular", [("absent", 3)]),
+        ("date=20000107/to/20000109, irregular", []),
+    ]:
+        lake = Lake().add(variable(expver="0001"), every("2000-01-01", 6), schedule=schedule)
+        assert counts(lake.add(variable(expver="0005"), every("2000-01-10", 6)), raw) == lacking
+
+
+@pytest.mark.parametrize(
+    "valid", ["2000-01-03T00:00/to/2000-01-03T12:00", "2000-01-03T12:00", "2000-01-03/..", "../.."]
+)
+def test_a_forecast_that_stops_short_of_its_declared_steps_is_missing_by_valid_time(valid):
+    def lake(last):
+        ends = {"2000-01-01": 48, "2000-01-02": 48, "2000-01-03": last}
+        times = [m for day, end in ends.items() for m in forecast(day, range(0, end + 1, 6))]
+        return Lake().add(variable(FORECAST), times, schedule="time=0, step=0/to/48/by/6")
+
+    assert counts(lake(48), {"valid": valid}) == []
+    assert [gap.key["date"] for gap in lake(6).ask({"valid": valid})[1].missing] == ["20000103"]
+
+
+@pytest.mark.parametrize("in_turn", [False, True])
+@pytest.mark.parametrize(
+    "raw",
+    ["date=all, step=all", "date=20200101/to/20201231, step=672/to/744", "valid=../.."],
+)
+def test_each_monthly_mean_is_due_only_with_the_length_of_its_month(raw, in_turn):
+    mean = replace(variable(FORECAST, timespan="fs"), step_type="avg")
+    months = [(start, end - start) for (start, _), (end, _) in pairwise(monthly(2020, 2)[:13])]
+    assert counts(Lake().add(mean, months, in_turn=in_turn), raw) == []
+    [gap] = Lake().add(mean, months[:8] + months[9:], in_turn=in_turn).ask(raw)[1].missing
+    assert (gap.key["date"], gap.key["step"], gap.count) == ("20200901", "720", 1)
+
+
+@pytest.mark.parametrize("site", ["kestrel", "orca"])
+def test_a_spacing_that_a_few_scattered_fields_fitted_excuses_no_earlier_day(site):
+    days = every("2000-01-01", 14)
+    lake = Lake().add(
+        variable(), [days[0], days[2], days[10], *days[11:12] * (site == "kestrel")], in_turn=True
+    )
+    if site == "orca":
+        lake.add(variable(), days[11:12], site=site)
+    assert counts(lake, "date=all") == [("absent", 8)]
+    shown = Lake().add(variable(), days[:10:2] + days[9:], in_turn=True)
+    assert counts(shown, "date=all") == []
+
+
+def test_a_whole_listing_lacks_what_an_extraction_of_all_that_it_leaves_out_would():
+    dice, days, partial = Random(1), every("2000-01-01", 8), 0
+    choices = {
+        "param": ["167", "167/151"],
+        "number": ["1", "1/2", "1/to/3"],
+        "date": ["20000101/to/20000108", "20000102/20000107", "20000103/to/20000105/by/1"],
+    }
+    for _ in range(200):
+        lake = Lake()
+        for param, number in (167, 1), (167, 2), (151, 1), (151, 2):
+            first, stop = dice.choice([0, 0, 0, 3]), dice.choice([8, 8, 8, 5])
+            lake.add(variable(param=param, number=number), days[first:stop], days[:first])
+        asked = {name: dice.choice(own) for name, own in choices.items() if dice.random() < 0.6}
+        keys, verdict = lake.ask(dict.fromkeys([*choices, "time"], "all") | asked)
+        listed, of_listing = lake.ask(asked, **WHOLE_LISTING)
+        assert listed == keys
+        assert Counter((gap.reason, gap.count) for gap in of_listing.missing) == Counter(
+            (gap.reason, gap.count) for gap in verdict.missing
+        )
+        partial += bool(of_listing.missing)
+    assert 50 < partial < 195
+
+
+def test_a_whole_listing_need_not_choose_between_grids_or_runs():
+    lake, days = Lake(), every("2000-01-01", 3, hours=12)
+    for key in {}, {"gridspec": "h128"}, {"expver": "0002"}:
+        lake.add(variable(**key), days)
+    lake.add(variable("year month", param=228), [(seconds("2000-01-01"), 0)])
+    keys, verdict = lake.ask({}, **WHOLE_LISTING)
+    assert (len(keys), verdict.missing) == (10, [])
