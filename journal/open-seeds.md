@@ -13,7 +13,7 @@ A seed repeats only on its own commit. Those that begin with 11 or 12 are of the
 | Seeds | Rule | What we know |
 | --- | --- | --- |
 | 1101519 | Half a step is delivered | It repeats, with faults of links alone. One variable of a step was read, while its two others were listed as expired. We did not find why |
-| 1301800, 1303616 | `all` passes over a hole | In the first, a variable that only some steps have was not listed as missing for one day. Not diagnosed |
+| 1301800, 1303616 | `all` passes over a hole | In the first, a variable that only some steps have was not listed as missing for one day. Since [fixed](bugs/215-all-passes-over-a-hole.md) |
 | 1102901, 1302622 | The lake removes a copy that a live field needs | In the first, a node put spare shards aside 4 s after two other disks were emptied, and a stripe went from three copies to two. They were kept aside, not deleted. The second was not read |
 | 1102113 | A revoked token works, and a site takes no writes | A flipped byte damaged the header of the embedded catalog. SQLite then called the file read-only, which the store does not take for damage, so it was never rebuilt. We think that the site could then not record the revocation |
 | 1303210, 1303710 | A site does not recover from being full | One stayed full with a failing job, and one had repairs waiting. Not diagnosed |

@@ -114,3 +114,22 @@ def test_a_whole_listing_need_not_choose_between_grids_or_runs():
     lake.add(variable("year month", param=228), [(seconds("2000-01-01"), 0)])
     keys, verdict = lake.ask({}, **WHOLE_LISTING)
     assert (len(keys), verdict.missing) == (10, [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loss would send the same bytes")
+@pytest.mark.parametrize("kind", ["sparser member", "late parameter", "stray step"])
+def test_output_that_is_uneven_on_purpose_is_whole_without_a_declaration(kind):
+    days, lake = every("2000-01-01", 12), Lake()
+    if kind == "stray step":
+        lake.add(variable(number=1), sorted([*days, (days[6][0] + 3600, 0)]), in_turn=True)
+    elif kind == "late parameter":
+        lake.add(variable(number=1), days).add(variable(number=1, param=151), days[6:])
+    else:
+        lake.add(variable(number=1), days).add(variable(number=2), days[::2])
+    assert counts(lake, "param=all, number=all, date=all, time=all") == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sparser output looks the same")
+def test_hours_that_are_lost_evenly_from_the_start_are_missing_without_a_declaration():
+    midnights = every("2000-01-01", 40, hours=6)[::4]
+    assert counts(Lake().add(variable(), midnights), "date=all, time=all") == [("absent", 27)]

@@ -1,0 +1,17 @@
+# 226. By `valid`, a forecast that stops short is whole
+
+**Status:** partly fixed.
+
+**Found by** a model that reproduced the known issues.
+
+**How it showed.** The newest forecast stopped at step 6 of a declared 48. `step=all` was refused, but a request by `valid` was whole, since an older forecast covered the time.
+A run that declared nothing, and lost its steps evenly from its start, is whole too.
+
+**Cause.** By `valid`, only steps before the run's last live one were due where runs overlap.
+
+**Fix.** The declared steps of a forecast that has begun are due by `valid`, in open and closed windows alike.
+The second case cannot be fixed: such a run sends the same bytes as one that was meant to be sparser. A declared schedule tells them apart.
+
+**Cost.** A request by `valid` is refused while a forecast with declared steps is still being written, as `step=all` is.
+
+**Tests.** `tests/query/test_one_judge.py`, with the open case as an expected failure.
