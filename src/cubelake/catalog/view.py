@@ -515,7 +515,17 @@ class View(StorageView):
         for match in matches:
             groups.setdefault(id(match.streams), []).append(match)
         narrowed = [match for group in groups.values() for match in self._narrow_group(group)]
-        return sorted(narrowed, key=lambda match: match.number)
+        return sorted(self._as_declared_then(narrowed), key=lambda match: match.number)
+
+    def _as_declared_then(self, matches: list[Match]) -> list[Match]:
+        if self.as_of is None or not self._tables.redeclared:
+            return matches
+        now = {number: known.cadence for number, known, _ in matches}
+        then = scheduling.declared_by(self.as_of, self._tables.redeclared, now)
+        return [
+            Match(number, replace(known, cadence=then[number]) if number in then else known, own)
+            for number, known, own in matches
+        ]
 
     def _narrow_group(self, group: list[Match]) -> list[Match]:
         """Narrows matches that have the same streams."""

@@ -32,7 +32,6 @@ def test_steps_that_have_expired_since_are_missing_from_every_kind_of_read(lake)
         lake.open_dataset(selector | {"date": "19900101/19900102"}, as_of=snapshot)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="today's declarations are used")
 def test_a_later_declaration_changes_no_snapshot(lake):
     selector = {"expver": "decl", "param": "2t"}
     request = selector | {"date": "all", "time": "all"}
