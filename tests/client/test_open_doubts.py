@@ -5,12 +5,16 @@ import pytest
 import cubelake
 from cubelake import grib
 from tests import gribs
-from tests.client.test_grid_file_versions import known_to_fail, outcome
+from tests.client.test_grid_file_versions import outcome
 
 
 @pytest.fixture(scope="module")
 def lake(shared_cluster):
     return shared_cluster.connect()
+
+
+def known_to_fail(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @known_to_fail("what lies off a regional grid is left out of the cells, with no mark")

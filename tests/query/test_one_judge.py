@@ -24,6 +24,15 @@ def test_what_one_member_or_level_declares_hides_no_gap_of_another(name, values)
     assert (gap.key[name], gap.key["date"], gap.key["time"]) == ("1", "20000104", "1200")
 
 
+def test_a_level_that_a_member_lacks_is_not_excused_by_another_levels_declaration():
+    lake, days = Lake(), every("2000-01-01", 6)
+    lake.add(variable(number=1, levelist=850), days)
+    for number in 1, 2:
+        lake.add(variable(number=number, levelist=500), days[1:], schedule="irregular")
+    [gap] = lake.ask("number=all, levelist=all, date=20000103/to/20000104")[1].missing
+    assert (gap.key["number"], gap.key["levelist"], gap.count) == ("2", "850", 2)
+
+
 @pytest.mark.parametrize("dates", ["all", "20000101/to/20000112"])
 @pytest.mark.parametrize("daily_first", [True, False])
 def test_what_a_joined_run_declares_holds_for_its_own_days(dates, daily_first):

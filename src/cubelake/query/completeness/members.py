@@ -3,7 +3,8 @@
 A family is the series that differ in nothing but member and level. They share one spacing.
 """
 
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterator
 from itertools import product, repeat
 from operator import attrgetter
 
@@ -20,12 +21,19 @@ from cubelake.query.match.table import Column, SeriesTable, Stock, combine, enco
 from cubelake.query.match.timelines import Timelines
 from cubelake.query.parse.spelling import DAY
 from cubelake.query.request import Request
-from cubelake.query.schedules.declared import LEVEL_KEY, MEMBER_KEYS, SIBLING_KEYS
+from cubelake.query.schedules.declared import (
+    LEVEL_KEY,
+    MEMBER_KEYS,
+    SIBLING_KEYS,
+    Declaration,
+    Declarations,
+)
 from cubelake.query.schedules.schedule import LONGEST_MONTH, Schedule
 from cubelake.query.schedules.steps import REPEATS
 from cubelake.query.selection import KeyValues
 
 _NEVER = 2**62
+Place = tuple[str | None, ...]  # a series' member and level, as far as they are asked for
 
 
 class Families:
@@ -137,15 +145,31 @@ def _holes_in(
         if None not in earliest[name]:
             earliest[name].setdefault(value, int(rows[-1]))
     stored = set(zip(*columns.values(), strict=True))
+    declared: defaultdict[Declaration, set[Place]] = defaultdict(set)
+    for place, code in zip(zip(*columns.values(), strict=True), codes[rows].tolist(), strict=True):
+        for declaration in cadences[code].declared.in_order:
+            declared[declaration].add(place)
+    left_out = {one: _left_out_by(places, stored) for one, places in declared.items()}
     for values in sorted(set(product(*earliest.values())) - stored, key=str):
         given = {name: value for name, value in zip(names, values, strict=True) if value}
         if len(given) == len(names) or any(set(own) == {None} for own in earliest.values()):
             models = [earliest[name][own] for name, own in given.items()]
             row = models[begins[codes[models]].argmax()]
-            variable = table.variables[row]
-            yield LastKnownVariable(
-                replace(variable, key=variable.key | given), stocks[codes[row]].cadence
-            )
+            variable, schedule = table.variables[row], cadences[codes[row]]
+            own = tuple(one for one in schedule.declared.in_order if not left_out[one](values))
+            cadence = replace(schedule, declared=Declarations(own)).pack()
+            yield LastKnownVariable(replace(variable, key=variable.key | given), cadence)
+
+
+def _left_out_by(declared: set[Place], stored: set[Place]) -> Callable[[Place], bool]:
+    """Tells whether a declaration is for other members or levels, from the series that have it."""
+    named = [set(values) for values in zip(*declared, strict=True)]
+
+    def unnamed(place: Place) -> list[int]:
+        return [at for at, value in enumerate(place) if value not in named[at]]
+
+    limited = {own[0] for own in map(unnamed, stored - declared) if len(own) == 1}
+    return lambda place: not limited.isdisjoint(unnamed(place))
 
 
 def _declared_values(
