@@ -31,8 +31,10 @@ LATITUDE = Coordinate(
     "NS",
     90,
     _words("lat latitude latitud latitudine breite breitengrad geobreite широта 纬度 緯度"),
-    _words("n north northern nord norte noord nordlich nordliche северная 北 北纬 北緯"),
-    _words("s south southern sud sur sul sued zuid syd sudlich sudliche ю южная 南 南纬 南緯"),
+    _words("n north northern nord norte noord nordlich nordliche северная 北 北纬 北緯")
+    | _words("nordl"),
+    _words("s south southern sud sur sul sued zuid syd sudlich sudliche ю южная 南 南纬 南緯")
+    | _words("sudl"),
 )
 LONGITUDE = Coordinate(
     "longitude",
@@ -41,11 +43,13 @@ LONGITUDE = Coordinate(
     360,
     _words("lon long lng longitude longitud longitudine долгота 经度 経度 lange laenge")
     | _words("langengrad laengengrad geolange geolaenge"),
-    _words("e east eastern este leste ost oost ostlich ostliche восточная 东 東 东经 東経"),
-    _words("w west western ouest oeste ovest vest westlich westliche з западная 西 西经 西経"),
+    _words("e east eastern este leste ost oost ostl ostlich ostliche восточная 东 東 东经 東経"),
+    _words("w west western ouest oeste ovest vest westlich westliche з западная 西 西经 西経")
+    | _words("westl"),
 )
 _SIDES = LATITUDE.forwards | LATITUDE.backwards | LONGITUDE.forwards | LONGITUDE.backwards
 _EVERYDAY = _words("long breite lange laenge")  # These also speak of sizes and of time.
+_GERMAN = _words("lange laenge langengrad laengengrad geolange geolaenge")
 _DEGREES = _words("d dd deg degree degrees degres grad grados gradi decimal dec")
 _MINUTES = _words("m min mins minute minutes minuten minutos sec secs seconds dm dms ddm")
 _MINUTES |= _words("mm mmss ddmm dddmm ddmmss dddmmss arcmin arcsec")
@@ -57,6 +61,9 @@ _HEMISPHERE = _words("ns ew hem hemi hemisphere") | LATITUDE.words | LONGITUDE.w
 _MOST_OTHER_WORDS = 3
 _SECONDS = re.compile(r"(?i)(?<![a-z])(m|mm|min)\W+ss?(?![a-z])")
 _DATUM = re.compile(r"(?i)(?<![a-z])w\d\d")  # as in LON_W84
+_DASH = re.compile(
+    r"(?i)(?:(?<=[\w.°])\s*-\s+|(?<=[)\]])\s*-\s*)(?!(?:for|if|is|means|ve)\b)(?=\w)"
+)
 _SIGNED_SIDE = re.compile(r"(?i)(?<![\w°])([-+]) ?(?=[a-z])|(?<=[a-z]) ?=? ?([-+])(?![\w°])")
 
 Body = list[list[str]]
@@ -123,7 +130,7 @@ def _pairs(longitude: str, latitude: str) -> bool:
     """`site_long` goes with `site_lat`, but `long_term_value` is no longitude."""
     words = set(words_of(longitude.partition("(")[0]))
     is_named = words & LONGITUDE.words - _EVERYDAY or not words & _EVERYDAY
-    return bool(is_named) or words - _EVERYDAY - _PLAIN <= set(words_of(latitude))
+    return bool(is_named) or words - _EVERYDAY - _PLAIN <= {"x", *words_of(latitude)}
 
 
 def _only(coordinate: Coordinate, found: list[int], titles: list[str], rows: Body) -> int:
@@ -168,8 +175,8 @@ def _direction(coordinate: Coordinate, title: str, partner: str, cells: list[str
     sides = _signs(words, coordinate.forwards, coordinate.backwards)
     if {word for word in words & _SIDES if len(word) > 1 or "°" in title} and not sides:
         raise ValueError(f"{title!r} names another side; are latitude and longitude swapped?")
-    if coordinate is LONGITUDE and "o" in words - shared and not sides:  # Ost, or ouest
-        raise doubt
+    if coordinate is LONGITUDE and "o" in words - shared and not (sides or words & _GERMAN):
+        raise doubt  # Ost, or ouest
     if sides and words & (_NEGATIVE | _POSITIVE):
         stated = {
             side * sign
@@ -177,7 +184,8 @@ def _direction(coordinate: Coordinate, title: str, partner: str, cells: list[str
             for side in _signs(own, coordinate.forwards, coordinate.backwards)
             for sign in _signs(own, _POSITIVE, _NEGATIVE)
         }
-        if len(stated) != 1:
+        is_explicit = "+" in title or (_NEGATIVE | _POSITIVE).intersection(words_of(title))
+        if len(stated) != 1 or (stated == {-1} and not is_explicit):  # "-N" may be a dash.
             raise doubt
         return stated.pop()
     if sides != {-1}:
@@ -190,7 +198,8 @@ def _direction(coordinate: Coordinate, title: str, partner: str, cells: list[str
 
 
 def _spelled_out(title: str) -> list[str]:
-    """Its words, with those for the sign in "(-S)", and without an s for seconds."""
+    """Its words, with those for the sign in "(-S)", but not for a dash or an s for seconds."""
+    title = _DASH.sub(" ", title)
     title = _DATUM.sub("", _SECONDS.sub(r"\1", title.replace("\u2212", "-")))
     names = {"-": " negative ", "+": " positive "}
     return words_of(_SIGNED_SIDE.sub(lambda sign: names[sign[1] or sign[2]], title))

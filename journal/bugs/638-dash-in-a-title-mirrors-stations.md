@@ -1,0 +1,15 @@
+# 638. A dash in a column's title mirrors every station
+
+**Status:** fixed. The fix of 305 caused it, and it was never released.
+
+**Found by** a model that compared the tables read before and after that fix.
+
+**How it showed.** Under `Latitude - degrees north` and `Longitude - degrees east`, or `Lat [deg N] - WGS84`, every sign was flipped with no notice, so Lima was read in India (K4, V7). `Longitude - W` counted eastwards.
+
+**Cause.** Any hyphen beside a word was read as "negative", as in `Lat (-S)`.
+
+**Fix.** A hyphen between words and before a space, or after a closing bracket, is a dash. A hyphen alone never makes north or east negative: `Latitude -N` is refused.
+
+**Cost.** `Latitude -N` and `Latitude North-` were read as northwards, and are now refused.
+
+**Tests.** `tests/client/test_column_titles.py`.

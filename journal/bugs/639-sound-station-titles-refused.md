@@ -1,0 +1,15 @@
+# 639. Sound titles of a station table are refused
+
+**Status:** partly fixed. The fix of 305 caused it.
+
+**Found by** a model that compared the tables read before and after that fix.
+
+**How it showed.** Tables that had been read rightly were refused (K4): `Y_LAT` with `X_LONG`, `östl. Länge`, `Länge (°O)`, `M_LAT` with `M_LON`, and `Lat` with `Station Long`.
+
+**Cause.** A title with `long` or `Länge` may have only words that the latitude's has too. An O may be Ost or ouest, and an M may be minutes.
+
+**Fix.** An `x` goes with any latitude, the German abbreviations are sides, and an O in a German title is east. The last two tables are still refused, with advice. An M that begins both titles could be taken as a prefix, as the S of `S_LAT` is.
+
+**Cost.** None.
+
+**Tests.** `tests/client/test_column_titles.py`, with expected failures for what is open.
