@@ -54,6 +54,55 @@ def test_writers_may_share_a_step_by_member(lake):
     assert held(lake, run) == {*halves[0], *halves[1]}
 
 
+def of_ensemble(run, member, param):
+    """Member 0 is the control, which has a type of its own and no number."""
+    keys = {"type": "pf", "number": str(member)} if member else {"type": "cf"}
+    return run.field(0, param), keys | {"step": "0"}
+
+
+@pytest.mark.parametrize(("expver", "kind"), [("p011", "od"), ("p012", "rd")])
+def test_a_control_shares_a_step_with_members_as_any_member_does(lake, expver, kind):
+    run = Simulation(expver)
+
+    def send_part(member, param, number, attempt):
+        fields, keys = of_ensemble(run, member, param)
+        keys |= {"class": kind}
+        return part(lake, fields, number, attempt=attempt, stream=f"ens-{expver}", set=keys)
+
+    assert [send_part(0, "2t", 0, 1), send_part(1, "msl", 1, 1)] == ["pending"] * 2
+    assert [send_part(0, "2t", 0, 2), send_part(1, "2t", 1, 2)] == ["pending", "saved"]
+
+
+def test_a_dead_jobs_part_makes_no_step_with_a_part_of_its_restart(lake):
+    old, new = versions("p013")
+    assert [part(lake, old.field(0, PARAMS[n]), n) for n in (0, 1)] == ["pending", "saved"]
+    assert part(lake, old.field(1, PARAMS[0]), 0) == "pending"
+    assert part(lake, new.field(1, PARAMS[1]), 1, attempt=2) == "pending"
+    assert not list(lake.keys(new.request([1]), partial=True))
+    assert part(lake, new.field(1, PARAMS[0]), 0, attempt=2) == "saved"
+    old.check_readable(lake, [0])
+    new.check_readable(lake, [1])
+
+
+def test_a_replaced_jobs_part_is_refused_and_hides_no_step_of_the_restart(shared_cluster):
+    runs = versions("p014")
+    jobs = [[shared_cluster.connect("orca") for _ in PARAMS] for _ in runs]
+
+    def write(attempt, day, numbers=(0, 1), **terms):
+        for n in numbers:
+            terms |= {"part": n, "of": 2, "attempt": attempt}
+            send(jobs[attempt][n], runs[attempt], day, [PARAMS[n]], **terms)
+
+    for day in 0, 1:
+        write(0, day)
+    for day in 1, 2, 3:
+        write(1, day, supersede=True)
+    with pytest.raises(cubelake.Conflict, match="has replaced this job"):
+        write(0, 2, [0])
+    runs[0].check_readable(jobs[0][0], [0])
+    runs[1].check_readable(jobs[0][0], [1, 2, 3])
+
+
 def test_variables_that_are_added_in_parts_wait_for_each_other(lake):
     run = Simulation("p005")
     lake.ingest(run.steps([0], THIRD), attempt=1)

@@ -380,6 +380,8 @@ def test_files_that_restart_a_run_discard_the_parts_that_it_left(lake):
     lake.ingest(old.steps(range(3)))
     send(lake, old, 3, PARAMS[:1], part=0, of=2, attempt=0)
     lake.ingest(new.steps([2]), supersede=True)
+    with pytest.raises(cubelake.Conflict, match="has replaced this job"):
+        send(lake, old, 3, PARAMS[1:], part=1, of=2, attempt=0)
     assert send(lake, new, 3, PARAMS[1:], part=1, of=2, attempt=1) == "pending"
 
 

@@ -8,6 +8,7 @@ from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import STAGED_FIELD, Abandon, StagePart
@@ -16,6 +17,8 @@ from cubelake.catalog.view import View
 from cubelake.errors import Conflict
 from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.grib.naming.streams import simulation_name
+from cubelake.model.ensembles import product_of, type_of_members
+from cubelake.model.field import Variable
 from cubelake.model.moments import Moment
 from cubelake.security.tokens import is_member
 from cubelake.simulations import doubt
@@ -131,12 +134,24 @@ class Gatherer:
 
     def _contents(self, steps: dict[str, Staged]) -> _Contents:
         fields = (one for name, own in steps.items() for one in fields_of(name, own.parts.values()))
-        variables = [self._view.variable(one.variable) for one in fields]
+        variables = [_as_member(self._view.variable(one.variable)) for one in fields]
         return _Contents(
             set(map(simulation_name, variables)),
             {one.key.get(MEMBER_KEY, "") for one in variables},
-            {frozenset((one.key | {MEMBER_KEY: ""}).items()) for one in variables},
+            {_for_any_member(one.key) for one in variables},
         )
+
+
+def _as_member(variable: Variable) -> Variable:
+    """An ensemble's control is no other component, though its `type` differs."""
+    kind = type_of_members(variable.key.get("type"))
+    return replace(variable, key=variable.key | {"type": kind}) if kind else variable
+
+
+def _for_any_member(key: dict[str, str]) -> frozenset[tuple[str, str]]:
+    """What was made from the members, such as their mean, is of their variable too."""
+    own = {MEMBER_KEY, "type", *dict(product_of(key))}
+    return frozenset(pair for pair in key.items() if pair[0] not in own)
 
 
 def _is_by_member(part: StagePart, own: StagePart) -> bool:
