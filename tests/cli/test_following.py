@@ -1,9 +1,11 @@
 """A running job pipes its output into `cubelake ingest --follow`."""
 
+import itertools
 import json
 import subprocess
 import sys
 
+import eccodes
 import pytest
 
 from cubelake.errors import Incomplete
@@ -23,7 +25,7 @@ def days_of(lake, run):
 
 def test_each_step_is_saved_when_its_simulations_next_time_begins(shared_cluster):
     lake, run, other = shared_cluster.connect(), Simulation("f001"), Simulation("f002")
-    with following(shared_cluster, "--json", "--fields", "2") as job:
+    with following(shared_cluster, "--json", "--fields", "4") as job:
         job.stdin.write(run.field(0) + other.steps([0]) + run.field(0, "msl") + run.field(1))
         assert json.loads(job.stdout.readline())["fields"] == 2
         assert days_of(lake, run) == ["1"]
@@ -57,18 +59,56 @@ def test_a_last_step_that_may_be_short_is_kept_in_a_file(shared_cluster, tmp_pat
     assert days_of(lake, run) == ["1", "2"]
 
 
-def test_a_forecasts_last_step_is_saved_when_the_next_forecast_begins(shared_cluster, tmp_path):
-    lake, run = shared_cluster.connect(), Simulation("f006")
-    with following(
-        shared_cluster,
-        "--set",
-        "class=od",
-        "--set",
-        "stream=oper",
-        "--set",
-        "step=0",
-        folder=tmp_path,
-    ) as job:
-        receipts, _ = job.communicate(run.steps([0]) + run.field(1))
-    assert job.returncode == 1 and b"_19900101-0000: 1 step saved" in receipts
-    assert days_of(lake, run) == ["1"]
+def test_the_number_of_fields_is_that_of_all_last_steps_together(shared_cluster, tmp_path):
+    lake, runs = shared_cluster.connect(), [Simulation("f007"), Simulation("f008")]
+    with following(shared_cluster, "--fields", "4", folder=tmp_path) as job:
+        job.communicate(runs[0].steps([0], ("2t", "msl", "10u", "10v")) + runs[1].field(0))
+    assert job.returncode == 1 and not list(lake.keys({"expver": "f007/f008"}, partial=True))
+
+
+def forecast(run, day, step, params=("2t", "msl")):
+    def at_step(message):
+        handle = eccodes.codes_new_from_message(message)
+        eccodes.codes_set(handle, "step", step)
+        message = eccodes.codes_get_message(handle)
+        eccodes.codes_release(handle)
+        return message
+
+    return b"".join(at_step(run.field(day, param)) for param in params)
+
+
+def follow_forecasts(cluster, folder, output, *options):
+    """Returns the command's status, and the number of fields in each step that it saved."""
+    keys = "--set", "class=od", "--set", "stream=oper"
+    with following(cluster, "--json", *keys, *options, folder=folder) as job:
+        receipts, _ = job.communicate(b"".join(output))
+    return job.returncode, [json.loads(line)["fields"] for line in receipts.splitlines()]
+
+
+@pytest.mark.parametrize(
+    ("expver", "steps", "options"), [("f006", [6, 12], []), ("f009", [6], ["--fields", "2"])]
+)
+def test_a_forecasts_last_step_is_saved_when_the_next_forecast_begins(
+    shared_cluster, tmp_path, expver, steps, options
+):
+    run = Simulation(expver)
+    output = [*(forecast(run, 0, step) for step in steps), forecast(run, 1, 6, ["2t"])]
+    assert follow_forecasts(shared_cluster, tmp_path, output, *options) == (1, [2] * len(steps))
+
+
+@pytest.mark.parametrize(("expver", "options"), [("f010", []), ("f011", ["--fields", "2"])])
+def test_half_a_step_is_not_saved_because_the_next_forecast_begins(
+    shared_cluster, tmp_path, expver, options
+):
+    run = Simulation(expver)
+    half = forecast(run, 0, 12, ["2t"])
+    output = forecast(run, 0, 6), half, forecast(run, 1, 6), forecast(run, 1, 12, ["2t"])
+    assert follow_forecasts(shared_cluster, tmp_path, output, *options) == (1, [2, 2])
+    (kept,) = tmp_path.iterdir()
+    assert kept.read_bytes() == half + output[-1]
+
+
+def test_two_forecasts_may_be_written_field_by_field_in_turn(shared_cluster, tmp_path):
+    run, order = Simulation("f012"), itertools.product((6, 12), ("2t", "msl"), (0, 1))
+    output = [forecast(run, day, step, [param]) for step, param, day in order]
+    assert follow_forecasts(shared_cluster, tmp_path, output, "--fields", "4") == (0, [2] * 4)

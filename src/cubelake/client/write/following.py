@@ -35,25 +35,44 @@ def follow(
     """A simulation's step is saved when its next time begins.
 
     A job that dies closes its pipe just as one that ends. So the last steps are saved only if they
-    have `whole` fields, together or each. After an error, the steps that had begun are not saved.
+    have `whole` fields together. After an error, the steps that had begun are not saved.
     """
-    begun: dict[str, _Begun] = {}  # by simulation. Forecasts that follow each other count as one.
-    fields = Counter[str]()  # in those steps
+    begun: dict[str, _Begun] = {}  # by simulation
+    fields, most = Counter[str](), Counter[str]()  # in those steps, and in any saved one
+    left = set[str]()  # forecasts that have had no field since the next one began
 
     def save(name: str) -> Receipt:
         own = begun.pop(name)
-        del fields[name]
+        most[name] = max(most[name], fields.pop(name))
         own.ending.close()
         assert own.step.receipt
         return own.step.receipt
 
+    def known_to_be_whole() -> list[str]:
+        names = [name for name in begun if name not in left]
+        return names if sum(fields[name] for name in names) == whole else []
+
+    def end_forecasts(earlier: list[str]) -> Iterator[Receipt]:
+        """The job of an earlier forecast may have ended or died, or may run beside the next."""
+        yield from map(save, known_to_be_whole())
+        running = begun.keys() - left
+        for name in filter(running.__contains__, earlier):
+            if 0 < most[name] <= fields[name] and (whole is None or len(running) > 1):
+                yield save(name)
+            else:
+                left.add(name)
+
     try:
         for offset, field in _fields_in(pipe):
             try:
-                stream, base, lead = grib.peek(field, overrides)
+                name, base, lead = grib.peek(field, overrides)
             except BadGrib as error:
                 raise BadGrib(f"at byte {offset}: {error}") from error
-            name = stream.removesuffix(run_name("", base))
+            prefix = name.removesuffix(run_name("", base))
+            if name not in begun and name not in most:
+                earlier = [one for one in begun if one == run_name(prefix, begun[one].moment[0])]
+                yield from end_forecasts(earlier) if earlier else ()
+            left.discard(name)
             if name in begun and begun[name].moment != (base, lead):
                 yield save(name)
             if name not in begun:
@@ -61,7 +80,7 @@ def follow(
                 begun[name] = _Begun((base, lead), ending.enter_context(new_step()), ending)
             begun[name].step.put(field)
             fields[name] += 1
-        yield from map(save, [name for name in begun if whole in (fields[name], fields.total())])
+        yield from map(save, known_to_be_whole())
         if begun:
             raise _set_aside((own.step for own in begun.values()), fields.total(), whole)
     except BaseException as error:
