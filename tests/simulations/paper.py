@@ -46,10 +46,11 @@ class Site:
     def save(self, day, now, *, restart=False, behind=False, members=(0, 1), owner="", **terms):
         """As a writer would that learns nothing from other sites. Returns its attempt."""
         silent = [] if terms.pop("sees_others", False) else ["elsewhere"]
+        older = silent if terms.pop("beside_older", False) else []
         now, terms, view = now + self.skew, Terms(supersede=restart, **terms), self.view
         volume = self.apply(records.Open(["n"], "g", 0))
         fields = [UploadedField(n, NAME, (day * DAY, 0), (volume, n, 0), 1, None) for n in members]
-        sorting, others = Sorting(), Elsewhere(silent=silent)
+        sorting, others = Sorting(), Elsewhere(silent=silent, perhaps_older={*older})
         for one in fields:
             (sorting.differing if view.locate(*one.key) else sorting.new).append(one)
         if restart:  # A restart has other bytes for a step that is saved somewhere.

@@ -125,8 +125,8 @@ class RunUpload:
         claims, numbers = attempts.joined(rows), [self._ranked(rank).number for rank in ranks]
         if not len(claims):
             return claims, max(numbers)
-        unsafe = set(others.silent) if self._view.format < 4 else others.perhaps_older
-        if unsafe := unsafe & self._writers(others):
+        # Before format 4 every claim hides, and a silent site may have begun to write the run.
+        if unsafe := set(others.silent) if self._view.format < 4 else others.perhaps_older:
             raise Unavailable(
                 f"{min(unsafe)} cannot be asked whether it has these steps, and the lake is being"
                 f" upgraded. Nothing was saved: try again later, or give attempt={attempt.number}"
