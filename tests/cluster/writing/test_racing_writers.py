@@ -3,12 +3,13 @@
 import contextlib
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import cubelake
-from tests.lake import Simulation
+from tests.lake import Simulation, eventually
 
 # One thread ingests while the other is held inside its first import of `cubelake.grib`.
 FIRST_UPLOADS = """
@@ -83,3 +84,24 @@ def test_threads_may_make_their_first_uploads_together(cluster, tmp_path):
     command = [sys.executable, "-c", FIRST_UPLOADS, cluster.folder, large, small]
     done = subprocess.run(command, capture_output=True, text=True, timeout=120)
     assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="each upload at the other site turns it down")
+def test_a_long_upload_is_saved_while_another_site_writes_other_variables(cluster):
+    run, done = Simulation("r020"), threading.Event()
+    lake = cluster.connect("orca", timeouts=cubelake.Timeouts(retry=0))
+    lake.ingest(run.field(0))
+
+    def write(first):
+        job = cluster.connect("lynx")
+        for day in range(first, 999, 3):
+            if not done.is_set():
+                job.ingest(run.field(day))
+
+    with ThreadPoolExecutor(4) as threads:
+        for first in 1, 2, 3:
+            threads.submit(write, first)
+        eventually(lambda: list(lake.keys(run.request([7], ["2t"]), partial=True)))
+        upload = threads.submit(lake.ingest, run.steps([0, 999], ["msl"]))
+        upload.add_done_callback(lambda _: done.set())
+    assert not upload.exception()
