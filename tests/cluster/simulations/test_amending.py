@@ -162,6 +162,86 @@ def test_a_withdrawn_field_stays_hidden_once_another_sites_successor_has_expired
     wrong.check_readable(lake, [1])
 
 
+def test_a_copy_does_not_open_a_private_run_under_a_published_name(shared_cluster, lake):
+    shown, private = Simulation("m017"), Simulation("m018")
+    lake.ingest(shown.steps([0]), project="p1", stream="newest")
+    lake.ingest(private.steps([0]), "lynx", project="p1", stream="newest")
+    lake.publish({"expver": shown.expver})
+    with pytest.raises(cubelake.Conflict, match="would open a private run"):
+        lake.copy({"expver": private.expver}, "orca")
+    with pytest.raises(cubelake.Incomplete):
+        private.check_readable(acting(shared_cluster, "read", "orca"), [0])
+
+
+def test_a_correction_lengthens_its_step_at_a_site_that_has_only_other_variables(lake):
+    wrong, right = Simulation("m019"), Simulation("m019", seed=1)
+    name = lake.ingest(wrong.steps([0], ["2t"]), expires="1d").steps[0].stream
+    lake.ingest(wrong.steps([0], ["msl"]), "lynx", expires="1d")
+    lake.ingest(right.steps([0], ["2t"]), replace=True, expires="9d")
+    assert days_left(lake, name) == {"orca": 9, "lynx": 9}
+
+
+def test_a_withdrawn_field_that_was_corrected_at_another_site_never_returns(lake):
+    wrong, right = Simulation("m020"), Simulation("m020", seed=1)
+    lake.ingest(wrong.steps(range(2)))
+    lake.withdraw(wrong.request([0]), "wrong")
+    lake.ingest(right.steps([0]), "lynx", replace=True)
+    lake.withdraw({"expver": "m020"}, "under review")
+    assert [lake.reinstate({"expver": "m020"}, site=at).steps for at in ("orca", "lynx")] == [1, 1]
+    right.check_readable(lake, [0])
+
+
+@pytest.fixture(scope="module")
+def beside_silent_lynx(make_module_cluster):
+    """Lynx had a dry run of s001, refused s002, and took a copy of s003 while Kestrel was down."""
+    cluster = make_module_cluster(sites=["orca", "lynx", "kestrel"])
+    lake = cluster.connect("orca")
+    for expver in "s001", "s002", "s003":
+        lake.ingest(Simulation(expver).steps([0]))
+    lake.ingest(Simulation("s001").steps([1]), "lynx", dry_run=True)
+    with pytest.raises(cubelake.Conflict):
+        lake.ingest(Simulation("s002", seed=1).steps([0]), "lynx")
+    cluster.stop(*cluster.names("kestrel", "gateway"))
+    lake.copy({"expver": "s003", "site": "orca"}, "lynx", "1y")
+    cluster.stop(*cluster.names("lynx", "gateway"))
+    cluster.start(*cluster.names("kestrel", "gateway"))
+    return cluster
+
+
+def can_correct(cluster, site, expver):
+    impatient = cluster.connect(site, timeouts=cubelake.Timeouts(retry=0))
+    try:
+        return bool(impatient.ingest(Simulation(expver, seed=1).field(0), replace=True).hidden)
+    except cubelake.Unavailable:
+        return False
+
+
+def test_a_correction_waits_for_a_silent_copy_that_only_a_third_site_knows_of(beside_silent_lynx):
+    assert not can_correct(beside_silent_lynx, "kestrel", "s003")
+
+
+def test_a_dry_run_at_a_site_does_not_make_corrections_wait_for_it(beside_silent_lynx):
+    eventually(lambda: can_correct(beside_silent_lynx, "orca", "s001"), 20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as having had the run")
+def test_a_refused_upload_at_a_site_does_not_make_corrections_wait_for_it(beside_silent_lynx):
+    assert can_correct(beside_silent_lynx, "orca", "s002")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a name is published as a whole")
+def test_a_published_run_stays_so_when_copied_beside_a_private_one_of_its_name(
+    shared_cluster, lake
+):
+    shown, private = Simulation("m021"), Simulation("m022")
+    lake.ingest(shown.steps([0]), project="p1", stream="current")
+    lake.ingest(private.steps([0]), "lynx", project="p1", stream="current")
+    lake.publish({"expver": shown.expver})
+    lake.copy({"expver": shown.expver}, "lynx")
+    outsider = acting(shared_cluster, "read", "lynx")
+    assert not outsider.download(shown.request([0], site="lynx"), partial=True).partial
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy infers its own schedule")
 def test_a_copy_of_every_other_day_keeps_the_runs_spacing(lake):
     run = Simulation("m015")

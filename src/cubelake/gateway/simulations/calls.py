@@ -59,21 +59,23 @@ class Surveyed(msgspec.Struct):
     format: int = 2
     # For each span and member, the packed moments that have a field, even a withdrawn one.
     steps: list[dict[int, bytes]] | None = None  # None from a release that knows no format 4
+    writers: list[str] = []  # the sites that it knows to have written any of the simulations
 
 
 class Survey(Call[Surveyed]):
     """Asks what the site holds of some spans.
 
-    It also tells the site that the caller writes these simulations.
+    It also tells the site that the caller writes these simulations, unless it is `rehearsing`.
     """
 
     caller: str
     spans: list[Span]
     restarts: list[Restart]  # as in Surveyed
     saving: bool = False  # whether the caller is about to save those steps
+    rehearsing: bool = False  # whether it asks for a dry run
 
     def needs_format(self) -> int:
-        return 4 if self.saving else 2
+        return 4 if self.saving or self.rehearsing else 2
 
 
 class Place(NamedTuple):

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -60,7 +60,9 @@ class Elsewhere:
     """What the other sites hold of an upload's simulations."""
 
     is_for_saving: bool = False  # Those sites then hold back their own uploads of the same steps.
+    is_rehearsal: bool = False  # of a dry run, which those sites do not remember
     silent: list[str] = field(default_factory=list)
+    writers: set[str] = field(default_factory=set)  # that those which answered know to have had any
     holders: set[str] = field(default_factory=set)  # sites with live steps of any
     older: set[str] = field(default_factory=set)  # sites that are not in format 3 yet
     perhaps_older: set[str] = field(default_factory=set)  # silent, and last seen without format 4
@@ -126,13 +128,14 @@ class Comparer:
         return self._asker.others
 
     async def look_elsewhere(
-        self, keys: dict[Run, list[Key]], ahead: bool, places: bool, saving: bool = False
+        self, keys: dict[Run, list[Key]], ahead: bool, places: bool, saving: bool | None = None
     ) -> Elsewhere:
         """Asks the other sites for these keys.
 
         With `ahead` it asks for their later steps too, and with `places` for where they lie.
+        `saving` is False for a dry run.
         """
-        found = Elsewhere(saving)
+        found = Elsewhere(bool(saving), saving is False)
         if keys and self.others:
             await self._catalog.current()
             looks = [self._look_at(name, keys, ahead, places, found) for name in self.others]
@@ -149,9 +152,12 @@ class Comparer:
         here = {self._here: await self._preview(call, memoryview(b""), spared)}
         return here | await answers_from(sites, lambda site: self._asker.ask(site, call))
 
-    async def survey(self, name: str, spans: list[Span], saving: bool = False) -> Surveyed:
-        saving = saving and self._asker.reads(name, 4)
-        call = Survey(self._here, spans, restarts_in(self._catalog.view, spans), saving)
+    async def survey(
+        self, name: str, spans: list[Span], saving: bool = False, rehearsing: bool = False
+    ) -> Surveyed:
+        call = Survey(self._here, spans, restarts_in(self._catalog.view, spans))
+        if (saving or rehearsing) and self._asker.reads(name, 4):
+            call.saving, call.rehearsing = saving, rehearsing
         surveyed = await self._asker.ask(name, call)
         await adopt(self._catalog, self._asker, surveyed.restarts)
         return surveyed
@@ -204,11 +210,14 @@ class Comparer:
         outages = sum(link.outages for link in self._gateways.by_site[name])
         shared = [span for span in spans if not self._lacks(name, span.run.name, outages)]
         spans, saving = spans if afresh else shared, found.is_for_saving and bool(shared)
-        surveyed = await self.survey(name, spans, saving) if spans else Surveyed([], [])
+        rehearsing = found.is_rehearsal
+        surveyed = await self.survey(name, spans, saving, rehearsing) if spans else Surveyed([], [])
+        found.writers.update(surveyed.writers)
         steps: Sequence[dict[int, bytes] | None] = surveyed.steps or [None] * len(spans)
         pairs = list(zip(spans, surveyed.held, steps, strict=True))
         for span, held, _ in pairs:
-            until = 0.0 if held.anything else runtime().monotonic() + ABSENCE_HOLDS
+            # After a dry run the site must be asked again, to hear that this one writes.
+            until = 0.0 if held.anything or rehearsing else runtime().monotonic() + ABSENCE_HOLDS
             self._absences[name, span.run.name] = until, outages
         if any(held.anything for held in surveyed.held):
             found.holders.add(name)
@@ -261,12 +270,13 @@ class Comparer:
     async def _survey(self, call: Survey, body: memoryview) -> Surveyed:
         view, names = await self._catalog.current(), sorted({span.run.name for span in call.spans})
         unheard = [name for name in names if not view.is_written_at(name, call.caller)]
-        writers = self._propose([NoteWriter(name, call.caller) for name in unheard])
-        await asyncio.gather(writers, self._note_inquiry(call))
+        notes = [NoteWriter(name, call.caller) for name in unheard if not call.rehearsing]
+        await asyncio.gather(self._propose(notes), self._note_inquiry(call))
         await adopt(self._catalog, self._asker, call.restarts)
         view, spans = self._catalog.view, call.spans
         held, steps = [_held(view, one) for one in spans], [_steps_in(view, one) for one in spans]
-        return Surveyed(held, restarts_in(view, spans), view.format, steps)
+        writers = known_writers(view, [span.run for span in spans], self.others)
+        return Surveyed(held, restarts_in(view, spans), view.format, steps, writers)
 
     async def _note_inquiry(self, call: Survey) -> None:
         reaches = [Reach(span.run.name, span.first, span.last) for span in call.spans]
@@ -318,6 +328,18 @@ class Comparer:
         if view.format >= 3:
             return call.generation, []
         return view.generation, view.restarts[call.heard * (call.generation == view.generation) :]
+
+
+def known_writers(view: View, runs: Collection[Run], sites: Iterable[str]) -> list[str]:
+    """Returns those of the sites that are known to have saved steps of the runs, or begun to."""
+    return [
+        site
+        for site in sorted(sites)
+        if any(
+            site in view.record(run.of_record).sites or view.is_written_at(run.name, site)
+            for run in runs
+        )
+    ]
 
 
 def has_run(view: View, run: Run) -> bool:

@@ -16,7 +16,10 @@ from cubelake.catalog.state.veils import SUPERSEDED, ranges_of
 from cubelake.catalog.view import View
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.asking import Asker
+from cubelake.gateway.simulations.calls import Run
+from cubelake.gateway.simulations.comparing import has_run
 from cubelake.gateway.simulations.reinstating import Keys, streams_with
+from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moments
 from cubelake.transport import Call
@@ -28,7 +31,7 @@ REPLACED = "replaced by a correction"
 class MatchExpiries(Call[list[list[float]]]):
     """Asks until when the site keeps the corrected fields of each moment, or 0 if it has none.
 
-    The rest of their steps is to last until `expires`, so that no step expires by halves.
+    Its part of those steps is to last until `expires`, so that no step expires by halves.
     """
 
     keys: list[Keys]
@@ -48,32 +51,41 @@ class Outlaster:
 
         `expires` is what the writer asked for, or 0.
         """
-        call = MatchExpiries(keys, expires)
         others = [site for site in others if not self._asker.lacks_format(site, 4)]
-        answers = await answers_from(others, lambda site: self._asker.ask(site, call))
-        told = [await self._match(call, memoryview(b"")), *answers.values()]
-        view, records = self._catalog.view, []
+        told, silent = await self._ask(MatchExpiries(keys, 0.0), others)
+        view, records, corrected = self._catalog.view, [], []
         for place, own in enumerate(keys):
             moments, latest = Moments.unpack(own.moments), np.max([one[place] for one in told], 0)
+            if latest.any():
+                corrected.append(own._replace(moments=moments[latest > 0].pack()))
             for _, number, stream in streams_with(view, own, HIDDEN):
                 steps = stream.readable(number, stream.steps_at(moments))
                 records += _lengthenings(stream, steps, latest[_places(stream, steps, moments)])
         await self._propose(records)
-        return [site for site in others if site not in answers]
+        if expires and corrected:  # Only now is it known which steps had a field corrected.
+            silent += (await self._ask(MatchExpiries(corrected, expires), others))[1]
+        return silent
+
+    async def _ask(
+        self, call: MatchExpiries, others: list[str]
+    ) -> tuple[list[list[list[float]]], list[str]]:
+        """Returns the answers of this site and the others, and the sites that gave none."""
+        answers = await answers_from(others, lambda site: self._asker.ask(site, call))
+        told = [await self._match(call, memoryview(b"")), *answers.values()]
+        return told, [site for site in others if site not in answers]
 
     async def _match(self, call: MatchExpiries, body: memoryview) -> list[list[float]]:
         view, found, records = await self._catalog.sync(), [], []
         for keys in call.keys:
             moments = Moments.unpack(keys.moments)
-            latest, sources = np.zeros(len(moments)), set[str]()
+            latest = np.zeros(len(moments))
             for _, number, stream in streams_with(view, keys, 0):
                 if len(steps := _corrected(stream, number, moments)):
                     places = _places(stream, steps, moments)
                     latest[places] = np.maximum(latest[places], _expiries(stream, steps))
-                    sources.add(stream.source)
             found.append(latest.tolist())
-            for source in sorted(sources):
-                records += _for_whole_steps(view, source, moments[latest > 0], call.expires)
+            for source in _sources(view, keys) if call.expires else ():
+                records += _for_whole_steps(view, source, moments, call.expires)
         await self._propose(records)
         return found
 
@@ -88,6 +100,13 @@ def _corrected(stream: Stream, variable: int, moments: Moments) -> Ints:
     hidings, places = stream.hidings_of(variable, steps := steps[stream.are_live(steps)])
     are_corrections = np.array([one.reason == REPLACED and not one.again for one in hidings], bool)
     return steps[are_corrections[places]]
+
+
+def _sources(view: View, keys: Keys) -> list[str]:
+    """Returns the names under which the site has the keys' runs."""
+    names = {simulation_name(variable) for variable in keys.variables}
+    own = (name for name in names if has_run(view, Run(name, None, keys.project)))
+    return sorted({one for name in own for one in view.streams_by_default_name(name).sources})
 
 
 def _for_whole_steps(view: View, source: str, moments: Moments, expires: float) -> list[Lengthen]:

@@ -11,7 +11,7 @@ from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import Place, not_upgraded
-from cubelake.gateway.simulations.comparing import Comparer, Elsewhere, Key
+from cubelake.gateway.simulations.comparing import Comparer, Elsewhere, Key, known_writers
 from cubelake.gateway.simulations.outlasting import Outlaster
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.simulations.spreading import Spreader
@@ -156,7 +156,7 @@ class Committer:
             )
         view = await catalog.current() if terms.may_replace else catalog.view
         if terms.replace:
-            correcting.check_answered(view, runs, others.silent)
+            correcting.check_answered(view, runs, others)
         seen, names = view.index, dict.fromkeys(run.of_record for run in runs)
         names |= dict.fromkeys(RunName(run.name) for run in order.owners.begins)
         records_seen = [(name, view.record_changed(name)) for name in names]
@@ -245,7 +245,7 @@ class Committer:
         view = self._catalog.view
         runs = order.owners.by_run(view, order.fields)
         asked = sorted(
-            {*correcting.holders(view, runs, self._comparer.others), *decision.others.holders}
+            {*known_writers(view, runs, self._comparer.others), *decision.others.holders}
         )
         keys, expires = (
             correcting.keys_of(view, runs),

@@ -2,33 +2,22 @@
 
 import itertools
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.gateway.simulations.calls import Run
-from cubelake.gateway.simulations.comparing import Key
+from cubelake.gateway.simulations.comparing import Elsewhere, Key, known_writers
 from cubelake.gateway.simulations.reinstating import Keys
 from cubelake.gateway.writing.fields import UploadedField
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
 
 
-def holders(view: View, runs: Iterable[Run], sites: Iterable[str]) -> list[str]:
-    """Returns those of the sites that are known to have saved steps of the runs, or begun to."""
-    return [
-        site
-        for site in sorted(sites)
-        if any(
-            site in view.record(run.of_record).sites or view.is_written_at(run.name, site)
-            for run in runs
-        )
-    ]
-
-
-def check_answered(view: View, runs: Iterable[Run], silent: list[str]) -> None:
+def check_answered(view: View, runs: Collection[Run], others: Elsewhere) -> None:
     """Only a holder knows which bytes it has for a key, and until when."""
-    if sites := holders(view, runs, silent):
+    heard_of = others.writers.intersection(others.silent)
+    if sites := sorted(heard_of.union(known_writers(view, runs, others.silent))):
         raise Unavailable(
             f"nothing was corrected, since {', '.join(sites)} cannot be asked, and may hold the old"
             " fields: try again later"

@@ -222,8 +222,28 @@ class _Chooser:
             project = doubt.stand_in(self._terms.projects)
         there = (one for default in defaults for one in self._holders.found.get(default, ()))
         shown = any(one.project == project and name in one.published for one in there)
-        self.owners.by_name[name] = named or Owner(project, shown or heard == Owner(project, True))
+        owner = named or Owner(project, shown or heard == Owner(project, True))
+        if owner.published and any(self._is_private(name, one, project) for one in defaults):
+            if named:
+                raise Conflict(
+                    f"{name!r} is published at this site, and would open a private run of that"
+                    " name. Publish that run first, or leave it where it is"
+                )
+            owner = Owner(project, False)
+        self.owners.by_name[name] = owner
         self.owners.by_keys.update(dict.fromkeys(defaults, project))
+
+    def _is_private(self, name: str, default: str, project: str) -> bool:
+        """Whether a run that is to be saved under another name has begun, and is not published."""
+        if not project or default in (name, name.rpartition("_")[0]):
+            return False
+        record = self._view.record(RunName(default, project))
+        there = [one for one in self._holders.found.get(default, ()) if one.project == project]
+        here = self._view.streams_by_default_name(default).sources
+        is_published = any(one.published for one in there) or any(
+            (self._view.owner_by_name(source) or OPEN).published for source in here
+        )
+        return bool(record.sites or there or here) and not (record.published or is_published)
 
     def _here(self, default: str) -> str | None:
         return self.owners.by_keys.get(default, self._view.project_by_keys(default))

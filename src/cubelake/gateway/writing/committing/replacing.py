@@ -136,7 +136,7 @@ class Replacer:
         if rest and terms.supersede and terms.job and not terms.running:
             found.unclaimed[self._job_in(upload.run)] = rest
         claims = attempts.joined(rows)
-        orders = self._corrections(upload.fields) if terms.replace else ()
+        orders = self._corrections(upload) if terms.replace else ()
         facts = RunRecord(
             upload.run.of_record,
             frozenset([self._site]),
@@ -201,12 +201,13 @@ class Replacer:
     def _job_in(self, run: Run) -> int:
         return attempts.code_of(f"{self._terms.job} {self._terms.attempt} {run.name} {run.base}")
 
-    def _corrections(self, fields: list[UploadedField]) -> tuple[Withdrawal, ...]:
+    def _corrections(self, upload: RunUpload) -> tuple[Withdrawal, ...]:
         """Returns the orders that hide, at each site, the fields with other bytes than these."""
         view, found = self._view, self._found
         places: defaultdict[str, list[Place]] = defaultdict(list)
         differing = {one.key for one in self._sorting.differing}
-        corrected = sorted({one.key for one in fields} & self._changed - found.keys)
+        sent = {one.key for one in upload.fields} - found.keys
+        corrected = sorted(sent & self._changed)
         for key in corrected:
             if key not in self._sent_before:
                 found.keys.add(key)
@@ -217,6 +218,11 @@ class Replacer:
             for site in self._rivals.get(key, ()):
                 places[site].append(self._others.places[key, site])
             found.expiries[key] = max(expiries, default=0.0)
+        if upload.run in self._others.overlapping and (
+            new := sent - self._changed - self._unchanged
+        ):
+            corrected += new  # Another site may have withdrawn its fields with those keys.
+            places.setdefault(self._site, [])
         marks = self._others.marks | {self._site: str(view.mark())}
         keys = tuple(Keys.of(*alike) for alike in by_moments(view, corrected))
         copies = Copies(keys, tuple(marks.items()))
