@@ -59,6 +59,16 @@ def test_a_copy_is_refused_until_both_sites_have_the_same_grid_file(lake, grid_f
     assert lake.extract(run, feature=BOX).series()[0].index.tolist() == INSIDE.tolist()
 
 
+def test_a_copy_brings_the_grid_file_if_the_target_has_withdrawn_its_own(lake, grid_file):
+    run = {"expver": "anew"}
+    lake.ingest(field(6), "kestrel", set=run, grid=grid_file())
+    [name] = lake.add_grid(grid_file(5), field(6), "orca")
+    lake.withdraw({"gridfile": "all", "gridspec": name}, reason="the wrong file", site="orca")
+    lake.copy(run, "orca")
+    [series] = lake.extract(run | {"site": "orca"}, feature=BOX).series()
+    assert series.index.tolist() == INSIDE.tolist()
+
+
 def test_a_snapshots_region_has_the_cells_of_its_own_grid_file(lake, grid_file):
     request = {"expver": "snap", "feature": BOX, "reduce": "area-mean"}
     lake.ingest(field(3), set={"expver": "snap"}, grid=grid_file())

@@ -23,16 +23,18 @@ class GridFileComparer:
         self._catalog, self._routes, self._files = catalog, routes, files
         self.handlers: Handlers = {DigestGridFile: self._digest}
 
-    async def check_alike(self, site: str, grid: GridSpec) -> None:
-        """Raises Conflict if that site and this one have different files for the grid."""
+    async def has_alike(self, site: str, grid: GridSpec) -> bool:
+        """Whether this site has a file for the grid. Raises Conflict if that site's differs."""
         call, here = DigestGridFile(grid), self._routes.here
-        own, theirs = [await self._routes.ask(name, call, expected=2.0) for name in (here, site)]
-        if own and theirs and own != theirs:
+        if not (own := await self._routes.ask(here, call, expected=2.0)):
+            return False
+        if await self._routes.ask(site, call, expected=2.0) not in (None, own):
             raise Conflict(
                 f"{here} has another grid file for {grid.name} than {site}, and would place the"
                 " copy's cells elsewhere. Give both the same one, with `cubelake ingest --grid FILE"
                 " --replace-grid`"
             )
+        return True
 
     async def _digest(self, call: DigestGridFile, body: memoryview) -> str | None:
         with self._catalog.pinned():

@@ -117,9 +117,10 @@ class Copier:
             await self._spreader.relay(runs, site, self._routes.here)
             grids = {stream_of(name): grid for name, grid in offer.grids.items()}
             for name in offer.grid_files:
-                if self._catalog.view.stream(name):
-                    await self._grid_files.check_alike(site, grids[name])
-                elif file := await self._offer_of(site, ListSteps(StepQuery(name), None)):
+                had_any = self._catalog.view.stream(name)  # It may have been withdrawn.
+                if had_any and await self._grid_files.has_alike(site, grids[name]):
+                    continue
+                if file := await self._offer_of(site, ListSteps(StepQuery(name), None)):
                     terms = Terms(FOR_GOOD, projects=_terms(offers, None).projects)
                     await self._round({site: file}, terms, analyst, Copied(self._routes.here))
 
