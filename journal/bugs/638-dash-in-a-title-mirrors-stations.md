@@ -1,14 +1,14 @@
 # 638. A dash in a column's title mirrors every station
 
-**Status:** fixed. The fix of 305 caused it, and it was never released.
+**Status:** partly fixed. The fix of 305 caused most of it, which was never released.
 
 **Found by** a model that compared the tables read before and after that fix.
 
-**How it showed.** Under `Latitude - degrees north` and `Longitude - degrees east`, or `Lat [deg N] - WGS84`, every sign was flipped with no notice, so Lima was read in India (K4, V7). `Longitude - W` counted eastwards.
+**How it showed.** Under `Latitude - degrees north` and `Longitude - degrees east`, or `Lat [deg N] - WGS84`, every sign was flipped with no notice, so Lima was read in India (K4, V7). `Longitude - W` counted eastwards. `Latitude (+/- N)` and `Latitud (sur negativo)` were mirrored too, and so were `S(-)`, `S<0` and `Lon w/ sign`, as in the release.
 
 **Cause.** Any hyphen beside a word was read as "negative", as in `Lat (-S)`.
 
-**Fix.** A hyphen between words and before a space, or after a closing bracket, is a dash. A hyphen alone never makes north or east negative: `Latitude -N` is refused.
+**Fix.** A hyphen between words and before a space, or after a closing bracket, is a dash. A hyphen alone never makes north or east negative: `Latitude -N` is refused, and so are negative numbers under `Lon (deg - W)`. `+/-` says nothing, and `(-)` and `<0` say negative. Signs are still read from a list of words, so one that is explained in other words may be misread, as `Lat (non-negative N)` is. Its test is an expected failure.
 
 **Cost.** `Latitude -N` and `Latitude North-` were read as northwards, and are now refused.
 

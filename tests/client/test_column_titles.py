@@ -51,7 +51,39 @@ def test_abbreviated_titles_are_read(titles):
     assert place(titles, "-12.05;-77.04") == LIMA
 
 
+@pytest.mark.parametrize(
+    "titles",
+    [
+        "Latitude (+/- N);Longitude (+/- E)",
+        "Latitude +/- deg N;Longitude +/- deg E",
+        "Latitud (°, sur negativo);Longitud (°, oeste negativo)",
+        "Latitude (°, sul negativa);Longitude (°, leste positiva)",
+        "Lat (deg \u2013S);Lon (deg \u2013W)",
+        "Lat (deg) -S;Lon (deg) -W",
+        "Lat N(+) S(-);Lon E(+) W(-)",
+        "Lat (+N) (-S);Lon (+E -W)",
+        "Lat (N+ S-);Lon (E+ W-)",
+        "Lat deg S(-);Lon deg W(-)",
+        "Lat (deg, S<0);Lon (deg, W < 0)",
+        "Lat (deg);Lon w/ sign (deg)",
+    ],
+)
+def test_a_title_that_explains_the_usual_signs_flips_none(titles):
+    assert place(titles, "48.86;2.35") == [48.86, 2.35]
+
+
+def test_both_signs_under_a_dash_and_a_side_are_refused():
+    rows = [(1, ["Lat", "Lon (deg - W)"]), (2, ["-12.05", "-77.04"]), (3, ["48.86", "2.35"])]
+    with pytest.raises(BadRequest, match="not certain which way"):
+        read_stations(rows, "stations.csv")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="these sound tables are refused")
 @pytest.mark.parametrize("titles", ["M_LAT;M_LON", "Lat;Station Long"])
-def test_a_prefix_does_not_hide_a_coordinate(titles):
+def test_titles_with_one_meaning_are_not_refused(titles):
     assert place(titles, "-12.05;-77.04") == LIMA
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the latitude is mirrored")
+def test_a_negated_sign_is_not_taken_as_stated():
+    assert place("Lat (non-negative N);Lon", "48.86;2.35") != [-48.86, 2.35]

@@ -5,6 +5,7 @@ Whatever could be read in two ways raises ValueError, with the column's title an
 
 import re
 from dataclasses import dataclass
+from itertools import product
 from typing import NamedTuple
 
 from cubelake.client.inputs.angles import DECIMAL, degrees_of
@@ -54,16 +55,18 @@ _DEGREES = _words("d dd deg degree degrees degres grad grados gradi decimal dec"
 _MINUTES = _words("m min mins minute minutes minuten minutos sec secs seconds dm dms ddm")
 _MINUTES |= _words("mm mmss ddmm dddmm ddmmss dddmmss arcmin arcsec")
 _OTHER_UNITS = _words("rad radian radians radianes bogenmass gon gons grads gradians")
-_NEGATIVE, _POSITIVE = _words("negative neg minus negativ negatif"), _words("positive pos plus")
+_NEGATIVE = _words("negative neg minus negativ negatif negativo negativa negatief")
+_POSITIVE = _words("positive pos plus positiv positif positivo positiva positief")
 _PLAIN = _words("wgs epsg geo gps in is for of") | _DEGREES | _MINUTES | _OTHER_UNITS
 _PLAIN |= _SIDES | _NEGATIVE | _POSITIVE
 _HEMISPHERE = _words("ns ew hem hemi hemisphere") | LATITUDE.words | LONGITUDE.words
 _MOST_OTHER_WORDS = 3
 _SECONDS = re.compile(r"(?i)(?<![a-z])(m|mm|min)\W+ss?(?![a-z])")
 _DATUM = re.compile(r"(?i)(?<![a-z])w\d\d")  # as in LON_W84
-_DASH = re.compile(
-    r"(?i)(?:(?<=[\w.°])\s*-\s+|(?<=[)\]])\s*-\s*)(?!(?:for|if|is|means|ve)\b)(?=\w)"
-)
+_DASH = re.compile(r"(?i)(?:(?<=[\w.°)\]])\s*-\s+|(?<=[)\]])-)(?!(?:for|if|is|means|ve)\b)(?=\w)")
+_NO_SIGN = re.compile(r"(?i)\+ ?/ ?-|- ?/ ?\+|(?<![a-z])w/(?= )")  # either sign, and "with"
+_BELOW_ZERO = re.compile(r"\(-\)|< ?0")
+_HYPHENS = str.maketrans("\u2212\u2013", "--")
 _SIGNED_SIDE = re.compile(r"(?i)(?<![\w°])([-+]) ?(?=[a-z])|(?<=[a-z]) ?=? ?([-+])(?![\w°])")
 
 Body = list[list[str]]
@@ -166,9 +169,11 @@ def _direction(coordinate: Coordinate, title: str, partner: str, cells: list[str
         f"it is not certain which way {title!r} counts: title it {coordinate.name}, and write"
         f" what is {coordinate.hemispheres[1]} with a minus or with that letter"
     )
+    title = _NO_SIGN.sub(" ", title.translate(_HYPHENS))
+    title = _BELOW_ZERO.sub(" negative ", title).replace("(+)", " positive ")
     shared = set(words_of(partner))  # The S of S_LAT and S_LON is no side.
     clauses = [
-        {word for word in _spelled_out(own) if not (word in _SIDES and word in shared)}
+        [word for word in _spelled_out(own) if not (word in _SIDES and word in shared)]
         for own in re.split(r"[,;/]|\band\b", title)
     ]
     words = set().union(*clauses)
@@ -178,12 +183,7 @@ def _direction(coordinate: Coordinate, title: str, partner: str, cells: list[str
     if coordinate is LONGITUDE and "o" in words - shared and not (sides or words & _GERMAN):
         raise doubt  # Ost, or ouest
     if sides and words & (_NEGATIVE | _POSITIVE):
-        stated = {
-            side * sign
-            for own in clauses
-            for side in _signs(own, coordinate.forwards, coordinate.backwards)
-            for sign in _signs(own, _POSITIVE, _NEGATIVE)
-        }
+        stated = {way for own in clauses for way in _stated(coordinate, own)}
         is_explicit = "+" in title or (_NEGATIVE | _POSITIVE).intersection(words_of(title))
         if len(stated) != 1 or (stated == {-1} and not is_explicit):  # "-N" may be a dash.
             raise doubt
@@ -192,15 +192,24 @@ def _direction(coordinate: Coordinate, title: str, partner: str, cells: list[str
         return 1
     # People who write -74 under "west" mostly mean 74°W.
     signs = {cell[0] in "-\u2212\u2013" for cell in cells if cell and not cell[-1].isalpha()}
-    if True in signs and not (False in signs and (words & _DEGREES or "°" in title)):
+    is_a_unit = (words & _DEGREES or "°" in title) and not _DASH.search(title)
+    if True in signs and not (False in signs and is_a_unit):
         raise doubt
     return -1
+
+
+def _stated(coordinate: Coordinate, clause: list[str]) -> set[int]:
+    """The directions that its sides and signs give. Those of "N+ S-" pair up in order."""
+    sides = [s for w in clause for s in _signs({w}, coordinate.forwards, coordinate.backwards)]
+    signs = [s for w in clause for s in _signs({w}, _POSITIVE, _NEGATIVE)]
+    pairs = zip(sides, signs, strict=True) if len(sides) == len(signs) else product(sides, signs)
+    return {side * sign for side, sign in pairs}
 
 
 def _spelled_out(title: str) -> list[str]:
     """Its words, with those for the sign in "(-S)", but not for a dash or an s for seconds."""
     title = _DASH.sub(" ", title)
-    title = _DATUM.sub("", _SECONDS.sub(r"\1", title.replace("\u2212", "-")))
+    title = _DATUM.sub("", _SECONDS.sub(r"\1", title))
     names = {"-": " negative ", "+": " positive "}
     return words_of(_SIGNED_SIDE.sub(lambda sign: names[sign[1] or sign[2]], title))
 
