@@ -47,6 +47,10 @@ class SimulatedRuntime(Runtime):
         self._process.kill()
         current().never_return()
 
+    def boot(self) -> str:
+        """Any restart may have been the machine's."""
+        return ""
+
     def thread_time(self) -> float:
         return self.thread_clock()()
 

@@ -46,6 +46,8 @@ class Site:
     def __init__(self, monkeypatch, machines):
         self.elapsed, self.errors, self.note = 0.0, [0] * machines, None
         monkeypatch.setattr(Runtime, "monotonic", staticmethod(lambda: self.elapsed))
+        self.boots = 0
+        monkeypatch.setattr(Runtime, "boot", lambda _: f"boot {self.boots}")
         self.restart()
         self.run(1)
 
@@ -55,7 +57,11 @@ class Site:
 
     def restart(self):
         self.clock = SiteClock(self.readings, lambda: self.note, 3 * DAY)
-        self.clock.judged()
+
+    def reboot(self):
+        self.boots += 1
+        self.restart()
+        self.clock.judged()  # as a gateway does when it starts
 
     def readings(self):
         return [[] if error is None else [self.true_time + error] for error in self.errors]
@@ -129,21 +135,33 @@ def test_small_jumps_add_up(monkeypatch):
     assert site.clock.surely_passed() == site.true_time and not site.note.jump
 
 
-def test_a_quick_restart_delays_nothing(monkeypatch):
+def test_short_outages_that_are_days_apart_delay_nothing(monkeypatch):
     site = Site(monkeypatch, 1)
     for _ in range(5):
-        site.elapsed += 30
+        site.elapsed += JUMP / 2
         site.restart()
         assert site.clock.surely_passed() == site.true_time
         site.run(DAY)
 
 
+def test_a_quick_reboot_delays_nothing(monkeypatch):
+    site = Site(monkeypatch, 1)
+    for _ in range(5):
+        site.elapsed += 30
+        site.reboot()
+        assert site.clock.surely_passed() == site.true_time
+        site.run(DAY)
+
+
+@pytest.mark.parametrize("start", [Site.restart, Site.reboot])
 @pytest.mark.parametrize("ahead", [120, 50 * 60])
-def test_a_small_jump_across_restarts_of_the_whole_site_expires_nothing_early(monkeypatch, ahead):
+def test_a_small_jump_across_restarts_of_the_whole_site_expires_nothing_early(
+    monkeypatch, ahead, start
+):
     site = Site(monkeypatch, 3)
     site.errors = [ahead, ahead, 0]
     for _ in range(3):
-        site.restart()
+        start(site)
         site.run(100)
         assert site.true_time - 1 <= site.clock.surely_passed() <= site.true_time + 4
 
@@ -151,13 +169,13 @@ def test_a_small_jump_across_restarts_of_the_whole_site_expires_nothing_early(mo
 def test_expiry_catches_up_after_an_outage_by_itself_or_at_an_operator_s_word(monkeypatch):
     site = Site(monkeypatch, 1)
     site.elapsed += 600
-    site.restart()
+    site.reboot()
     site.run(30)
     assert site.clock.surely_passed() == pytest.approx(site.true_time - 600, abs=1)
     site.run(DAY)
     assert site.clock.surely_passed() == site.true_time
     site.elapsed += 600
-    site.restart()
+    site.reboot()
     site.run(30)
     site.note = ClockNote(site.true_time)
     assert site.clock.surely_passed() == site.true_time

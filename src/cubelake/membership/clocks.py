@@ -6,8 +6,9 @@ catalog notes the time every few seconds, and gateways count on from that note b
 clocks. This count is the *steady time*. A vote that is far from it is a *jump*, and nothing
 expires because of a jump until it has lasted for `keep_aside`, or an operator accepts it.
 A smaller step forwards reaches expiry only little by little. A gateway that starts takes the time
-for expiry from the nodes, which count it on, or else from the note. So if they have all restarted,
-the outage counts as such a step: nothing tells it from clocks that are wrong.
+for expiry from the nodes, which count it on, or else from the note. The monotonic clock tells the
+note's age until the machine that wrote it reboots. After that the outage counts as such a step:
+nothing tells it from clocks that are wrong.
 """
 
 import math
@@ -33,7 +34,11 @@ class ClockNote(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     jump: float = 0.0  # how far the vote was ahead of it, if the vote was in doubt
     since: float = 0.0  # the steady time at which that jump was first seen
     believed: float = 0.0  # the sum of the small jumps that were believed lately
-    lag: float = 0.0  # how far the time for expiry was behind `time`. From format 4 on.
+    lag: float = (
+        0.0  # how far the time for expiry was behind `time`. Format 4, as are these:
+    )
+    boot: str = ""  # of the writer's machine
+    uptime: float = 0.0  # its monotonic clock
 
 
 def judge_vote(last: ClockNote, elapsed: float, voted: float, wait: float) -> ClockNote:
@@ -122,10 +127,17 @@ class SiteClock:
         note, last = self.judged(), self._last
         if note is None or last is None:
             voted = self.passed_by_most()
-            return None if voted is None else ClockNote(voted)
+            return None if voted is None else self.stamped(ClockNote(voted))
         is_old = abs(note.time - last.time) > NOTE_EVERY
         would_lose_lag = not self._keeps_lag() and note.time - (self._expiry_limit or 0) > SLIGHT
-        return note if note.since != last.since or (is_old and not would_lose_lag) else None
+        is_due = note.since != last.since or (is_old and not would_lose_lag)
+        return self.stamped(note) if is_due else None
+
+    def stamped(self, note: ClockNote) -> ClockNote:
+        """The note as it is recorded, so that a gateway on this machine can tell its age."""
+        if not self._keeps_lag():
+            return note
+        return replace(note, boot=runtime().boot(), uptime=runtime().monotonic())
 
     def count_from(self, note: ClockNote) -> None:
         self._last, self._last_seen_at = note, runtime().monotonic()
@@ -139,13 +151,19 @@ class SiteClock:
         noted = note.time if has_waited else steady - self._last.lag
         elapsed, self._limited_at = now - self._limited_at, now
         if self._expiry_limit is None:
-            counted, elapsed = max(self._counted(), default=noted), 0.0
+            counted, elapsed = max(self._counted(), default=noted + self._unseen_age()), 0.0
             counted = note.time if abs(note.time - counted) <= SLIGHT else counted
         else:
             counted = self._expiry_limit + elapsed
         if not -JUMP <= noted - counted <= (SLIGHT if self._keeps_lag() else JUMP):
             counted = noted
         self._expiry_limit = max(counted, min(note.time, counted + CATCH_UP * elapsed))
+
+    def _unseen_age(self) -> float:
+        """How old the note is known to have been when this gateway first saw it."""
+        assert self._last
+        is_same_boot = self._last.boot and self._last.boot == runtime().boot()
+        return max(0.0, self._last_seen_at - self._last.uptime) if is_same_boot else 0.0
 
     def _steady(self) -> float | None:
         """It is never ahead of the true time if the note was not, since the note is in the past."""

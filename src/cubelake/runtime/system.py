@@ -63,6 +63,12 @@ class Runtime:
     def monotonic(self) -> float:
         return time.monotonic()
 
+    def boot(self) -> str:
+        """Processes with the same boot share a monotonic clock. Empty if the system cannot tell."""
+        with suppress(OSError):
+            return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+        return ""
+
     def wall_time(self) -> float:
         """Seconds since 1970. It may be wrong, and may jump."""
         return time.time()

@@ -39,5 +39,5 @@ async def accept_clocks(catalog: Replica, clock: SiteClock) -> float:
         raise Conflict(
             "no majority of the site's machines agrees on the time: put the wrong clocks right"
         )
-    await catalog.propose(NoteClock(ClockNote(voted)))
+    await catalog.propose(NoteClock(clock.stamped(ClockNote(voted))))
     return voted
