@@ -34,9 +34,7 @@ class ClockNote(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     jump: float = 0.0  # how far the vote was ahead of it, if the vote was in doubt
     since: float = 0.0  # the steady time at which that jump was first seen
     believed: float = 0.0  # the sum of the small jumps that were believed lately
-    lag: float = (
-        0.0  # how far the time for expiry was behind `time`. Format 4, as are these:
-    )
+    lag: float = 0.0  # how far the time for expiry was behind `time`. Format 4, as are these:
     boot: str = ""  # of the writer's machine
     uptime: float = 0.0  # its monotonic clock
 

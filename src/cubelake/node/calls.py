@@ -294,14 +294,19 @@ class ShardInfo(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_de
     def sealing_bytes(self) -> int:
         """The size of the largest job that sealing it again takes, as SEALING_ROOM counts it.
 
-        Layers are copied straight into new shards. Other volumes are sealed one by one, and the
-        last of them needs its room beside the new shards of all the others.
+        Layers are copied straight into new shards, and other volumes are sealed one by one.
         """
         if not self.depth:
             return self.bytes
+        return max(int(self.length / SHARD_ROOM), self.bytes // len(self.volumes))
+
+    @property
+    def room_in_parts(self) -> int:
+        """The disk that the last volume of a deep stripe needs, with the others' new shards."""
+        if not self.depth:
+            return 0
         volumes = len(self.volumes)
-        in_parts = (self.length - self.length // volumes) // SEALING_ROOM + self.bytes // volumes
-        return max(int(self.length / SHARD_ROOM), in_parts)
+        return self.length - self.length // volumes + SEALING_ROOM * (self.bytes // volumes)
 
 
 class StripeMember(msgspec.Struct, array_like=True):

@@ -231,7 +231,8 @@ class Node:
 
     def _room(self) -> Room:
         disk = self.disk
-        return self._reserves.divide(disk.used, max(0, disk.spare()), disk.largest_volume)
+        largest = disk.largest_job.size, disk.largest_in_parts.size
+        return self._reserves.divide(disk.used, max(0, disk.spare()), *largest)
 
     def _label_only(self) -> calls.Vitals:
         vitals = calls.Vitals(self._incarnation, runtime().wall_time(), 0, 0, 0, [], {})

@@ -71,6 +71,7 @@ def test_a_deep_shard_fits_into_the_room_that_is_kept_for_sealing():
     wide = [unit._replace(bytes=4 * unit.bytes) for unit in layers(32)]
     assert plan.to_deepen(wide, VOLUME, 4, has_ended=False) == wide
     assert plan.to_deepen(wide, VOLUME, 1, has_ended=False) == wide[:9]
+    assert plan.to_deepen(wide, VOLUME, 1, has_ended=False, small_disks=True) == wide[:6]
 
 
 def stripes(cluster):

@@ -59,7 +59,7 @@ def test_a_full_site_of_three_frees_without_a_lost_node_and_has_three_copies_aga
     kept = fill(lake, itertools.count())[::3]
     cluster.kill("kestrel-node-1")
     cluster.expire_brief_steps()
-    eventually(lambda: max(used(lake)[1:]) < 0.6 * CAPACITY)
+    eventually(lambda: max(used(lake)[1:]) < 0.75 * CAPACITY)
     lake.ingest(RUN.steps([1000]))
 
     shutil.rmtree(cluster.data("kestrel-node-1"))
@@ -143,3 +143,12 @@ def test_the_disks_that_may_take_a_lost_disks_shards_keep_room_for_them(machines
     used = reserves.divide(0, size, 0).for_ingest
     takers = (machines - 1) * disks if machines >= 7 else disks - 1
     assert takers * reserves.divide(used, size - used, 0).for_repair >= used > 0.7 * size
+
+
+@pytest.mark.parametrize(("disks", "shares"), [(3, True), (4, False)])
+def test_room_for_repair_counts_towards_a_deep_stripe_only_if_no_shard_can_move(disks, shares):
+    nodes = [NodeConfig(name=str(disk), host=str(disk), port=1, data="") for disk in range(disks)]
+    sites = {"kestrel": SiteConfig(gateways=[], nodes=nodes)}
+    reserves = Reserves.of(LakeConfig(version=1, sites=sites, secret_file=""), nodes[0])
+    room = reserves.divide(0, 3200, 100, in_parts=700)
+    assert room.for_repair == 100 and room.for_sealing == (600 if shares else 700)

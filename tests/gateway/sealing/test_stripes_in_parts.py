@@ -35,7 +35,7 @@ class FullSite(PaperSite):
             self.backlog.live_fields |= dict.fromkeys(volumes, 24)
             self.backlog.review(info.stripe, broken=True)
             self.backlog.broken_since[info.stripe] = -1e9  # That makes it due, without a stream.
-        self.largest = info.sealing_bytes
+        self.largest = info.sealing_bytes, info.room_in_parts
         self.size = self.used["n0"] + 100 * VOLUME
         self.size -= self.room("n0").for_ingest
 
@@ -54,7 +54,7 @@ class FullSite(PaperSite):
 
     def room(self, disk):
         used = self.used[disk]
-        return Reserves(VOLUME, 0).divide(used, self.size - used, self.largest)
+        return Reserves(VOLUME, 0).divide(used, self.size - used, *self.largest)
 
     def look(self):
         for disk, node in self.nodes.all.items():

@@ -18,6 +18,7 @@ from cubelake.node.copies.volume import VolumeCopy, address_keys, volume_files
 from cubelake.node.shards.file import Shard
 from cubelake.node.storage.files import lock_folder, sync_folder
 from cubelake.node.storage.recent import Recent, announce
+from cubelake.node.storage.room import Largest
 from cubelake.node.table import OFFSET
 from cubelake.protocol.formats import FIRST_FORMAT, NEWEST_FORMAT
 from cubelake.runtime import runtime
@@ -71,8 +72,8 @@ class Disk:
         shards = {int(path.stem): _stored(path) for path in self.folder.glob("[0-9]*.shard")}
         self._stripes, self._sizes = set(shards), self._sizes | shards
         # Of each copy, and of the whole stripe of each shard that was opened.
-        self._grib_bytes = {n: size for n, size in self._sizes.items() if n not in shards}
-        self.largest_volume = max(self._grib_bytes.values(), default=0)
+        self.largest_job = Largest({n: size for n, size in self._sizes.items() if n not in shards})
+        self.largest_in_parts = Largest({})  # of those stripes
         self.shard_changes = 0
         self._open_shards: Recent[int, Shard] = Recent(HEAD_MEMORY, MOST_OPEN_SHARDS, share=1 / 4)
         self.opened_shards = self._open_shards.values  # to look at without the lock
@@ -141,7 +142,8 @@ class Disk:
         with self._lock:
             if changes == self.shard_changes:
                 self._open_shards.put(stripe, shard, shard.sealed.memory)
-                self._note_grib_bytes(stripe, shard.info.sealing_bytes)
+                self.largest_job.note(stripe, shard.info.sealing_bytes)
+                self.largest_in_parts.note(stripe, shard.info.room_in_parts)
 
     def close_shard(self, stripe: int) -> None:
         with self._lock:
@@ -182,7 +184,7 @@ class Disk:
         with self._lock:
             if volume.number in self._sizes:
                 self._set_size(volume.number, volume.stored_bytes())
-                self._note_grib_bytes(volume.number, self._sizes[volume.number])
+                self.largest_job.note(volume.number, self._sizes[volume.number])
             if self._open.get(volume.number) is volume:
                 self._keep_open(volume)
 
@@ -197,7 +199,7 @@ class Disk:
                 path.rename(self.folder / path.name)
             sync_folder(self.folder)
             self._set_size(number, size)
-            self._note_grib_bytes(number, size)
+            self.largest_job.note(number, size)
             self.finished.discard(number)  # so that the janitor finds it unsettled
         return True
 
@@ -208,7 +210,8 @@ class Disk:
             for path in shard or reversed(volume_files(self.folder, number)):
                 dispose(path)
             self._stripes.discard(number)
-            self._note_grib_bytes(number, 0)
+            self.largest_job.note(number, 0)
+            self.largest_in_parts.note(number, 0)
             self.shard_changes += 1
             self.finished.add(number)
             self.whole.discard(number)
@@ -235,16 +238,6 @@ class Disk:
             self.holdings ^= digest_volumes([number])
         self.field_bytes += size - self._sizes.get(number, 0)
         self._sizes[number] = size
-
-    def _note_grib_bytes(self, number: int, size: int) -> None:
-        """The lock must be held."""
-        before = self._grib_bytes.pop(number, 0)
-        if size:
-            self._grib_bytes[number] = size
-        if size >= self.largest_volume:
-            self.largest_volume = size
-        elif before == self.largest_volume:
-            self.largest_volume = max(self._grib_bytes.values(), default=0)
 
     def _load(self, number: int) -> VolumeCopy:
         if volume := self._recent.use(number):

@@ -23,22 +23,44 @@ class Room(NamedTuple):
     stripe_bytes: int  # the size of the stripes for which the disk keeps room
 
 
+class Largest:
+    """The greatest of the sizes that volumes have now. Its owner locks it."""
+
+    def __init__(self, sizes: dict[int, int]) -> None:
+        self._sizes = sizes
+        self.size = max(sizes.values(), default=0)
+
+    def note(self, number: int, size: int) -> None:
+        before = self._sizes.pop(number, 0)
+        if size:
+            self._sizes[number] = size
+        if size >= self.size:
+            self.size = size
+        elif before == self.size:
+            self.size = max(self._sizes.values(), default=0)
+
+
 class Reserves(NamedTuple):
     """What a site asks each of its disks to keep free."""
 
     volume_bytes: int
     repair_share: float  # of the disk
+    holds_all: bool = False  # The site has no more disks than copies.
 
     @classmethod
     def of(cls, config: LakeConfig, node: NodeConfig) -> "Reserves":
         section = config.sites[config.locate(node.name).site]
-        return cls(config.settings.volume_bytes, _repair_share(section, node))
+        holds_all = len(section.nodes) <= section.copies
+        return cls(config.settings.volume_bytes, _repair_share(section, node), holds_all)
 
-    def divide(self, used: int, free: int, largest_volume: int) -> Room:
+    def divide(self, used: int, free: int, largest_volume: int, in_parts: int = 0) -> Room:
         size = used + free
         stripe_bytes = min(self.volume_bytes, size // STRIPES_A_DISK)
         # A volume's last step takes it past that size, and a disk may once have had more space.
-        for_sealing = min(SEALING_ROOM * max(stripe_bytes, largest_volume), size // 2, free)
+        at_once = SEALING_ROOM * max(stripe_bytes, largest_volume)
+        if self.holds_all:  # Repair can move nothing more here, so sealing finds its room free too.
+            in_parts -= stripe_bytes
+        for_sealing = min(max(at_once, in_parts), size // 2, free)
         for_repair = min(max(stripe_bytes, int(self.repair_share * size)), free - for_sealing)
         return Room(free - for_sealing - for_repair, for_repair, for_sealing, stripe_bytes)
 

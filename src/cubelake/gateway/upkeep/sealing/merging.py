@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from functools import partial
 
 from cubelake.catalog.view import View
 from cubelake.config import Settings
@@ -66,10 +67,12 @@ class Merger:
         now, most_bytes, data_shards = runtime().monotonic(), site.most_bytes, site.code.data
         quiet_for = now - self._last_sealed.setdefault(family, now)
         has_ended = is_quiet and (is_hurried or quiet_for > self._settings.abandon_after)
-        if chosen := plan.to_deepen(shallow, most_bytes, data_shards, has_ended=has_ended):
+        small_disks = most_bytes < self._settings.volume_bytes
+        choose = partial(plan.to_deepen, shallow, most_bytes, data_shards, small_disks=small_disks)
+        if chosen := choose(has_ended=has_ended):
             if site.has_room(chosen):
                 site.assign(family, chosen)
-        elif is_quiet and not plan.to_deepen(shallow, most_bytes, data_shards, has_ended=True):
+        elif is_quiet and not choose(has_ended=True):
             del self.families[family], self._last_sealed[family]
 
     def _first_unsealed(self, family: int) -> float:

@@ -12,6 +12,9 @@ SMALL = 1 / 4  # of those fields, and of `volume_bytes`
 MOST_DEAD = 1 / 4  # of a stripe
 CHEAP_BYTES = 64 << 20  # A smaller stripe is sealed again for any dead bytes, after a pause.
 
+# In place of SHARD_ROOM, for whole copies on small disks, which would else keep a quarter free.
+SMALL_COPY_ROOM = 2.5
+
 
 class Unit(NamedTuple):
     """A closed volume, or the live part of a stripe."""
@@ -70,7 +73,12 @@ def can_copy(units: Sequence[Unit], volume_bytes: int) -> bool:
 
 
 def to_deepen(
-    stripes: Sequence[Unit], volume_bytes: int, data_shards: int, *, has_ended: bool
+    stripes: Sequence[Unit],
+    volume_bytes: int,
+    data_shards: int,
+    *,
+    has_ended: bool,
+    small_disks: bool = False,
 ) -> list[Unit]:
     """Of one family's stripes of cubes: the oldest shallow ones, once they fill a deep stripe.
 
@@ -81,14 +89,17 @@ def to_deepen(
     shallow.sort(key=lambda unit: min(unit.volumes))
     largest = max([volume_bytes, *(unit.bytes // len(unit.volumes) for unit in shallow)])
     chosen, depth = list[Unit](), 0
-    for unit in fitting(shallow, int(SHARD_ROOM * largest) * data_shards):
+    shard_room = SMALL_COPY_ROOM if small_disks and data_shards == 1 else SHARD_ROOM
+    for unit in fitting(shallow, int(shard_room * largest) * data_shards):
         if depth + unit.depth > DEEP_STEPS:
             break
         chosen.append(unit)
         depth += unit.depth
     is_full = depth == DEEP_STEPS or len(chosen) < len(shallow)
     if len(chosen) == 1 and is_full:  # The oldest fits beside no other, and must not hold them up.
-        return to_deepen(shallow[1:], volume_bytes, data_shards, has_ended=has_ended)
+        return to_deepen(
+            shallow[1:], volume_bytes, data_shards, has_ended=has_ended, small_disks=small_disks
+        )
     return chosen if len(chosen) > 1 and (is_full or has_ended) else []
 
 
