@@ -1,7 +1,9 @@
 # What the last 1,600 seeds found
 
 The aim was 2,000 new seeds of the default length with no rule broken. A seed takes about 400 CPU seconds, so fewer ran, and about one in 85 broke a rule.
-None of these is fixed. No finding was of a field that was lost.
+No finding was of a field that was lost. The table says what was known then. Since then, the pages in [`bugs/`](bugs) have explained and fixed
+1302622 (110), 1303210 (121), 1301800 and 1303616 (215), and the causes that 1102113 (120) and the foreign disk (101) point to. 1303710 fails by the check's own limit (121).
+The hung disks (409) and the judge's mistakes (507) are open, 1101519 has not been run again, and no large batch of seeds has run on the fixed code.
 
 | Commit | Seeds | Broke a rule |
 | --- | --- | --- |
