@@ -158,6 +158,34 @@ def test_a_constant_field_that_comes_again_moves_no_restart_back(connect, expver
     old.check_readable(job, [0], THIRD)
 
 
+@pytest.mark.parametrize(("expver", "running"), [("j014", False), ("j015", True)])
+def test_a_named_restart_keeps_the_constant_that_another_command_sent(connect, expver, running):
+    (old, new), terms = versions(expver), {"attempt": 2, "supersede": True}
+    connect().ingest(old.steps([0], THIRD) + old.steps(range(3)), attempt=1)
+    if running:
+        send(connect(), old, 0, THIRD, **terms)
+    else:
+        connect().ingest(old.steps([0], THIRD), **terms)
+    assert hidden(connect().ingest(new.steps([0]), **terms)) == [("orca", 3, 6, date(0))]
+    old.check_readable(connect(), [0], THIRD)
+
+
+def test_a_restart_that_repeats_a_constant_goes_on_in_the_attempt_that_it_named(connect):
+    (old, new), job = versions("j016"), connect()
+    connect().ingest((constant := old.steps([0], THIRD)) + old.steps(range(3)), attempt=1)
+    job.ingest(constant + new.steps([1]), attempt=2, supersede=True)
+    assert job.ingest(new.steps([2])).attempt == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is spared only at one site")
+def test_a_named_restart_keeps_the_constant_that_it_sent_to_another_site(connect):
+    (old, new), job = versions("j017"), connect()
+    connect().ingest((constant := old.steps([0], THIRD)) + old.steps(range(2)), attempt=1)
+    job.ingest(constant, attempt=2, supersede=True)
+    receipt = job.ingest(new.steps([0]), "lynx", attempt=2, supersede=True)
+    assert hidden(receipt) == [("orca", 2, 4, date(0))]
+
+
 def test_an_attempt_that_supersede_opened_lists_what_it_later_hides_elsewhere(connect):
     (old, new), lake = versions("j011"), connect()
     lake.ingest(old.steps(range(4)))

@@ -169,6 +169,8 @@ class Committer:
         replacement = replacer.decide(runs if catalog.format >= 3 else {})
         if any(set(own).intersection(sorting.new) for own in replacement.unclaimed.values()):
             await catalog.require_format(4, "Adding variables with `supersede`")
+        if replacement.unclaimed and terms.attempt is not None:
+            await catalog.require_format(4, "Repeating a constant field in a restart")
         if catalog.format >= 4:
             replacement.give_up(sorting.unknown, others)
         sorting.save_again(replacement.keys)

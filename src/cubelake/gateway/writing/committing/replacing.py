@@ -133,7 +133,8 @@ class Replacer:
                 reopens |= earlier not in (None, attempt)
         if rest := [one for one in upload.fields if one.key not in claimed]:
             rows += self._continue(RunUpload(self._view, upload.run, rest) if claimed else upload)
-        if rest and terms.supersede and terms.job and not terms.running:
+        is_known = terms.attempt is not None or (terms.job and not terms.running)
+        if rest and terms.supersede and is_known:
             found.unclaimed[self._job_in(upload.run)] = rest
         claims = attempts.joined(rows)
         orders = self._corrections(upload) if terms.replace else ()
@@ -171,7 +172,9 @@ class Replacer:
             claims, number = own.claims_to_continue(attempt, self._others)
             rows.append(claims)
             found.attempt = max(found.attempt, number)
-            found.to_remember |= {} if terms.replace else own.to_remember(attempt)
+            if not terms.replace:
+                named = attempt if terms.attempt is None else own.numbered(terms.attempt)
+                found.to_remember = own.to_remember(named) | found.to_remember
         return rows
 
     def _may_hide_elsewhere(self, upload: RunUpload, attempt: Attempt, claims: Claims) -> bool:
@@ -199,7 +202,9 @@ class Replacer:
         return tuple(apart_from(sent, saved_among(self._view, claimed)))
 
     def _job_in(self, run: Run) -> int:
-        return attempts.code_of(f"{self._terms.job} {self._terms.attempt} {run.name} {run.base}")
+        """All that name one attempt are one job, through whatever connections."""
+        job = self._terms.job if self._terms.attempt is None else 0
+        return attempts.code_of(f"{job} {self._terms.attempt} {run.name} {run.base}")
 
     def _corrections(self, upload: RunUpload) -> tuple[Withdrawal, ...]:
         """Returns the orders that hide, at each site, the fields with other bytes than these."""
