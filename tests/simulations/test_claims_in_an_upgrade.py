@@ -1,9 +1,16 @@
 """Before format 4, a site takes every claim as one that hides what lower attempts saved."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 
 from cubelake.errors import Unavailable
-from tests.simulations.paper import Site
+from cubelake.gateway.simulations.calls import Held, Run, Surveyed
+from cubelake.gateway.simulations.comparing import Comparer
+from cubelake.model.moments import DAY
+from tests.simulations.paper import NAME, Site
+from tests.simulations.test_between_sites import UNHEARD, Catalog
 
 
 @pytest.mark.parametrize("version", [3, 4])
@@ -20,3 +27,25 @@ def test_a_restart_goes_on_while_an_older_site_is_silent():
     assert orca.save(0, 1, beside_older=True) == 0
     assert orca.save(0, 2, restart=True, beside_older=True) == 1
     assert orca.save(1, 3, beside_older=True) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken to lack the run still")
+def test_an_older_site_counts_as_silent_before_its_cut_is_noticed():
+    orca, answers = Site("orca"), [Surveyed([Held(False, False, None)], [], 3)]
+    orca.save(0, 1, attempt=2)
+
+    async def ask(site, call, work=0.0):
+        if not answers:
+            raise Unavailable("lynx is cut off")
+        return answers.pop()
+
+    asker = SimpleNamespace(others=["lynx"], ask=ask, reads=lambda site, version: version < 4)
+    catalog, gateways = Catalog(orca), SimpleNamespace(site="orca", by_site={"lynx": []})
+    catalog.format = 4
+    comparer = Comparer(catalog, gateways, asker, 0, 0, UNHEARD)
+
+    async def silent_at(day):
+        keys = {Run(NAME, None): [(0, (day * DAY, 0))]}
+        return (await comparer.look_elsewhere(keys, False, False)).silent
+
+    assert [asyncio.run(silent_at(day)) for day in (1, 2)] == [[], ["lynx"]]
