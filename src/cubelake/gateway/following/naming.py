@@ -96,7 +96,7 @@ def narrowed(key: Key, own: Sequence[Key], others: Iterable[Key]) -> Key:
     """Fits a selector to those variables, and adds the keys that leave out the others."""
     key, left = dict(key), list(others)
     for name in sorted(own[0], key=SOFT_KEYS.__contains__):
-        if all(name in one for one in own):
+        if _can_list(name, own):
             values = dict.fromkeys(one[name] for one in own)
             named = [other for other in left if other.get(name) in values]
             if name in key or len(named) < len(left) or (len(values) < 2 and name not in SOFT_KEYS):
@@ -108,12 +108,24 @@ def split(own: Keys, spared: Sequence[Key]) -> list[Keys]:
     """Parts variables, so that a selector for each part leaves out those that are to be spared."""
     names = sorted({name for key in own.values() for name in key})
     values = {name: {key.get(name) for key in own.values()} for name in names}
-    shared = [name for name in names if None not in values[name]]
+    shared = [name for name in names if _can_list(name, [*own.values()])]
     spared = [key for key in spared if all(key.get(name) in values[name] for name in shared)]
     choices = [parts for name in names if spared and len(parts := _parts_by(name, own)) > 1]
     if not choices:
         return [own]
     return [some for part in min(choices, key=len) for some in split(part, spared)]
+
+
+def _can_list(name: str, keys: Sequence[Key]) -> bool:
+    """Whether a selector for these variables may list their values of one key.
+
+    A request that lists two grids asks for each variable on both, so each must be on both.
+    """
+    values = {key.get(name) for key in keys}
+    if None in values:
+        return False
+    is_plain = name not in SOFT_KEYS or len(values) < 2
+    return is_plain or len(_parts_by(name, dict(enumerate(keys)))) < 2
 
 
 def _parts_by(name: str, keys: Keys) -> list[Keys]:
