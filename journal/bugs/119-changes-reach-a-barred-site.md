@@ -16,4 +16,4 @@ even across a cut. So that stays, and the page on security now says so.
 
 **Cost.** None.
 
-**Tests.** `tests/cluster/simulations/test_amending.py`.
+**Tests.** `tests/cluster/simulations/test_amending.py`. The open case is in `tests/cluster/simulations/test_reach_of_changes.py`.

@@ -11,4 +11,4 @@ The fix of [204](204-reinstate-serves-a-replaced-field.md) left this.
 
 **Fix.** A correction also names its new keys, if another site has fields of those steps. Without `replace` the older version can still be reinstated at its own site, since the later writer may have no rights there.
 
-**Tests.** `tests/cluster/simulations/test_amending.py`.
+**Tests.** `tests/cluster/simulations/test_amending.py`. The open case is in `tests/cluster/simulations/test_reach_of_changes.py`.
