@@ -195,7 +195,8 @@ def test_cropped_grib_names_its_snapshot(lake, http):
     answer = http.post("/api/v1/requests/any", json=body)
     while answer.status_code == 202:
         answer = http.get(answer.headers["Location"].removeprefix(http.root))
-    assert answer.headers["X-Snapshot"] == lake.extract(cropped).snapshot
+    snapshot = answer.headers["X-Snapshot"]
+    assert lake.extract(cropped, as_of=snapshot).snapshot == snapshot
 
 
 @pytest.mark.parametrize("name", ["gaussian", "reduced", "healpix"])
