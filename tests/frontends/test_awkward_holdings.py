@@ -108,7 +108,6 @@ def test_an_earlier_run_reaches_past_one_that_has_just_begun(cluster, http):
     assert valid_times(http, collection, "datetime=2020-01-04/..") == ["01-04T00"]
 
 
-@pytest.mark.xfail(reason="EDR refuses the request for a step that it calls absent")
 def test_a_later_run_begins_before_what_is_left_of_the_first(cluster, http):
     steps = [(1, 48), (2, 0), (2, 48)]
     cluster.connect().ingest([reanalysis("0021", *each) for each in steps], schedule="step=0/48")

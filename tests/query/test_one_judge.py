@@ -1,12 +1,13 @@
 """Each series is held to its own schedule, and a listing lacks what an extraction would."""
 
 from collections import Counter
-from itertools import pairwise
+from itertools import pairwise, product
 from random import Random
 
 import pytest
 from msgspec.structs import replace
 
+from cubelake import BadRequest
 from tests.query.lake import Lake, every, forecast, monthly, seconds, variable
 from tests.query.test_schedules import counts
 
@@ -55,7 +56,8 @@ def test_the_days_between_joined_runs_are_due_unless_a_declaration_names_them():
 
 
 @pytest.mark.parametrize(
-    "valid", ["2000-01-03T00:00/to/2000-01-03T12:00", "2000-01-03T12:00", "2000-01-03/..", "../.."]
+    "valid",
+    ["2000-01-03T00:00/to/2000-01-03T12:00", "2000-01-03T12:00", "2000-01-03/to/..", "../.."],
 )
 def test_a_forecast_that_stops_short_of_its_declared_steps_is_missing_by_valid_time(valid):
     def lake(last):
@@ -65,6 +67,39 @@ def test_a_forecast_that_stops_short_of_its_declared_steps_is_missing_by_valid_t
 
     assert counts(lake(48), {"valid": valid}) == []
     assert [gap.key["date"] for gap in lake(6).ask({"valid": valid})[1].missing] == ["20000103"]
+
+
+def test_an_open_end_of_valid_time_asks_for_no_declared_step_on_its_other_side():
+    times = forecast("2000-01-01", range(0, 49, 12))
+    lake = Lake().add(variable(FORECAST), times, schedule="time=0, step=0/to/240/by/12")
+    keys, verdict = lake.ask("valid=../to/2000-01-02T00:00")
+    assert (len(keys), verdict.missing) == (3, [])
+
+
+@pytest.mark.parametrize("valid", ["../2000-01-02", "2000-01-02/..", ["2000-01-02", ".."]])
+def test_an_open_end_in_a_list_of_valid_times_is_refused_and_not_taken_for_all_times(valid):
+    with pytest.raises(BadRequest, match=r"\.\./to/2020-01-31"):
+        Lake().add(variable(), every("2000-01-01", 6)).ask({"valid": valid})
+
+
+@pytest.mark.parametrize(("months", "years"), [(3, 3), (12, 12), (12, 3)])
+def test_means_of_quarters_and_years_in_hours_are_whole_by_a_range_of_dates(months, years):
+    mean = replace(variable(FORECAST, timespan="fs"), step_type="avg")
+    starts = monthly(2001, years + 1)[: 12 * years + 1 : months]
+    periods = [(start, end - start) for (start, _), (end, _) in pairwise(starts)]
+    raw = f"date=20010101/to/{2000 + years}1231, step=all"
+    assert counts(Lake().add(mean, periods), raw) == []
+    if len(periods) > 3:
+        assert counts(Lake().add(mean, periods[:5] + periods[6:]), raw) == [("absent", 1)]
+
+
+def test_the_declaration_that_a_refusal_prints_names_only_the_series_with_the_gap():
+    lake, days = Lake(), every("2000-01-01", 8)
+    for number, level in product((1, 2), (500, 850)):
+        stored = days[:3] + days[4:] if (number, level) == (2, 850) else days
+        lake.add(variable(number=number, levelist=level), stored)
+    hint = lake.ask("number=all, levelist=all, date=all")[1].hints[-1]
+    assert "declare LAKE param=167,number=2,levelist=850 " in hint
 
 
 @pytest.mark.parametrize("in_turn", [False, True])

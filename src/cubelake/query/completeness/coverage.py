@@ -93,14 +93,13 @@ class _Asked:
     def cover_window(self, window: Window) -> Coverage:
         series, valid = self._series, ValidTimes(self._request, self.closed, window, self._series)
         if not (axes := valid.axes()):
-            coverage = self.report(
-                self._due_under_all() if len(series.delivered) else series.expired
-            )
+            is_live = len(series.delivered)
+            coverage = self.report(self._due_in_open_window() if is_live else series.expired)
         else:
             lacking = series.undelivered(self._masked(valid.within(series.named(*axes))))
             lacking = valid.without_stand_ins(lacking, self._declared_beyond_ends(axes))
             if not window.is_closed:
-                lacking = united([lacking, self._due_under_all()])
+                lacking = united([lacking, self._due_in_open_window()])
             coverage = self.report(lacking)
             hours = [name for name in series.axes if name in ("time", "step")]
             coverage.spelled = valid.is_daily and self._is_spelled(hours, axes[0])
@@ -155,6 +154,11 @@ class _Asked:
 
     def _due_under_all(self) -> Moments:
         return united([self.holes(), self._declared_beyond_ends(self._axes())])
+
+    def _due_in_open_window(self) -> Moments:
+        """It begins with the run's first live step, and lasts through each forecast begun."""
+        due, ends = self._due_under_all(), self._series.ends
+        return due[due.sortable() >= complex(*ends[0])] if ends else NOTHING
 
     def _declared_beyond_ends(self, axes: tuple[Axis, Axis, Axis]) -> Moments:
         """What a writer declared and has yet to write, on the days asked or in a run begun."""

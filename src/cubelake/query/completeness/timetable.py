@@ -1,5 +1,6 @@
 """One series in an answer: what was delivered, what has gone, and what its schedule makes due."""
 
+import dataclasses
 from collections.abc import Iterator, Sequence
 from copy import copy
 
@@ -145,13 +146,15 @@ class Timetable:
 
     def _stretches(self, dates: Axis, *, cautious: bool) -> Iterator[Stretch]:
         def stretches(schedule: Schedule, low: int, high: int) -> Iterator[Stretch]:
-            return schedule.rules(self.axes, self.dating, low, high, cautious=cautious)
+            return schedule.rules(self.axes, dating, low, high, cautious=cautious)
 
+        months = self._months_a_step
+        dating = dataclasses.replace(self.dating, months=months) if months else self.dating
         if self._joined:
             found = joined_stretches(self._joined, *dates.bounds, stretches)
         else:
             found = stretches(self.schedule, *dates.bounds)
-        if not (months := self._months_a_step):
+        if not months:
             return found
         return ((low, high, [r.lasting(months) for r in rules]) for low, high, rules in found)
 
@@ -160,7 +163,10 @@ class Timetable:
         """For means or totals whose one step is the length of their months, how many those are."""
         shortest, longest = self.schedule.lead_bounds.tolist()
         months = round(longest / MEAN_MONTH)
-        if not (self.dating.has_period and 0 < months * SHORTEST_MONTH <= shortest < longest):
+        follows_months = shortest < longest or self.schedule.month_stride == months
+        if not (
+            self.dating.has_period and follows_months and 0 < months * SHORTEST_MONTH <= shortest
+        ):
             return 0
         known = united([self.delivered, Moments.of(sorted(self._live_ends(self.stocks)))])
         return months if last_months(known, months).all() else 0

@@ -46,7 +46,6 @@ from cubelake.query.match.table import Column, SeriesTable, Stock
 from cubelake.query.match.timelines import Timelines
 from cubelake.query.parse.spelling import canonical_key
 from cubelake.query.request import Request, StepPart
-from cubelake.query.schedules.declared import LEVEL_KEY
 from cubelake.query.selection import ALL, Axis, KeyValues
 
 
@@ -261,7 +260,7 @@ class _PartJudge:
         sites = list(dict.fromkeys([*self._sighted(candidate), *self.silent]))
         for key, count in self._keys(candidate, rows):
             if declaration:
-                run = {k: v for k, v in key.items() if k not in (*SOFT_KEYS, "number", LEVEL_KEY)}
+                run = {k: v for k, v in key.items() if k not in SOFT_KEYS}
                 self.declarations.append((dict.fromkeys(self.request.join, ALL) | run, declaration))
             for box in coverage.expired:
                 self.missing.append(Missing(key | box.key, "expired", box.times(count)))

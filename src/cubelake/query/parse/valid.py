@@ -13,8 +13,11 @@ LONGEST_DATE = len("2020-01-31")
 
 
 def read_window(value: Any, today: date | None) -> Window | None:
-    spans = []
-    for term in read_terms("valid", value):
+    spans, terms = [], list(read_terms("valid", value))
+    for term in terms:
+        if term.first == OPEN and not term.last and any(own != term for own in terms):
+            how = "it is one end of a range, as in ../to/2020-01-31 or 2020-01-31/to/.."
+            raise bad_value("valid", term, how)
         if term.by:
             raise bad_value("valid", term, "a range of valid times has no `by`: add time or step")
         first, last = (
