@@ -1,6 +1,6 @@
 # 638. A dash in a column's title mirrors every station
 
-**Status:** partly fixed. The fix of 305 caused most of it, which was never released.
+**Status:** fixed. The fix of 305 caused most of it, which was never released.
 
 **Found by** a model that compared the tables read before and after that fix.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Any hyphen beside a word was read as "negative", as in `Lat (-S)`.
 
-**Fix.** A hyphen between words and before a space, or after a closing bracket, is a dash. A hyphen alone never makes north or east negative: `Latitude -N` is refused, and so are negative numbers under `Lon (deg - W)`. `+/-` says nothing, and `(-)` and `<0` say negative. Signs are still read from a list of words, so one that is explained in other words may be misread, as `Lat (non-negative N)` is. Its test is an expected failure.
+**Fix.** A hyphen between words and before a space, or after a closing bracket, is a dash. A hyphen alone never makes north or east negative: `Latitude -N` is refused, and so are negative numbers under `Lon (deg - W)`. `+/-` says nothing, and `(-)` and `<0` say negative. That left `Lat (non-negative N)` mirrored, since more words can always be found. So a title that states a sign, or names the south or the west, is now refused unless every word after the coordinate's name is known.
 
-**Cost.** `Latitude -N` and `Latitude North-` were read as northwards, and are now refused.
+**Cost.** `Latitude -N` and `Latitude North-` were read as northwards, and are now refused. So is a title such as `Longitude West of the station`.
 
 **Tests.** `tests/client/test_column_titles.py`.

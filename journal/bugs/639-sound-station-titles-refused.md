@@ -1,6 +1,6 @@
 # 639. Sound titles of a station table are refused
 
-**Status:** partly fixed. The fix of 305 caused it.
+**Status:** fixed. The fix of 305 caused it.
 
 **Found by** a model that compared the tables read before and after that fix.
 
@@ -8,8 +8,8 @@
 
 **Cause.** A title with `long` or `Länge` may have only words that the latitude's has too. An O may be Ost or ouest, and an M may be minutes. Two signs in one clause were not paired with their sides.
 
-**Fix.** Signs and sides pair up in order, an `x` goes with any latitude, the German abbreviations are sides, and an O in a German title is east. The last two tables are still refused, with advice. An M that begins both titles could be taken as a prefix, as the S of `S_LAT` is.
+**Fix.** Signs and sides pair up in order, an `x` goes with any latitude, the German abbreviations are sides, and an O in a German title is east. An M that begins both titles is a prefix, and `Station` goes with any latitude.
 
 **Cost.** None. A column of only N and S, or E and W, beside a coordinate is also still refused, on purpose, though it may be a wind or a region.
 
-**Tests.** `tests/client/test_column_titles.py`, with expected failures for what is open.
+**Tests.** `tests/client/test_column_titles.py`.

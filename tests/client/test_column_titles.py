@@ -78,12 +78,26 @@ def test_both_signs_under_a_dash_and_a_side_are_refused():
         read_stations(rows, "stations.csv")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these sound tables are refused")
 @pytest.mark.parametrize("titles", ["M_LAT;M_LON", "Lat;Station Long"])
 def test_titles_with_one_meaning_are_not_refused(titles):
     assert place(titles, "-12.05;-77.04") == LIMA
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the latitude is mirrored")
-def test_a_negated_sign_is_not_taken_as_stated():
-    assert place("Lat (non-negative N);Lon", "48.86;2.35") != [-48.86, 2.35]
+@pytest.mark.parametrize(
+    "titles",
+    [
+        "Lat (non-negative N);Lon",
+        "Lat (non-negative N);Lon (non-negative E)",
+        "not positive S lat;Lon",
+        "Lat (south is below zero);Lon",
+        "Lat;Lon (west signed)",
+        "Lat;Lon (never west)",
+    ],
+)
+def test_a_sign_that_is_explained_in_unknown_words_is_not_guessed(titles):
+    assert "not certain which way" in place(titles, "48.86;2.35")
+
+
+@pytest.mark.parametrize("title", ["Gauge Longitude West", "Longitude West (NAD83)"])
+def test_a_name_before_a_title_or_a_datum_after_it_leaves_its_side_plain(title):
+    assert place(f"Gauge Latitude;{title}", "40.7;74.0") == NEW_YORK

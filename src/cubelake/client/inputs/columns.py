@@ -59,6 +59,8 @@ _NEGATIVE = _words("negative neg minus negativ negatif negativo negativa negatie
 _POSITIVE = _words("positive pos plus positiv positif positivo positiva positief")
 _PLAIN = _words("wgs epsg geo gps in is for of") | _DEGREES | _MINUTES | _OTHER_UNITS
 _PLAIN |= _SIDES | _NEGATIVE | _POSITIVE
+_FILLING = _words("and are as if means ve the to with und y e et value values coord coordinate")
+_FILLING |= _words("nad etrs gda itrf sirgas datum greenwich equator")
 _HEMISPHERE = _words("ns ew hem hemi hemisphere") | LATITUDE.words | LONGITUDE.words
 _MOST_OTHER_WORDS = 3
 _SECONDS = re.compile(r"(?i)(?<![a-z])(m|mm|min)\W+ss?(?![a-z])")
@@ -103,9 +105,10 @@ def coordinate_columns(titles: list[str], units: list[str], rows: Body) -> tuple
     told = [
         f"{title} ({unit})" if unit else title for title, unit in zip(titles, units, strict=False)
     ]
-    columns = []
+    # The M of M_LAT and M_LON is no unit.
+    columns, has_prefix = [], words_of(titles[north])[0] == words_of(titles[east])[0] == "m"
     for own, at, other in ((LATITUDE, north, east), (LONGITUDE, east, north)):
-        words = set(words_of(told[at]))
+        words = set(words_of(told[at])[has_prefix:])
         if words & _OTHER_UNITS:
             raise ValueError(f"{told[at]!r} is not in degrees: convert it, and title it {own.name}")
         direction = _direction(own, told[at], told[other], [cells[at] for cells in rows])
@@ -133,7 +136,7 @@ def _pairs(longitude: str, latitude: str) -> bool:
     """`site_long` goes with `site_lat`, but `long_term_value` is no longitude."""
     words = set(words_of(longitude.partition("(")[0]))
     is_named = words & LONGITUDE.words - _EVERYDAY or not words & _EVERYDAY
-    return bool(is_named) or words - _EVERYDAY - _PLAIN <= {"x", *words_of(latitude)}
+    return bool(is_named) or words - _EVERYDAY - _PLAIN <= {"x", "station", *words_of(latitude)}
 
 
 def _only(coordinate: Coordinate, found: list[int], titles: list[str], rows: Body) -> int:
@@ -182,7 +185,10 @@ def _direction(coordinate: Coordinate, title: str, partner: str, cells: list[str
         raise ValueError(f"{title!r} names another side; are latitude and longitude swapped?")
     if coordinate is LONGITUDE and "o" in words - shared and not (sides or words & _GERMAN):
         raise doubt  # Ost, or ouest
-    if sides and words & (_NEGATIVE | _POSITIVE):
+    is_signed = bool(sides and words & (_NEGATIVE | _POSITIVE))
+    if (is_signed or sides == {-1}) and not _is_understood(coordinate, _spelled_out(title)):
+        raise doubt
+    if is_signed:
         stated = {way for own in clauses for way in _stated(coordinate, own)}
         is_explicit = "+" in title or (_NEGATIVE | _POSITIVE).intersection(words_of(title))
         if len(stated) != 1 or (stated == {-1} and not is_explicit):  # "-N" may be a dash.
@@ -196,6 +202,14 @@ def _direction(coordinate: Coordinate, title: str, partner: str, cells: list[str
     if True in signs and not (False in signs and is_a_unit):
         raise doubt
     return -1
+
+
+def _is_understood(coordinate: Coordinate, words: list[str]) -> bool:
+    """One unknown word after its name or a sign, as in "non-negative N", may turn it round."""
+    marks = coordinate.words | _NEGATIVE | _POSITIVE
+    first = next((at for at, word in enumerate(words) if word in marks), 0)
+    start = first if words[first] in coordinate.words else 0
+    return set(words[start:]) <= _PLAIN | _FILLING | coordinate.words | {coordinate.letter}
 
 
 def _stated(coordinate: Coordinate, clause: list[str]) -> set[int]:
