@@ -17,13 +17,6 @@ def known_to_fail(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@known_to_fail("what lies off a regional grid is left out of the cells, with no mark")
-def test_an_area_partly_off_a_regional_grid_is_marked(lake):
-    lake.ingest(gribs.message(), stream="half-off", set={"case": "half-off"})
-    basin = {"type": "polygon", "shape": [[40, 20], [40, 60], [50, 60], [50, 20]]}
-    assert lake.extract({"case": "half-off"}, partial=True, feature=basin).partial
-
-
 @known_to_fail("the same keys on a second grid are saved, and the request then fits two fields")
 def test_a_request_goes_on_working_when_its_keys_come_on_another_grid(lake):
     request = {"case": "two-grids", "area": "50/0/40/10"}

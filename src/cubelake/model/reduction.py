@@ -5,6 +5,8 @@ from typing import Literal
 
 import msgspec
 
+from cubelake.errors import Missing
+
 Period = Literal["day", "month", "season", "year", "all", "calendar_month", "calendar_season"]
 Comparison = Literal["above", "below", "at_least", "at_most"]
 Threshold = tuple[Comparison, float]
@@ -13,6 +15,7 @@ MEMBER_KEYS = ("number", "realization", "model")
 COUNTS = {"count", "fraction", "spell"}  # statistics of whether values meet thresholds
 INCOMPLETE = "incomplete"  # the reason that is given for a result that lacks steps or members
 UNCOVERED = "uncovered"  # and for an area that a grid covers in part, or not at all
+SHARE_COVERED = "share_covered"  # the key that then says how much
 
 
 class Mask(msgspec.Struct, frozen=True):
@@ -85,3 +88,8 @@ def weighs_by_length(statistic: str) -> bool:
 def quantile_of(statistic: str) -> float | None:
     """0.9 for `p90`."""
     return float(statistic[1:] + "e-2") if statistic[0] == "p" and statistic[1].isdigit() else None
+
+
+def is_of_a_place(entry: Missing) -> bool:
+    """Whether it lists a point or a part of a shape that is off a grid, and no field."""
+    return entry.reason == UNCOVERED and not entry.key.keys().isdisjoint(("point", SHARE_COVERED))

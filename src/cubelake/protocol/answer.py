@@ -39,6 +39,7 @@ class Cells(msgspec.Struct, array_like=True):
     # In a partial answer, the points that are off the grid, with their numbers as `order`.
     # Their values are NaN. This one's `order` counts them as further columns.
     strays: "Cells | None" = None
+    share: float = 1.0  # of a shape's area that is on the grid
 
 
 class Blend(msgspec.Struct, array_like=True):

@@ -150,8 +150,9 @@ class Trial:
         return grid, 2 * apart + EDGE
 
     def _extract(self, request: Key, cut: Probe) -> list[Series]:
+        """A drawn shape may reach beyond the grid. The caller counts the fields."""
         try:
-            return self._lake.extract(request, feature=cut.feature).series()
+            return self._lake.extract(request, partial=True, feature=cut.feature).series()
         except BadRequest as error:
             if "holds no cell centre" in str(error) and not cut.misplaced(np.empty(0, np.int64)):
                 return []

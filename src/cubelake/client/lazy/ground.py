@@ -56,7 +56,7 @@ class OutsideView(OffGrid, KeyError):
     def listing(cls, missing: list[Missing], remedy: str) -> "OutsideView":
         lines = [f"  {entry}" for entry in missing[:_MOST_SHOWN]]
         lines += [f"  and {len(missing) - _MOST_SHOWN:,} more"] * (len(missing) > _MOST_SHOWN)
-        head = "these points have no cell in the view:"
+        head = "these places have no cell in the view:"
         return cls("\n".join([head, *lines, remedy]), missing=missing)
 
 

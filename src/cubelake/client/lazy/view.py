@@ -25,6 +25,7 @@ from cubelake.client.results.series import Series, merge
 from cubelake.errors import BadRequest, Incomplete, Missing, NotFound
 from cubelake.geometry import needs_coordinates
 from cubelake.host.extras import naming_extras
+from cubelake.model.reduction import is_of_a_place
 from cubelake.protocol.answer import Cells
 from cubelake.protocol.api import Query
 
@@ -47,7 +48,7 @@ class LazyView:
         self._cut = {name: asked.pop(name) for name in _OF_THE_GROUND if name in asked}
         listing = _listed(lake, Query(asked, partial))
         self._ledger, self._partial = listing.ledger, partial
-        self._strays: dict[str, list[Missing]] = {}  # the points that are off each grid
+        self._strays: dict[str, list[Missing]] = {}  # the places that are off each grid
         always = {name: asked[name] for name in _OF_EVERY_READ if name in asked}
         self._source = LazySource(
             lake, always | ({"as_of": listing.snapshot} if listing.snapshot else {})
@@ -127,9 +128,9 @@ class LazyView:
             raise Incomplete(
                 f"the view cannot be opened: {result.missing[0]}", missing=result.missing
             )
-        strays = [entry for entry in result.missing if "point" in entry.key]
+        strays = list(filter(is_of_a_place, result.missing))
         if strays and not self._partial:
-            raise OutsideView.listing(strays, "Open it with partial=True to get the others.")
+            raise OutsideView.listing(strays, "Open it with partial=True to get the rest.")
         self._strays[series.key["gridspec"]] = strays
         return result.series()[0].fragments[0].cells
 

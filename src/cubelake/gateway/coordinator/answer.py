@@ -23,7 +23,7 @@ from cubelake.gateway.coordinator.histories import (
 )
 from cubelake.gateway.coordinator.judging import Evidence, Judge, Ruling
 from cubelake.gateway.coordinator.site_stream import FetchedCells, Outlet, SiteOrder, SiteStream
-from cubelake.gateway.coordinator.strays import stray_points
+from cubelake.gateway.coordinator.strays import stray_places
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.calls import STRAYS, Digests, Opened, RunHistory
 from cubelake.gateway.simulations.reconciling import note_rivals
@@ -289,7 +289,7 @@ class Answer:
     async def _rule(self, evidence: Evidence) -> Ruling:
         ruling = await self._judge.rule(evidence)
         facts = evidence.request.feature, evidence.site_results, ruling.omitted
-        more = await self._threads.run_mostly_short(stray_points, *facts)
+        more = await self._threads.run_mostly_short(stray_places, *facts)
         more += [one for one in self._uncompared if all(m.site != one.site for m in ruling.missing)]
         return replace(ruling, missing=ruling.missing + more) if more else ruling
 

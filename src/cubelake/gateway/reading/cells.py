@@ -14,6 +14,7 @@ from cubelake.flow.effort import charge
 from cubelake.geometry.features import least_effort
 from cubelake.geometry.grids.cache import Coordinates
 from cubelake.geometry.interpolation import select_to_interpolate
+from cubelake.geometry.regions.sampling import share_on_grid
 from cubelake.geometry.targets import Interpolation
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.field import GridSpec
@@ -49,13 +50,13 @@ def select_cells(
     else:
         selection = geometry.select(grid, feature, coordinates, partial)
         cells = selection.described(grid)
-    ranges = selection.ranges
+    ranges, cells.share = selection.ranges, share_on_grid(selection.grid, feature)
     if not (apart and cells.count + (cells.blend.places.count if cells.blend else 0) >= MANY):
         return Selected(ranges, cells)
     del selection
     charge(cells.count)
     content = msgspec.msgpack.encode(cells)
-    stand_in = Cells(cells.count, b"", b"", b"", strays=cells.strays)
+    stand_in = Cells(cells.count, b"", b"", b"", strays=cells.strays, share=cells.share)
     return Selected(ranges, stand_in, Encoded(xxhash.xxh3_128_digest(content), content))
 
 

@@ -1,19 +1,22 @@
 """What an even scatter of points over a region says of it: its centre, and its share on a grid."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.flow.effort import charge
 from cubelake.geometry.areas import Area
 from cubelake.geometry.arrays import merge, owners
-from cubelake.geometry.features import Polygons
+from cubelake.geometry.features import Feature, Points, Polygons, Trajectory
 from cubelake.geometry.grids.base import Grid
 from cubelake.geometry.limits import A_POINT
 from cubelake.geometry.regions.shapes import Shape, boxes, each_region, region_count
 from cubelake.geometry.selection import area_of, is_line
 from cubelake.geometry.sphere import EARTH_RADIUS, to_degrees, to_vectors
+from cubelake.geometry.trajectory import sample_path
 from cubelake.model.arrays import Flags, Floats, ramps
 
 FINE, COARSE, PROBES = 256, 32, 12  # points across a region
+CROPS = ("boundingbox", "frame")
 _APART = 4096.0  # degrees between the spans of two parallels, when they are merged as one line
 
 
@@ -32,8 +35,24 @@ def shares_on_grid(grid: Grid, feature: Shape) -> Floats:
         latitude, longitude, areas = scatter(area_of(shape), FINE if len(shares) < COARSE else 64)
         outside = grid.nearest(latitude, longitude)[1] if len(areas) else None
         if outside is not None and outside.any():
-            shares[number] = np.clip(round(1 - areas[outside].sum() / areas.sum(), 3), 0.001, 0.999)
+            shares[number] = _rounded(1 - areas[outside].sum() / areas.sum())
     return shares
+
+
+def share_on_grid(grid: Grid, feature: Feature) -> float:
+    """Of a whole shape. A box only crops a grid, and points are judged one by one."""
+    if grid.is_global or isinstance(feature, Points) or feature.kind in CROPS:
+        return 1.0
+    if isinstance(feature, Polygons):
+        feature = replace(feature, regions=None, part_regions=b"")
+    elif isinstance(feature, Trajectory) and is_line(feature):
+        outside = grid.nearest(*sample_path(feature, grid.spacing).T)[1]
+        return 1.0 if outside is None or not outside.any() else _rounded(1 - outside.mean())
+    return float(shares_on_grid(grid, feature)[0])
+
+
+def _rounded(share: float) -> float:
+    return float(np.clip(round(share, 3), 0.001, 0.999))
 
 
 def centres(feature: Shape) -> tuple[Floats, Floats]:

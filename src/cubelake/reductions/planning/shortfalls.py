@@ -6,7 +6,7 @@ import numpy as np
 
 from cubelake.errors import Missing
 from cubelake.model.moments import DAY
-from cubelake.model.reduction import INCOMPLETE, UNCOVERED
+from cubelake.model.reduction import INCOMPLETE, SHARE_COVERED, UNCOVERED
 from cubelake.protocol.answer import Basis
 from cubelake.reductions.planning.calendar import date_text
 from cubelake.reductions.planning.flows import ReductionPlan
@@ -32,7 +32,7 @@ def uncovered_regions(
         shares = np.frombuffer(reach[grid].shares)
         for region in np.flatnonzero(shares < 1).tolist():
             key = {"gridspec": grid} | ({"region": names[region]} if names else {})
-            yield Missing(key | {"share_covered": f"{shares[region]:g}"}, UNCOVERED)
+            yield Missing(key | {SHARE_COVERED: f"{shares[region]:g}"}, UNCOVERED)
 
 
 def _short_days(times: Times) -> list[str]:
