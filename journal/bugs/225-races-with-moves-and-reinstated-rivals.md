@@ -1,17 +1,18 @@
 # 225. A read that races a move, and a reinstated rival
 
-**Status:** partly fixed.
+**Status:** fixed.
 
-**Found by** a model reviewing the code.
+**Found by** a model reviewing the code. Holding back one link then showed the race every time.
 
 **How it showed.** A field that was reinstated while another site held other bytes for it was not noted as a rival, so either version was served as whole while the other site was silent.
-By reading, `date=all` may also drop steps at a run's ends if it reads the target before a copy, and the source after the withdrawal that follows.
+And `date=all` dropped steps at a run's ends, unmarked, if it read the target before a copy, and the source after the withdrawal that follows.
 
 **Cause.** Sites compared only newly saved steps. Withdrawals are not among the urgent facts by which an answer finds that one site's result lags.
 
-**Fix.** Reinstated steps are compared too. The race stays open, and was not reproduced: a whole copy and a withdrawal must fall between two sites' reads of one request.
-The fix to try is to make such withdrawals urgent, and to compare them in `_lacks` even for a site that delivers nothing.
+**Fix.** Reinstated steps are compared too. A site's result now names the last entry that withdrew anything asked for. Unless the entry gateway knew of that entry before it asked the other sites, it asks them again.
+Comparing ages would have needed clocks, and asking twice whenever anything is withdrawn would have slowed every read of a moved run.
 
-**Cost.** Reinstated steps are read once more for their digests, if another site has steps at those times.
+**Cost.** Reinstated steps are read once more for their digests, if another site has steps at those times. The first request at a gateway that meets a withdrawal takes one more round trip.
+A site whose answer is restarted midway, and then shows a new withdrawal, counts as unreachable for that request.
 
-**Tests.** `tests/cluster/simulations/test_reinstated_rivals.py`.
+**Tests.** `tests/cluster/simulations/test_reinstated_rivals.py` and `test_reading_during_a_move.py`.

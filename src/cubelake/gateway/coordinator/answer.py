@@ -13,6 +13,7 @@ from cubelake.errors import BadRequest, Conflict, Missing, NodesSilent, PeerBug,
 from cubelake.flow.fair_queue import Turn
 from cubelake.flow.tasks import all_of
 from cubelake.flow.workshop import Workshop
+from cubelake.gateway.coordinator import moves
 from cubelake.gateway.coordinator.admission import Admission, Slots
 from cubelake.gateway.coordinator.histories import (
     Lag,
@@ -76,6 +77,7 @@ class Answer:
             then = [*map(routes.check_site, request.as_of)]
             self._names = [name for name in self._names if name in then]
         self._streams: dict[str, SiteStream] = {}
+        self._known_then: dict[str, moves.Known] = {}
         self._uncompared: list[Missing] = []
         self._ruling = Ruling()
         self._ruled_on: Evidence | None = None
@@ -95,10 +97,11 @@ class Answer:
                 await self._refuse_if_ambiguous()
                 raise
             for _ in range(CATCH_UPS):
-                if not (behind := self._lagging()):
+                behind, early = self._lagging(), set(self._read_too_early())
+                if not (behind or early):
                     break
                 stale = await all_of([self._tell(name, own) for name, own in behind.items()])
-                await all_of([self._reopen(name) for name in sorted(set[str]().union(*stale))])
+                await all_of([self._reopen(name) for name in sorted(early.union(*stale))])
             await self._settle()
         except BaseException:
             self.close()
@@ -167,6 +170,7 @@ class Answer:
             return
         tolerated = [LOST, UNCOVERED] + [UNREACHABLE] * last_try + [STRAYS] * self._order.partial
         eager = bool(self._place) and self._order.size == "small"
+        self._known_then[name] = dict(self._judge.withdrawals)
         try:
             self._streams[name] = await SiteStream.open(
                 self._routes,
@@ -177,6 +181,7 @@ class Answer:
                 self._cells,
                 eager=eager,
             )
+            moves.learn(self._judge.withdrawals, name, self._streams[name].opened)
         except PeerBug:
             raise
         except NodesSilent as error:
@@ -189,6 +194,10 @@ class Answer:
 
     def _lagging(self) -> dict[str, list[Lag]]:
         return lagging(self._opened())
+
+    def _read_too_early(self) -> dict[str, str]:
+        is_fixed = self._order.request.as_of
+        return {} if is_fixed else moves.read_too_early(self._opened(), self._known_then)
 
     def _opened(self) -> dict[str, Opened]:
         return {name: stream.opened for name, stream in self._streams_in_order().items()}
@@ -274,6 +283,9 @@ class Answer:
             if behind := self._lagging():  # News came while results were being sent.
                 for name, lags in behind.items():
                     self._withdraw(name, may_be_higher=any(lag.in_doubt for lag in lags))
+                continue
+            if early := self._read_too_early():  # The others' results may have been sent.
+                self._withdraw(min(early.values()))
                 continue
             refuse_two_owners(self._opened(), self._order.request)
             ruling = await self._rule(evidence)

@@ -9,6 +9,7 @@ from cachetools import LRUCache
 from cubelake import query
 from cubelake.errors import BadRequest, Missing
 from cubelake.flow.workshop import Workshop
+from cubelake.gateway.coordinator import moves
 from cubelake.gateway.coordinator.histories import doubts, seams
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.reading.calls import ResultHistory
@@ -97,6 +98,7 @@ class Judge:
     def __init__(self, threads: Workshop, summaries: Summaries) -> None:
         self._threads = threads
         self._summaries = summaries
+        self.withdrawals: moves.Known = {}
         self._whole: LRUCache[bytes, _Whole] = LRUCache(KEPT_BYTES, lambda whole: whole.size)
 
     def last_whole(self, request: query.Request, projects: Projects) -> bytes | None:

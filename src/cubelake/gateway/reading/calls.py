@@ -42,6 +42,7 @@ class ResultHistory(msgspec.Struct):
     lapsed: list[Missing] = []  # what may have expired since the snapshot that was asked for
     runs: list[RunHistory] = []
     stamp: float = math.inf  # of the last urgent fact that the site had stated, in any record
+    withdrawal: int = 0  # the last entry that withdrew any field which was asked for
 
 
 class Opened(msgspec.Struct):

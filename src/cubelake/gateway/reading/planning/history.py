@@ -35,13 +35,14 @@ class PlannedHistory:
     bounds: tuple[int, int] = (0, 0)  # of the bases that it asks for
     gone: list[Gone] = field(default_factory=list)
     lapsed: list[Missing] = field(default_factory=list)
+    withdrawal: int = 0
 
 
 def history_of(
     view: View, mark: Mark, request: Request, result: SiteResult, past: PlannedHistory
 ) -> ResultHistory:
     """`mark` is where the view stood when the result was planned."""
-    history = ResultHistory(str(mark), past.gone, lapsed=past.lapsed)
+    history = ResultHistory(str(mark), past.gone, lapsed=past.lapsed, withdrawal=past.withdrawal)
     for name in past.names:
         history.restarts += view.restarts_of(name, mark.entry)
         run = RunName(name, view.project_by_keys(name) or "")
@@ -117,6 +118,8 @@ class Historian:
         for code in np.unique(codes).tolist():
             hiding = None if code % KINDS == SHOWN else stream.hidings[code // KINDS - 1]
             reasons[(hiding.kind, hiding.reason) if hiding else ("expired", "")].append(code)
+            if hiding and hiding.kind == "withdrawn":
+                self._past.withdrawal = max(self._past.withdrawal, hiding.entry)
         if len(reasons) > MOST_NOTES:
             by_kind = defaultdict[tuple[str, str], list](list)
             for (kind, _), own in reasons.items():
