@@ -73,9 +73,9 @@ def prefer_the_first_grid() -> None:
 
 def swallow_backfills() -> None:
     """Subscribers hear only of steps at the head."""
-    move = merging._move
-    merging._move = lambda position, log, events, counts: move(
-        position, log, [event for event in events if event.kind != "backfill"], counts
+    move = merging.move
+    merging.move = lambda position, change: move(
+        position, change._replace(events=[e for e in change.events if e.kind != "backfill"])
     )
 
 

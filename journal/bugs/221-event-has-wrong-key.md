@@ -12,6 +12,6 @@
 
 A selector is a product of lists, and not every set of fields is one. Such a change is told as several events with one sequence, and the position notes which of them were heard. Splitting for any other field that the step ever had made three events of a step that had expired and was sent again, which the promise check caught. It now splits only to spare fields that are live.
 
-**Cost:** A sequence can repeat. A cursor moves only with the last event of such a change, so a crash in between repeats the others.
+**Cost:** A sequence can repeat: see [646](646-several-events-with-one-sequence.md).
 
 **Tests:** `tests/gateway/test_events_against_a_model.py` and `tests/cluster/simulations/test_events.py`.

@@ -264,6 +264,38 @@ def test_a_site_that_is_added_during_a_call_is_asked_before_a_later_step_is_told
     assert [event.key["date"] for event in events] == [date(1), date(2)]
 
 
+def after_sequence(sites, sequence):
+    events = asyncio.run(follower_of(Routes(sites)).poll(sequence, None, 0.0)).events
+    return [event.key["date"] for event in events]
+
+
+@pytest.mark.parametrize("cut", [True, False], ids=["behind a cut", "long ago"])
+def test_a_sequence_is_refused_if_a_gap_may_have_been_filled_after_it_was_heard(cut):
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    for day in 1, 3, 4:
+        orca.save(day, day)
+    lynx.save(0, 0.5)
+    lynx.save(2, 5, behind=not cut)
+    for day in () if cut else range(10, 50):
+        lynx.save(day, day)
+    with pytest.raises(BadRequest, match="resume with the `position`"):
+        after_sequence(sites, 4)
+    assert after_sequence(sites, 1)[0] == date(1)
+
+
+@pytest.mark.parametrize("copied", [False, True], ids=["moved", "also copied"])
+def test_every_sequence_of_a_long_run_that_moved_resumes(copied):
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    for day in range(1, 41):
+        orca.save(day, day)
+    for day in range(1 if copied else 41, 81):
+        lynx.save(day, 100 + day)
+        if day < 41:
+            lynx.view.stream(NAME).note_copied(day)
+    for heard in 1, 5, 39, 40, 41, 45, 79, 80:
+        assert after_sequence(sites, heard) == [date(day) for day in range(heard + 1, 81)]
+
+
 def test_a_sequence_gives_the_gap_that_a_second_site_filled_or_is_refused():
     sites = orca, lynx = Site("orca"), Site("lynx")
     for day in 1, *range(3, 41):

@@ -20,7 +20,7 @@ _IN_FORMAT_2 = {
     "NoteWriter": 2, "Open": 3, "Ownership": 3, "Place": 3, "Publish": 1, "Relabel": 4,
     "Relabelling": 3, "Restart": 9, "Restarted": 4, "Revoke": 1, "Seal": 7, "SetQuota": 2,
     "SimulationRow": 8, "Staged": 2, "StagePart": 9, "Stream": 22, "Stripe": 7, "Upgrade": 1,
-    "Variable": 7, "Volume": 10, "Withdraw": 3,
+    "Variable": 7, "Volume": 10, "Withdraw": 3, "CursorPart": 2,
 }
 _TABLES_IN_FORMAT_2 = (
     "format", "lake", "site", "disks", "gateways", "anchored", "eras", "rescued", "packed_at",

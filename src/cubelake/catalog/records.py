@@ -391,6 +391,7 @@ class MoveCursor(Record):
     subject: str = ""  # whose it is. Format 1 knows only cursors that everyone shares.
     ahead: tuple[tuple[int, int], ...] = ()  # as in a Bookmark
     events: int = 0  # heard from all logs together, if that is not `sequence`
+    begun: tuple[tuple[int, int], ...] = ()  # as in a CursorPart
 
 
 class DropCursor(Record):

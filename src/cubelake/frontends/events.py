@@ -11,13 +11,14 @@ from cubelake.frontends.conversion.chunks import checked_chunks
 from cubelake.frontends.conversion.converter import CONVERTER
 from cubelake.frontends.conversion.orders import Order
 from cubelake.frontends.delivery import caller
+from cubelake.gateway.http.events import Extracted
 from cubelake.protocol.api import Query
 from cubelake.query.events import check_reached
 
 MOST_RESULT_BYTES = 4 << 20
 
 
-async def extract_as_json(request: web.Request, query: Query) -> bytes | None:
+async def extract_as_json(request: web.Request, query: Query) -> Extracted:
     converter, (subject, token) = request.app[CONVERTER], caller(request)
     order = Order(token, "json", msgspec.json.encode(query))
     with converter.admitting(subject, order):
@@ -34,4 +35,4 @@ async def extract_as_json(request: web.Request, query: Query) -> bytes | None:
         finally:
             converter.discard(product)
     # A server-sent event is one line.
-    return msgspec.json.format(text, indent=-1) if product.fields else None
+    return Extracted(msgspec.json.format(text, indent=-1), product.fields, product.missing)

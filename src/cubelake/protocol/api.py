@@ -256,6 +256,7 @@ class Event(msgspec.Struct):
     position: str | None = None  # to resume from, as `after`
     result: Any = None  # with a feature: as an extraction in the format `json`
     scope: dict[str, str] = {}  # what a request needs beside `key`, to have all its fields
+    fields: int = 0  # how many of them could be read when the event was made, if that is known
 
 
 class Events(msgspec.Struct):
@@ -264,6 +265,7 @@ class Events(msgspec.Struct):
     position: str | None = None  # where it ends: the next call's `after`
     notice: str | None = None  # that nothing matches yet
     start: str | None = None  # the named cursor's position, if this batch starts there
+    sites: list[str] = []  # those that have had any of what is followed
 
 
 class CursorMove(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):

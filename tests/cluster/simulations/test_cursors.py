@@ -51,10 +51,22 @@ def test_a_subject_at_the_limit_moves_its_cursors_and_adds_none():
     assert apply(state, MoveCursor("run", "more", 1, "ben"))
 
 
+def test_a_cursor_keeps_the_events_of_a_change_until_it_has_passed_that():
+    state = State()
+    apply(state, Upgrade(4))
+
+    def begun_after(sequence, *begun):
+        apply(state, MoveCursor("run", "files", sequence, "ana", begun=begun))
+        return cursors.position(State(packed=state.pack()).tables, "ana", "run", "files").begun
+
+    assert begun_after(1, (2, 70), (2, 71)) == begun_after(1, (2, 70)) == ((2, 70), (2, 71))
+    assert begun_after(2) == begun_after(1, (2, 70)) == ()
+
+
 def test_a_cursor_keeps_the_withdrawals_that_were_told_ahead():
     state = State()
     apply(state, Upgrade(2))
     for after, ahead, events in (3, ((7, 8),), 9), (2, (), 2), (4, ((6, 6),), 10):
         apply(state, MoveCursor("run", "files", after, "ana", ahead, events))
     kept = cursors.position(State(packed=state.pack()).tables, "ana", "run", "files")
-    assert kept == ((4, ((6, 8),)), 10)
+    assert (kept.bookmark, kept.sequence) == ((4, ((6, 8),)), 10)

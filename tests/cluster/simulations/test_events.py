@@ -1,9 +1,11 @@
 """An event names its own fields, and has their values from wherever they are now."""
 
 import json
+import re
 
 import pytest
 
+import cubelake
 from cubelake.grib.synthetic.fields import climate_field
 from tests.cluster.simulations.test_subscriptions import server_sent, short, steps
 from tests.lake import BOX, Simulation, when
@@ -52,6 +54,42 @@ def test_a_correction_that_no_one_selector_fits_names_no_other_field(lake):
         assert list(lake.subscribe(name, after=event.position, timeout=0)) == events[at:]
 
 
+@pytest.fixture(scope="module")
+def corrected(shared_cluster):
+    """A run whose changes take 1, 2, 2 and 1 events."""
+    lake = shared_cluster.connect("orca")
+    keys = [("2t", {}), ("t", {"levelist": 500}), ("t", {"levelist": 850})]
+    for day, seed, own in (0, 0, keys), (0, 1, keys[:2]), (1, 0, keys):
+        fields = [field("e207", when(day), p, seed, **level) for p, level in own]
+        lake.ingest(fields, stream="e207", replace=bool(seed))
+    events = list(lake.subscribe("e207", timeout=0))
+    assert [event.sequence for event in events] == [1, 2, 2, 3, 3, 4]
+    return [(event.kind, event.key) for event in events]
+
+
+@pytest.mark.parametrize("followed", ["e207", {"expver": "e207"}], ids=["name", "selector"])
+def test_a_cursor_moves_with_each_event_of_a_change(shared_cluster, corrected, followed):
+    heard = []
+    for site in 3 * ["orca", "lynx"]:
+        event = next(shared_cluster.connect(site).subscribe(followed, cursor="one", timeout=0))
+        heard.append((event.kind, event.key))
+        event.ack()
+    assert heard == corrected
+    assert not list(shared_cluster.connect().subscribe(followed, cursor="one", timeout=0))
+
+
+def test_a_sequence_that_several_events_share_is_refused_with_the_ways_on(lake, corrected):
+    def after(start):
+        return [(e.kind, e.key) for e in lake.subscribe("e207", after=start, timeout=0)]
+
+    assert (after(1), after(4)) == (corrected[1:], [])
+    with pytest.raises(cubelake.BadRequest, match="2 events have the sequence 3") as refusal:
+        after(3)
+    assert (
+        after(re.search(r"with (\S+) if you have them all", str(refusal.value))[1]) == corrected[5:]
+    )
+
+
 def test_steps_keep_their_times_beside_a_monthly_mean(lake):
     daily = [field("e204", when(day)) for day in (0, 1)]
     lake.ingest([*daily, field("e204", when(31), stream="clmn")], stream="e204")
@@ -67,7 +105,9 @@ def test_a_copy_of_one_of_two_runs_under_a_name_is_not_announced(lake):
     assert not list(lake.subscribe({"expver": "e205"}, after=event.position, timeout=0))
 
 
-def test_a_server_sent_event_has_its_position_as_its_id(lake, shared_cluster):
-    name = lake.ingest(Simulation("e206").steps([0])).steps[0].stream
-    ((sent_as, event),) = server_sent(shared_cluster, 1, stream=name)
-    assert sent_as == event["position"]
+def test_server_sent_events_have_positions_as_ids_and_resume_from_a_number(lake, shared_cluster):
+    name = lake.ingest(Simulation("e206").steps(range(3))).steps[0].stream
+    sent = server_sent(shared_cluster, 3, stream=name)
+    assert all(sent_as == event["position"] for sent_as, event in sent)
+    ((_, event),) = server_sent(shared_cluster, 1, "2", stream=name)
+    assert (event["sequence"], event["key"]) == (3, sent[2][1]["key"])

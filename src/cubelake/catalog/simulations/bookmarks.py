@@ -10,6 +10,8 @@ import numpy as np
 from cubelake.model.arrays import Ints
 
 Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
+# Heard events of changes that take several: the number of each one's change, and its hash.
+Begun = tuple[tuple[Count, Count], ...]
 
 
 class Bookmark(NamedTuple):
@@ -44,6 +46,10 @@ class Bookmark(NamedTuple):
         firsts, ends = np.array(self.ahead, np.int64).T
         return numbers[np.searchsorted(firsts, numbers, "right") == np.searchsorted(ends, numbers)]
 
+    def unfinished(self, begun: Begun) -> Begun:
+        """Those of the events whose changes have not been heard in full, each once."""
+        return tuple(dict.fromkeys(event for event in begun if not self.has(event[0])))
+
     def adding(self, number: int) -> "Bookmark":
         if number == self.after + 1 and not self.ahead:
             return Bookmark(number)
@@ -63,8 +69,9 @@ class Bookmark(NamedTuple):
         return Bookmark(ranges[0][1], tuple(ranges[1:]))
 
 
-class CursorPart(NamedTuple):
+class CursorPart(msgspec.Struct, array_like=True, frozen=True):
     """The part of a named cursor that is in one log."""
 
     bookmark: Bookmark
     sequence: int  # of the event that last moved it, which counts other logs' events too
+    begun: Begun = ()

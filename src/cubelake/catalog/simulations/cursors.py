@@ -5,6 +5,7 @@ from cubelake.catalog.simulations.bookmarks import Bookmark, CursorPart
 from cubelake.catalog.state.tables import Tables
 
 MOST_CURSORS = 1000  # of one subject, at one site
+MOST_BEGUN = 1000  # events of unfinished changes in one log. Earlier ones would be told again.
 
 
 def position(tables: Tables, subject: str, stream: str, name: str) -> CursorPart:
@@ -26,7 +27,8 @@ def has_room(tables: Tables, record: MoveCursor) -> bool:
 def move(tables: Tables, record: MoveCursor) -> bool:
     before = position(tables, record.subject, record.stream, record.name)
     bookmark = before.bookmark.union(Bookmark(record.sequence, record.ahead))
-    reached = CursorPart(bookmark, max(before.sequence, record.events or record.sequence))
+    begun = bookmark.unfinished(before.begun + record.begun)[-MOST_BEGUN:]
+    reached = CursorPart(bookmark, max(before.sequence, record.events or record.sequence), begun)
     if not record.subject:  # in a stored log of format 1
         tables.cursors.setdefault(record.stream, {})[record.name] = bookmark.after
     elif has_room(tables, record):

@@ -47,7 +47,7 @@ def subscribe(
             simulation, site, after, cursor, timeout, feature=feature, reduce=reduce
         )
         for event in itertools.islice(events, count):
-            line = {n: getattr(event, n) for n in Event.__struct_fields__ if n != "scope"}
+            line = {n: getattr(event, n) for n in Event.__struct_fields__ if hasattr(event, n)}
             if event.result is not None:
                 with tempfile.TemporaryDirectory() as folder:
                     text = event.result.save(Path(folder, "result.json"), False).read_bytes()

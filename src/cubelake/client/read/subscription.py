@@ -17,7 +17,7 @@ from cubelake.client.result import Result
 from cubelake.errors import BadRequest, CubelakeError, NotFound, Overloaded, Unavailable
 from cubelake.protocol.api import CursorMove, Event, EventKind, Events
 from cubelake.query import parse_request
-from cubelake.query.events import check_reached, check_stepwise, requests_for, split_selector
+from cubelake.query.events import Extraction, check_reached, lists_gone, split_selector, whereabouts
 
 LONG_POLL = 20.0  # seconds
 PAUSE = 0.25  # after every gateway has failed
@@ -49,7 +49,7 @@ class Interest:
     stream: str | None
     selector: str | None  # as JSON
     site: str | None
-    extraction: dict[str, Any]
+    extraction: Extraction | None
 
     @classmethod
     def of(
@@ -57,9 +57,10 @@ class Interest:
     ) -> "Interest":
         """The selector counts only if there is no name."""
         query = encode_query({} if name else selector, False, feature, reduce)
-        keys, extraction = split_selector(msgspec.json.decode(query)["request"])
-        if extraction:
-            check_stepwise(parse_request(extraction))
+        keys, given = split_selector(msgspec.json.decode(query)["request"])
+        extraction = (
+            Extraction.of(given, name, None if name else parse_request(keys)) if given else None
+        )
         return cls(name, None if name else msgspec.json.encode(keys).decode(), site, extraction)
 
 
@@ -84,6 +85,9 @@ class Subscription(Iterator[StepEvent]):
         self._timeout = math.inf if timeout is None else timeout
         self._waiting: deque[Event] = deque()
         self._fetched = after  # where the next batch starts
+        self._taken = after  # where the waiting events start
+        self._sites: list[str] = []  # of their batch
+        self._doubted: object = None
         self._acknowledged: tuple[int, str | None] = -1, None
         self._notice: str | None = None
         # The last sequence yielded. None until the cursor or the position has been read.
@@ -96,7 +100,9 @@ class Subscription(Iterator[StepEvent]):
                 if not self._waiting:
                     self._fetch(deadline)
                 if self._waiting:
-                    return self._take()
+                    if event := self._take():
+                        return event
+                    continue
             except (Unavailable, Overloaded) as error:
                 time.sleep(max(0.0, min(error.retry_after or PAUSE, deadline - time.monotonic())))
                 # Ending quietly here would say that there is nothing new, which nobody knows.
@@ -121,15 +127,20 @@ class Subscription(Iterator[StepEvent]):
         if sequence >= reached:
             self._acknowledged = sequence, move.position
 
-    def _take(self) -> StepEvent:
-        event, result = self._waiting[0], None
-        for asked in requests_for(event, self._followed.extraction):
-            result = self._extract(asked)
-            check_reached(result.missing)
-            if len(result):
-                break
+    def _take(self) -> StepEvent | None:
+        """None if the events must be fetched again, since their fields may have moved meanwhile."""
+        event, extraction, result, gone = self._waiting[0], self._followed.extraction, None, False
+        if extraction and (asked := extraction.request_for(event, self._sites)):
+            found = self._extract(asked)
+            check_reached(found.missing)
+            is_short = extraction.falls_short(event, len(found), found.missing)
+            if is_short and whereabouts(event) != self._doubted:
+                self._doubted, self._fetched = whereabouts(event), self._taken
+                self._waiting.clear()
+                return None
+            result, gone = (found, False) if len(found) else (None, lists_gone(found.missing))
         self.after = self._waiting.popleft().sequence
-        gone = result is not None and not len(result)
+        self._taken = event.position or event.sequence
         return StepEvent(
             event.sequence,
             event.key,
@@ -139,7 +150,7 @@ class Subscription(Iterator[StepEvent]):
             event.kind,
             event.reason,
             event.position or str(event.sequence),
-            None if gone else result,
+            result,
             self,
         )
 
@@ -175,4 +186,5 @@ class Subscription(Iterator[StepEvent]):
         if start is None and batch.start:
             self._acknowledged = batch.after, batch.start
         self._fetched = batch.position or last + len(fresh)
+        self._sites = batch.sites
         self._waiting.extend(fresh)

@@ -3,7 +3,7 @@
 import msgspec
 import xxhash
 
-from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.catalog.simulations.bookmarks import Begun, Bookmark
 from cubelake.catalog.simulations.whole_log import Act
 from cubelake.model.moments import Moment
 from cubelake.protocol.api import Cursor, EventKind
@@ -62,6 +62,7 @@ class Entry(msgspec.Struct, array_like=True):
     varying: tuple[str, ...] = ()  # the keys in which its variables differ
     shown: str = ""  # in full: names those of its variables that are not hidden, unless all are
     ordered_at: float = 0.0  # the stamp of the order that made it, if any
+    fields: int = 0  # how many of those that are followed it has
 
     @property
     def epoch(self) -> Epoch:
@@ -122,6 +123,7 @@ class Looked(msgspec.Struct):
     index: int  # of the catalog
     alternatives: dict[str, list[str]] = {}  # to a selector that matches nothing
     sequence: int = 0  # of the named cursor, as far as this site's part of it shows
+    begun: dict[str, Begun] = {}  # of the named cursor, by source
 
 
 class Look(Call[Looked]):
@@ -152,6 +154,7 @@ class SaveCursor(Call[Cursor]):
     projects: Projects = ()
     ahead: tuple[tuple[int, int], ...] = ()  # as in MoveCursor
     events: int = 0
+    begun: Begun = ()  # only for a site whose gateways all read format 4
 
 
 class ForgetCursor(Call[None]):

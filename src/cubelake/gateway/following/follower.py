@@ -5,15 +5,15 @@ from collections.abc import Hashable
 
 import msgspec
 
-from cubelake.catalog.simulations.bookmarks import Bookmark
-from cubelake.catalog.state.veils import Ranges
+from cubelake.catalog.simulations.bookmarks import Begun, Bookmark
 from cubelake.catalog.summaries.listing import termination_notice
 from cubelake.errors import BadRequest, Conflict, CubelakeError, NotFound, Unavailable
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.following.calls import ForgetCursor, SaveCursor
+from cubelake.gateway.following.counting import Count, check_single
 from cubelake.gateway.following.logs import past_the_head
 from cubelake.gateway.following.lookout import SILENT_WAIT, Lookout, Simulations
-from cubelake.gateway.following.merging import Silence, merge
+from cubelake.gateway.following.merging import Silence, changes, merge
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.following.site_log import Log
 from cubelake.protocol.api import Cursor, Event, Events
@@ -75,12 +75,11 @@ class Follower:
             raise BadRequest(f"there is no step {to}: {error}") from None
         if to == 0 and not await self.lookout.look(Position(), None):
             raise NotFound(self._notice())
-        name, before = self._followed.cursor_name(name), since.bookmarks if since else {}
+        name, before = self._followed.cursor_name(name), since.parts() if since else {}
         moves = [
-            (Cursor(site, source, name, heard.after), heard.ahead)
-            for site in [*map(self.lookout.routes.check_site, position.bookmarks)]
-            for source, heard in position.bookmarks[site].items()
-            if heard != before.get(site, {}).get(source)
+            (Cursor(self.lookout.routes.check_site(site), source, name, heard.after), heard, begun)
+            for (site, source), (heard, begun) in position.parts().items()
+            if (heard, begun) != before.get((site, source))
         ]
         reached = [position.sequence]
         for first in range(0, len(moves), MOVES_AT_ONCE):
@@ -101,9 +100,11 @@ class Follower:
 
         await all_of([forget(site) for site in lookout.sites])
 
-    async def _save(self, cursor: Cursor, ahead: Ranges, events: int) -> int:
-        call = SaveCursor(cursor, self._reader.subject, self._reader.sees, ahead, events)
-        return (await self.lookout.routes.ask(cursor.site, call, 1.0)).sequence
+    async def _save(self, cursor: Cursor, heard: Bookmark, begun: Begun, events: int) -> int:
+        reader, routes = self._reader, self.lookout.routes
+        call = SaveCursor(cursor, reader.subject, reader.sees, heard.ahead, events)
+        call.begun = begun if begun and routes.all_read(cursor.site, 4) else ()
+        return (await routes.ask(cursor.site, call, 1.0)).sequence
 
     async def _read_on(
         self, position: Position, cursor: str | None, most: int, asked: list[str]
@@ -126,7 +127,8 @@ class Follower:
                 if exchanged or lookout.look_further(unread):
                     continue
             notice = None if logs else self._notice()
-            return Events(start, events, position.text(), notice, start=self._start), logs
+            sites = sorted({log.site for log in logs})
+            return Events(start, events, position.text(), notice, self._start, sites), logs
 
     async def _look(self, position: Position, cursor: str | None, asked: list[str]) -> Simulations:
         """Also takes up the parts of a named cursor, as their sites answer."""
@@ -158,45 +160,50 @@ class Follower:
         return events, moved
 
     async def _find(self, sequence: int) -> Position:
-        """Returns the position of a subscriber that has heard so many events."""
-        position, lookout = Position(), self.lookout
+        """Returns the position of a subscriber that has heard so many changes."""
+        count, lookout = Count(sequence), self.lookout
         lookout.limit = 1
-        while position.sequence < sequence:
-            simulations = await lookout.look(position, None)
-            lookout.limit = max(lookout.limit, EVENTS_A_CALL)
+        while sequence:
+            simulations = await self._look_back(count.position)
             logs = [log for own in simulations for log in own]
-            self._insist_on_all(logs)
-            if all(log.is_heard for log in logs):
-                raise self._beyond(sequence, position.sequence)
+            if not count.found and all(log.is_heard for log in logs):
+                raise self._beyond(sequence, count.position.sequence)
             if len(logs) == 1:
-                (log,) = logs
-                if sequence > log.source.last:
-                    raise self._beyond(sequence, log.source.last)
-                return Position(sequence, {log.site: {log.source.name: Bookmark(sequence)}})
+                return await self._find_in(logs[0], sequence)
             if len(simulations) > 1:
                 raise BadRequest(
                     f"{self._described()} has several simulations, so a sequence does not say what"
                     " was heard of each: resume with the `position` of an event"
                 )
-            for log in logs:
-                log.settled = log.source.last
-            for _ in merge(logs, position, Silence(), exchanged=True):  # when they were heard
-                if position.sequence == sequence:
-                    self._refuse_if_unordered(logs)
-                    break
+            lookout.limit = max(lookout.limit, EVENTS_A_CALL)
+            if count.go_on(logs):
+                break
             if all(k.heard == k.source.heard for k in logs) and not lookout.look_further(logs):
                 raise Unavailable(UNHEARD_ATTEMPT)
-        return position
+        return count.found or Position()
 
-    def _refuse_if_unordered(self, logs: list[Log]) -> None:
-        """Raises if a gap was counted as filled before a step that may have been heard first."""
-        for log, other in itertools.permutations(logs, 2):
-            fills = (e for e in log.source.entries if e.behind and log.heard.has(e.number))
-            if other.entries and not other.entries[0].saved_at and any(fills):
-                raise BadRequest(
-                    f"a second site has filled a gap in {self._described()}, so a sequence does not"
-                    " say what was heard: resume with the `position` of an event"
-                )
+    async def _find_in(self, log: Log, sequence: int) -> Position:
+        """With one log, a sequence is the number of a change."""
+        if sequence > log.source.last:
+            raise self._beyond(sequence, log.source.last)
+        before, after = (
+            Position(number, {log.site: {log.source.name: Bookmark(number)}})
+            for number in (sequence - 1, sequence)
+        )
+        for logs in await self._look_back(before):
+            change = next(changes(logs, Silence(), exchanged=True), None)
+            if change and change.log.entries[0].number == sequence:
+                check_single(change, after)
+        return after
+
+    async def _look_back(self, position: Position) -> Simulations:
+        """Returns logs to count in. What a subscriber has heard was settled when it did."""
+        simulations = await self.lookout.look(position, None)
+        logs = [log for own in simulations for log in own]
+        self._insist_on_all(logs)
+        for log in logs:
+            log.settled = log.source.last
+        return simulations
 
     def _longest_wait(self, wait: float, *, has_begun: bool) -> float:
         """That nothing matches is said at once, or soon to one who may not look for it."""

@@ -8,7 +8,7 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import DropCursor, MoveCursor
 from cubelake.catalog.simulations import cursors
-from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.catalog.simulations.bookmarks import Bookmark, CursorPart
 from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, NotFound, TooLarge
@@ -36,16 +36,11 @@ def past_the_head(after: int, name: str, last: int) -> Conflict:
     )
 
 
-def _start_of(view: View, names: list[str], call: Look) -> tuple[dict[str, Bookmark], int]:
-    """Returns what has been heard of each log, by the position or the cursor, and its sequence."""
-    bookmarks, sequence = {name: call.bookmarks.get(name, Bookmark()) for name in names}, 0
-    if call.cursor:
-        subject, cursor = call.cursor
-        for name in names:
-            kept = view.cursor(subject, name, cursor)
-            bookmarks[name] = bookmarks[name].union(kept.bookmark)
-            sequence = max(sequence, kept.sequence)
-    return bookmarks, sequence
+def _cursor_parts(view: View, names: list[str], call: Look) -> dict[str, CursorPart]:
+    if not call.cursor:
+        return {}
+    subject, cursor = call.cursor
+    return {name: view.cursor(subject, name, cursor) for name in names}
 
 
 class Logs:
@@ -80,7 +75,9 @@ class Logs:
                 await pacer.rest()
         names = names_of(view, call.followed)
         self._check_position(view, call)
-        bookmarks, sequence = _start_of(view, names, call)
+        bookmarks = {name: call.bookmarks.get(name, Bookmark()) for name in names}
+        kept = _cursor_parts(view, names, call)
+        bookmarks |= {name: bookmarks[name].union(part.bookmark) for name, part in kept.items()}
         reader = SourceReader(view, call.followed, in_full=call.in_full)
         unread = sum(heard.after < view.last_change(name) for name, heard in bookmarks.items())
         limit = max(1, call.limit // max(unread, 1))
@@ -90,7 +87,8 @@ class Logs:
             str(view.mark(max(changed))) if any(changed) else "",
             view.index,
             view.alternatives(call.followed.request) if call.followed.request and not names else {},
-            sequence,
+            max((part.sequence for part in kept.values()), default=0),
+            {name: part.begun for name, part in kept.items() if part.begun},
         )
 
     def _check_position(self, view: View, call: Look) -> None:
@@ -148,6 +146,7 @@ class Logs:
         move = MoveCursor(
             cursor.stream, cursor.name, cursor.sequence, call.subject, call.ahead, call.events
         )
+        move.begun = call.begun[-cursors.MOST_BEGUN :] if view.format >= 4 else ()
         if not (view.has_room_for(move) and await catalog.propose(move)):
             raise TooLarge(
                 f"a site keeps {cursors.MOST_CURSORS:,} cursors for each subject:"

@@ -179,6 +179,9 @@ class Lookout:
                 marked = {}
             if marked := marked | {s.name: s.heard for s in looked.sources if s.heard.furthest}:
                 position.bookmarks[site] = marked
+            for source in (one for one in looked.sources if one.name in looked.begun):
+                begun = position.begun_in(site, source.name) + looked.begun[source.name]
+                position.begin(site, source.name, source.heard.unfinished(begun))
             position.marks.setdefault(site, looked.mark if marked else "")
 
     def _group(self) -> Simulations:

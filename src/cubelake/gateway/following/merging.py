@@ -9,6 +9,7 @@ untold only as the copy of one that stands.
 import math
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
 import xxhash
@@ -36,13 +37,30 @@ class Silence:
         return not self.sites or (not self.holder and (saved_at or math.inf) < self.lacked_until)
 
 
+class Change(NamedTuple):
+    """The next one of a log, as a subscriber is told of it."""
+
+    log: Log
+    events: list[Event]
+    counts: bool  # whether it has a sequence
+
+
 def merge(
     logs: list[Log], position: Position, silence: Silence, *, exchanged: bool = False
 ) -> Iterator[Event | None]:
     """Moves `position` over the changes of one simulation that can be told now, one at a time.
 
-    It yields None for one that is not told. `exchanged` says that the sites have given each other
-    their records since the settled changes were made.
+    It yields None for one that is not told.
+    """
+    for change in changes(logs, silence, exchanged=exchanged):
+        yield from move(position, change)
+
+
+def changes(logs: list[Log], silence: Silence, *, exchanged: bool) -> Iterator[Change]:
+    """Yields those that can be told now. The caller must `move` over each before the next.
+
+    `exchanged` says that the sites have given each other their records since the settled changes
+    were made.
     """
     if _differing(pair for log in logs for pair in log.source.heeded.items()):
         return  # One site has applied an attempt that may still hide steps at another.
@@ -61,29 +79,35 @@ def merge(
         else:
             # A forgotten step has no date left. Its copy is told in its place.
             counts = bool(entry.moment) or entry.number > sum(k.source.copied for k in logs)
-            readers = [] if entry.expired or entry.hidden else [log]
+            readers = {} if entry.expired or entry.hidden else {log: entry.fields}
             is_told = counts and entry.selected
             events = [_event(log, entry, entry.kind, entry.key, readers)] if is_told else []
-        yield from _move(position, log, events, counts=counts)
+        yield Change(log, events, counts)
 
 
-def _move(
-    position: Position, log: Log, events: list[Event], counts: bool
-) -> Iterator[Event | None]:
-    """Moves the position over the log's next change, with the last of its events."""
+def move(position: Position, change: Change) -> Iterator[Event | None]:
+    """Yields the change's unheard events, and moves the position over it with the last of them."""
+    log, events, counts = change
+    place, number = (log.site, log.source.name), log.entries[0].number
     for event in events:
         event.sequence = position.sequence + 1
+    if begun := position.begun_in(*place):
+        events = [event for event in events if (number, _code(event)) not in begun]
     for event in events[:-1]:
-        facts = msgspec.msgpack.encode((log.site, log.entries[0].number, event.kind, event.key))
-        if (code := xxhash.xxh32_intdigest(facts)) not in position.begun:
-            position.begun += (code,)
-            yield event
-    log.hear(log.entries[0].number)
+        position.begin(*place, begun := (*begun, (number, _code(event))))
+        position.marks[log.site] = log.mark
+        yield event
+    log.hear(number)
     position.bookmarks.setdefault(log.site, {})[log.source.name] = log.heard
     position.marks[log.site] = log.mark
     position.sequence += counts
-    position.begun = () if events[1:] else position.begun
+    if begun:
+        position.begin(*place, log.heard.unfinished(begun))
     yield events[-1] if events else None
+
+
+def _code(event: Event) -> int:
+    return xxhash.xxh32_intdigest(msgspec.msgpack.encode((event.kind, event.key), order="sorted"))
 
 
 def _events(logs: list[Log], log: Log, told: Told, news: News) -> Iterator[Event]:
@@ -93,24 +117,30 @@ def _events(logs: list[Log], log: Log, told: Told, news: News) -> Iterator[Event
     others = told.known(entry.moment) - news.variables
     if not (others and log.source.keys):
         key = entry.own_key if entry.own_key and news.kind == "backfill" else entry.key
-        yield _event(log, entry, news.kind, key, [k for k, own in news.readers.items() if own])
+        yield _event(
+            log, entry, news.kind, key, {k: len(own) for k, own in news.readers.items() if own}
+        )
         return
     keys = {code: key for one in logs for code, key in one.keys.items()}
     own, kind = {code: key for code, key in log.keys.items() if code in news.variables}, news.kind
     spared = others & told.spared(entry.moment, news)
     for part in split(own, [keys[code] for code in spared if code in keys]):
         rest = (keys[code] for code in (others | news.variables) - part.keys() if code in keys)
-        readers = [one for one, held in news.readers.items() if not held.isdisjoint(part)]
+        readers = {
+            k: count for k, held in news.readers.items() if (count := len(held & part.keys()))
+        }
         yield _event(log, entry, kind, narrowed(entry.key, [*part.values()], rest), readers)
         kind = "backfill" if kind == "step" else kind
 
 
-def _event(log: Log, entry: Entry, kind: EventKind, key: Key, readers: list[Log]) -> Event:
-    first, reason = (readers or [log])[0], entry.reason if kind == "withdrawn" else None
+def _event(log: Log, entry: Entry, kind: EventKind, key: Key, readers: dict[Log, int]) -> Event:
+    """`readers` are the logs that can read its fields, and how many."""
+    first, reason = next(iter(readers), log), entry.reason if kind == "withdrawn" else None
     event = Event(0, key, first.source.name, first.site, not readers, kind, reason)
     if readers:
         event.scope = {name: "all" for name in entry.varying if name not in key}
-    if readers[1:]:
+        event.fields = sum(readers.values())
+    if len(readers) > 1:
         event.scope["site"] = "/".join(dict.fromkeys(one.site for one in readers))
         event.scope["source"] = "/".join(dict.fromkeys(one.source.name for one in readers))
     return event

@@ -6,12 +6,12 @@ import zlib
 
 import msgspec
 
-from cubelake.catalog.simulations.bookmarks import Bookmark, Count
+from cubelake.catalog.simulations.bookmarks import Begun, Bookmark, Count
 from cubelake.errors import BadRequest, TooLarge
 
 PLAIN, COMPRESSED = "p", "z"
 MOST_PLAIN_BYTES, MOST_BYTES = 300, 4 << 20
-MOST_NUMBERS = 50_000  # sources, and ranges that were heard ahead
+MOST_NUMBERS = 50_000  # sources, and ranges and events that were heard ahead
 _URL_SAFE = bytes.maketrans(b"+/", b"-_")
 
 
@@ -19,10 +19,32 @@ class Position(msgspec.Struct, array_like=True, omit_defaults=True):
     sequence: Count = 0
     bookmarks: dict[str, dict[str, Bookmark]] = {}  # by site and source
     marks: dict[str, str] = {}  # by site, once it has answered. It shows a restore
-    begun: tuple[int, ...] = ()  # hashes of the events so far of a change that takes several
+    begun: dict[str, dict[str, Begun]] = {}  # by site and source
 
     def size(self) -> int:
-        return sum(1 + len(one.ahead) for own in self.bookmarks.values() for one in own.values())
+        begun = sum(1 + len(one) for own in self.begun.values() for one in own.values())
+        marked = sum(1 + len(one.ahead) for own in self.bookmarks.values() for one in own.values())
+        return marked + begun
+
+    def begun_in(self, site: str, source: str) -> Begun:
+        return self.begun.get(site, {}).get(source, ())
+
+    def begin(self, site: str, source: str, begun: Begun) -> None:
+        own = self.begun.pop(site, {}) | {source: begun}
+        if own := {name: one for name, one in own.items() if one}:
+            self.begun[site] = own
+
+    def parts(self) -> dict[tuple[str, str], tuple[Bookmark, Begun]]:
+        """What has been heard of each log, by site and source."""
+        return {
+            (site, name): (
+                self.bookmarks.get(site, {}).get(name, Bookmark()),
+                self.begun_in(site, name),
+            )
+            for by_site in (self.bookmarks, self.begun)
+            for site in by_site
+            for name in by_site[site]
+        }
 
     def text(self) -> str:
         form, packed = PLAIN, msgspec.msgpack.encode(self)

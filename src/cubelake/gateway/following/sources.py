@@ -200,6 +200,7 @@ class _SourceWriter:
             key = self._keys[facts] = self._key_of(change.stream, own, others)
         entry.key = key | time_key(fields.axes, *change.moment)
         entry.partial, entry.varying = bool(others), fields.varying
+        entry.fields = len(own & change.shown)
         entry.hidden |= own.isdisjoint(change.shown)
 
     def _key_of(self, stream: Stream, own: Numbers, others: Numbers) -> Key:

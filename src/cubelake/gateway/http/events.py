@@ -1,14 +1,16 @@
 """Routes for subscribers."""
 
 import asyncio
+import dataclasses
+from collections import deque
 from collections.abc import Awaitable, Callable
-from typing import Annotated, Any
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from cubelake.errors import BadRequest, CubelakeError, Unavailable
+from cubelake.errors import BadRequest, CubelakeError, Missing, Unavailable
 from cubelake.gateway.following.calls import Followed
 from cubelake.gateway.following.follower import EVENTS_A_CALL, RETRY_PAUSE, Follower
 from cubelake.gateway.following.lookout import Lookout
@@ -29,14 +31,21 @@ from cubelake.gateway.http.reads import NO_TURN, body_turn, is_quick_to_parse
 from cubelake.gateway.writing.ingest import check_name
 from cubelake.protocol.api import CursorMove, Event, Events, Query
 from cubelake.query import jsonable, parse_request
-from cubelake.query.events import check_stepwise, requests_for, split_selector
+from cubelake.query.events import Extraction, lists_gone, split_selector, whereabouts
 
 routes = web.RouteTableDef()
-Packed = dict[str, msgspec.Raw]  # as JSON, which takes an eighth of the memory
 SSE_WAIT = 15.0
 RESULTS_A_CALL = 8
-# An extraction as JSON, or None if it has no field. The front ends supply it.
-EXTRACT = web.AppKey[Callable[[web.Request, Query], Awaitable[bytes | None]]]("extract")
+
+
+class Extracted(NamedTuple):
+    json: bytes
+    fields: int
+    missing: list[Missing]
+
+
+# The front ends supply it.
+EXTRACT = web.AppKey[Callable[[web.Request, Query], Awaitable[Extracted]]]("extract")
 
 
 class Following(msgspec.Struct, forbid_unknown_fields=True):
@@ -76,35 +85,57 @@ async def events(request: web.Request) -> web.StreamResponse:
 
 
 async def _send_events(
-    request: web.Request, subject: str, query: EventsQuery, followed: Followed, extraction: Packed
+    request: web.Request,
+    subject: str,
+    query: EventsQuery,
+    followed: Followed,
+    extraction: Extraction | None,
 ) -> web.StreamResponse:
     crowd = request.app[GATEWAY].crowd
 
-    async def with_result(event: Event) -> Event:
-        for asked in requests_for(event, extraction):
-            async with crowd.results.turn(subject):
-                if result := await request.app[EXTRACT](request, Query(asked, partial=True)):
-                    return replace(event, result=msgspec.Raw(result))
-        return replace(event, expired=True)
-
-    async def poll(after: int | Position, wait: float) -> Events:
+    async def look(after: int | Position, wait: float, most: int) -> Events:
         # Made each time, since a token can end while a stream is open.
         follower = _follower(request, followed, query.site)
-        most = RESULTS_A_CALL if extraction else EVENTS_A_CALL
         try:
-            batch = await crowd.poll(follower, after, query.cursor, wait, most)
+            return await crowd.poll(follower, after, query.cursor, wait, most)
         except CubelakeError:
             await crowd.turnstile.enter(subject)
             raise
+
+    async def extract(asked: dict[str, Any]) -> Extracted:
+        async with crowd.results.turn(subject):
+            return await request.app[EXTRACT](request, Query(asked, partial=True))
+
+    async def with_results(extraction: Extraction, after: int | str, wait: float) -> Events:
+        """Where fields are not found, it looks again, since they may have moved meanwhile."""
+        batch, told, doubted = await look(_start(after), wait, RESULTS_A_CALL), list[Event](), None
+        waiting, end = deque(batch.events), batch
+        while waiting and len(told) < RESULTS_A_CALL:
+            event = waiting.popleft()
+            if asked := extraction.request_for(event, end.sites):
+                text, fields, missing = await extract(asked)
+                if extraction.falls_short(event, fields, missing) and whereabouts(event) != doubted:
+                    end = await look(_start(after), 0.0, RESULTS_A_CALL)
+                    waiting, doubted = deque(end.events), whereabouts(event)
+                    continue
+                result = msgspec.Raw(text) if fields else None
+                event = replace(event, result=result, expired=not fields and lists_gone(missing))
+            told.append(event)
+            after = event.position or after
+        return replace(batch, events=told, position=str(after) if waiting else end.position)
+
+    async def poll(after: int | str, wait: float) -> Events:
         if extraction:
-            batch = replace(batch, events=[await with_result(event) for event in batch.events])
+            batch = await with_results(extraction, after, wait)
+        else:
+            batch = await look(_start(after), wait, EVENTS_A_CALL)
         await crowd.turnstile.enter(subject)
         await confirm(request)
         return batch
 
     if "text/event-stream" not in request.headers.get("Accept", ""):
-        return reply(await poll(_start(query.after), query.wait))
-    after = _start(request.headers.get("Last-Event-ID", query.after))
+        return reply(await poll(query.after, query.wait))
+    after = request.headers.get("Last-Event-ID", query.after)
     response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
     wait, noticed = 0.0, False
     try:
@@ -113,7 +144,7 @@ async def _send_events(
                 batch = await poll(after, wait)
                 text = _server_sent(batch, noticed)
                 noticed = bool(batch.notice)
-                after = _start(batch.position or 0)
+                after = batch.position or 0
             except Unavailable as error:
                 # Without its site a reader should try elsewhere. For any other site, it waits.
                 if query.site or not request.app[GATEWAY].catalog.ready:
@@ -171,27 +202,32 @@ def _follower(request: web.Request, followed: Followed, site: str | None) -> Fol
     return Follower(lookout)
 
 
-async def _read_followed(request: web.Request, query: Following) -> tuple[Followed, Packed]:
+async def _read_followed(
+    request: web.Request, query: Following
+) -> tuple[Followed, Extraction | None]:
     if is_quick_to_parse(msgspec.json.encode(query.selector)):
         return _followed(query)
     return await request.app[GATEWAY].threads.run_anywhere(_followed, query)
 
 
-def _posted(body: bytearray) -> tuple[EventsQuery, Followed, Packed]:
+def _posted(body: bytearray) -> tuple[EventsQuery, Followed, Extraction | None]:
     query = decode_json(body, EventsQuery)
     return replace(query, selector=None), *_followed(query)
 
 
-def _followed(query: Following) -> tuple[Followed, Packed]:
+def _followed(query: Following) -> tuple[Followed, Extraction | None]:
     """Also what to extract from each step, if anything."""
     given = {} if query.selector is None else jsonable(query.selector)
     keys, extraction = split_selector(given)
     if (query.stream is None) == (not keys):
         raise BadRequest("give a simulation's name as `stream`, or its keys as `selector`")
-    if extraction:
-        check_stepwise(parse_request(extraction))
+    followed = Followed(query.stream, parse_request(keys) if keys else None)
+    if not extraction:
+        return followed, None
+    # As JSON it takes an eighth of the memory.
     packed = {key: msgspec.Raw(msgspec.json.encode(own)) for key, own in extraction.items()}
-    return Followed(query.stream, parse_request(keys) if keys else None), packed
+    checked = Extraction.of(extraction, followed.name, followed.request)
+    return followed, dataclasses.replace(checked, given=packed)
 
 
 def _start(after: int | str) -> int | Position:

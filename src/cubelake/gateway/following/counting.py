@@ -1,0 +1,71 @@
+"""Finds where a subscriber stands that gives only how many changes it has heard. No I/O.
+
+The changes are counted again in the order in which they would be told now. That is refused if the
+subscriber may have heard them in another, or only some events of the last.
+"""
+
+import math
+
+from cubelake.errors import BadRequest
+from cubelake.gateway.following.calls import Entry
+from cubelake.gateway.following.merging import Change, Silence, changes, move
+from cubelake.gateway.following.position import Position
+from cubelake.gateway.following.site_log import Log
+
+
+class Count:
+    def __init__(self, sequence: int) -> None:
+        self._sequence = sequence
+        self.position = Position()  # It goes on past the sequence, to check the order.
+        self.found: Position | None = None
+        self._heard_by: dict[tuple[str, str], float] = {}  # by log: when its heard were all saved
+
+    def go_on(self, logs: list[Log]) -> bool:
+        """Counts the changes that the sites have sent. Returns whether `found` is certain."""
+        for change in changes(logs, Silence(), exchanged=True):
+            log, entry = change.log, change.log.entries[0]
+            if change.events and not _gives_way(entry):
+                if not self.found:
+                    self._note_heard(log, entry)
+                elif self._may_be_earlier(log, entry):
+                    raise BadRequest(
+                        "several sites have written this run, not clearly one after another, so a"
+                        " sequence does not say what was heard: resume with the `position` of an"
+                        " event"
+                    )
+            list(move(self.position, change))
+            if not self.found and self.position.sequence == self._sequence:
+                self.found = Position.parse(self.position.text())
+                check_single(change, self.found)
+            if self.found and not any(map(self._may_have_earlier, logs)):
+                return True
+        return bool(self.found) and all(log.is_heard for log in logs)
+
+    def _note_heard(self, log: Log, entry: Entry) -> None:
+        place = log.site, log.source.name
+        self._heard_by[place] = max(self._heard_by.get(place, 0.0), entry.saved_by or math.inf)
+
+    def _may_have_earlier(self, log: Log) -> bool:
+        is_next = log.entries and log.entries[0].number == log.heard.after + 1
+        return not log.is_heard and self._may_be_earlier(log, log.entries[0] if is_next else None)
+
+    def _may_be_earlier(self, log: Log, entry: Entry | None) -> bool:
+        """Whether an unheard change may have been saved before one that another log has told."""
+        earliest = (entry.saved_at if entry else None) or log.source.began or 0.0
+        place = log.site, log.source.name
+        return any(earliest < by for other, by in self._heard_by.items() if other != place)
+
+
+def check_single(change: Change, end: Position) -> None:
+    """Raises if the change is told as several events. `end` is the position after them."""
+    if change.events[1:]:
+        raise BadRequest(
+            f"{len(change.events)} events have the sequence {end.sequence}, so it does not say"
+            f" which were heard: resume with the `position` of an event, with {end.sequence - 1}"
+            f" to hear them all again, or with {end.text()} if you have them all"
+        )
+
+
+def _gives_way(entry: Entry) -> bool:
+    """Such a withdrawal is told beside what replaces it, whenever its site made it."""
+    return entry.kind == "withdrawn" and entry.rivalled
