@@ -1,0 +1,13 @@
+# The gateways of a removed site go on serving, and never hear of a revocation
+
+**Status.** Open.
+
+**Found by.** A model testing the operator's tools.
+
+**How it showed.** The manual says that a revocation stops new calls at once, and that a gateway which has been removed answers 503. Orca was taken out of `hosts.yaml` and deployed, which stops no unit. A member's token was then revoked, and `revoke` named no site that it had missed. Orca's gateway stayed healthy, and gave that token a private run that Kestrel saved afterwards. It also acknowledged an upload that the rest of the lake does not know of. A client that has the old list of sites needs to do nothing special for this. The last release did the same.
+
+**Cause.** `Editions` in `membership/editions.py` asks only whether another config has a higher revision for the gateway's own site, or a further site. A config that lacks the site has neither. The remaining sites still answer the removed gateway, since its keys come from the lake's secret, but they send revocations only to the sites in their config.
+
+**Fix.** None yet. Count a config as later if it lacks this site and has a higher revision for its own. And refuse calls from a gateway whose site is not in the config.
+
+**Tests.** `test_the_gateway_of_a_removed_site_refuses_a_revoked_token` in `tests/operations/test_missed_deploys.py`, which is expected to fail.

@@ -1,0 +1,13 @@
+# A move of the catalog that fails cannot be undone by a deploy
+
+**Status.** Open.
+
+**Found by.** A model testing the operator's tools.
+
+**How it showed.** The manual says that a SQLite site moves to etcd by a deploy, and back in the same way. A site was given three `catalog` hosts on which etcd was not installed. Its gateway restarted, and waited for etcd. The operator went back to `catalog: []`, and deployed twice. `reload` was refused each time, and the site served nothing. Its error advised starting the members on empty folders. Restarting the gateway cured it. The fix for [two catalogs](102-two-catalogs.md) caused this: the last release stayed on SQLite.
+
+**Cause.** `Access.identify` requires a catalog that has been read, also for `/v1/admin/reload`. And `Gateway._reload_if_behind` rereads the file only if a node has a higher claim, the config is known to be old, or a sibling disagrees. None of these holds for a gateway that has claimed the nodes for a store which never came up.
+
+**Fix.** None yet. Have `_reload_if_behind` reread a changed file whenever the catalog is not ready.
+
+**Tests.** `test_a_gateway_takes_up_the_config_that_undoes_a_failed_move` in `tests/operations/test_missed_deploys.py`, which is expected to fail.

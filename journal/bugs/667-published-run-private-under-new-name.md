@@ -1,0 +1,13 @@
+# A published run is private again under another stream name
+
+**Status.** Open.
+
+**Found by.** A model testing the operator's tools.
+
+**How it showed.** Publishing is for the whole run and for good, and no answer is silently incomplete. A project's run of three steps was published by a selector, and three more steps were saved with another `stream`. An outsider's `date=all` gave three steps as whole, while members got six. The receipt did say that the new stream was not open. After a rescue, writers must use new stream names, so every published run meets this. The last release did the same.
+
+**Cause.** `RunRecord.published` holds stream names, and `_Chooser._decide` in `gateway/writing/committing/owners.py` publishes a new stream only if its own name is among them.
+
+**Fix.** None yet. Publish a new stream if all its runs are published already.
+
+**Tests.** `test_a_published_run_stays_published_under_another_stream_name` in `tests/cluster/failures/test_after_a_rescue.py`, which is expected to fail.

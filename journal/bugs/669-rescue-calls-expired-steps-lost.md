@@ -1,0 +1,13 @@
+# A rescue brings back expired steps as lost
+
+**Status.** Open.
+
+**Found by.** A model testing the operator's tools.
+
+**How it showed.** The manual says to run `settle` after a rescue. Steps had expired and been freed in entries that the rescue lost, as they do all the time in a rolling window. They came back as live steps without bytes. Status said `LOST` and asked for them, `date=all` listed them as `lost`, and `settle` did not return. By the code that lasts for the three days of grace.
+
+**Cause.** `install` in `gateway/operations/rescue.py` lengthens every step of the old catalog, also one whose expiry has passed and whose bytes no node has.
+
+**Fix.** None yet. Leave out steps that are past their expiry, if no node has their volume and none is silent.
+
+**Tests.** `test_steps_that_had_expired_are_not_lost_after_a_rescue` in `tests/cluster/failures/test_after_a_rescue.py`, which is expected to fail.

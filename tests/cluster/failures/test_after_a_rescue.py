@@ -1,0 +1,97 @@
+"""What an operator finds after doing as the manual says about a rescue."""
+
+import os
+import time
+
+import pytest
+
+import cubelake
+from tests.cluster.failures.test_recovery import ONE, RUN, THREE, TWO, forget_catalog
+from tests.cluster.failures.test_rescue import GATEWAY, forget_entries, lose_disks, settled_index
+from tests.lake import Simulation, eventually, volume_files
+
+PRIVATE, EXPIRING, PUBLISHED = Simulation("0002"), Simulation("0003"), Simulation("0004")
+DAY = 86400
+SLOW_CLOCK = f"import time\nreal = time.time\ntime.time = lambda: real() - {4 * DAY}\n"
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def lose_entries(cluster, after):
+    cluster.kill(*cluster.names())
+    forget_catalog(cluster)
+    forget_entries(cluster, THREE, after)
+    lose_disks(cluster, ONE, TWO)
+    cluster.start(THREE)
+
+
+def outsider(lake):
+    return lake.with_token(lake.issue_token("ana", "read")["token"])
+
+
+@pytest.fixture(scope="module")
+def rescued(make_module_cluster, run_cli, tmp_path_factory):
+    """A site that has lost a withdrawal and a private run, with the report and the found fields.
+
+    The rescue ran on a machine with a slow clock.
+    """
+    cluster = make_module_cluster(settings={"sealing": False})
+    lake, folder = cluster.connect(), tmp_path_factory.mktemp("rescue")
+    lake.ingest(RUN.steps(range(3)), expires="1h")
+    index = settled_index(lake)
+    lake.withdraw(RUN.request([2]), reason="wrong forcing")
+    lake.ingest(PRIVATE.steps([0]), project="p1")
+    lose_entries(cluster, index)
+    (folder / "sitecustomize.py").write_text(SLOW_CLOCK)
+    order = ["rescue", cluster.config_path, GATEWAY, "--accept-loss", folder / "found"]
+    said = run_cli(*order, env=os.environ | {"PYTHONPATH": str(folder)}).stdout
+    return cluster.up().connect(), said, folder / "found"
+
+
+@open_bug("an admin's upload of the found fields opens the run for good")
+def test_a_private_run_that_a_rescue_finds_stays_private(rescued):
+    lake, said, found = rescued
+    try:
+        lake.ingest(found)
+    except cubelake.BadRequest:
+        return
+    leaked = outsider(lake).download(PRIVATE.request([0]), partial=True)
+    assert not leaked or "--project" in said
+
+
+@open_bug("the report lists neither withdrawals nor corrections nor quotas")
+def test_a_rescue_warns_of_the_withdrawals_that_it_may_undo(rescued):
+    _, said, _ = rescued
+    assert all(word in said for word in ("withdraw", "correct", "quota"))
+
+
+@open_bug("the grace is counted by the clock of the machine that runs the rescue")
+def test_the_grace_after_a_rescue_does_not_rest_on_one_clock(rescued):
+    lake, _, _ = rescued
+    (step,) = lake.ingest(RUN.steps([0]), expires="1h").steps
+    assert step.expires > time.time() + 2 * DAY
+
+
+@open_bug("a publication holds only for the stream names that the run had")
+def test_a_published_run_stays_published_under_another_stream_name(rescued):
+    lake, _, _ = rescued
+    lake.ingest(PUBLISHED.steps([0, 1]), project="p1", stream="spin-up")
+    lake.publish({"expver": PUBLISHED.expver})
+    lake.ingest(PUBLISHED.steps([2]), stream="never-used")
+    assert not outsider(lake).download(PUBLISHED.request(range(3)), partial=True).missing
+
+
+@open_bug("a rescue lengthens steps that had expired and been freed")
+def test_steps_that_had_expired_are_not_lost_after_a_rescue(make_cluster, run_cli, tmp_path):
+    cluster = make_cluster(settings={"sealing": False, "seal_after": 0.5})
+    lake = cluster.connect()
+    settled_index(lake)
+    lake.ingest(EXPIRING.steps([0]), expires="4s")
+    index = lake.status()["catalog"]["index"]
+    eventually(lambda: not volume_files(cluster, THREE))
+    lose_entries(cluster, index)
+    run_cli("rescue", cluster.config_path, GATEWAY, "--accept-loss", tmp_path / "found")
+    settled = run_cli("settle", cluster.up(), "--timeout", 8, check=False)
+    assert "lost" not in settled.stderr
