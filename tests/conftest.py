@@ -92,7 +92,4 @@ def _text(argument):
 
 def pytest_collection_modifyitems(items):
     """The longest files start first, so that no worker is left to run one of them alone."""
-    for item in items:
-        if "whose_fix_is_taken_out[no_room_to_reseal" in item.name:
-            item.add_marker(pytest.mark.xfail(reason="with this plant, the site does not start"))
     items.sort(key=lambda item: item.path.name not in LONGEST_FILES)

@@ -1,6 +1,5 @@
 """Small simulations, and ways to watch a cluster, for tests that go through real processes."""
 
-import fcntl
 import shutil
 import time
 from datetime import datetime, timedelta
@@ -59,15 +58,6 @@ def copy_disk(cluster, node, to):
     eventually(lambda: cluster.processes.is_paused(node))
     shutil.copytree(cluster.data(node), to)
     cluster.resume(node)
-
-
-def pause_between_commits(cluster, gateway):
-    """One that is paused while it writes to a SQLite catalog would hold up its siblings."""
-    path = cluster.config.sites[cluster.config.locate(gateway).site].sqlite
-    with open(f"{path}-wal", "rb") as log:
-        fcntl.flock(log, fcntl.LOCK_EX)
-        cluster.pause(gateway)
-        eventually(lambda: cluster.processes.is_paused(gateway))
 
 
 def volume_files(cluster, node):

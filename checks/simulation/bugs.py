@@ -89,7 +89,7 @@ def dropped_shard_repairs() -> None:
 
 def no_room_to_reseal() -> None:
     """Ingest may take the last byte, so a stripe with expired fields is never sealed again."""
-    Reserves.divide = lambda reserves, used, free, largest: Room(free, 0, 0, 0)
+    Reserves.divide = lambda reserves, used, free, *largest: Room(free, 0, 0, 0)
 
 
 def clocks_vote_by_process() -> None:

@@ -40,16 +40,15 @@ class SimulatedRuntime(Runtime):
 
     shows_cache = False
 
-    def __init__(self, process: Process, disk: disks.Disk) -> None:
-        self._process, self._disk = process, disk
+    def __init__(self, process: Process, disk: disks.Disk, boot: str) -> None:
+        self._process, self._disk, self._boot = process, disk, boot
 
     def exit(self, status: int) -> NoReturn:
         self._process.kill()
         current().never_return()
 
     def boot(self) -> str:
-        """Any restart may have been the machine's."""
-        return ""
+        return self._boot
 
     def thread_time(self) -> float:
         return self.thread_clock()()

@@ -2,7 +2,7 @@
 
 import logging
 import signal
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
@@ -26,16 +26,21 @@ class Servers:
         self._running: dict[str, Process] = {}
         self._disks: dict[Path, disks.Disk] = {}
         self._logs = logs
+        self._machines: dict[str, str] = {}  # by the name of a process
+        self._power_cuts: Counter[str] = Counter()  # by machine
 
     def disk(self, folder: Path) -> disks.Disk:
         return self._disks.setdefault(folder, disks.Disk(folder))
 
     def spawn(self, name: str, arguments: Sequence[str], env: Mapping[str, str] = {}) -> None:
-        site, role, section = load_config(self._config_path).locate(name)
+        config = load_config(self._config_path)
+        site, role, section = config.locate(name)
+        machine = self._machines[name] = f"{site} {config.sites[site].machine_of(section)}"
+        boot = f"{machine} {self._power_cuts[machine]}"
         earlier, process = self._running.get(name), Process(name, site)
         process.clock_error = earlier.clock_error if earlier else 0.0
         self._running[name], disks.mounted[process] = process, self.disk(Path(section.data))
-        Thread(process, lambda: self._serve(role, name))
+        Thread(process, lambda: self._serve(role, name, boot))
 
     def find(self, name: str) -> Process | None:
         process = self._running.get(name)
@@ -68,6 +73,7 @@ class Servers:
             self.send(name, signal.SIGKILL)
 
     def cut_power(self, name: str) -> None:
+        self._power_cuts[self._machines[name]] += 1
         self._running[name].kill(power_cut=True)
         disks.mounted[self._running[name]].cut_power()
 
@@ -80,7 +86,7 @@ class Servers:
     def log_tail(self, name: str, lines: int = 25) -> str:
         return "\n".join(self._logs.lines[name][-lines:])
 
-    def _serve(self, role: str, name: str) -> None:
+    def _serve(self, role: str, name: str, boot: str) -> None:
         current().sleep(START_TIME * world.dice.uniform(0.5, 1.5))
         process = current().process
         serving = (
@@ -89,7 +95,7 @@ class Servers:
             else gateway.serve(self._config_path, name, lambda app: None)
         )
         try:
-            SimulatedRuntime(process, disks.mounted[process]).run(serving)
+            SimulatedRuntime(process, disks.mounted[process], boot).run(serving)
         except CubelakeError as error:
             log.error("refused to start: %s", error)
         finally:

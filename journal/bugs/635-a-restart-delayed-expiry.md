@@ -10,6 +10,6 @@
 
 **Fix.** From format 4 on, the catalog's note of the time has its writer's boot and monotonic clock. A gateway in the same boot adds the note's age to the time for expiry. After a reboot nothing can tell, and expiry is late as before.
 
-**Cost.** About 50 bytes in each note. The simulator takes every restart for a reboot, so it does not try this path.
+**Cost.** About 50 bytes in each note.
 
-**Tests.** `test_short_outages_that_are_days_apart_delay_nothing` in `tests/membership/test_clocks.py`, as it was on 69555ef5. The test of small jumps now runs with and without a reboot.
+**Tests.** `test_short_outages_that_are_days_apart_delay_nothing` in `tests/membership/test_clocks.py`, as it was on 69555ef5. The test of small jumps now runs with and without a reboot. In the simulator, a machine reboots only at a power cut.

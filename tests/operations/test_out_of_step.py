@@ -13,7 +13,7 @@ from cubelake.config import save_config
 from cubelake.errors import BadRequest, Forbidden, Unauthorized
 from cubelake.host.file_systems import IN_LOCAL_CLUSTER
 from cubelake.protocol.api import Access
-from tests.lake import Simulation, eventually, pause_between_commits
+from tests.lake import Simulation, eventually
 
 FIRST, SECOND = "kestrel-gateway-1", "kestrel-gateway-2"
 RUN = Simulation()
@@ -152,7 +152,7 @@ def test_a_paused_gateway_refuses_a_token_that_was_revoked_meanwhile(cluster, as
     calls = [("POST", "/v1/admin/tokens", json.dumps({"subject": "bob2", "role": "admin"}))]
     calls += [("GET", "/v1/simulations", None), ("GET", "/v1/admin/tokens", None)]
     connections = [kept_connection(cluster, SECOND) for _ in calls]
-    pause_between_commits(cluster, SECOND)
+    cluster.pause(SECOND)
     try:
         assert (
             ask(cluster, FIRST, "POST", "/v1/admin/revocations", {"subject": "bob"}).status == 200

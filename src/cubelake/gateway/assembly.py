@@ -5,6 +5,7 @@ import contextlib
 import logging
 from pathlib import Path
 
+from cubelake.catalog.log.lockout import Lockout
 from cubelake.catalog.log.siblings import STORE_READ_EVERY, Siblings
 from cubelake.catalog.log.tenure import Tenure
 from cubelake.config import load_config
@@ -91,6 +92,7 @@ class Gateway:
         catalog.tenure = self._tenure = Tenure(
             nodes, section.store, lambda: gateways.editions.revision, settings
         )
+        catalog.lockout = Lockout(catalog.store, catalog.log_replicas, lambda: gateways.siblings)
         gateways.editions.recorded = lambda: catalog.view.editions
         catalog.require_standing = gateways.editions.require_latest
         self.isolation = Isolation(nodes, gateways, settings)

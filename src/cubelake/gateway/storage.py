@@ -39,13 +39,12 @@ def open_storage(
     nodes = Nodes(site, credentials, settings, background, register, gateway)
     log_replicas = LogReplicas(nodes, lambda: catalog.view, settings.repair_after)
     catalog: Replica = Replica(store, log_replicas, settings.site_deadline)
+    catalog.witness = stalls = Stalls(nodes.connected)
+    background.repeat(stalls.watch, LOOK_EVERY)
     if peers := supervisors_of(config.sites[site], credentials):
         catalog.explain_silence = lambda: name_awaited(peers)
-        catalog.witness = supervisors = Supervisors(peers, catalog.sync)
+        catalog.witness = supervisors = Supervisors(peers, catalog.sync, stalls)
         background.repeat(supervisors.watch, ASK_EVERY)
-    else:
-        catalog.witness = stalls = Stalls()
-        background.repeat(stalls.watch, LOOK_EVERY)
     return catalog, nodes
 
 

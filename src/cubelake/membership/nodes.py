@@ -95,6 +95,10 @@ class Nodes:
     def up(self) -> list[NodeLink]:
         return [node for node in self.all.values() if node.up]
 
+    def connected(self) -> set[int]:
+        """The incarnations of those that are up, and have not closed their connection since."""
+        return {n.vitals.incarnation for n in self.up() if n.vitals and n.pulse.is_connected}
+
     def claim_for(self, node: NodeLink) -> StoreClaim | None:
         """None for a node of an earlier release."""
         return self.claim if node.reads_format >= 4 else None

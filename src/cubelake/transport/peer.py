@@ -166,6 +166,10 @@ class Peer:
                 self._dial(line)
 
     @property
+    def is_connected(self) -> bool:
+        return any(connection.transport for connection in self._connections())
+
+    @property
     def received(self) -> int:
         """A count that changes whenever any bytes arrive."""
         return sum(connection.received for connection in self._connections())

@@ -62,8 +62,16 @@ def strip_journal(folder):
 
 @pytest.fixture(scope="module")
 def other_lake(make_module_cluster):
+    return fill_otherwise(make_module_cluster())
+
+
+@pytest.fixture(scope="module")
+def unsealed_lake(make_module_cluster):
+    return fill_otherwise(make_module_cluster(settings=COPIES))
+
+
+def fill_otherwise(cluster):
     """Its site, nodes and keys are named as ours. It has other values, and a longer log."""
-    cluster = make_module_cluster(settings=COPIES)
     with cluster.connect() as lake:
         for day in range(12):
             lake.ingest(Simulation("0001", seed=9).steps([day]))
@@ -116,7 +124,7 @@ def test_another_lake_s_disk_is_refused_and_left_as_it_is(make_cluster, other_la
 
 
 def test_a_disk_without_a_label_is_held_to_what_was_sealed_meanwhile(
-    make_cluster, other_lake, tmp_path
+    make_cluster, unsealed_lake, tmp_path
 ):
     cluster, run = make_cluster(settings=COPIES), RUNS[0]
     lake = cluster.connect()
@@ -138,7 +146,7 @@ def test_a_disk_without_a_label_is_held_to_what_was_sealed_meanwhile(
         return before
 
     sealed = shutil.copytree(cluster.data(THREE), tmp_path / "sealed")
-    before = start_on(other_lake.data(ONE))
+    before = start_on(unsealed_lake.data(ONE))
     assert "another lake" in eventually(lambda: nodes_of(lake)[THREE]["refused"], timeout=20)
     assert contents(cluster.data(THREE) / "v1" / "volumes") == before
     for folder in sealed, own:
@@ -148,7 +156,7 @@ def test_a_disk_without_a_label_is_held_to_what_was_sealed_meanwhile(
 
 
 def test_with_one_copy_a_disk_without_a_label_must_hold_what_the_catalog_names(
-    make_cluster, other_lake, tmp_path
+    make_cluster, unsealed_lake, tmp_path
 ):
     cluster, run = make_cluster(nodes=2, copies=1, settings=COPIES), RUNS[0]
     lake = cluster.connect()
@@ -158,7 +166,7 @@ def test_with_one_copy_a_disk_without_a_label_must_hold_what_the_catalog_names(
     node = next(name for name in (ONE, TWO) if (cluster.data(name) / "v1/volumes/1.data").exists())
     cluster.stop(node)
     own = shutil.copytree(cluster.data(node), tmp_path / "own")
-    for folder, state in (other_lake.data(ONE), "refused"), (own, "up"):
+    for folder, state in (unsealed_lake.data(ONE), "refused"), (own, "up"):
         cluster.stop(node)
         put_in(cluster, node, folder)
         strip_label(cluster.data(node))

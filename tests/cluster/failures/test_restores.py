@@ -1,14 +1,12 @@
 """A catalog, a machine or a whole site comes back from an older copy."""
 
 import shutil
-import time
 
 import pytest
 
 import cubelake
-from cubelake.catalog.log.stalls import LONGEST_GAP
 from cubelake.node.journal import Journal
-from tests.lake import Simulation, eventually, is_mended, pause_between_commits
+from tests.lake import Simulation, eventually, is_mended
 
 RUN = Simulation()
 ONE, TWO, THREE = (f"kestrel-node-{n}" for n in (1, 2, 3))
@@ -69,8 +67,6 @@ def test_a_snapshot_that_keeps_inodes_is_not_believed_while_a_node_is_silent(mak
     eventually(lambda: is_mended(lake))
     asleep = ["kestrel-gateway-1"] if "paused" in catalog else []
     awake = [name for name in cluster.names() if name not in asleep]
-    if asleep and not cluster.names(role="catalog"):
-        pause_between_commits(cluster, *asleep)
     cluster.pause(*asleep)
     cluster.kill(*awake)
     members = cluster.names(role="catalog")
@@ -94,7 +90,6 @@ def test_a_snapshot_that_keeps_inodes_is_not_believed_while_a_node_is_silent(mak
         journal._stamp()
         journal._database.close()
     cluster.start(*(name for name in awake if name != TWO), wait=False)
-    time.sleep(LONGEST_GAP if asleep else 0)
     cluster.resume(*asleep)
     eventually(lambda: f"waits for {TWO}" in (said := refusal(cluster)) and "snapshot" in said)
     cluster.start(TWO)

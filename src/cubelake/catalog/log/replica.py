@@ -20,6 +20,7 @@ from cubelake.catalog import records
 from cubelake.catalog.entries import decode_entry, encode_entry
 from cubelake.catalog.eras import new_era
 from cubelake.catalog.log.belief import ReplicaStanding
+from cubelake.catalog.log.lockout import Lockout
 from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.log.rebuilding import rebuild_store, replay, snapshot
 from cubelake.catalog.log.tenure import Tenure
@@ -28,7 +29,14 @@ from cubelake.catalog.older_formats import format_needed
 from cubelake.catalog.records import Record
 from cubelake.catalog.rules.apply import HalfApplied, apply_entry
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.stores.base import ENTRY_LIMIT, Checkpoint, LogStore, Page, StoreSilent
+from cubelake.catalog.stores.base import (
+    ENTRY_LIMIT,
+    Checkpoint,
+    LogStore,
+    Page,
+    StoreLocked,
+    StoreSilent,
+)
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, CubelakeError, TooLarge, Unavailable
 from cubelake.host.process import Background, halt
@@ -87,6 +95,7 @@ class Replica:
         self.shortcut: Shortcut | None = None
         self.witness: Witness | None = None
         self.tenure: Tenure | None = None
+        self.lockout: Lockout | None = None
         self.explain_silence: Callable[[], Awaitable[str | None]] | None = None  # of the store
         self.require_standing: Callable[[], None] = lambda: None  # to change the catalog
         self._read_wait = read_wait
@@ -100,6 +109,7 @@ class Replica:
         self._current_at = -math.inf  # when the last read that succeeded began
         self._readers = WaitingLine[None, None]()
         self._proposals = WaitingLine[Record, int]()
+        self._may_be_placed = False  # the entry in flight, which a rebuilt store might then hide
         self._outcomes: dict[bytes, list[int] | None] = {}  # of this gateway's entries in flight
         self._loading = asyncio.Lock()
         self._pins: Counter[int] = Counter()
@@ -129,7 +139,7 @@ class Replica:
     def fresh_index(self) -> int:
         """How far the log had come a moment ago, or 0 if this gateway cannot tell."""
         fresh = self.ready and runtime().monotonic() - self._current_at < FRESH_FOR
-        return self.state.index if fresh else 0
+        return self.state.index if fresh and not self._doubt_if_restarted() else 0
 
     def require_ready(self) -> None:
         if not self.ready:
@@ -314,9 +324,10 @@ class Replica:
         if not self.ready:
             await self.sync()
         state = self.state
-        self._outcomes[entry] = None
+        self._outcomes[entry], self._may_be_placed = None, False
         try:
             while (outcomes := self._outcomes[entry]) is None:
+                state = state if self._may_be_placed else self.state
                 if self.state is not state or not still_waiting(batch):
                     raise Unavailable("the catalog moved on before the change was settled")
                 try:
@@ -330,13 +341,19 @@ class Replica:
     async def _try_append(self, state: State, entry: bytes) -> None:
         index = state.index + 1
         taken = self.log_replicas.highest() >= index  # even if the store has forgotten that
-        appended = (
-            self.ready and not taken and await self.store.append(state.generation, index, entry)
-        )
+        appended = self.ready and not taken and await self._append(state.generation, index, entry)
         if appended and not self._doubt_if_restarted():
             await self._commit(state, index, entry)
         else:
             await self._finish_pending(await self._catch_up())
+
+    async def _append(self, generation: int, index: int, entry: bytes) -> bool:
+        before, self._may_be_placed = self._may_be_placed, True
+        try:
+            return await self.store.append(generation, index, entry)
+        except StoreLocked:
+            self._may_be_placed = before
+            raise
 
     async def _commit(self, state: State, index: int, entry: bytes) -> None:
         try:
@@ -522,6 +539,10 @@ class Replica:
     async def _note(self, error: Exception) -> None:
         if isinstance(error, StoreSilent) and self.explain_silence:
             error = Unavailable(await self.explain_silence() or str(error))
+        if isinstance(error, StoreLocked) and self.lockout:
+            with contextlib.suppress(Unavailable):  # The next call meets the lock again.
+                if await self.lockout.end(self.state):
+                    self._trusted = False
         if str(error) != self.trouble:
             unforeseen = None if isinstance(error, Unavailable) else error
             log.warning("catalog: %s", error, exc_info=unforeseen)

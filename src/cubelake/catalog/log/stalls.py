@@ -1,21 +1,27 @@
-"""Notices that this gateway has not run for a while, and so cannot vouch for a SQLite catalog.
+"""Notices that this gateway has not run for a while, in which its catalog may have been set back.
 
-Its machine may have been restored with its memory, and the file with it. All that shows of that
-is a leap of one of its clocks. etcd has a witness of its own: see supervisor/witness.py.
+Its machine may have been restored with its memory, and a SQLite file with it. All that shows of
+that is a leap of one of its clocks. A short gap counts only if no node has kept running through
+it, since one that did has heard from the other gateways how far the log had come.
 """
 
 import math
+from collections.abc import Callable
 
 from cubelake.runtime import runtime
 
-LOOK_EVERY = 1.0
-LONGEST_GAP = 5.0  # seconds between two looks
+LOOK_EVERY = 0.25
+SHORT_GAP, LONGEST_GAP = 1.0, 5.0  # seconds between two looks
 
 
 class Stalls:
-    def __init__(self) -> None:
+    def __init__(self, connected: Callable[[], set[int]]) -> None:
+        """`connected` gives the incarnations of the nodes to which this gateway is connected."""
+        self._connected = connected
         self._looked_at = runtime().monotonic(), runtime().wall_time()
         self._resumed_at = -math.inf
+        self._seen: set[int] = set()  # those nodes, before the last short gap if one is recent
+        self._watchful_until = -math.inf  # A broken connection takes a moment to show.
 
     def is_confirmed(self) -> bool:
         return False
@@ -26,8 +32,15 @@ class Stalls:
 
     async def watch(self) -> None:
         self._look()
+        if runtime().monotonic() > self._watchful_until:
+            self._seen = self._connected()
 
     def _look(self) -> None:
-        before, self._looked_at = self._looked_at, (runtime().monotonic(), runtime().wall_time())
-        if any(now - then > LONGEST_GAP for now, then in zip(self._looked_at, before, strict=True)):
-            self._resumed_at = self._looked_at[0]
+        now, wall = runtime().monotonic(), runtime().wall_time()
+        gap = max(now - self._looked_at[0], wall - self._looked_at[1])
+        self._looked_at = now, wall
+        if gap > SHORT_GAP:
+            self._watchful_until = now + SHORT_GAP
+        has_lost_all = now <= self._watchful_until and self._seen.isdisjoint(self._connected())
+        if gap > LONGEST_GAP or has_lost_all:
+            self._resumed_at, self._watchful_until = now, -math.inf

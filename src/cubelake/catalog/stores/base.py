@@ -17,6 +17,10 @@ class StoreSilent(Unavailable):
     """None of a remote store's members gave an answer."""
 
 
+class StoreLocked(Unavailable):
+    """Another process has kept an embedded store's lock, so the call has changed nothing."""
+
+
 def check_entry(entry: bytes) -> None:
     if len(entry) > ENTRY_LIMIT:
         raise TooLarge(f"a catalog entry of {len(entry)} bytes is over the limit of {ENTRY_LIMIT}")
@@ -92,6 +96,9 @@ class LogStore(ABC):
 
     async def scrub(self) -> None:  # noqa: B027
         """Check the store's structure, and have later calls read from its disk and not a cache."""
+
+    async def put_aside(self, reason: str) -> None:  # noqa: B027
+        """After StoreLocked: become empty, without waiting for the process that has the lock."""
 
     @abstractmethod
     async def close(self) -> None: ...

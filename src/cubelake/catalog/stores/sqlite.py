@@ -13,7 +13,14 @@ from dataclasses import replace
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
-from cubelake.catalog.stores.base import STOPPED, Checkpoint, LogStore, Page, check_entry
+from cubelake.catalog.stores.base import (
+    STOPPED,
+    Checkpoint,
+    LogStore,
+    Page,
+    StoreLocked,
+    check_entry,
+)
 from cubelake.errors import CubelakeError, Unavailable
 from cubelake.runtime import runtime
 
@@ -139,6 +146,9 @@ class SqliteStore(LogStore):
         finally:
             await checker.close()
         await self._forget_pages()
+
+    async def put_aside(self, reason: str) -> None:
+        await self._reader.put_aside(reason)
 
     async def close(self) -> None:
         await self._reader.close()
@@ -358,6 +368,12 @@ class _Worker:
         deadline = runtime().monotonic() + self._time_limit
         return await asyncio.wrap_future(self._thread.submit(self._persist, work, deadline))
 
+    async def put_aside(self, reason: str) -> None:
+        try:
+            await asyncio.wrap_future(self._thread.submit(self._handle.put_aside, reason))
+        except OSError as error:
+            raise Unavailable(f"cannot put the catalog {self._path} aside: {error}") from error
+
     async def close(self) -> None:
         if not self._closed:
             self._closed = True
@@ -396,5 +412,6 @@ class _Worker:
                         self._handle.put_aside(str(error))
                 busy = code == sqlite3.SQLITE_BUSY or isinstance(error, BlockingIOError)
                 if not busy or runtime().monotonic() > deadline:
-                    raise Unavailable(f"cannot use the catalog {self._path}: {error}") from error
+                    kind = StoreLocked if busy else Unavailable
+                    raise kind(f"cannot use the catalog {self._path}: {error}") from error
             runtime().sleep(0.001)

@@ -9,6 +9,7 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable
 
+from cubelake.catalog.log.stalls import Stalls
 from cubelake.catalog.supervisor.calls import Confirm
 from cubelake.catalog.supervisor.coordinator import STATUS_WAIT, statuses
 from cubelake.runtime import runtime
@@ -19,17 +20,25 @@ GOOD_FOR = 5.0  # seconds for which an answer holds. A gateway with no newer one
 
 
 class Supervisors:
-    def __init__(self, peers: list[Peer], sync: Callable[[], Awaitable[object]]) -> None:
+    def __init__(
+        self, peers: list[Peer], sync: Callable[[], Awaitable[object]], stalls: Stalls
+    ) -> None:
         """`sync` returns once this gateway believes the catalog."""
-        self._peers, self._sync = peers, sync
+        self._peers, self._sync, self._stalls = peers, sync, stalls
         self._confirmed_at = self._no_restart_at = self._restart_seen_at = -math.inf
 
     def is_confirmed(self) -> bool:
-        return runtime().monotonic() - self._confirmed_at < GOOD_FOR
+        is_recent = runtime().monotonic() - self._confirmed_at < GOOD_FOR
+        return is_recent and not self._stalls.may_have_restarted(self._confirmed_at)
 
     def may_have_restarted(self, since: float) -> bool:
-        out_of_touch = runtime().monotonic() - max(self._no_restart_at, since) >= GOOD_FOR
-        return out_of_touch or self._restart_seen_at >= since
+        sure_at = max(self._no_restart_at, since)
+        out_of_touch = runtime().monotonic() - sure_at >= GOOD_FOR
+        return (
+            out_of_touch
+            or self._restart_seen_at >= since
+            or self._stalls.may_have_restarted(sure_at)
+        )
 
     async def watch(self) -> None:
         began = runtime().monotonic()
