@@ -23,4 +23,4 @@ The first run with prints took another course. Each reading of the simulated clo
 The janitor counts a volume's lost fields as soon as more of its disks report damage than it can do without, apart from any repair
 (`upkeep/survey.py`). Checks also have a turn of their own on each node, so that no repair waits behind one. A node may therefore read at twice `repair_rate`.
 
-Copies whose files vanished while their nodes were stopped are reported as damage by no node. Their loss is still counted only when their repair has had its turn.
+Copies whose files vanished while their nodes were stopped are reported as damage by no node. They are counted once the nodes' inventories show that too many are absent.

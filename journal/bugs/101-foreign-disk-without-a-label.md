@@ -1,6 +1,6 @@
 # Another lake's disk of version 0.1 was accepted, and its fields deleted
 
-**Status.** Fixed, but for a site that has nothing to compare with.
+**Status.** Fixed, but for the upgrade from version 0.1 itself, where no fix is possible.
 
 **Found by.** A test of stored lakes that failed now and then, and a model that made it repeat.
 
@@ -10,8 +10,10 @@
 
 **Fix.** Once any disk or the catalog has a label, a disk with volumes needs proof: a journal of this catalog, fields that equal a labelled disk's, or fields and shards that equal what the catalog's stripes hold. One difference refuses it. Refusing every disk that has no copy to compare with would have been simpler, but would refuse a site's own node that was away during the upgrade.
 
-The exception is a disk that holds every live address of some volume of which no labelled disk can have a copy, as with `copies: 1`. The catalog keeps no digests, so there a disk with an empty journal from a lake that was fed alike can still pass, and refusing it would refuse the only copy of the site's own fields too. So can one in the very first start after version 0.1, if it shares no address with any other disk. The comparison takes a sample of 8 volumes, or 512 if the journal is of another catalog.
+At first a site with `copies: 1` took any disk that held every live address of a volume. A lake that was fed alike passed that test. So this now counts only for a volume that no labelled disk ever had, and otherwise the refusal names a file by which the operator can vouch for the disk. The comparison takes a sample of 8 volumes, or 512 if the journal is of another catalog.
 
-**Cost.** A site's own unlabelled disk is refused while the other holders of its volumes are down, or if all its fields have expired. The message says what to do.
+**What cannot be fixed.** A node has had no labelled disk yet, its journal is empty, and no other disk or stripe has any of its addresses. Version 0.1 wrote the lake's name on no disk, and no digest in the catalog. So another lake's disk with the same addresses gives just the evidence that the site's own would, and refusing one would refuse every such upgrade.
 
-**Tests.** `test_a_disk_without_a_label_is_held_to_what_was_sealed_meanwhile` in `tests/cluster/failures/test_disk_identity.py`, and `test_once_the_site_has_labels_a_disk_without_one_needs_proof` in `tests/membership/test_belonging.py`.
+**Cost.** A site's own unlabelled disk is refused while the other holders of its volumes are down, if all its fields have expired, or if it is a backup from version 0.1 of the only copy. The message says what to do.
+
+**Tests.** `test_a_disk_without_a_label_is_held_to_what_was_sealed_meanwhile` and the test after it in `tests/cluster/failures/test_disk_identity.py`, and `test_once_the_site_has_labels_a_disk_without_one_needs_proof` in `tests/membership/test_belonging.py`.

@@ -17,6 +17,8 @@
 
 Refusing the move in `federation init` was the first idea. It would not have covered a gateway that was off during the deploy, or an old unit that was left running. A claim for each generation was also weighed: two gateways that rebuild one store at once would then fence each other's result.
 
-**Cost.** A move pauses the site for about 15 s. A gateway that hears none of its nodes now answers 503, where it used to list what they hold. Each read looks at the nodes' last heartbeats once more. Gateways of an earlier release make no claim, so a catalog must not move during an upgrade. A stale gateway that is cut off together with the only node that missed the move can still answer from its old catalog, but can acknowledge nothing.
+**Cost.** A move pauses the site for about 15 s. A gateway that hears none of its nodes now answers 503, where it used to list what they hold. Each read looks at the nodes' last heartbeats once more. Gateways of an earlier release make no claim, so a catalog must not move during an upgrade.
+
+**What cannot be fixed.** A stale gateway that is cut off together with the only node that missed the move can still answer from its old catalog, though it can acknowledge nothing. It sees just what it would if the other nodes had died, and then it must serve what that node holds. The move cannot wait for that node either, since a lost machine is the usual reason for it. So stop the units that are left over, as the manual says. And where an earlier release gave one index to two acknowledged entries, no order of the log keeps both, so an operator has to choose by a rescue.
 
 **Tests.** `tests/operations/test_out_of_step.py`, `tests/node/test_claims.py`, and the last two of `tests/security/test_federation.py`.

@@ -1,6 +1,6 @@
 # Clocks that were ahead across a restart deleted steps early
 
-**Status.** Fixed, down to a minute.
+**Status.** Fixed, but for a jump of under a minute across a reboot of the whole site.
 
 **Found by.** A model testing the known weak points.
 
@@ -10,8 +10,8 @@
 
 **Fix.** Nothing can tell the two apart, so both count as a jump. The catalog's note of the time now says how far expiry was behind, and is written every 20 s. A gateway that finds no count at the nodes goes on from the note, and catches up by 1%. `accept-clocks` ends the lag at once. A site of format 3 cannot record a lag, so it writes no routine note while it has one.
 
-That alone also delayed expiry after a restart without a reboot, where the lake can know better, and a test that forbade this had been replaced. So the note also has its writer's boot and monotonic clock, which tell its age until that machine reboots.
+That alone also delayed expiry after a restart without a reboot, where the lake can know better, and a test that forbade this had been replaced. So the note also has its writer's boot and monotonic clock, which tell its age until that machine reboots. Where that or a node's count is known, the clocks are believed only 2 s beyond it.
 
-**Cost.** After an outage in which the gateways' machines rebooted, steps expire late by its length, which shrinks by 36 s an hour. A gap of under a minute is believed, so a step can still go that much early. The log gets 4,320 entries a day.
+**Cost.** After an outage in which the gateways' machines rebooted, steps expire late by its length, which shrinks by 36 s an hour. After a reboot, a gap of under a minute is believed, so a step can still go that much early. Nothing tells it from the reboot's own length, and doubting it would make every power cut delay expiry, which the promise check forbids. The log gets 4,320 entries a day.
 
-**Tests.** `test_a_small_jump_across_restarts_of_the_whole_site_expires_nothing_early` and the one after it in `tests/membership/test_clocks.py`. `test_short_outages_that_are_days_apart_delay_nothing` holds as before, for restarts without a reboot.
+**Tests.** `test_a_small_jump_across_restarts_of_the_whole_site_expires_nothing_early` and the one after it in `tests/membership/test_clocks.py`. `test_short_outages_that_are_days_apart_delay_nothing` holds as before, for restarts without a reboot. `test_half_a_minute_s_jump_across_a_start_expires_nothing_early` is expected to fail for a reboot.

@@ -1,6 +1,6 @@
 # A full site wedged while it freed expired fields
 
-**Status.** Fixed, with one seed that fails by the check's own limit. A site that is wedged already may need another node.
+**Status.** Fixed, with one seed that fails by the check's own limit. A site that an earlier release wedged may need another node: a stripe must be written anew before the old one goes, and no rule makes the room for that.
 
 **Found by.** A model testing the storage core, and the simulator.
 
@@ -15,7 +15,7 @@
 
 **Fix.** Of the stripes that go in parts, only the one nearest to its end may borrow. The others use only room that is really free. The reserve covers that stripe's shards and one job, and a stripe that has begun goes on in single volumes.
 
-For seed 1303210, the first try let a disk that replaces a lost one fill its reserve with that disk's shards, as the old one had. That stays, but the seed still failed. Sealing now also leaves such a disk the room that repair has yet to fill. With these two changes on 69555ef5, applied only to nearly full disks so that the seed keeps its history, it breaks no rule. Ingest can still take that room, down to the disk's reserves.
+For seed 1303210, the first try let a disk that replaces a lost one fill its reserve with that disk's shards, as the old one had. That stays, but the seed still failed. Sealing now also leaves such a disk the room that repair has yet to fill. With these two changes on 69555ef5, applied only to nearly full disks so that the seed keeps its history, it breaks no rule. So does ingest, when it chooses a new volume's disks. What can no longer be rebuilt keeps no room.
 
 **Cost.** A disk with deep stripes keeps up to twice the reserve: up to 240 GB by default, or 23% of a disk under 1 TB. A full site frees thinned stripes one at a time.
 

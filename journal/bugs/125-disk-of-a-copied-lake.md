@@ -1,6 +1,6 @@
 # A disk of a copied lake gave the copy's values
 
-**Status.** Fixed from format 4 on.
+**Status.** Fixed from format 4 on, but for a copy that left nothing to compare.
 
 **Found by.** A model testing the known weak points.
 
@@ -10,6 +10,10 @@
 
 **Fix.** Every disk notes the latest era in which it serves, as the name of an empty file. Heartbeats bring it, and so does each append, so that no field reaches a disk before its era. A disk whose era the catalog never had, or that is ahead of a catalog just read, is refused. A heartbeat changes the note only if it names the one that the disk has, since a gateway's first heartbeat would otherwise overwrite the evidence. A gateway that starts judges all disks before it serves.
 
-**Cost.** One rename and sync on each node when a gateway begins an era, and two numbers in each append. A disk of a copy that never ran in format 4 is still judged only by its journal, and so is one that parted before the original's last rescue.
+A copy that never ran in format 4 left no era on its disks. So a disk that notes none, where others do, is compared with their copies and with the stripes, and one difference refuses it. It is told an era only after that.
+
+**What cannot be fixed.** With `copies: 1`, such a disk has nothing to be compared with. If its journal ends before the two lakes parted, it differs from a backup of the site's own disk only in values of which the site has no record. A disk that parted before the original's last rescue is also judged only by its journal.
+
+**Cost.** One rename and sync on each node when a gateway begins an era, and two numbers in each append.
 
 **Tests.** `test_a_disk_of_a_copy_of_the_lake_is_refused` in `tests/cluster/failures/test_disk_identity.py`.

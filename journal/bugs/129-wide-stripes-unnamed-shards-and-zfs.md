@@ -1,6 +1,6 @@
 # One machine could hold too much of a wide stripe, and two other leads
 
-**Status.** Two fixed. The third is a limit.
+**Status.** One fixed, and ZFS where its command is installed. The third is a limit.
 
 **Found by.** Models reviewing the storage code.
 
@@ -8,10 +8,10 @@
 
 **Cause.** Repair spreads a stripe only if the site has a domain for each shard, and nothing else looked. No mount option shows ZFS's setting.
 
-**Fix.** A stripe that one domain could lose counts as a missing copy, and is sealed again with the site's code unless the site is full. On ZFS, a process asks the `zfs` command at its start. That was tested with a stand-in for the command, not on ZFS, and without the command the setting stays unseen.
+**Fix.** A stripe that one domain could lose counts as a missing copy, and is sealed again with the site's code unless the site is full. On ZFS, a process asks the `zfs` command at its start. That was tested with a stand-in for the command, not on ZFS, and without the command the setting stays unseen. Refusing ZFS then would stop every sound site that runs in a container on it. The kernel's counters of log commits might tell, but could not be tried.
 
 Shards that no catalog names are still not adopted. They come of a seal that was never recorded, or of a stripe that was replaced, and then the fields' recorded copies or shards were complete. So they matter only after more losses than the site promises to bear. They are kept until those fields are whole, and `rescue` finds stripes whose entries were lost.
 
 **Cost.** A site that grows from one domain to two or three seals its stripes again as 1+2, which can double their size.
 
-**Tests.** `test_a_stripe_that_is_too_wide_for_the_machines_is_sealed_again` in `tests/gateway/sealing/test_on_a_cluster.py`, and `test_zfs_is_asked_whether_it_syncs` in `tests/node/test_file_systems.py`.
+**Tests.** `test_a_stripe_that_is_too_wide_for_the_machines_is_sealed_again` in `tests/gateway/sealing/test_on_a_cluster.py`, and `test_zfs_is_asked_whether_it_syncs` in `tests/node/test_file_systems.py`. The test after it, without the command, is expected to fail.

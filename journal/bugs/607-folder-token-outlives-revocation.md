@@ -1,6 +1,6 @@
 # The folder's admin token outlives its revocation if the operator's clock was fast
 
-**Status.** Fixed.
+**Status.** Fixed, but for a token that no gateway sees in time, where no fix is possible.
 
 **Found by.** A model testing the operator's tools.
 
@@ -16,7 +16,7 @@ date the revocation after it.
 
 **Fix.** A token that is dated over a minute ahead of the site's time, and that no gateway issued, is refused if its subject has ever been revoked, and its id is then revoked too. Otherwise its date is recorded as an issue, so that a later revocation covers it. Dating the folder's token a day back was rejected, since it would lock the operator out for a day after a revocation.
 
-A token that no gateway sees before its date is still missed. `deploy` ends with `reload`, which shows it to every gateway.
+`deploy` ends with `reload`, which shows the token to every gateway. One that none sees before its date is still missed. It has the very bytes of a token that was made at that date by a right clock, after the revocation, and that one must work: it is how an operator gets back in.
 
 **Cost.** One comparison for each call.
 

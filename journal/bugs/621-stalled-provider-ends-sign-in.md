@@ -1,6 +1,6 @@
 # A provider that stalls for over 10 s during a renewal ends the sign-in
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** a model testing the clients and connectors.
 
@@ -8,8 +8,10 @@
 The user is signed out for good by a short stall, and running jobs and subscribers end at their token's expiry. No data is wrong.
 docs/sign-in.md says that later commands renew a sign-in, and that an outage of half a token's life is ridden out.
 
-**Cause:** `_post` (`client/net/login.py`) gives up after `PROVIDER_WAIT`, 10 s. The provider later takes the request from its queue and spends the refresh token, and nobody reads the new one.
+**Cause:** `_post` (`client/net/login.py`) gave up after `PROVIDER_WAIT`, 10 s. The provider later takes the request from its queue and spends the refresh token, and nobody reads the new one.
 
-**Fix:** none yet. Wait for the answer to a renewal in the background for as long as the token lasts. A short command would have to hand that to a detached process. An answer that is truly lost cannot be recovered, so the manual should also name this limit.
+**Fix:** once it is connected, a renewal waits for its answer for as long as the token lasts, but at least one minute and at most five. Other commands go on with the old token meanwhile. Handing the wait to a detached process was rejected, since a program that embeds Python may have no interpreter to start. An answer that is truly lost cannot be recovered, and the manual says so.
+
+**Cost:** the one command that renews exits only when that wait is over.
 
 **Tests:** `tests/security/test_stalled_provider.py`.

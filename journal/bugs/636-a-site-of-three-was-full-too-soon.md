@@ -1,6 +1,6 @@
 # A site of three small disks was full with a quarter of them free
 
-**Status.** Fixed for sites with no more disks than copies. Larger sites keep the larger reserve.
+**Status.** Fixed. It showed only at sites with no more disks than copies. Larger sites need the larger reserve, which the manual states.
 
 **Found by.** A model testing [the fix for full sites](121-full-site-never-frees.md), which caused it.
 

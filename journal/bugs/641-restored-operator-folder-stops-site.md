@@ -1,13 +1,15 @@
 # A deploy from a restored operator's folder stops a sound site
 
-**Status.** Open. The fix of [a gateway that missed a change](624-removed-gateway-returns.md) caused it. No data is lost.
+**Status.** Fixed. The fix of [a gateway that missed a change](624-removed-gateway-returns.md) caused it. No data was lost.
 
 **Found by.** A model testing the fixes for gateways that are out of step.
 
-**How it showed.** The manual says to back up the folder `federation`. Two nodes left in two deploys after a backup. With the backup restored, `federation init` wrote the same `lake.yaml` from the same `hosts.yaml`, but with revision 1 in place of 2. A gateway that reloads such a file answers 503. Its message says to deploy again, which does not help, and to raise the number, which does.
+**How it showed.** The manual says to back up the folder `federation`. Two nodes left in two deploys after a backup. With the backup restored, `federation init` wrote the same `lake.yaml` from the same `hosts.yaml`, but with revision 1 in place of 2. A gateway that reloads such a file answers 503. Its message says to deploy again, which does not help, and to raise the number, which does. A tool that rewrote the YAML dropped the comment that held the numbers, with the same effect.
 
 **Cause.** `revisions_after` counts from the folder's own `lake.yaml`, and `Editions` compares only the numbers. So a config that lists exactly what the site runs counts as an old one.
 
-**Fix.** None yet. An edition could carry the config's fingerprint, so that a gateway adopts the higher revision of an equal config. A revision taken from the time of the change would also do, if `federation init` can trust its clock. The manual now gives the remedy.
+**Fix.** A revision rises at least to the time of the change, so a restored folder's next one is the highest. An edition carries its config's fingerprint, and a gateway takes the higher revision of an equal config, and keeps it through later reloads. The numbers are saved among `routes`, where earlier releases ignore them and no tool drops them.
 
-**Tests.** `tests/operations/test_restored_config.py`, which is expected to fail.
+**Cost.** A gateway still refuses a config that differs from the site's and has a lower revision, since that is what an old one looks like. It comes of a restored folder that missed a node's whole stay and adds another at once, or of an operator's clock that was fast. The refusal says what to do.
+
+**Tests.** `tests/operations/test_restored_config.py`, and `test_a_revision_outlives_a_yaml_tool_and_rises_from_a_restored_folder` in `tests/security/test_federation.py`.

@@ -11,8 +11,9 @@ from cubelake.host.files import write_whole
 
 FORMAT_VERSION = 1
 # Earlier releases refuse a key that they do not know, and read the same file during an upgrade.
-# So `revisions` is saved as a first line that is a comment to them.
-REVISIONS_LINE = b"#: revisions: "
+# So `revisions` is saved among `routes`, of which they look up only their own. A comment would
+# not outlive a tool that rewrites the file.
+REVISION_OF = "revision of "
 
 
 class Section(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
@@ -226,8 +227,8 @@ class LakeConfig(Section):
 
 def load_config(path: Path) -> LakeConfig:
     try:
-        text = path.read_bytes().replace(REVISIONS_LINE, b"revisions: ", 1)
-        config = msgspec.convert(_migrated(msgspec.yaml.decode(text)), LakeConfig)
+        document = _with_revisions(_migrated(msgspec.yaml.decode(path.read_bytes())))
+        config = msgspec.convert(document, LakeConfig)
     except (OSError, msgspec.MsgspecError) as error:
         raise BadRequest(f"cannot read the config {path}: {error}") from error
     if config.version != FORMAT_VERSION:
@@ -245,7 +246,15 @@ def _migrated(document: object) -> object:
     return document
 
 
+def _with_revisions(document: object) -> object:
+    if isinstance(document, dict) and isinstance(routes := document.get("routes"), dict):
+        for key in [key for key in routes if str(key).startswith(REVISION_OF)]:
+            revision = msgspec.convert(routes.pop(key), int, strict=False)
+            document.setdefault("revisions", {})[key.removeprefix(REVISION_OF)] = revision
+    return document
+
+
 def save_config(config: LakeConfig, path: Path) -> None:
-    line = REVISIONS_LINE + msgspec.json.encode(config.revisions) + b"\n"
-    rest = msgspec.yaml.encode(msgspec.structs.replace(config, revisions={}))
-    write_whole(path, line + rest if config.revisions else rest)
+    revisions = {REVISION_OF + site: str(number) for site, number in config.revisions.items()}
+    saved = msgspec.structs.replace(config, routes=config.routes | revisions, revisions={})
+    write_whole(path, msgspec.yaml.encode(saved))

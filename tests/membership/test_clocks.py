@@ -166,6 +166,19 @@ def test_a_small_jump_across_restarts_of_the_whole_site_expires_nothing_early(
         assert site.true_time - 1 <= site.clock.surely_passed() <= site.true_time + 4
 
 
+UNKNOWN_OUTAGE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="under a minute passes for the reboot's own length"
+)
+
+
+@pytest.mark.parametrize("start", [Site.restart, pytest.param(Site.reboot, marks=UNKNOWN_OUTAGE)])
+def test_half_a_minute_s_jump_across_a_start_expires_nothing_early(monkeypatch, start):
+    site = Site(monkeypatch, 3)
+    site.errors = [30, 30, 0]
+    start(site)
+    assert site.clock.surely_passed() <= site.true_time
+
+
 def test_expiry_catches_up_after_an_outage_by_itself_or_at_an_operator_s_word(monkeypatch):
     site = Site(monkeypatch, 1)
     site.elapsed += 600

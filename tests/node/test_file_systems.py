@@ -130,6 +130,13 @@ def test_zfs_is_asked_whether_it_syncs(tmp_path, monkeypatch, sync, is_fit):
     assert (unfit_for_data(tmp_path) is None) == is_fit
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the zfs command tells")
+def test_zfs_that_cannot_be_asked_does_not_pass_as_fit(tmp_path, monkeypatch):
+    monkeypatch.setattr("shutil.which", lambda *_, **__: None)
+    list_mounts(monkeypatch, ("/", "zfs", "rw"), device="tank/lake")
+    assert unfit_for_data(tmp_path)
+
+
 def test_in_memory_a_deployed_process_refuses_and_a_local_cluster_warns(run_cli):
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder, LocalCluster(folder) as cluster:
         cluster.configure(sites=["orca"], nodes=1, gateways=1)

@@ -6,7 +6,6 @@ import cubelake
 from cubelake.security import tokens
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record names a token's secret")
 def test_tokens_of_a_replaced_secret_are_not_listed_as_valid(make_cluster):
     cluster = make_cluster(nodes=1, copies=1)
     token = cluster.connect().issue_token("ana", "read")["token"]
@@ -17,7 +16,8 @@ def test_tokens_of_a_replaced_secret_are_not_listed_as_valid(make_cluster):
     lake = cluster.up().connect()
     with pytest.raises(cubelake.Unauthorized):
         lake.with_token(token).ls()
-    assert not [one for one in lake.tokens()["tokens"] if not one["revoked"]]
+    lake.issue_token("bo", "read")
+    assert [one["subject"] for one in lake.tokens()["tokens"] if not one["revoked"]] == ["bo"]
 
 
 def test_settle_does_not_return_while_a_node_is_paused(make_cluster, run_cli):

@@ -99,11 +99,14 @@ def test_a_gateway_learns_from_the_catalog_of_a_site_that_it_missed(make_cluster
 
 def editions_with(cluster, site, after):
     """The gateways that have noted that site in the catalog."""
+    return {n.gateway for n in notes_of_editions(cluster, after) if site in n.edition.revisions}
+
+
+def notes_of_editions(cluster, after=0):
     with closing(sqlite3.connect(cluster.config.sites["kestrel"].sqlite)) as database:
         query = "SELECT entry FROM entries, state WHERE number > ? AND number <= shown"
         entries = database.execute(query, (after,)).fetchall()
-    notes = (one for (e,) in entries for one in decode_entry(e) if isinstance(one, NoteEdition))
-    return {note.gateway for note in notes if site in note.edition}
+    return [one for (e,) in entries for one in decode_entry(e) if isinstance(one, NoteEdition)]
 
 
 def test_a_new_site_keeps_a_run_private_until_it_has_reached_the_others(make_cluster):

@@ -1,16 +1,12 @@
 """The operator's folder comes back from a backup, and the same hosts are deployed from it."""
 
-import pytest
-
 from cubelake.config import save_config
 from tests.lake import eventually
+from tests.operations.test_out_of_step import notes_of_editions
 
 GATEWAY = "kestrel-gateway-1"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a lower revision of the same config stops the site"
-)
 def test_a_site_serves_by_a_config_that_differs_only_in_its_revision(make_cluster, ask):
     cluster = make_cluster(nodes=1)
 
@@ -24,8 +20,22 @@ def test_a_site_serves_by_a_config_that_differs_only_in_its_revision(make_cluste
         return cluster.call("GET", "/v1/status")["catalog"]["index"]
 
     before = index()
-    deploy(2)  # after two nodes have left, one at a time
+    deploy(2)
     eventually(lambda: index() > before)
-    deploy(1)  # `federation init` sees both leave at once
+    deploy(1)
     answer = ask(cluster, GATEWAY, "GET", "/v1/simulations")
     assert answer.status == 200, answer.content
+
+    config = cluster.config
+    config.sites["kestrel"].nodes[0].domain = "rack"  # A later change that raises no revision.
+    save_config(config, cluster.config_path)
+    ask(cluster, GATEWAY, "POST", "/v1/admin/reload", {})
+    assert ask(cluster, GATEWAY, "GET", "/v1/simulations").status == 200
+    eventually(lambda: noted(cluster) == config.fingerprint())
+    cluster.stop(GATEWAY)
+    cluster.start(GATEWAY)
+    assert ask(cluster, GATEWAY, "GET", "/v1/simulations").status == 200
+
+
+def noted(cluster):
+    return notes_of_editions(cluster)[-1].edition.fingerprint

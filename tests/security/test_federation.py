@@ -273,7 +273,7 @@ def test_a_domain_that_one_node_names_is_that_of_its_whole_machine(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("old", "new", "revision"),
+    ("old", "new", "rises"),
     [
         ("nodes: [", "nodes: [c.test, ", 0),
         ("sites:", "sites:\n  lynx: {gateways: [c.test], nodes: [c.test], copies: 1}", 0),
@@ -285,12 +285,28 @@ def test_a_domain_that_one_node_names_is_that_of_its_whole_machine(tmp_path):
         ("sites:", "sign_in: {issuer: 'https://id.test', client_id: lake, grants: []}\nsites:", 1),
     ],
 )
-def test_the_revision_rises_with_each_change_that_no_gateway_may_miss(tmp_path, old, new, revision):
+def test_the_revision_rises_with_each_change_that_no_gateway_may_miss(tmp_path, old, new, rises):
     init(tmp_path)
-    for _ in range(2):
-        assert init(tmp_path, HOSTS.replace(old, new)).config.revisions.get("orca", 0) == revision
+    first, second = (init(tmp_path, HOSTS.replace(old, new)).config.revisions for _ in range(2))
+    assert first == second and ("orca" in first) == rises
     # An earlier release, which may still run on some machine, refuses keys that it does not know.
     assert "revisions" not in msgspec.yaml.decode((tmp_path / "out" / "lake.yaml").read_bytes())
+
+
+def test_a_revision_outlives_a_yaml_tool_and_rises_from_a_restored_folder(tmp_path, monkeypatch):
+    init(tmp_path)
+    path = tmp_path / "out" / "lake.yaml"
+    backup = path.read_bytes()
+    for host in "10.0.0.4", "10.0.0.5":
+        last = init(tmp_path, HOSTS.replace("10.0.0.3", host)).config.revisions
+    path.write_bytes(msgspec.yaml.encode(msgspec.yaml.decode(path.read_bytes())))
+    assert load_config(path).revisions == last
+
+    path.write_bytes(backup)
+    later = time.time() + 60
+    monkeypatch.setattr(time, "time", lambda: later)
+    restored = init(tmp_path, HOSTS.replace("10.0.0.3", "10.0.0.6")).config.revisions
+    assert restored["orca"] > last["orca"]
 
 
 def test_a_node_is_given_another_folder_only_by_name(tmp_path):

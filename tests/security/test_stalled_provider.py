@@ -3,8 +3,6 @@
 import signal
 import time
 
-import pytest
-
 from cubelake.client.net import login
 from cubelake.errors import Unauthorized
 from cubelake.protocol.access import SignIn
@@ -13,11 +11,6 @@ from tests.provider import SCOPE, Provider, outlive
 URL, LIFETIME, WAIT = "https://lake.invalid", 6, 0.5
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the provider spends the refresh token after the client has stopped listening",
-)
 def test_a_sign_in_outlasts_a_stall_of_under_half_a_tokens_life(monkeypatch, tmp_path):
     monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
     with Provider(tmp_path) as provider:

@@ -101,9 +101,7 @@ class _Register(Register):
         volume = view.volumes.get(number)
         if not volume or volume.stripe or not volume.disks:
             return False
-        return len(volume.disks) == 1 or all(
-            d.name not in volume.disks for d in view.disks.values()
-        )
+        return all(disk.name not in volume.disks for disk in view.disks.values())
 
     def disks(self) -> Mapping[str, Enrolled]:
         return self._catalog().view.disks

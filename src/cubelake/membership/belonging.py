@@ -16,7 +16,8 @@ FORKED = (
 UNPROVEN = (
     "its disk has no label, and may belong to another lake: no node that answers has any of its"
     " fields. Start the site's other nodes. If they are up and `status` shows nothing lost, the"
-    " site needs nothing on it, and the node can start on an empty folder"
+    " site needs nothing on it, and the node can start on an empty folder. If you are sure that"
+    " it is this site's, create the empty file v1/{} in its folder, and restart the node"
 )
 
 
@@ -28,6 +29,7 @@ class DiskEvidence:
     generations: frozenset[int] = frozenset()  # of the catalog, in its journal
     volumes: frozenset[int] = frozenset()
     logged: int = 0  # the highest index in its journal
+    serial: str = ""  # that its label has, or would get
 
 
 @dataclass(frozen=True, slots=True)
@@ -116,10 +118,10 @@ def judge_contents(
         ours = max((one.logged for name, one in disks.items() if name not in strangers), default=0)
         if (set(allies) <= strangers and not catalog.sealed_alike) or disks[node].logged >= ours:
             return "its disk belongs to another lake: its journal is of another catalog"
-    labelled = owner.lake or any(disk.lake for disk in disks.values())
+    labelled = owner.lake or max(disk.lake for disk in disks.values())
     has_proof = catalog.sealed_alike or any(name in proven or disks[name].lake for name in allies)
     if labelled and disks[node].volumes and not (has_proof or catalog.sole_holder):
-        return UNPROVEN
+        return UNPROVEN.format(f"disk.{labelled}.{disks[node].serial}")
     return None
 
 

@@ -23,7 +23,8 @@ from cubelake.runtime import runtime
 JUMP = 3600.0  # A smaller difference is believed at once, except for expiry.
 NOTE_EVERY = 20.0  # well within SLIGHT, since a note's age looks like an outage
 FORGIVEN = 0.1  # Small jumps add up, and each second takes this much off their sum.
-SLIGHT = 60.0  # A gateway that starts believes this much, so that no lag builds up over restarts.
+SLIGHT = 60.0  # This much is believed after a reboot, so that no lag builds up over several.
+STALEST_COUNT = 2.0  # A node's count is as old as its last heartbeat.
 CATCH_UP = 0.01  # What the time for expiry may gain each second. A step of JUMP takes four days.
 
 
@@ -149,19 +150,22 @@ class SiteClock:
         noted = note.time if has_waited else steady - self._last.lag
         elapsed, self._limited_at = now - self._limited_at, now
         if self._expiry_limit is None:
-            counted, elapsed = max(self._counted(), default=noted + self._unseen_age()), 0.0
-            counted = note.time if abs(note.time - counted) <= SLIGHT else counted
+            counted, elapsed = self._first_count(noted, note.time), 0.0
         else:
             counted = self._expiry_limit + elapsed
         if not -JUMP <= noted - counted <= (SLIGHT if self._keeps_lag() else JUMP):
             counted = noted
         self._expiry_limit = max(counted, min(note.time, counted + CATCH_UP * elapsed))
 
-    def _unseen_age(self) -> float:
-        """How old the note is known to have been when this gateway first saw it."""
+    def _first_count(self, noted: float, voted: float) -> float:
+        """The vote is believed only a little beyond it, and hardly at all if the count is exact."""
         assert self._last
-        is_same_boot = self._last.boot and self._last.boot == runtime().boot()
-        return max(0.0, self._last_seen_at - self._last.uptime) if is_same_boot else 0.0
+        counts = list(self._counted())
+        if self._last.boot and self._last.boot == runtime().boot():
+            counts = counts or [noted + max(0.0, self._last_seen_at - self._last.uptime)]
+        counted = max(counts, default=noted)
+        believed = STALEST_COUNT if counts and self._keeps_lag() else SLIGHT
+        return voted if -SLIGHT <= voted - counted <= believed else counted
 
     def _steady(self) -> float | None:
         """It is never ahead of the true time if the note was not, since the note is in the past."""

@@ -2,22 +2,32 @@
 
 from collections.abc import Callable, Mapping
 
+import msgspec
+
 from cubelake.config import LakeConfig
 from cubelake.errors import Unavailable
 
-# Each site of a config, with its revision. To a gateway, another config is later than its own if
-# that has a higher revision for the gateway's site, or else a further site.
-Edition = dict[str, int]
-OVERRULING = "If this config is the right one, raise its site's number in `revisions` above {}"
+OVERRULING = (
+    "If this config is the right one, give `revision of {}` in its `routes` a number above {}"
+)
+
+
+class Edition(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """To a gateway, another config is later than its own if that has a higher revision for the
+    gateway's site, or else a further site."""
+
+    revisions: dict[str, int] = {}  # of each of its sites
+    fingerprint: int = 0
 
 
 class Editions:
     """That of this gateway's config, and what it knows of other gateways'."""
 
     def __init__(self, gateway: str, config: LakeConfig) -> None:
-        self.own: Edition = {}
+        self.own = Edition()
         self.recorded: Callable[[], Mapping[str, Edition]] = dict  # in the catalog, by gateway
         self._gateway, self._site = gateway, config.locate(gateway).site
+        self._stated = 0  # the site's revision in the file, which `own` may have passed
         self._known_sites: set[str] = set()  # also those that were taken out by hand
         self._siblings: set[str] = set()
         self._later: dict[str, Edition] = {}  # as heartbeats have shown them
@@ -25,11 +35,16 @@ class Editions:
 
     @property
     def revision(self) -> int:
-        return self.own.get(self._site, 0)
+        return self._revision_in(self.own)
 
     def configure(self, config: LakeConfig) -> None:
-        kept = self._known_sites if config.revisions.get(self._site, 0) == self.revision else set()
-        self.own = {site: config.revisions.get(site, 0) for site in config.sites}
+        """A revision that was adopted lasts until the file's is set back again."""
+        revisions = {site: config.revisions.get(site, 0) for site in config.sites}
+        before, self._stated = self._stated, revisions[self._site]
+        if self._stated >= before:
+            revisions[self._site] = max(self._stated, self.revision)
+        kept = self._known_sites if revisions[self._site] == self.revision else set()
+        self.own = Edition(revisions, config.fingerprint())
         self._known_sites = {*kept, *config.sites}
         self._siblings = {one.name for one in config.sites[self._site].gateways} - {self._gateway}
         self._later = {name: one for name, one in self._later.items() if self._is_later(one)}
@@ -43,7 +58,7 @@ class Editions:
 
     def is_to_be_recorded(self) -> bool:
         """A config that has been set back must not erase the sign of that."""
-        recorded = self.recorded().get(self._gateway, {})
+        recorded = self.recorded().get(self._gateway, Edition())
         is_of_use = bool(self._siblings or self.revision)
         return is_of_use and recorded != self.own and not self._is_revised(recorded)
 
@@ -54,14 +69,28 @@ class Editions:
     def require_latest(self) -> None:
         """An outdated gateway may lack a site, use a node that has left, or honour old grants."""
         for gateway, edition in self._all_later().items():
-            lacking, revision = sorted(edition.keys() - self._known_sites), edition[self._site]
+            lacking = sorted(edition.revisions.keys() - self._known_sites)
+            revision = self._revision_in(edition)
             has = f"the site {lacking[0]}" if lacking else f"revision {revision}"
             raise Unavailable(
                 f"the config of {self._gateway} is out of date, since {gateway} has had one with"
-                f" {has}. Deploy again. {OVERRULING.format(revision)}"
+                f" {has}. Deploy again. {OVERRULING.format(self._site, revision)}"
             )
 
     def _all_later(self) -> dict[str, Edition]:
+        """A config that lists the same as a later one has missed nothing, and takes its revision.
+
+        The operator's folder may have come back from a backup, and count from there.
+        """
+        if not (later := self._find_later()):
+            return later
+        alike = [one for one in later.values() if one.fingerprint == self.own.fingerprint]
+        revision = max(map(self._revision_in, [self.own, *alike]))
+        self.own = Edition(self.own.revisions | {self._site: revision}, self.own.fingerprint)
+        self._later = {name: one for name, one in self._later.items() if self._is_later(one)}
+        return self._find_later()
+
+    def _find_later(self) -> dict[str, Edition]:
         """A gateway that has left records nothing more, so its sites may have left too."""
         return self._later | {
             name: one
@@ -69,9 +98,13 @@ class Editions:
             if (self._is_later if name in self._siblings else self._is_revised)(one)
         }
 
+    def _revision_in(self, edition: Edition) -> int:
+        return edition.revisions.get(self._site, 0)
+
     def _is_revised(self, edition: Edition) -> bool:
-        return edition.get(self._site, 0) > self.revision
+        return self._revision_in(edition) > self.revision
 
     def _is_later(self, edition: Edition) -> bool:
-        has_more = not self._known_sites.issuperset(edition)
-        return self._is_revised(edition) or (has_more and edition.get(self._site) == self.revision)
+        has_more = not self._known_sites.issuperset(edition.revisions)
+        is_level = edition.revisions.get(self._site) == self.revision
+        return self._is_revised(edition) or (has_more and is_level)

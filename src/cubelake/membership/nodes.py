@@ -22,7 +22,7 @@ from cubelake.membership.link import look_for_restarts
 from cubelake.membership.node_link import NodeLink, UsualDisk
 from cubelake.membership.recognition import POLL, Recogniser
 from cubelake.membership.register import Claim, Enrolled, Register, assign_disks, new_disk_name
-from cubelake.node.calls import StoreClaim, Vitals
+from cubelake.node.calls import NO_HISTORY, StoreClaim, Vitals
 from cubelake.runtime import runtime
 from cubelake.transport import Credentials
 
@@ -257,7 +257,7 @@ class Nodes:
         if is_new := not node.has_accepted(vitals):
             node.disconnect()
         refusal = await self._recogniser.refusal(node, vitals)
-        if refusal := refusal or (FORKED if await self._register.disowns(vitals) else None):
+        if refusal := refusal or (FORKED if await self._has_forked(node, vitals) else None):
             node.refuse(refusal)
             raise Unavailable(refusal)
         self._require_current(node)
@@ -276,6 +276,11 @@ class Nodes:
         if not node.up:
             self._assigned_from = None
             self.arrived.set()
+
+    async def _has_forked(self, node: NodeLink, vitals: Vitals) -> bool:
+        return await self._register.disowns(vitals) or await self._recogniser.has_forked(
+            node, vitals
+        )
 
     def _link_anew(self, node: NodeLink) -> NodeLink:
         """Whoever still has the old link means the old disk, so all their calls must fail."""
@@ -303,6 +308,8 @@ class Nodes:
         pulse = self._register.pulse(node.vitals)
         call = replace(pulse, accepted=accepted, lake=lake, now=self._time_for_nodes)
         call.claim = self.claim_for(node)
+        if call.history != NO_HISTORY and not self._recogniser.may_note_era(node):
+            call.history = NO_HISTORY
         if call.format >= 3:  # An older node refuses a heartbeat with these.
             call.damaged_strays = (
                 self._register.damaged_strays(node.vitals) if node.vitals else None

@@ -15,7 +15,7 @@ from cubelake.membership.node_link import NodeLink
 from cubelake.membership.register import Register
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import expand, table_of
-from cubelake.node.calls import Contents, DumpLog, InspectShard, Inventory, Vitals
+from cubelake.node.calls import NO_HISTORY, Contents, DumpLog, InspectShard, Inventory, Vitals
 from cubelake.node.table import AT_COLUMN, AT_POSITION, DIGEST, ENTRY_WIDTH
 from cubelake.runtime import runtime
 
@@ -40,6 +40,9 @@ class Recogniser:
         self._register = register
         self._surveys: dict[str, DiskSurvey] = {}
         self._refused: dict[str, tuple[object, float, str]] = {}  # on what grounds, when and why
+        # For disks that note no era, by node: its incarnation, and whether the catalog was trusted.
+        self._alike: dict[str, tuple[int, bool]] = {}
+        self._forked: dict[str, int] = {}
 
     async def refusal(self, node: NodeLink, vitals: Vitals) -> str | None:
         """Why its disk may not be used, if so."""
@@ -60,6 +63,41 @@ class Recogniser:
         if node.has_accepted(vitals) or vitals.is_blank:
             return None
         return await self._judge_contents(node, vitals)
+
+    async def has_forked(self, node: NodeLink, vitals: Vitals) -> bool:
+        """Whether a disk that notes no era, where others do, has other fields than the site.
+
+        It may be of a copy of the lake that never ran in format 4, which has the same labels.
+        """
+        grounds = vitals.incarnation, self._register.owner().trusted
+        if vitals.history != NO_HISTORY or self._alike.get(node.name) == grounds:
+            return False
+        if self._forked.get(node.name) == vitals.incarnation:
+            return True
+        marked = {n: one for n, one in self._answering().items() if one.history != NO_HISTORY}
+        if vitals.holdings and marked and await self._differs(node, vitals, marked):
+            self._forked[node.name] = vitals.incarnation
+            return True
+        self._alike[node.name] = grounds
+        return False
+
+    def may_note_era(self, node: NodeLink) -> bool:
+        """Not before it has been compared, since that would make it pass for the site's."""
+        vitals = node.vitals
+        return vitals is not None and (
+            vitals.history != NO_HISTORY or self._alike.get(node.name) == (vitals.incarnation, True)
+        )
+
+    async def _differs(self, node: NodeLink, vitals: Vitals, others: dict[str, Vitals]) -> bool:
+        asked = others | {node.name: vitals}
+        found = await asyncio.gather(*[self._survey(self._nodes[n], v) for n, v in asked.items()])
+        disks = {name: one for name, one in zip(asked, found, strict=True) if one}
+        if not (own := disks.get(node.name)):
+            raise Unavailable(f"{node.name} does not say what its disk holds")
+        if not all((await self._compare(node, disks)).values()):
+            return True
+        is_trusted = self._register.owner().trusted
+        return is_trusted and await self._compare_with_stripes(node, own) is False
 
     def _judge_clones(self, node: NodeLink, serial: str) -> str | None:
         clones = [name for name, vitals in self._answering().items() if vitals.serial == serial]
@@ -191,7 +229,9 @@ async def _evidence(node: NodeLink, vitals: Vitals) -> DiskEvidence | None:
     except Unavailable:
         return None
     generations = {one for one, _ in dump.checkpoints} | {e[0] for e in dump.entries}
-    return DiskEvidence(vitals.lake, frozenset(generations), frozenset(volumes), vitals.logged)
+    return DiskEvidence(
+        vitals.lake, frozenset(generations), frozenset(volumes), vitals.logged, vitals.serial
+    )
 
 
 async def _contents(node: NodeLink, volume: int) -> Ints:

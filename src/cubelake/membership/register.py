@@ -55,7 +55,7 @@ class Register:
         return [None] * len(addresses)
 
     def lacks_known_holder(self, number: int) -> bool:
-        """Whether the volume is live, and no second disk with a label could have a copy."""
+        """Whether the volume is live, and no disk with a label was ever known to have it."""
         return False
 
     def disks(self) -> Mapping[str, Enrolled]:

@@ -237,6 +237,7 @@ class Node:
     def _label_only(self) -> calls.Vitals:
         vitals = calls.Vitals(self._incarnation, runtime().wall_time(), 0, 0, 0, [], {})
         vitals.serial, vitals.lake = self.label.serial, self.label.lake
+        vitals.history = self._history.mark
         return vitals
 
     async def _heed(self, call: calls.Pulse) -> None:

@@ -19,6 +19,7 @@ ROLES: tuple[Role, ...] = get_args(Role)  # each may do all that the earlier one
 ALGORITHM = "HS256"
 OWN_PREFIX = "eyJhbGciOiJIUzI1NiIsInR5cCI6IkpXVCJ9."  # the encoded header that names ALGORITHM
 LONGEST_SUBJECT = 200
+DRAWN_DIGITS = 16  # of a token's id. The rest show which secret signed it.
 KNOWN_TOKENS = 10_000  # whose signatures a gateway remembers having checked
 MOST_PROJECTS = 50  # of a token, which has to fit in a header
 NO_PROJECT = "-"  # as an upload's project, it says that open data is meant
@@ -104,8 +105,23 @@ def issue(
         raise BadRequest(f"a token has at most {MOST_PROJECTS} projects")
     now = time.time() if now is None else now
     issued = now if issued is None else issued
-    identity = Identity(subject, role, site, secrets.token_hex(8), now + lifetime, issued, own)
+    identity = Identity(subject, role, site, _new_id(secret), now + lifetime, issued, own)
     return jwt.encode(msgspec.to_builtins(identity), _signing_key(secret), ALGORITHM)
+
+
+def may_be_signed_with(secret: bytes, identity: Identity) -> bool:
+    """False for a token of a secret that has been replaced. Earlier releases' ids do not tell."""
+    drawn, mark = identity.id[:DRAWN_DIGITS], identity.id[DRAWN_DIGITS:]
+    return identity.signed_in or mark in ("", _mark(secret, drawn))
+
+
+def _new_id(secret: bytes) -> str:
+    drawn = secrets.token_hex(DRAWN_DIGITS // 2)
+    return drawn + _mark(secret, drawn)
+
+
+def _mark(secret: bytes, drawn: str) -> str:
+    return hmac.digest(secret, f"cubelake token id {drawn}".encode(), "sha256")[:3].hex()
 
 
 def verify(secret: bytes, token: str, now: float) -> Identity:

@@ -1,6 +1,7 @@
 """Disks that turn up where they should not: moved, renamed, copied, or another lake's."""
 
 import asyncio
+import re
 import shutil
 
 import pytest
@@ -155,7 +156,7 @@ def test_a_disk_without_a_label_is_held_to_what_was_sealed_meanwhile(
     run.check_readable(lake, range(3))
 
 
-def test_with_one_copy_a_disk_without_a_label_must_hold_what_the_catalog_names(
+def test_with_one_copy_only_the_operator_can_vouch_for_a_disk_without_a_label(
     make_cluster, unsealed_lake, tmp_path
 ):
     cluster, run = make_cluster(nodes=2, copies=1, settings=COPIES), RUNS[0]
@@ -166,13 +167,23 @@ def test_with_one_copy_a_disk_without_a_label_must_hold_what_the_catalog_names(
     node = next(name for name in (ONE, TWO) if (cluster.data(name) / "v1/volumes/1.data").exists())
     cluster.stop(node)
     own = shutil.copytree(cluster.data(node), tmp_path / "own")
-    for folder, state in (unsealed_lake.data(ONE), "refused"), (own, "up"):
+    said = set()
+
+    def new_refusal():
+        return (why := nodes_of(lake)[node]["refused"]) not in said and why
+
+    for folder in unsealed_lake.data(ONE), own:  # Nothing tells the second from one fed alike.
         cluster.stop(node)
         put_in(cluster, node, folder)
         strip_label(cluster.data(node))
         strip_journal(cluster.data(node))
         cluster.start(node, wait=False)
-        eventually(lambda state=state: nodes_of(lake)[node][state], timeout=20)
+        said.add(why := eventually(new_refusal, timeout=20))
+    cluster.stop(node)
+    label = re.search(r"create the empty file (\S+)", why)[1]
+    (cluster.data(node) / label).touch()
+    cluster.start(node, wait=False)
+    eventually(lambda: nodes_of(lake)[node]["up"], timeout=20)
     eventually(lambda: is_mended(lake))  # It has a new name, so its volumes must be adopted.
     run.check_readable(lake, range(20))
 
@@ -193,6 +204,17 @@ def test_a_disk_of_a_copy_of_the_lake_is_refused(make_cluster):
     strip_journal(ours.data(THREE))
     before = contents(ours.data(THREE), ("journal", "stamp"))
     ours.start(THREE, wait=False)
+    assert "another history" in eventually(lambda: nodes_of(lake)[THREE]["refused"], timeout=20)
+    RUNS[1].check_readable(lake, range(3))
+    assert contents(ours.data(THREE), ("journal", "stamp")) == before
+
+    ours.stop(THREE)
+    for era in ours.data(THREE).glob("v1/era.*"):  # as if the copy had run an earlier release
+        era.unlink()
+    before = contents(ours.data(THREE), ("journal", "stamp"))
+    ours.kill("kestrel-gateway-1")
+    ours.start(THREE, wait=False)
+    ours.start("kestrel-gateway-1")
     assert "another history" in eventually(lambda: nodes_of(lake)[THREE]["refused"], timeout=20)
     RUNS[1].check_readable(lake, range(3))
     assert contents(ours.data(THREE), ("journal", "stamp")) == before

@@ -3,10 +3,12 @@
 import dataclasses
 from collections import Counter
 
+import pytest
 from msgspec.structs import replace
 
 from cubelake.catalog import records
 from cubelake.catalog.rules import apply as rules
+from cubelake.errors import StorageFull
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.sealing.assigning import Round
 from cubelake.gateway.upkeep.sealing.backlog import Backlog
@@ -86,7 +88,7 @@ def test_a_full_site_ends_one_before_it_borrows_for_the_next():
     assert site.used.total() == 0.75 * full
 
 
-def test_sealing_leaves_a_new_disk_the_room_that_repair_has_yet_to_fill():
+def test_sealing_and_ingest_leave_a_new_disk_the_room_that_repair_has_yet_to_fill():
     site = FullSite(stripes=2)
     site.look()
     health = site.nodes.health()
@@ -100,3 +102,10 @@ def test_sealing_leaves_a_new_disk_the_room_that_repair_has_yet_to_fill():
     closed, stripe = site.closed_volume(), min(site.backlog.to_review)
     assert not look.has_room([site.backlog.unit(closed, (closed,))])
     assert look.has_room([site.backlog.unit(stripe, site.view.volumes[stripe].stripe.volumes[:1])])
+    site.nodes.by_disk["new"] = site.nodes.all["n5"]
+    for disk in "n2", "n3", "n4":
+        disks[disk] = dataclasses.replace(disks[disk], free=0)
+    with pytest.raises(StorageFull):
+        site.choose(1000)
+    del disks["n3"], disks["n4"]  # Nothing can be rebuilt now, so nothing needs the room.
+    assert "new" in site.choose(1000)

@@ -350,10 +350,12 @@ class Replica:
     async def _append(self, generation: int, index: int, entry: bytes) -> bool:
         before, self._may_be_placed = self._may_be_placed, True
         try:
-            return await self.store.append(generation, index, entry)
+            appended = await self.store.append(generation, index, entry)
         except StoreLocked:
             self._may_be_placed = before
             raise
+        self._may_be_placed = before or appended or self.store.is_remote  # which may be asked twice
+        return appended
 
     async def _commit(self, state: State, index: int, entry: bytes) -> None:
         try:

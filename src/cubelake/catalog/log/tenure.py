@@ -62,7 +62,8 @@ class Tenure:
         if self._revision() < highest.revision + self._has_held:
             raise Unavailable(
                 f"the site has moved it to {highest.store}, and this gateway's config still names"
-                f" {self._store}. Deploy again. {OVERRULING.format(highest.revision)}"
+                f" {self._store}. Deploy again. "
+                + OVERRULING.format(self._nodes.site, highest.revision)
             )
         self.has_taken_over = True
         return StoreClaim(highest.term + 1, self._store, self._revision())

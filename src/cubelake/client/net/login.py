@@ -16,7 +16,7 @@ import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
@@ -28,6 +28,8 @@ from cubelake.protocol.access import SignIn
 T = TypeVar("T")
 DEVICE_GRANT = "urn:ietf:params:oauth:grant-type:device_code"
 PROVIDER_WAIT = 10.0
+# For the answer to a renewal that has been sent, which may spend a refresh token however late.
+LEAST_ANSWER_WAIT, MOST_ANSWER_WAIT = 60.0, 300.0
 RETRY_PAUSE = 30.0  # after a renewal has failed, while the token still works
 
 
@@ -137,7 +139,7 @@ class Login:
             ) from error
 
     def _renew_if_due(self) -> None:
-        with contextlib.suppress(CubelakeError, OSError), _locked(self.path):
+        with contextlib.suppress(CubelakeError, OSError), _locked(self.path, wait=False):
             saved = self._reread()
             if time.time() >= saved.renew_at:
                 saved.renew_at = time.time() + RETRY_PAUSE
@@ -154,7 +156,9 @@ class Login:
         if saved.refresh_token is None:
             raise Unauthorized("the provider gave no refresh token")
         form = {"grant_type": "refresh_token", "refresh_token": saved.refresh_token}
-        saved.take(_accepted(_ask_for_token(saved.provider, form)))
+        form["client_id"] = saved.provider.client_id
+        wait = min(max(saved.expires - time.time(), LEAST_ANSWER_WAIT), MOST_ANSWER_WAIT)
+        saved.take(_accepted(_post(saved.provider.token_endpoint, form, Granted, wait)))
         _write(self.path, saved)
 
 
@@ -164,12 +168,12 @@ def _challenge(verifier: str) -> str:
 
 def _await_confirmation(provider: SignIn, prompt: Prompt, verifier: str) -> Granted:
     form = {"grant_type": DEVICE_GRANT, "device_code": prompt.device_code}
-    form["code_verifier"] = verifier
+    form |= {"code_verifier": verifier, "client_id": provider.client_id}
     pause, deadline = prompt.interval, time.monotonic() + prompt.expires_in
     while time.monotonic() < deadline:
         time.sleep(pause)
         try:
-            answer = _ask_for_token(provider, form)
+            answer = _post(provider.token_endpoint, form, Granted)
         except Unavailable:  # RFC 8628 has it ask again, and less often.
             pause = min(2 * pause, max(pause, RETRY_PAUSE))
             if time.monotonic() + pause >= deadline:
@@ -185,16 +189,31 @@ def _await_confirmation(provider: SignIn, prompt: Prompt, verifier: str) -> Gran
     raise Unauthorized("the sign-in was not confirmed in time")
 
 
-def _ask_for_token(provider: SignIn, form: dict[str, str]) -> Granted | Refusal:
-    return _post(provider.token_endpoint, form | {"client_id": provider.client_id}, Granted)
+class _Patient(urllib.request.HTTPSHandler, urllib.request.HTTPHandler):
+    """Waits longer for the answer than for the connection."""
+
+    def __init__(self, answer_wait: float) -> None:
+        super().__init__()
+        self._answer_wait = answer_wait
+
+    def do_open(self, http_class: Any, req: urllib.request.Request, **options: Any) -> Any:
+        wait = self._answer_wait
+
+        class Connection(http_class):
+            def connect(self) -> None:
+                super().connect()
+                self.sock.settimeout(wait)
+
+        return super().do_open(Connection, req, **options)
 
 
-def _post(url: str, form: dict[str, str], kind: type[T]) -> T | Refusal:
+def _post(url: str, form: dict[str, str], kind: type[T], answer_wait: float = 0.0) -> T | Refusal:
     request = urllib.request.Request(url, urlencode(form).encode(), {"Accept": "application/json"})
     # Plain HTTP is for loopback, and never goes by a proxy, which would see the tokens.
     proxies = urllib.request.ProxyHandler(None if request.type == "https" else {})
+    opener = urllib.request.build_opener(proxies, _Patient(answer_wait or PROVIDER_WAIT))
     try:
-        with urllib.request.build_opener(proxies).open(request, timeout=PROVIDER_WAIT) as reply:
+        with opener.open(request, timeout=PROVIDER_WAIT) as reply:
             return msgspec.json.decode(reply.read(), type=kind, strict=False)
     except urllib.error.HTTPError as error:
         with error, contextlib.suppress(OSError, msgspec.MsgspecError):
@@ -225,12 +244,15 @@ def _write(path: Path, saved: Saved) -> None:
 
 
 @contextlib.contextmanager
-def _locked(path: Path) -> Iterator[None]:
+def _locked(path: Path, *, wait: bool = True) -> Iterator[None]:
     """A refresh token may work only once. Where files cannot be locked, this does nothing."""
     with path.with_suffix(".lock").open("w") as lock, contextlib.ExitStack() as held:
         with contextlib.suppress(ImportError, OSError):
             import fcntl
 
-            fcntl.flock(lock, fcntl.LOCK_EX)
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX | (0 if wait else fcntl.LOCK_NB))
+            except BlockingIOError:
+                raise Unavailable("another command is renewing the sign-in") from None
             held.callback(fcntl.flock, lock, fcntl.LOCK_UN)  # A forked child may have it open too.
         yield

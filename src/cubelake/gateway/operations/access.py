@@ -60,6 +60,7 @@ class Access:
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
         self._routes = routes
         verify = functools.partial(tokens.verify, credentials.secret, now=0.0)
+        self.is_of_secret = functools.partial(tokens.may_be_signed_with, credentials.secret)
         self._signed = functools.lru_cache(KNOWN_TOKENS)(verify)
         self.provider: Provider | None = None
         self._fetching: asyncio.Task[None] | None = None

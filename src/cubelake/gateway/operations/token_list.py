@@ -66,7 +66,8 @@ class TokenLister:
         unreached = [site for site in sites if site not in answers]
         unreached += [name for answer in answers.values() for name in answer.unreached]
         now, known = self._nodes.now(), (one for own in answers.values() for one in own.tokens)
-        return [token for token in known if token.expires > now], unreached
+        working = [one for one in known if one.expires > now and self._access.is_of_secret(one)]
+        return working, unreached
 
     def _listed(self, token: Identity, admin: Identity) -> ListedToken:
         projects = [name for name in token.projects if is_member(admin.sees, name)]

@@ -272,6 +272,7 @@ class Janitor:
             self._unasked.add(disk)
         else:
             self.scheduler.repairs.add(absent, urgent=True)
+            self.repairer.survey.note_absent(disk, absent)
             self.scheduler.repairs.add(unsettled)  # the newest first, which an old disk would lack
             volumes = self._catalog.view.volumes
             never_written = [n for n in absent if n in volumes and not volumes[n].fields]

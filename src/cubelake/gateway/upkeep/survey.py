@@ -1,7 +1,7 @@
 """Counts lost fields as soon as heartbeats suggest any, since their repair may have a long wait."""
 
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.scheduler import Scheduler
@@ -20,6 +20,8 @@ class LossSurvey:
         self._surveys = scheduler.surveys
         self._surveys.run_with(self._survey)
         self._suspects: set[int] = set()
+        self._absent: dict[str, set[int]] = {}  # by disk, as of its last inventory
+        self._vanished: set[int] = set()  # from too many disks, and not counted since
 
     def look(self) -> None:
         """A volume is suspect if more of its disks report damage than it can do without."""
@@ -28,20 +30,31 @@ class LossSurvey:
         for disk, node in up.items():
             for number in node.vitals.damaged if node.vitals else ():
                 reporting[number].add(disk)
-        suspects = {
-            number
-            for number, disks in reporting.items()
-            if (layout := self._locator.layout_of(number))
-            and up.keys() >= set(layout.disks)
-            and layout.margin(up.keys() - disks) < 0
-        }
+        suspects = {number for number, disks in reporting.items() if self._is_short(number, disks)}
         self._surveys.add(sorted(suspects - self._suspects))
         self._suspects = suspects
 
+    def note_absent(self, disk: str, numbers: set[int]) -> None:
+        """No node reports as damaged the files that went while it was stopped."""
+        self._absent[disk] = numbers
+        vanished = sorted(number for number in numbers if self._is_short(number, ()))
+        self._vanished.update(vanished)
+        self._surveys.add(vanished)
+
     def clear(self) -> None:
         self._suspects.clear()
+        self._absent.clear()
+        self._vanished.clear()
+
+    def _is_short(self, number: int, damaged_on: Collection[str]) -> bool:
+        layout = self._locator.layout_of(number)
+        if not layout or len(self._nodes.answering(layout.disks)) < len(layout.disks):
+            return False
+        there = {disk for disk in layout.disks if number not in self._absent.get(disk, ())}
+        return layout.margin(there.difference(damaged_on)) < 0
 
     async def _survey(self, number: int) -> bool:
-        if number in self._suspects:
+        if number in self._suspects or number in self._vanished:
             await self._count(number)
+            self._vanished.discard(number)
         return True

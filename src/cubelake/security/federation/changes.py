@@ -1,5 +1,7 @@
 """What a new config means for a federation that runs on an earlier one."""
 
+import time
+
 from cubelake.config import LakeConfig, SiteConfig
 from cubelake.errors import BadRequest
 from cubelake.security.federation.description import Description, Host
@@ -8,7 +10,8 @@ from cubelake.security.federation.description import Description, Host
 def revisions_after(earlier: LakeConfig, config: LakeConfig) -> dict[str, int]:
     """A site's rises with each change that its gateways must not miss.
 
-    A further node or gateway is none, and a further site speaks for itself.
+    A further node or gateway is none, and a further site speaks for itself. It rises at least
+    to the time, since `earlier` may come from a backup.
     """
     concerns_all = (
         config.sign_in != earlier.sign_in or not earlier.sites.keys() <= config.sites.keys()
@@ -17,7 +20,7 @@ def revisions_after(earlier: LakeConfig, config: LakeConfig) -> dict[str, int]:
     for name, before in earlier.sites.items():
         site = config.sites.get(name, before)
         if concerns_all or site.store != before.store or _addresses(before) - _addresses(site):
-            revisions[name] = revisions.get(name, 0) + 1
+            revisions[name] = max(revisions.get(name, 0) + 1, int(time.time()))
     return revisions
 
 

@@ -6,6 +6,7 @@ from collections import Counter
 from cubelake.catalog.view import View
 from cubelake.config import Settings
 from cubelake.errors import StorageFull
+from cubelake.gateway.refilling import after_repair, heirs_of
 from cubelake.gateway.upkeep.sealing import plan, room
 from cubelake.gateway.upkeep.sealing.backlog import Backlog
 from cubelake.gateway.upkeep.sealing.job import SealJob, scratch_bytes
@@ -30,8 +31,8 @@ class Round:
         self.code = site_code(health, nodes.copies)
         self.is_full = room.is_nearly_full(health, nodes.copies)
         self.most_bytes = health.volume_bytes(settings.volume_bytes)  # of a stripe
-        self._heirs = room.heirs_of(view, health)
-        self._left = room.after_repair(view, health, self._heirs) if self._heirs else health
+        self._heirs = heirs_of(view, health)
+        self._left = after_repair(view, health, self._heirs)
         self.assigned: list[SealJob] = []
         self.waiting: list[int] = []  # the oldest volume of each job that was not assigned
         self.obstacle: str | None = None

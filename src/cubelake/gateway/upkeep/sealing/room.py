@@ -5,7 +5,6 @@ there. So a full site can always seal a stripe again without its expired fields.
 in parts frees nothing before its last one, so only one such stripe at a time may borrow.
 """
 
-import itertools
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
@@ -16,30 +15,6 @@ from cubelake.gateway.upkeep.sealing.plan import Unit
 from cubelake.layout import SiteHealth
 from cubelake.layout.sealed import StripeCode
 from cubelake.node.calls import SEALING_ROOM
-
-SAMPLED_VOLUMES = 500  # of a lost disk, for the size of all
-
-
-def heirs_of(view: View, health: SiteHealth) -> dict[str, str]:
-    """For each lost disk whose volumes wait for repair, the disk that its node has now."""
-    return {
-        lost: disk.name
-        for disk in health.up()
-        for lost in disk.replaces
-        if lost not in health.disks and view.volumes_on.get(lost)
-    }
-
-
-def after_repair(view: View, health: SiteHealth, heirs: Mapping[str, str]) -> SiteHealth:
-    """The site without the room that repair has yet to fill. Sealing is quicker, and would win."""
-    disks = dict(health.disks)
-    for lost, heir in heirs.items():
-        numbers = view.volumes_on[lost]
-        some = [view.volumes[number] for number in itertools.islice(numbers, SAMPLED_VOLUMES)]
-        size = sum(one.stripe.shard_bytes if one.stripe else one.bytes for one in some)
-        owed = size * len(numbers) // len(some)
-        disks[heir] = replace(disks[heir], free=max(0, disks[heir].free - owed))
-    return replace(health, disks=disks)
 
 
 def held_now(view: View, units: Iterable[Unit], emptying: int | None) -> Counter[str]:

@@ -5,6 +5,7 @@ from collections.abc import Collection
 
 from cubelake.catalog.view import View
 from cubelake.config import Settings
+from cubelake.gateway.refilling import after_repair, heirs_of
 from cubelake.layout.placement import Policy, Predecessor, choose_disks
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
@@ -29,5 +30,7 @@ def choose_nodes(
     written = view.open_volumes - set(closing)
     writing = Counter(name for number in written for name in volumes[number].disks)
     writing.update(opening)
-    chosen = choose_disks(policy, nodes.health(), writing, size, after, runtime().random.random)
+    health = nodes.health()
+    health = after_repair(view, health, heirs_of(view, health))
+    chosen = choose_disks(policy, health, writing, size, after, runtime().random.random)
     return {name: nodes.by_disk[name] for name in chosen}
