@@ -24,7 +24,7 @@ JUMP = 3600.0  # A smaller difference is believed at once, except for expiry.
 NOTE_EVERY = 20.0  # well within SLIGHT, since a note's age looks like an outage
 FORGIVEN = 0.1  # Small jumps add up, and each second takes this much off their sum.
 SLIGHT = 60.0  # This much is believed after a reboot, so that no lag builds up over several.
-STALEST_COUNT = 2.0  # A node's count is as old as its last heartbeat.
+COUNT_ERROR = 2.0  # A node's count falls behind by the time that heartbeats take.
 CATCH_UP = 0.01  # What the time for expiry may gain each second. A step of JUMP takes four days.
 
 
@@ -164,7 +164,7 @@ class SiteClock:
         if self._last.boot and self._last.boot == runtime().boot():
             counts = counts or [noted + max(0.0, self._last_seen_at - self._last.uptime)]
         counted = max(counts, default=noted)
-        believed = STALEST_COUNT if counts and self._keeps_lag() else SLIGHT
+        believed = COUNT_ERROR if counts and self._keeps_lag() else SLIGHT
         return voted if -SLIGHT <= voted - counted <= believed else counted
 
     def _steady(self) -> float | None:

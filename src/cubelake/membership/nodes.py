@@ -235,7 +235,9 @@ class Nodes:
         return readings.values()
 
     def _expiry_limits(self) -> list[float]:
-        return [own for node in self.up() if (own := node.vitals and node.vitals.expiry_limit)]
+        now = runtime().monotonic()
+        counts = ((node.vitals and node.vitals.expiry_limit, node.heard) for node in self.up())
+        return [count + now - heard for count, heard in counts if count]
 
     async def _check(self, name: str) -> None:
         if runtime().monotonic() >= self._round_due:
