@@ -1,86 +1,232 @@
-"""Plays one seeded history on a real lake, and compares it with the model after each call."""
+"""Plays one history on a lake, and compares it with the model after each call."""
 
 import random
+from collections.abc import Callable
+from contextlib import ExitStack
+from functools import partial
 from typing import Any
 
-import eccodes
-import numpy as np
+from checks.histories import amending, known, receipts
+from checks.histories.calls import LONG, SITES, UPLOADS, Call, Key
+from checks.histories.fields import message
+from checks.histories.findings import Disagreement, Verdict
+from checks.histories.following import Subscribers
+from checks.histories.model import Run, Shown, Unspecified
+from checks.histories.naming import EVE, selector
+from checks.histories.reading import Reader
+from checks.histories.stage import Stage
+from checks.histories.uploading import upload
+from cubelake.errors import CubelakeError
 
-from checks.histories.model import DAYS, MEMBERS, PARAMS, SITES, Call, Key, Run
-from cubelake.errors import Conflict, NotFound
-
-KINDS = ("ingest", "ingest", "supersede", "replace", "withdraw", "withdraw", "reinstate", "copy")
-
-
-def draw(dice: random.Random, kind: str, highest: int) -> Call:
-    members, params, days = (
-        tuple(sorted(dice.sample(values, dice.randint(1, len(values)))))
-        for values in (MEMBERS, PARAMS, DAYS)
-    )
-    site = dice.choice([*SITES, None] if kind in ("withdraw", "reinstate") else SITES)
-    attempt = max(1, highest + dice.choice([-1, 0, 0, 0, 1]))
-    return Call(kind, members, params, days, site, attempt)
+MOST_RUNS = 200  # that the model keeps in mind at once
 
 
-def message(name: str, key: Key, version: int) -> bytes:
-    handle = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib1")
-    keys = {"localDefinitionNumber": 1, "class": "ea", "stream": "enda", "type": "an"}
-    keys |= {"expver": name}
-    keys |= {"number": key[0], "paramId": key[1], "dataDate": 20200100 + key[2], "dataTime": 0}
-    for what, value in keys.items():
-        eccodes.codes_set(handle, what, value)
-    eccodes.codes_set_values(
-        handle, np.full(eccodes.codes_get_size(handle, "values"), version, float)
-    )
-    content: bytes = eccodes.codes_get_message(handle)
-    eccodes.codes_release(handle)
-    return content
+def play(stage: Stage, history: list[Call], seed: int) -> Verdict:
+    with Player(stage, seed) as player:
+        try:
+            for at, call in enumerate(history):
+                player.make(call, last=at == len(history) - 1)
+            if player.runs[0].silent:
+                player.make(Call("heal"), last=True)
+        except Disagreement as found:
+            if not player.excuse(found):
+                player.verdict.rule, player.verdict.detail = found.rule, found.detail
+            else:
+                player.verdict.counts["histories cut short by a known issue"] += 1
+        except Unspecified as reason:
+            player.verdict.counts[f"histories cut short by {reason}"] += 1
+        return player.verdict
 
 
-def selector(name: str, call: Call) -> dict[str, Any]:
-    dates = [str(20200100 + day) for day in call.days]
-    return {"expver": name, "number": list(call.members), "param": list(call.params), "date": dates}
+class Player(ExitStack):
+    def __init__(self, stage: Stage, seed: int) -> None:
+        super().__init__()
+        self.stage, self.seed, self.expver = stage, seed, stage.begin()
+        self.runs = [Run()]  # all that fit what the lake has shown
+        self.before = self.runs[0]
+        self.verdict = Verdict([])
+        self.lakes = {site: self.enter_context(stage.connect(site)) for site in SITES}
+        self.reader = Reader(self.lakes, self.expver, self.require)
+        self.subscribers = Subscribers(self.lakes, self.expver, random.Random(seed))
+        self._jobs: dict[int, Any] = {}
+        self._last: dict[Key, int] = {}  # the version that was last saved
+        self._silent: str | None = None
+        self.callback(self._heal)
 
+    def make(self, call: Call, *, last: bool) -> None:
+        self.before = before = self.runs[0]
+        versions = self._versions(call)
+        try:
+            if call.site and call.site == before.silent:
+                raise Unspecified("a call to the silent site")
+            if call.expires <= before.now:
+                raise Unspecified("an expiry in the past")
+            rule: Callable[[Run], None] = partial(upload, call=call, versions=versions)
+            if call.kind not in UPLOADS:
+                rule = partial(amending.RULES[call.kind], call=call)
+            self.runs = [outcome for run in self.runs for outcome in run.outcomes(rule)]
+        except Unspecified as reason:
+            self.verdict.counts[f"calls left out: {reason}"] += 1
+            return
+        self.verdict.history.append(call)
+        dice = random.Random(f"{self.seed} {call}")  # the same after other calls are shrunk away
+        try:
+            self._compare(call, versions, dice, last)
+        except CubelakeError as error:
+            found = Disagreement(f"a read fails with {type(error).__name__}", str(error))
+            raise self._unless_late(found, call) from error
+        except Disagreement as found:
+            raise self._unless_late(found, call) from None
 
-def send(lake: Any, name: str, call: Call, messages: list[bytes]) -> None:
-    if call.kind == "withdraw":
-        lake.withdraw(selector(name, call), "a check", site=call.site)
-    elif call.kind == "reinstate":
-        lake.reinstate(selector(name, call), site=call.site)
-    elif call.kind == "copy":
-        lake.copy(selector(name, call), call.site)
-    else:
-        how = {} if call.kind == "ingest" else {call.kind: True}
-        lake.ingest(messages, site=call.site, attempt=call.attempt, **how)
-
-
-def play(cluster: Any, seed: int, length: int = 10) -> list[str]:
-    """The history up to its first disagreement, or nothing if the lake agrees throughout."""
-    dice, run, name = random.Random(seed), Run(), np.base_repr(seed, 36).lower().zfill(4)
-    sent: dict[bytes, tuple[Key, int]] = {}
-    told = []
-    everything = {"expver": name, "number": "all", "param": "all", "date": "all"}
-    for version in range(length):
-        kind = dice.choice(KINDS) if version else "ingest"
-        call = draw(dice, kind, max(run.attempts.values(), default=1))
-        told.append(str(call))
-        messages = {message(name, key, version): (key, version) for key in call.fields}
-        sent |= messages
-        before = [run.readable(site) for site in SITES]
-        allowed = run.apply(call, version)
-        with cluster.connect() as lake:
+    def require(self, check: Callable[[Run], None]) -> None:
+        """Keep the runs that pass. If none does, raise the first one's disagreement."""
+        kept, found = [], []
+        for run in self.runs:
             try:
-                send(lake, name, call, list(messages))
-                if not allowed:
-                    return [*told, "was accepted, but is a conflict"]
-            except (Conflict, NotFound) as error:
-                if before != [run.readable(site) for site in SITES]:
-                    return [*told, f"was refused: {error!r}"]
+                check(run)
+                if run not in kept:
+                    kept.append(run)
+            except Disagreement as disagreement:
+                found.append(disagreement)
+        if not kept:
+            raise found[0]
+        if len(kept) > MOST_RUNS:
+            raise Unspecified("too many outcomes")
+        self.runs = kept
+
+    def excuse(self, found: Disagreement) -> bool:
+        name = known.name_of(known.Scene(found, self.before, self.runs[0], self.verdict.history))
+        if name:
+            self.verdict.known.setdefault(name, f"{found.rule}: {found.detail}")
+        return bool(name)
+
+    def _unless_late(self, found: Disagreement, call: Call) -> Exception:
+        late = self.stage.is_late(self.before.now + (call.kind == "wait"))
+        return Unspecified("a slow machine") if late and self._is_timed() else found
+
+    def _is_timed(self) -> bool:
+        history = self.verdict.history
+        return any(call.free or call.kind == "part" or call.expires < LONG for call in history)
+
+    def _compare(
+        self, call: Call, versions: dict[Key, int], dice: random.Random, last: bool
+    ) -> None:
+        before, counts = self.before, self.verdict.counts
+        plan = None
+        if call.kind in ("ingest", "withdraw", "reinstate") and (dice.random() < 0.3 or last):
+            plan = self._send(call, versions, dry_run=True)
+        answer = self._send(call, versions)
+        refused = isinstance(answer, CubelakeError)
+        counts[f"{call.kind}{' refused' * refused}"] += 1
+        self.require(partial(receipts.check_outcome, call=call, answer=answer))
+        if not refused:
+            self._last |= versions
+
+        seen = self.reader.shown(self._silent, dice)
+        self.require(partial(_check_shown, seen=seen))
+        if not refused and answer is not None:
+            expiry = self.stage.expiry
+            self.require(
+                partial(receipts.check, before=before, call=call, receipt=answer, expiry=expiry)
+            )
+        if plan is not None:
+            receipts.check_plan(call, plan, answer)
+
+        run = self.runs[0]
+        self.subscribers.note(run, expiry=call.kind == "wait")
+        checks = [partial(self.subscribers.check_live, run)]
+        if call.kind == "wait":
+            checks.append(partial(_check_whole_steps, before, run))
+        for check in (*self.reader.checks(), *self.subscribers.checks()):
+            own = random.Random(dice.random())
+            if own.random() < 0.2 or last:
+                checks.append(partial(check, run, own))
+        for each in checks:  # After these the model still knows what the lake holds.
             try:
-                found = lake.download(everything, partial=True).messages()
-            except NotFound:
-                found = []
-        got, due = sorted(sent[bytes(one)] for one in found), sorted(run.readable().items())
-        if got != due:
-            return [*told, f"the lake gives {got}", f"the model has {due}"]
-    return []
+                each()
+            except Disagreement as found:
+                if not self.excuse(found):
+                    raise
+
+    def _versions(self, call: Call) -> dict[Key, int]:
+        if call.kind not in UPLOADS:
+            return {}
+        old = self._last | self.before.readable() if call.again else {}
+        return {key: old.get(key, len(self.verdict.history) + 1) for key in call.keys}
+
+    def _send(self, call: Call, versions: dict[Key, int], **options: Any) -> Any:
+        """Returns the receipt, or the refusal."""
+        lake = self.lakes[call.site or next(site for site in SITES if site != self._silent)]
+        named = {"expver": self.expver, **selector(call)}
+        expires = self.stage.expiry(call.expires)
+        try:
+            match call.kind:
+                case "withdraw":
+                    return lake.withdraw(
+                        named, "a check", site=call.site, free=call.free, **options
+                    )
+                case "reinstate":
+                    return lake.reinstate(named, site=call.site, **options)
+                case "extend":
+                    return lake.extend(named, expires, site=call.site)
+                case "copy":
+                    return lake.copy(named, call.site, expires)
+                case "declare":
+                    dates = f"date={EVE + call.days[0]}/to/{EVE + call.days[-1]}, "
+                    schedule = "irregular" if call.irregular else "every=1d"
+                    return lake.declare(named, dates * bool(named.pop("date", None)) + schedule)
+                case "wait":
+                    if self.stage.is_late(self.before.now):
+                        raise Unspecified("a slow machine")
+                    return self.stage.wait(self.before.now + 1)
+                case "cut":
+                    self._silent = call.site
+                    return self.stage.cut(str(call.site))
+                case "heal":
+                    return self._heal()
+            return self._upload(call, versions, expires=expires, **options)
+        except CubelakeError as error:
+            return error
+
+    def _heal(self) -> None:
+        if self._silent:
+            self.stage.heal(self._silent)
+        self._silent = None
+
+    def _upload(self, call: Call, versions: dict[Key, int], **options: Any) -> Any:
+        lake = self.lakes[str(call.site)].with_token(self.stage.cluster.token)  # a new job
+        if call.job:
+            lake = self._jobs.setdefault(call.job, lake)
+        options |= {"site": call.site, "attempt": call.attempt, "supersede": call.supersede}
+        messages = [message(self.expver, key, version) for key, version in versions.items()]
+        if call.kind == "ingest":
+            return lake.ingest(messages, replace=call.replace, **options)
+        if call.kind == "part":
+            options |= {"part": call.part, "of": 2}
+        with lake.step(**options) as step:
+            for each in messages:
+                step.put(each)
+        return step.receipt
+
+
+def _check_shown(run: Run, seen: Shown) -> None:
+    run.settle(seen)
+    due = {place: version for place, version in run.shown().items() if place[0] != run.silent}
+    if lost := sorted(due.items() - seen.items()):
+        raise Disagreement("a field is not readable", f"site, key and version: {lost}")
+    if extra := sorted(seen.items() - due.items()):
+        raise Disagreement(
+            "a field is readable that should not be", f"site, key and version: {extra}"
+        )
+
+
+def _check_whole_steps(before: Run, run: Run) -> None:
+    """A member's step expires as a whole."""
+    for site in (*SITES, None):
+        left = {one.key for one in run.live(site)}
+        gone = {one.key for one in before.live(site)} - left
+        if halves := [key for key in gone if any(key[::2] == other[::2] for other in left)]:
+            where = "at one site" if site else "across sites"
+            raise Disagreement(
+                f"half of a step expires {where}", f"{site}: {sorted(halves)}", halves
+            )

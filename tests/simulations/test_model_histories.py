@@ -1,16 +1,89 @@
-"""Seeded histories on two real sites agree with the model of the manual."""
+"""Seeded histories agree with the model of the manual."""
+
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
-from checks.histories.model import SITES
+from checks.histories.calls import draw, parse, spell
+from checks.histories.findings import Verdict
+from checks.histories.known import CASES
 from checks.histories.playing import play
+from checks.histories.shrinking import shrink
+from checks.histories.stage import Stage
+
+ROOT = Path(__file__).parents[2]
+
+
+def python(*arguments):
+    command = [sys.executable, *arguments]
+    return subprocess.run(command, cwd=ROOT, capture_output=True, text=True, timeout=900)
+
+
+def test_seeded_histories_agree_with_the_model():
+    """They run in the simulator, so a failure repeats with the options that it prints."""
+    done = python("-m", "checks.histories", "--seeds", "1:17", "--shrink", "0")
+    assert done.stdout.endswith("0 of 16 histories disagree\n"), done.stdout + done.stderr
+    assert done.returncode == 0
+
+
+def test_a_history_on_real_processes_agrees_with_the_model(make_cluster):
+    history = parse(
+        "ingest site=orca attempt=1; copy days=1/2 site=lynx; ingest days=3 site=orca attempt=2;"
+        "withdraw params=165 days=2; reinstate; ingest members=1 days=4 site=orca replace"
+    )
+    patient = {"silence": 10, "site_deadline": 30}
+    cluster = make_cluster(sites=Stage.shape()["sites"], settings=patient)
+    verdict = play(Stage(cluster), history, seed=1)
+    assert (verdict.rule, verdict.history) == (None, history), verdict.detail
 
 
 @pytest.fixture(scope="module")
-def cluster(make_module_cluster):
-    return make_module_cluster(sites=SITES)
+def examples():
+    calls = [f"--calls={case.example}" for case in CASES]
+    said = python("-m", "checks.histories", "--shrink", "0", *calls).stdout
+    if not said.endswith("histories disagree\n"):
+        raise RuntimeError(said)
+    return said
 
 
-@pytest.mark.parametrize("seed", range(1, 9))
-def test_readable_fields_and_conflicts_agree_with_the_model(cluster, seed):
-    assert play(cluster, seed) == []
+@pytest.mark.parametrize(
+    "name",
+    [
+        pytest.param(
+            case.name, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=case.name)
+        )
+        for case in CASES
+    ],
+)
+def test_the_example_of_a_known_issue_agrees_with_the_model(examples, name):
+    """Once it does, delete its case from checks/histories/known.py."""
+    assert name not in examples
+
+
+def test_the_model_imports_nothing_of_the_product():
+    modules = ", ".join(
+        f"checks.histories.{name}" for name in ("amending", "due", "hearing", "known", "uploading")
+    )
+    done = python("-c", f"import sys, {modules}; print('cubelake' in sys.modules)")
+    assert done.stdout == "False\n", done.stderr
+
+
+def test_a_printed_history_is_read_back():
+    for seed in range(100):
+        assert parse(spell(draw(seed))) == draw(seed)
+
+
+def test_a_history_shrinks_to_the_calls_that_break_the_rule():
+    def judge(history):
+        restarts = any(call.supersede and 3 in call.days for call in history)
+        return Verdict(history, "broken" if restarts and history[-1].kind == "reinstate" else None)
+
+    long = parse(
+        "ingest site=orca; copy site=lynx; ingest site=orca attempt=2 job=1 supersede; wait;"
+        "withdraw days=1; reinstate"
+    )
+    short = shrink(judge(long), lambda histories: [*map(judge, histories)], jobs=2)
+    one = "members=2 params=167 days=3"
+    assert spell(short.history) == f"ingest {one} site=orca supersede; reinstate {one}"

@@ -1,0 +1,89 @@
+"""Live, late and resumed subscribers."""
+
+import random
+import warnings
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from typing import Any
+
+from checks.histories.calls import EVERY_KEY, MEMBERS, PARAMS, SITES, Call
+from checks.histories.findings import Disagreement
+from checks.histories.hearing import Chronicle, Listener
+from checks.histories.model import Run
+from checks.histories.naming import selector
+from cubelake.errors import NotFound
+
+
+@dataclass
+class Subscriber:
+    followed: Any
+    listener: Listener
+    position: str | None = None
+    failed: bool = False
+
+
+class Subscribers:
+    def __init__(self, lakes: dict[str, Any], expver: str, dice: random.Random) -> None:
+        self._lakes, self._expver, self._dice = lakes, expver, dice
+        self._chronicle = Chronicle()
+        self._live = self._subscriber("live", dice)
+        self._places: list[Subscriber] = []  # from which one could resume
+
+    def note(self, run: Run, *, expiry: bool) -> None:
+        self._chronicle.add(run.calls, run.readable(), run.retaken, expiry)
+
+    def checks(self) -> list[Callable[[Run, random.Random], None]]:
+        return [self.check_late, self.check_resumed]
+
+    def check_live(self, run: Run) -> None:
+        if not run.silent and not self._live.failed:
+            self._catch_up(self._live, self._dice)
+
+    def check_late(self, run: Run, dice: random.Random) -> None:
+        if not run.silent:
+            self._catch_up(self._subscriber("late", dice), dice)
+
+    def check_resumed(self, run: Run, dice: random.Random) -> None:
+        if self._places and not run.silent:
+            place = dice.choice(self._places)
+            listener = place.listener.fork("resumed")
+            self._catch_up(Subscriber(place.followed, listener, place.position), dice)
+
+    def _subscriber(self, name: str, dice: random.Random) -> Subscriber:
+        if dice.random() < 0.25:
+            return Subscriber(
+                f"ea_enda_an_{self._expver}", Listener(f"{name} (by name)", EVERY_KEY)
+            )
+        members = dice.choice([MEMBERS, MEMBERS, MEMBERS[:1], MEMBERS[1:]])
+        params = dice.choice([PARAMS, PARAMS, PARAMS[:1], PARAMS[1:]])
+        call = Call("subscribe", members, params)
+        listener = Listener(f"{name} ({selector(call) or 'all'})", frozenset(call.keys))
+        return Subscriber({"expver": self._expver, **selector(call)}, listener)
+
+    def _catch_up(self, subscriber: Subscriber, dice: random.Random) -> None:
+        listener = subscriber.listener
+        events = list(self._events(subscriber, self._lakes[dice.choice(SITES)]))
+        try:
+            for event in events:
+                listener.hear(event, self._chronicle)
+                subscriber.position = event.position
+                place = Subscriber(subscriber.followed, listener.fork(""), event.position)
+                self._places.append(place)
+            listener.finish(self._chronicle)
+        except Disagreement as found:
+            subscriber.failed = True
+            found.detail += f". It got: {', '.join(map(_spelled, events)) or 'nothing'}"
+            raise
+
+    @staticmethod
+    def _events(subscriber: Subscriber, lake: Any) -> Iterator[Any]:
+        with warnings.catch_warnings(action="ignore"):
+            try:
+                yield from lake.subscribe(subscriber.followed, after=subscriber.position, timeout=0)
+            except NotFound:  # Nothing matches yet.
+                return
+
+
+def _spelled(event: Any) -> str:
+    key = " ".join(event.key.get(name, "*") for name in ("number", "param", "date"))
+    return f"{event.kind}({key}{' expired' * event.expired})"
