@@ -2,7 +2,7 @@
 
 **Status.** Open.
 
-**Found by.** Random histories, compared with [the reference model](../reference-model.md).
+**Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
 **How it showed.** The same files were ingested at Orca and then at Lynx, and one day was withdrawn
 at Orca alone. It stayed readable, but a subscriber heard that it was withdrawn, and then heard of

@@ -2,7 +2,7 @@
 
 **Status.** Open.
 
-**Found by.** Random histories, compared with [the reference model](../reference-model.md).
+**Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
 **How it showed.** A job that named no attempt was replaced by attempt 2. It then sent other bytes
 with `replace`, which hid the restart's fields. And a job whose first upload has `replace` joins no

@@ -2,7 +2,7 @@
 
 **Status.** Open.
 
-**Found by.** Random histories, compared with [the reference model](../reference-model.md).
+**Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
 **How it showed.** A restart sent its checkpoint's step unchanged and one new step, with
 `supersede`. The receipt named the old attempt, so the old job is not kept out. Without the repeated

@@ -2,7 +2,7 @@
 
 **Status.** Open.
 
-**Found by.** Random histories, compared with [the reference model](../reference-model.md).
+**Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
 **How it showed.** Two members wrote two parameters on two days, and one of the four variables also
 the day before. The answer for `all` was partial, but listed only two of the three fields that the
