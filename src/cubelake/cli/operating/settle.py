@@ -1,5 +1,6 @@
 """`settle`: waiting until it is safe to take the next machine down."""
 
+import math
 import time
 
 import click
@@ -22,16 +23,20 @@ CALM_FOR = 2.0  # a restart takes a heartbeat or two to be noticed
 @access_options
 def settle(lake: str, site: str | None, timeout: float | None) -> None:
     """Wait for all nodes, members, copies and drains."""
-    began = troubled = time.monotonic()
+    began, calm_since = time.monotonic(), math.inf
     said: list[str] = []
     with open_lake(lake, site, cubelake.Timeouts(retry=0, silence=10)) as connected:
         names = [connected.site] if site else list(connected.sites)
-        while time.monotonic() - troubled < CALM_FOR:
-            waited = max(time.monotonic() - began, CALM_FOR - 2 * LOOK_EVERY)
+        while True:
+            now = time.monotonic()
+            waited = max(now - began, CALM_FOR - 2 * LOOK_EVERY)
             found = ((name, _trouble_at(connected, name, waited)) for name in names)
-            if troubles := [f"{name}: {trouble}" for name, trouble in found if trouble]:
-                troubled = time.monotonic()
-                if timeout is not None and troubled - began > timeout:
+            troubles = [f"{name}: {trouble}" for name, trouble in found if trouble]
+            calm_since = math.inf if troubles else min(calm_since, now)
+            if now - calm_since >= CALM_FOR - LOOK_EVERY:
+                break
+            if troubles:
+                if timeout is not None and time.monotonic() - began > timeout:
                     raise Unavailable("not settled. " + "; ".join(troubles))
                 if troubles != said:
                     click.echo(printable("; ".join(said := troubles)), err=True)
