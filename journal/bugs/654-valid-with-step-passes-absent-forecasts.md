@@ -1,6 +1,6 @@
 # 654. By `valid` with `step`, days that no forecast gives are left out unmarked
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `without_stand_ins` in `query/completeness/valid_times.py` excuses a run before the first or after the last if the stored runs reach its valid time. It takes that reach from the schedule's steps, and not from those that the request selects.
 
-**Fix.** None yet. Clip the schedule's steps to the given `step`, or excuse such a run only if its valid time was delivered.
+**Fix.** The reach is that of the stored runs at the times and steps asked. Excusing a run only if its valid time was delivered was rejected: a later forecast's finer first steps would then be due.
 
-**Tests.** `tests/reductions/test_short_totals.py`, as an expected failure.
+**Cost.** None.
+
+**Tests.** `tests/reductions/test_short_totals.py`.

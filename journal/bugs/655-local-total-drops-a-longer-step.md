@@ -1,6 +1,6 @@
 # 655. A total over local days drops a longer step at their end
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The field that crosses the edge is left out. `_crossing` in `reductions/planning/periods.py` then guesses that it is as long as its neighbour, which would fit. The period `all` is whole whenever dates were given and no crossing was found.
 
-**Fix.** None yet. Where the request has spans, require that totals cover each span from end to end.
+**Fix.** Totals that follow each other must reach both ends of each stretch of days asked for. Those with gaps between them were selected so, and must come nearer than one of them is long.
 
-**Tests.** `tests/reductions/test_short_totals.py`, as an expected failure.
+**Cost.** A total over `all` of a few steps within one day that was asked for by `valid` is now incomplete.
+
+**Tests.** `tests/reductions/test_short_totals.py`.

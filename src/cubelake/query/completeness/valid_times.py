@@ -66,8 +66,7 @@ class ValidTimes:
         series, schedule = self._series, self._series.schedule
         valid = self._dating.valid_times(lacking)
         if self._is_forecast and self._run is None and "date" not in self._given:
-            corners = Moments(np.array([schedule.first, schedule.last]), self._leads)
-            earliest, latest = self._dating.valid_times(corners)
+            earliest, latest = self._reach()
             no_such_run = (lacking.base < schedule.first) | (lacking.base > schedule.last)
             is_covered = np.where(
                 no_such_run,
@@ -85,6 +84,18 @@ class ValidTimes:
         wanted = self._instants + self._ends_without_a_schedule()
         known = np.concatenate([self._delivered, self._expired, self._reported])
         return np.setdiff1d(wanted, known).tolist() if wanted else []
+
+    def _reach(self) -> tuple[int, int]:
+        """The first and last valid time of the stored runs, at the times and steps asked."""
+        schedule, given = self._series.schedule, self._given
+        corners = Moments(np.array([schedule.first, schedule.last]), self._leads)
+        if given.keys() & {"time", "step"}:
+            first, last = schedule.first // DAY, schedule.last // DAY
+            days = Axis(spans=joined_spans([(first, first + 1), (last - 1, last)]))
+            due = self._series.scheduled(days, given.get("time", ANY), given.get("step", ANY))
+            corners = due[(schedule.first <= due.base) & (due.base <= schedule.last)]
+        valid = self._dating.valid_times(corners)
+        return int(valid.min(initial=LATEST)), int(valid.max(initial=EARLIEST))
 
     def _only_run(self) -> Ints | None:
         """If the series is one forecast, its base. A hindcast may be filed under several."""

@@ -17,7 +17,7 @@ from cubelake.model.arrays import Flags, Floats, Ints, aranges, changes, lengths
 from cubelake.model.moments import DAY, Moments
 from cubelake.model.reduction import Stage, weighs_by_length
 from cubelake.query.completeness.instants import instants_due
-from cubelake.query.window import time_text
+from cubelake.query.window import EARLIEST, LATEST, time_text
 from cubelake.reductions.aggregator import CENTRED, FOLLOWS, SECONDS, WEIGHTS, Factors
 from cubelake.reductions.planning.calendar import (
     DAYS,
@@ -83,7 +83,8 @@ def by_period(times: Times, stage: Stage, asked: Range) -> Grouping:
     cause = _crossing(local, starts, stops) if unit and not whole.all() else None
     if not unit:
         if asked.spans and times.utc_offset is None:
-            cause = _crossing(local, *(np.array(asked.spans).T + shift))
+            edges = np.array(asked.spans).T + shift
+            cause = _crossing(local, *edges) or _short_of_an_edge(local, *edges)
         whole = (whole | asked.dates_given) & (not (asked.lacking or cause))
     whole &= np.logical_and.reduceat(times.whole, first)
     lengths = sizes[:0]
@@ -181,6 +182,31 @@ def _crossing(local: Times, starts: Ints, stops: Ints) -> str | None:
             return (
                 f"the values from {begin} to {end} run over the end of their period and cannot be"
                 " split: choose a period, `utc_offset` or `year_starts` that begins where they do"
+            )
+    return None
+
+
+def _short_of_an_edge(local: Times, starts: Ints, stops: Ints) -> str | None:
+    """Names a day's edge that totals do not reach. The field across it may have any length.
+
+    Totals with gaps between them were selected so, and need only come as near as one is long.
+    """
+    if local.are_instants:
+        return None
+    within = starts.searchsorted(local.begin, "right") - 1
+    first = changes(within)
+    last, lengths = first + lengths_from(first, len(local)) - 1, local.end - local.begin
+    is_unbroken = np.add.reduceat(lengths, first) == local.end[last] - local.begin[first]
+    for edges, reached in (starts, local.begin[first]), (stops, local.end[last]):
+        edge = edges[within[first]]
+        is_asked = (edge % DAY == 0) & (edge > EARLIEST + 2 * DAY) & (edge < LATEST - 2 * DAY)
+        gap = np.abs(edge - reached) * is_asked
+        if len(cut := np.flatnonzero((gap > 0) & (is_unbroken | (gap < lengths.max())))):
+            both = sorted((int(edge[cut[0]]), int(reached[cut[0]])))
+            begin, end = (time_text(own)[:16] for own in both)
+            return (
+                f"no value that was asked for covers just {begin} to {end}: choose dates, steps"
+                " or a `utc_offset` that begin and end where the values do"
             )
     return None
 
