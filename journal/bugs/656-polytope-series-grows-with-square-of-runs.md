@@ -1,6 +1,6 @@
 # 656. Through Polytope, a series grows with the square of its runs
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `point_series` in `frontends/covjson/polytope.py` spreads each run over the valid times of all runs, and repeats those times in each coverage. ERA5's rain has two runs a day.
 
-**Fix.** None yet. Give runs that share no time as one coverage, and keep the spread only while it is small.
+**Fix.** More than 64 runs come as one Dataset each, as labelled points do. Giving runs that share no time as one coverage would have put one run's date on all.
 
-**Tests.** `tests/frontends/test_rain_as_coverages.py`, as an expected failure.
+**Cost.** The answer's shape changes at 64 runs.
+
+**Tests.** `tests/frontends/test_polytope.py`.

@@ -1,6 +1,6 @@
 # 657. CoverageJSON gives totals of different periods as one parameter
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `Arrangement` in `frontends/covjson/layout.py` puts `timespan` into the name only if two fields share a time. A key that varies is then left out of `mars:metadata`, and the axis `t` has no bounds.
 
-**Fix.** None yet. Name the parameters by `timespan` whenever it varies, or give `t` its bounds.
+**Fix.** A `timespan` that varies goes into the name, like any other key. Bounds on `t` cannot serve, since parameters with different periods share it.
 
-**Tests.** `tests/frontends/test_rain_as_coverages.py`, as an expected failure.
+**Cost.** Programs that read such a parameter by its plain name must name a `timespan`, or read `tp_3h` and `tp_6h`.
+
+**Tests.** `tests/frontends/test_awkward_holdings.py`.

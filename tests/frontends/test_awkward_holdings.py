@@ -176,3 +176,19 @@ def test_gaps_among_analyses_that_have_a_step_key_are_refused(cluster, http):
         got = http.get(path + asked)
         assert got.status_code == 409 and got.json()["missing"][0]["count"] == lacking
     assert len(valid_times(http, collection, "datetime=2020-01-03/..")) == 4
+
+
+def test_totals_of_different_lengths_have_names_of_their_own(cluster, http):
+    keys = {"expver": "0029", "paramId": 228228, "productDefinitionTemplateNumber": 8}
+    periods = [(6, 9), (6, 12), (12, 15), (12, 18)]
+    cluster.connect().ingest(
+        gribs.message(keys | {"stepRange": f"{start}-{end}"}, values=[end - start] * 496)
+        for start, end in periods
+    )
+    [collection] = collections(http, "0029")
+    got = http.get(f"/edr/collections/{collection}/position?coords=POINT(10 50)").json()
+    [coverage] = got["coverages"]
+    assert {name: own["values"] for name, own in coverage["ranges"].items()} == {
+        "tp_3h": [3, None, 3, None],
+        "tp_6h": [None, 6, None, 6],
+    }

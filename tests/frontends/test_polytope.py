@@ -266,6 +266,23 @@ def test_each_run_has_its_own_valid_times(earthkit, cluster):
     assert [(own.day, own.hour) for own in rows.t] == [(d + s // 24, s % 24) for d, s in runs]
 
 
+def test_a_series_of_many_runs_grows_only_with_their_number(earthkit, cluster):
+    days = np.datetime64("2020-01-01") + np.arange(100)
+    keys = [
+        {"expver": "many", "dataDate": int(str(day).replace("-", "")), "step": step}
+        for day in days
+        for step in (0, 6)
+    ]
+    cluster.connect().ingest(
+        [gribs.message(own, values=[n] * 684, grid="global_ll") for n, own in enumerate(keys)]
+    )
+    runs = earthkit({"expver": "many", "date": "all", "step": "0/6", "feature": SERIES}).to_xarray()
+    assert [values.values.tolist() for run in runs for values in run.values()] == [
+        [2 * n, 2 * n + 1] for n in range(100)
+    ]
+    assert [run.t.values[1] for run in runs] == list(days + np.timedelta64(6, "h"))
+
+
 def test_a_ring_closed_by_its_own_first_vertex_and_a_resumed_download(connect, tmp_path):
     ring = [[20, 0], [20, 60], [60, 60], [60, 0]]
     request = CLIMATE | {"model": "icon", "param": "2t"}

@@ -37,7 +37,7 @@ def as_number(text: str) -> float | int:
 class Arrangement:
     """Any other key that varies goes into the parameter's name, as in `2t_icon`."""
 
-    NAMED_IF_OVERLAPPING: tuple[str, ...] = ("timespan",)
+    NAMED_IF_OVERLAPPING: tuple[str, ...] = ()
 
     def __init__(self, result: Result) -> None:
         series = result.series()

@@ -23,6 +23,7 @@ from cubelake.geometry import Trajectory, is_points, on_path
 from cubelake.query import incomplete
 
 Json = dict[str, Any]
+MOST_SPREAD = 64  # runs on one axis of time, which takes room by the square of their number
 _RUN = {True: "Forecast date", False: "reference_time"}
 
 
@@ -85,7 +86,7 @@ class _Coverages:
         monthly = all("month" in own[0].variable.axes for own in layout.variables.values())
         # Given a forecast date, covjsonkit puts the first point's labels on all points, and all
         # runs on one axis of time. So each run is then spread over the times of all.
-        has_date = not (monthly or layout.has_several_labels)
+        has_date = not (monthly or layout.has_several_labels or len(layout.runs()) > MOST_SPREAD)
         shared = np.unique(layout.valid) if has_date and len(layout.runs()) > 1 else None
         for layer in layout.layers:
             for number in layout.numbers:

@@ -22,7 +22,7 @@ class AreaLayout(Arrangement):
 
 
 class PointLayout(AreaLayout):
-    NAMED_IF_OVERLAPPING = ("timespan", "gridspec")
+    NAMED_IF_OVERLAPPING = ("gridspec",)
 
     def read(self, name: str, number: str, layer: GridLevel, when: slice) -> Floats:
         block = super().read(name, number, layer, when)
