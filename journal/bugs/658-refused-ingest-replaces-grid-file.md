@@ -1,6 +1,6 @@
 # 658. A refused ingest has still replaced the grid file
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `Lake.ingest` saves the grid file first, as an upload of its own. Only its docstring says so.
 
-**Fix.** None yet. Replace the file after the fields are saved, or at least say in the refusal that it was replaced.
+**Fix.** The file is checked first, and replaces another only after the fields are saved.
 
-**Tests.** `tests/client/test_refused_grid_file.py`, as an expected failure.
+**Cost.** Until the call returns, its fields are placed by the old file. If the writer may not replace that, the fields are saved and the call still fails.
+
+**Tests.** `tests/client/test_grid_files.py`.

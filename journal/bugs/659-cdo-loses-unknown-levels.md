@@ -1,6 +1,6 @@
 # 659. In NetCDF, some levels are no levels to CDO, and soil layers break CF
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `level_attributes` in `client/export/cf.py` gives no `axis` to a kind of level that it does not list, so `netcdf.py` splits the variable as it would by member. Soil depths have `axis` and no `units`.
 
-**Fix.** None yet. List ICON's levels and the other common kinds, and give soil depths their edition's units.
+**Fix.** The other kinds whose direction is known are listed, with the unit 1 as in the release. Leaving an unknown kind as an axis without `axis` was tried: CDO then reads it as a row of the grid. With `axis` and no direction the file breaks CF.
 
-**Tests.** `tests/client/test_kinds_of_level.py`, as an expected failure.
+**Cost.** A kind with no known direction, such as isothermal surfaces, is still split into one variable for each level.
+
+**Tests.** `tests/client/test_netcdf.py`.

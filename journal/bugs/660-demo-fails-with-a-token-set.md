@@ -1,6 +1,6 @@
 # 660. The demo fails if `CUBELAKE_TOKEN` is set
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The variable now comes before a folder's token. The tour passes its own token, but `_download_and_cut` in `demo/referee.py` connects without one.
 
-**Fix.** None yet. Pass the folder's token there too.
+**Fix.** The check passes the folder's token.
 
-**Tests.** `tests/cli/test_demo_token.py`, as an expected failure.
+**Cost.** None.
+
+**Tests.** `tests/cli/test_demo.py`.

@@ -14,7 +14,7 @@ from cubelake.local import LocalCluster
 
 def test_the_demo_checks_its_answers_stays_up_and_cleans_up(tmp_path):
     command = [sys.executable, "-m", "cubelake", "demo", "--years", "2", "--stay"]
-    env = os.environ | {"TMPDIR": str(tmp_path)}
+    env = os.environ | {"TMPDIR": str(tmp_path), "CUBELAKE_TOKEN": "of.another.lake"}
     with subprocess.Popen(
         command, stdout=subprocess.PIPE, text=True, cwd=tmp_path, env=env
     ) as demo:

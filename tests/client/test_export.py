@@ -200,7 +200,7 @@ def test_a_probability_is_a_variable_of_its_own_and_a_spread_lends_no_label():
         ({"levtype": "depthbelowsea"}, "down"),
         ({"levtype": "sfc", "levelkind": "depthbelowlandlayer"}, "down"),
         ({"levtype": "sfc", "levelkind": "heightaboveground"}, "up"),
-        ({"levtype": "sigma"}, None),
+        ({"levtype": "isothermal"}, None),
     ],
 )
 def test_levels_point_only_the_way_that_is_known(keys, positive):

@@ -114,6 +114,17 @@ def test_each_site_needs_the_same_file(shared_cluster, tmp_path):
         lake.extract(request, reduce="area-mean")
 
 
+def test_only_an_ingest_that_succeeds_replaces_the_grid_file(shared_cluster, tmp_path):
+    lake, keys = shared_cluster.connect(), {"case": "refused"}
+    lake.ingest(field(40), set=keys, grid=csv_file(tmp_path))
+    other = {"grid": csv_file(tmp_path, 1), "replace_grid": True}
+    with pytest.raises(cubelake.Conflict, match="bytes"):
+        lake.ingest(field(40, step=6), set=keys | {"step": 0}, **other)
+    assert cells_of(lake, "refused") == INSIDE.tolist()
+    lake.ingest(field(40), set=keys, **other)
+    assert cells_of(lake, "refused") != INSIDE.tolist()
+
+
 def test_a_snapshot_keeps_the_grid_file_that_it_had(shared_cluster, tmp_path):
     lake, request = shared_cluster.connect(), {"case": "snapshot", "feature": BOX}
     lake.ingest(field(5), set={"case": "snapshot"}, grid=csv_file(tmp_path))

@@ -27,7 +27,7 @@ from cubelake.client.write.copying import copy
 from cubelake.client.write.options import Expiry, WriteOptions, as_texts, expiry_text
 from cubelake.client.write.sealing import seal_sites
 from cubelake.client.write.step import Step
-from cubelake.errors import BadRequest
+from cubelake.errors import BadRequest, Conflict
 from cubelake.host.extras import naming_extras
 from cubelake.protocol.api import (
     Copied,
@@ -257,19 +257,25 @@ class Lake:
     ) -> Receipt:
         """Save files, folders or bytes, or an iterable of them. Returns once all are saved.
 
-        `grid` is a grid file, which is saved first, as by `add_grid`. A higher `attempt` replaces
-        the steps that it writes, `supersede` also hides all later ones, and `replace` corrects only
-        these fields. `dry_run` says what would be hidden, and saves nothing.
-        With `part` and `of`, each step
-        waits for the other parts. `schedule` says at which times these variables are written.
+        `grid` is a grid file, as for `add_grid`. It replaces another only once all are saved.
+        A higher `attempt` replaces the steps that it writes, `supersede` also hides all later ones,
+        and `replace` corrects only these fields. `dry_run` says what would be hidden, and saves
+        nothing. With `part` and `of`, each step waits for the other parts. `schedule` says at which
+        times these variables are written.
         Only the members of a `project` see it, until it is published.
         """
         from cubelake.client.write.ingest import ingest
         from cubelake.client.write.sources import rereadable
 
+        replacement = None
         if grid is not None and not dry_run:
             paths_or_bytes = rereadable(paths_or_bytes)
-            self.add_grid(grid, paths_or_bytes, site, replace=replace_grid)
+            try:
+                self.add_grid(grid, paths_or_bytes, site)
+            except Conflict:
+                if not replace_grid:
+                    raise
+                replacement = grid
         options = WriteOptions(
             site=self._gateways.site_named(site),
             stream=stream,
@@ -285,7 +291,10 @@ class Lake:
             dry_run=dry_run,
         )
         with reporting(progress, "ingesting") as report:
-            return ingest(self._gateways, options, paths_or_bytes, report)
+            receipt = ingest(self._gateways, options, paths_or_bytes, report)
+        if replacement is not None:
+            self.add_grid(replacement, paths_or_bytes, site, replace=True)
+        return receipt
 
     @naming_extras()
     def add_grid(

@@ -15,6 +15,7 @@ from cubelake.demo.archive import Archive, Year
 from cubelake.demo.places import BASIN, BASIN_OUTLINE, CITY, CITY_POINT
 from cubelake.errors import CubelakeError
 from cubelake.grib.codes import library, opened
+from cubelake.local import LocalCluster
 from cubelake.model.arrays import Ints
 
 # By model and param: the dates, and for each place its values[date, cell].
@@ -70,7 +71,7 @@ def _cells(message: bytes) -> dict[str, Ints]:
 def _download_and_cut(
     folder: Path, archive: Archive, cells: dict[str, Ints], file: Year
 ) -> tuple[int, Cut]:
-    with connect(folder) as lake:
+    with connect(folder, token=LocalCluster(folder).token) as lake:
         whole = lake.download(archive.request(file))
     assert isinstance(whole, bytes)
     rows: dict[str, list[tuple[int, NDArray[np.float64]]]] = {}

@@ -43,12 +43,18 @@ _LEVELS = {  # standard name, units, and the way that they grow
     "hl": ("height", "m", "up"),
     "dp": ("depth", "m", "down"),
     "depthbelowsea": ("depth", "m", "down"),
-    "depthbelowland": ("", "", "down"),  # in cm in GRIB1, and in m in GRIB2
-    "depthbelowlandlayer": ("", "", "down"),
     "heightabovesea": ("altitude", "m", "up"),
     "heightaboveground": ("height", "m", "up"),
     "pt": ("air_potential_temperature", "K", "up"),
 }
+_OTHER_LEVELS = {  # They keep their stored numbers, whose units may differ by edition.
+    "down": "generalvertical generalverticallayer hybridlayer hybridpressure sigma sigmalayer eta"
+    " isobaricinpa isobariclayer depthbelowland depthbelowlandlayer depthbelowsealayer soil"
+    " soillayer snow snowlayer seaicelayer oceanmodel oceanmodellayer",
+    "up": "pv potentialvorticity thetalayer hybridheight heightabovesealayer"
+    " heightabovegroundlayer pressurefromgroundlayer",
+}
+_LEVELS |= {kind: ("", "1", way) for way, own in _OTHER_LEVELS.items() for kind in own.split()}
 
 
 def udunits(units: str) -> str:
