@@ -8,8 +8,8 @@
 
 **Cause.** `point_series` in `frontends/covjson/polytope.py` spreads each run over the valid times of all runs, and repeats those times in each coverage. ERA5's rain has two runs a day.
 
-**Fix.** More than 64 runs come as one Dataset each, as labelled points do. Giving runs that share no time as one coverage would have put one run's date on all.
+**Fix.** More than 32 runs come as one Dataset each, as labelled points do. Giving runs that share no time as one coverage would have put one run's date on all.
 
-**Cost.** The answer's shape changes at 64 runs.
+**Cost.** The answer's shape changes at 32 runs.
 
 **Tests.** `tests/frontends/test_polytope.py`.

@@ -10,6 +10,6 @@
 
 **Fix.** A `timespan` that varies goes into the name, like any other key. Bounds on `t` cannot serve, since parameters with different periods share it.
 
-**Cost.** Programs that read such a parameter by its plain name must name a `timespan`, or read `tp_3h` and `tp_6h`.
+**Cost.** Totals from the start of a run, such as 0-3 and 0-6, share `tp_fs`, as running totals do. Programs that read such a parameter by its plain name must name a `timespan`, or read `tp_3h` and `tp_6h`.
 
 **Tests.** `tests/frontends/test_awkward_holdings.py`.

@@ -23,7 +23,7 @@ from cubelake.geometry import Trajectory, is_points, on_path
 from cubelake.query import incomplete
 
 Json = dict[str, Any]
-MOST_SPREAD = 64  # runs on one axis of time, which takes room by the square of their number
+MOST_SPREAD = 32  # runs on one axis of time, which takes room by the square of their number
 _RUN = {True: "Forecast date", False: "reference_time"}
 
 
