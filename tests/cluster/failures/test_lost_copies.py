@@ -1,11 +1,13 @@
-"""What copying and correcting do when one of two sites has lost a field."""
+"""What writers' calls do when one of two sites has lost a field."""
 
+import contextlib
 import time
 
 import pytest
 
+import cubelake
 from tests.cluster.failures.test_loss import delete, flip_a_byte
-from tests.lake import COPIES, Simulation, eventually, volume_files
+from tests.lake import COPIES, PARAMS, Simulation, eventually, volume_files
 
 DAY = 86400
 
@@ -15,14 +17,19 @@ def cluster(make_module_cluster):
     return make_module_cluster(sites=("orca", "lynx"), nodes=1, copies=1, settings=COPIES)
 
 
-def copy_and_lose(cluster, run, spoil):
-    """Saves a field at Orca, and copies it to Lynx for a year, where it is then lost."""
-    lake, node = cluster.connect("orca"), "lynx-node-1"
-    lake.ingest(run.field(0))
-    lake.copy({"expver": run.expver}, "lynx", "1y")
-    cluster.stop(node)
+def lose(cluster, run, spoil):
+    """Spoils the volume that has the run's first field at Lynx."""
+    cluster.stop(node := "lynx-node-1")
     spoil(next(path for path in volume_files(cluster, node) if run.field(0) in path.read_bytes()))
     cluster.start(node)
+
+
+def copy_and_lose(cluster, run, spoil):
+    """Saves a field at Orca, and copies it to Lynx for a year, where it is then lost."""
+    lake = cluster.connect("orca")
+    lake.ingest(run.field(0))
+    lake.copy({"expver": run.expver}, "lynx", "1y")
+    lose(cluster, run, spoil)
     eventually(lambda: missing_at_lynx(lake, run) == ["lost"])
     return lake
 
@@ -46,3 +53,33 @@ def test_a_correction_hides_and_outlasts_a_copy_that_is_lost(cluster):
     receipt = lake.ingest(Simulation("l002", seed=1).field(0), replace=True)
     assert {one.site for one in receipt.hidden} == {"orca", "lynx"}
     assert receipt.steps[0].expires > time.time() + 360 * DAY
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lost copy counts as a rival")
+def test_a_moved_field_can_be_reinstated_once_its_copy_is_lost(cluster):
+    run = Simulation("l003")
+    lake = copy_and_lose(cluster, run, delete)
+    lake.withdraw({"expver": run.expver}, "moved", site="orca", free=True)
+    assert lake.reinstate({"expver": run.expver}, site="orca").steps == 1
+    run.check_readable(lake, [0], ["2t"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are saved in the lost place")
+def test_other_bytes_do_not_restore_one_lost_field_of_a_copied_step(cluster):
+    lake, run = cluster.connect("orca"), Simulation("l004")
+    lake.ingest(run.steps([0]))
+    lake.copy({"expver": run.expver}, "lynx")
+    lose(cluster, run, delete)
+    with contextlib.suppress(cubelake.Conflict):
+        lake.ingest(Simulation("l004", seed=1).field(0), "lynx")
+    assert missing_at_lynx(lake, run) == ["lost"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the step is saved with the lost one")
+def test_a_waiting_part_that_was_lost_can_be_sent_again(cluster):
+    lake, run = cluster.connect("lynx"), Simulation("l005")
+    lake.ingest(run.field(0), part=0, of=2, attempt=1)
+    lose(cluster, run, delete)
+    for number, param in enumerate(PARAMS):
+        lake.ingest(run.field(0, param), part=number, of=2, attempt=1)
+    assert missing_at_lynx(lake, run) == []
