@@ -1,5 +1,8 @@
 """Calls that meet a step which was saved, corrected or copied before they arrived."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from tests.lake import Simulation
@@ -34,3 +37,52 @@ def test_freeing_as_of_a_dry_run_spares_the_copy_of_a_later_correction(lake):
     order = {"selector": selector, "reason": "wrong", "free": True, "as_of": seen.snapshot}
     lake.call("POST", "/v1/withdrawals", order)
     assert not lake.download(new.request([0], site="lynx"), partial=True).missing
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy and the original are told")
+def test_a_late_subscriber_hears_once_of_a_step_that_was_corrected_at_its_copy(lake):
+    selector = {"expver": "s003"}
+    lake.ingest(Simulation("s003").steps([0]))
+    lake.copy(selector, "lynx")
+    lake.ingest(Simulation("s003", seed=1).field(0), "lynx", replace=True)
+    kinds = [event.kind for event in lake.subscribe(selector, timeout=0)]
+    assert kinds == ["step", "withdrawn", "backfill"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the snapshot is called whole")
+def test_a_snapshot_still_lacks_a_superseded_field_once_its_variable_has_gone_on(lake):
+    run = Simulation("s004")
+    lake.ingest([run.steps(range(12), ["2t"]), run.field(0, "msl")])
+    lake.ingest(Simulation("s004", seed=1).field(0), attempt=1)
+    lake.ingest(run.field(9, "msl"))
+    request = run.request([0], param="all")
+    first = lake.download(request, partial=True)
+    lake.ingest(run.field(11, "msl"))
+    assert lake.download(request, partial=True, as_of=first.snapshot).missing == first.missing
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="a site that answers is called unreachable")
+def test_a_saved_step_is_whole_while_two_attempts_go_on_at_two_sites(make_cluster):
+    cluster, run, stop = make_cluster(sites=("orca", "lynx")), Simulation(), threading.Event()
+    cluster.links.set("orca", "lynx", delay=0.02)
+    lake = cluster.connect("orca")
+
+    def write(site, attempt, first):
+        for day in range(first, first + 1000):
+            if stop.is_set():
+                return
+            lake.ingest(run.field(day), site, attempt=attempt)
+
+    lake.ingest(run.steps([0]), "orca")
+    lake.ingest(run.steps([1]), "lynx")
+    with ThreadPoolExecutor(4) as threads:
+        jobs = [
+            threads.submit(write, site, 1 + n % 2, 1000 * (n + 1))
+            for n, site in enumerate(["orca", "lynx"] * 2)
+        ]
+        try:
+            answers = [lake.download(run.request([0, 1]), partial=True) for _ in range(30)]
+        finally:
+            stop.set()
+    assert [job.result() for job in jobs] == [None] * 4
+    assert {one.reason for answer in answers for one in answer.missing} == set()
