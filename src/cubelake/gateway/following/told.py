@@ -99,13 +99,15 @@ class Told:
 
         The time of an order is kept for good, and that of a save only for a while.
         """
-        for end in log.next_deeds(moment, deed.variables, deed.number):
-            ends_at = log.time_of(end) if end.act in HIDES and deed.act == Act.SAVE else 0.0
-            for other in self._others(log) if ends_at else ():
+        ends = log.next_deeds(moment, deed.variables, deed.number) if deed.act == Act.SAVE else ()
+        for end in (one for one in ends if one.act in HIDES):
+            for other in self._others(log):
                 rivals = end.variables & other.will(Act.SAVE, moment)
-                ends = (one for one in other.coming(moment) if one.act == Act.SUPERSEDE)
-                if any(e.variables & rivals and 0 < other.time_of(e) < ends_at for e in ends):
-                    yield other
+                for rival_end in other.coming(moment):
+                    if rival_end.act == Act.SUPERSEDE and rival_end.variables & rivals:
+                        ours, theirs = log.entry_of(end), other.entry_of(rival_end)
+                        if ours and theirs and 0 < theirs.made_at < ours.made_at:
+                            yield other
 
     def _of_new_version(self, moment: Moment, deed: Deed) -> Variables:
         """The fields of an original, or those of a reinstatement that others may hold otherwise."""
