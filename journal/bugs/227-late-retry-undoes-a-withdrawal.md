@@ -10,8 +10,12 @@
 
 **Fix.** From format 4 on, each stream also keeps the uploads of its steps until those expire. Steps that were saved earlier have only the old memory.
 
-Two leads of this row were not reproduced: numbers that are used again after a rescue, and changes past `MOST_TOUCHES` or `STAMPS_KEPT`.
+The row's other leads:
+
+- `MOST_TOUCHES` is gone, with the fix of [219](219-change-never-announced.md). Each of 21 withdrawals of part of one step is told.
+- Changes past `STAMPS_KEPT` are not dropped. Their order can repeat a field ([220](220-step-announced-twice.md)), and a sequence that depends on it is refused ([222](222-resuming-repeats-and-skips.md)).
+- **Open:** a run that a rescue has lost whole leaves no trace, so it is numbered from 1 if it is written again. A position raises `Conflict`, but a bare sequence skips steps. Refusing every sequence at a site that was ever rescued was judged worse.
 
 **Cost.** 16 bytes for each upload of a live step. An upload that goes back in time looks at that moment's streams once.
 
-**Tests.** `tests/simulations/test_lasting.py`.
+**Tests.** `tests/simulations/test_lasting.py` and `tests/gateway/test_events_against_a_model.py`. The open case is expected to fail in `tests/cluster/failures/test_rescue.py`.

@@ -1,6 +1,6 @@
 # A drain broke a read that began before an expiry
 
-**Status.** The drain is fixed. Four downloads of 55 that were [refused on slow disks](../sharing-disks.md) were not reproduced.
+**Status.** The drain is fixed. Four downloads of 55 that were [refused on slow disks](../sharing-disks.md) showed no fault when tried again. For 100 s, three readers downloaded steps around their expiry while nodes were paused in turn. 2,003 downloads were whole and exact. The other 1,748 were refused as `expired`, and none listed more fields than had passed their stated expiry. Real slow disks were not tried.
 
 **Found by.** A model testing the storage core.
 

@@ -1,5 +1,7 @@
 """Streams that expired long ago leave the catalog, and their sequences stay taken."""
 
+import pytest
+
 from cubelake.catalog import records
 from cubelake.catalog.rules import forgetting
 from cubelake.catalog.rules.apply import apply
@@ -13,6 +15,7 @@ from cubelake.gateway.writing.fields import UploadedField
 from cubelake.model.field import Variable
 from cubelake.protocol.api import StreamListing
 from cubelake.query import parse_request
+from tests.simulations import paper
 from tests.simulations.test_long_histories import lines_run
 
 
@@ -110,3 +113,30 @@ def test_a_stream_stays_while_another_site_has_live_steps_of_its_simulation(monk
         for record in records.Expire(2.0), records.Close([volume]), records.Drop(volume):
             assert apply(state, record)
     assert forgetting.due(state, {"s1"}) == ["s0", "s2"]
+
+
+@pytest.mark.parametrize(("version", "kept"), [(3, ["gone", "live"]), (4, ["live"])])
+def test_a_selectors_cursor_keeps_nothing_of_a_forgotten_simulation(version, kept):
+    apply(state := State(), records.Upgrade(version))
+    volume, _ = write(state, "gone", 0, 1.0), write(state, "live", 0, 99.0)
+    for stream, name in ("gone", "files\nhash"), ("live", "files\nhash"), ("gone", "by name"):
+        apply(state, records.MoveCursor(stream, name, 1, "ana"))
+    for record in records.Expire(2.0), records.Close([volume]), records.Drop(volume):
+        assert apply(state, record)
+    apply(state, records.Forget(["gone"]))
+    assert View(state).streams_with_cursor("ana", "files\nhash") == kept
+    assert View(state).streams_with_cursor("ana", "by name") == ["gone"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attempts are kept for good")
+def test_a_forgotten_simulation_leaves_no_record_of_its_attempts():
+    site = paper.Site("orca")
+    site.save(1, 1, attempt=1)
+    site.save(1, 2, attempt=2)
+    site.apply(records.Expire(2e9))
+    for volume in list(site.state.tables.volumes):
+        site.apply(records.Drop(volume))
+    site.apply(records.Forget(list(site.state.tables.streams)))
+    if site.state.tables.streams:
+        pytest.fail("the simulation was not forgotten")
+    assert not site.record.claims

@@ -181,7 +181,7 @@ def follow(seed, acts, say=None):
     late.catch_up(dice)
 
 
-@pytest.mark.parametrize("seed", [*range(40), 974, 2343, 6779])
+@pytest.mark.parametrize("seed", [*range(40), 974, 2343, 5897, 6779])
 def test_each_field_is_told_as_it_comes_and_goes(seed, monkeypatch):
     monkeypatch.setattr(stamps, "STAMPS_KEPT", 2 if seed % 2 else 32)
     follow(seed, ACTS + ["expire"] * (seed % 4 > 1))
@@ -212,9 +212,22 @@ def test_several_orders_in_one_entry_are_told_in_turn(seed, version):
     assert subscriber.catch_up(dice)[1].keys() == withdrawals.keys()
 
 
+def test_each_of_many_withdrawals_of_parts_of_one_step_is_told():
+    dice, lake = random.Random(0), Lake()
+    site, live, late = lake.sites[0], Subscriber(lake, None), Subscriber(lake, None)
+    lake.save(site, {(n, 1) for n in range(len(KEYS))})
+    late.catch_up(dice), live.catch_up(dice)
+    for turn in range(41):
+        lake.now += 1
+        lake.order(site, "reinstated" if turn % 2 else "withdrawn", [1], KEYS[0])
+        lake.shown[site] = {(n, 1): 100 for n in range(len(KEYS)) if site.holds(1, n)}
+        assert live.catch_up(dice)[1 - turn % 2] == {(0, 1): 1}
+    assert late.catch_up(dice)[1] and (0, 1) not in late.mirror
+
+
 @pytest.mark.xfail(
     raises=AssertionError, reason="with no times, one of several sites' versions is told twice"
 )
 def test_a_late_subscriber_hears_once_of_a_field_that_several_sites_corrected(monkeypatch):
     monkeypatch.setattr(stamps, "STAMPS_KEPT", 2)
-    follow(5897, ACTS)
+    follow(6092, ACTS)

@@ -7,14 +7,16 @@ import numpy as np
 import psutil
 import pytest
 
-from cubelake.errors import Outgrown
+from cubelake.errors import Outgrown, TooLarge
 from cubelake.flow.effort import ALLOWANCE, within
 from cubelake.gateway.http.bodies import parse_query
 from cubelake.gateway.reading.cells import select_cells
 from cubelake.gateway.reading.reducing import MOST_SEGMENTS, _Flow
+from cubelake.geometry.regions import selection
 from cubelake.geometry.regions.selection import select_regions
 from cubelake.model.field import GridSpec
 from cubelake.query import judge, parse_request
+from tests.client.test_grid_files import AREA, LATITUDE, LONGITUDE, SIZE, field, icon_file
 from tests.lake import Simulation
 
 FINE = GridSpec("fine", "healpix", 12 * 2048**2, {"nside": 2048, "order": "nested"})
@@ -56,6 +58,40 @@ def test_a_basin_is_small():
     within(ALLOWANCE["small"], work_out, keys)
     within(ALLOWANCE["small"], work_out, keys | {"reduce": FRACTIONS})
     assert parse_request(keys).effort == 0
+
+
+def on_a_grid_file(feature, reduce, scale=1):
+    request = parse_request({"feature": feature, "reduce": reduce})
+    grid, columns = (
+        GridSpec("file", "unstructured_grid", SIZE),
+        [LATITUDE / scale, LONGITUDE / scale],
+    )
+    return select_regions(grid, request.feature, [*columns, AREA], request.reduce.area)
+
+
+def test_a_long_outline_on_a_fine_grid_file_is_refused_before_it_is_drawn():
+    with pytest.raises(TooLarge, match="steps of outline"):
+        on_a_grid_file({"type": "polygon", "shape": ZIGZAG}, FRACTIONS, scale=20)
+
+
+def test_the_cells_of_overlapping_regions_count_together(monkeypatch):
+    monkeypatch.setattr(selection, "MAX_PLACED_CELLS", 2 * SIZE)
+    square = {"type": "Polygon", "coordinates": [[[-30, 20], [30, 20], [30, 70], [-30, 70]]]}
+    features = [{"type": "Feature", "geometry": square, "properties": {"n": n}} for n in range(3)]
+    with pytest.raises(TooLarge, match="cells in all its regions"):
+        on_a_grid_file(
+            {"type": "FeatureCollection", "features": features}, {"area": "mean", "by": "n"}
+        )
+
+
+def test_a_tangle_on_a_grid_file_is_tried_by_a_child(make_cluster, tmp_path):
+    cluster = make_cluster(gateways=1)
+    (lake := cluster.connect()).ingest(field(1), grid=icon_file(tmp_path, 1))
+    gateway = psutil.Process(cluster.pid("kestrel-gateway-1"))
+    before = set(gateway.children())
+    tangle = {"type": "polygon", "shape": (np.array(TANGLE[:400]) * 20 + [45, 0]).tolist()}
+    assert lake.extract({"param": "all"}, feature=tangle, reduce=FRACTIONS).series()
+    assert set(gateway.children()) - before
 
 
 def test_many_cells_are_selected_by_a_child_and_cross_between_sites_once(make_cluster):

@@ -7,7 +7,9 @@ import pytest
 from tests.lake import BOX, Simulation
 from tests.skipping import BELIEVE_SKIPS, BRIEF, SkippingCluster
 
-PRIVATE, COPIED, WITHDRAWN, PUBLISHED, GONE, SECRET = (Simulation(f"f00{n}") for n in range(6))
+PRIVATE, COPIED, WITHDRAWN, PUBLISHED, GONE, SECRET, AWAITED = (
+    Simulation(f"f00{n}") for n in range(7)
+)
 GONE_NAME, SECRET_NAME = "gone", "secret"
 REMEMBER_ONE = """
 from cubelake.catalog.rules import forgetting
@@ -64,8 +66,10 @@ def orca(make_module_cluster):
     orca.copy(named(COPIED), to="lynx", expires="1y")
     orca.ingest(SECRET.steps([0]), stream=SECRET_NAME, project="p1", expires=BRIEF)
     orca.ingest(GONE.steps([0]), stream=GONE_NAME)
-    for followed in GONE_NAME, *map(named, (PRIVATE, COPIED, WITHDRAWN, PUBLISHED)):
-        hear(orca, followed)
+    orca.ingest(AWAITED.steps([0]))
+    for run in PRIVATE, COPIED, WITHDRAWN, PUBLISHED, AWAITED:
+        hear(orca, named(run))
+    orca.withdraw(named(AWAITED), reason="wrong forcing", free=True)
     orca.withdraw(named(WITHDRAWN), reason="wrong forcing", site="orca", free=True)
     orca.withdraw(GONE_NAME, reason="wrong forcing", free=True)
     cluster.expire_brief_steps()
@@ -92,11 +96,15 @@ def test_a_published_run_stays_published(orca):
     assert not outsider.extract(PUBLISHED.request([2], feature=BOX), partial=True).missing
 
 
+def test_a_cursor_hears_that_a_whole_run_was_withdrawn(orca):
+    assert hear(orca, named(AWAITED)) == [("withdrawn", "19900101")]
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a run that is gone everywhere loses its withdrawals"
 )
-def test_a_late_subscriber_hears_that_a_whole_run_was_withdrawn(orca):
-    assert [kind for kind, _ in hear(orca, GONE_NAME)] == ["withdrawn"]
+def test_a_late_subscriber_with_no_cursor_hears_that_a_whole_run_was_withdrawn(orca):
+    assert [event.kind for event in orca.subscribe(GONE_NAME, after=1, timeout=0)] == ["withdrawn"]
 
 
 def test_only_its_project_can_tell_that_a_private_run_was_forgotten(orca):

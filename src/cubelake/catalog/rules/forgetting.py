@@ -2,7 +2,7 @@
 
 Each leaves 16 bytes: a hash of its name, and the last number that was given out under that name.
 Its simulation also leaves its keys and times, so that a snapshot which had it can be refused.
-A stream stays while the subscribers of a run that lives on need it.
+A stream stays while a cursor, or the subscribers of a run that lives on, need it.
 """
 
 import itertools
@@ -12,6 +12,7 @@ import numpy as np
 import xxhash
 from msgspec.structs import replace
 
+from cubelake.catalog.simulations import cursors
 from cubelake.catalog.state.extents import IN_VOLUME
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
@@ -64,12 +65,13 @@ def due(state: State, live_elsewhere: Set[str] = frozenset()) -> list[str]:
     streams = state.tables.streams
     if len(streams) - len(state.live_streams) < SPENT_KEPT + FORGOTTEN_AT_ONCE:
         return []
-    live_here = {stream.source for stream in streams.values() if stream.expiries}
+    followed = {stream.source for stream in streams.values() if stream.expiries}
+    followed |= cursors.lagging(state.tables)
 
     def is_needed(stream: Stream) -> bool:
         """It shows that other sites' steps are copies, or says what was withdrawn."""
         is_shared = not live_elsewhere.isdisjoint((stream.source, *stream.default_names))
-        return is_shared or bool(stream.hidings and stream.source in live_here)
+        return is_shared or bool(stream.hidings and stream.source in followed)
 
     expired = (streams[name] for _, name in state.by_change.above(-1) if not streams[name].expiries)
     oldest = [stream for stream in expired if not is_needed(stream)]
@@ -99,6 +101,8 @@ def forget(state: State, names: list[str]) -> None:
             used[_within(simulation.project, simulation.name)] = simulation.last
         traces += [(name_hash(name), last) for name, last in used.items()]
         tables.unread.pop(stream.name, None)
+    if tables.format >= 4:
+        cursors.forget(tables, {stream.simulation for stream in gone} - tables.simulations.keys())
     state.lapsed_spans = None
     tables.forgotten += np.array(traces, TRACE).tobytes()
     unheld = set(state.remove_streams(gone)).difference(state.staged_fields()["variable"].tolist())

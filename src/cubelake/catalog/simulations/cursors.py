@@ -39,6 +39,24 @@ def move(tables: Tables, record: MoveCursor) -> bool:
     return True
 
 
+def lagging(tables: Tables) -> set[str]:
+    """The simulations with changes that one of their cursors has yet to pass."""
+    return {
+        stream
+        for subject, own in tables.own_cursors.items()
+        for stream, name in own
+        if (simulation := tables.simulations.get(stream))
+        and position(tables, subject, stream, name).bookmark.after < simulation.last
+    }
+
+
+def forget(tables: Tables, forgotten: set[str]) -> None:
+    """Drops the parts that selectors' cursors have in these simulations, which they cannot find."""
+    for subject, own in list(tables.own_cursors.items()):
+        if gone := {(stream, name) for stream, name in own if stream in forgotten and "\n" in name}:
+            tables.own_cursors[subject] = {key: own[key] for key in own if key not in gone}
+
+
 def drop(tables: Tables, record: DropCursor) -> bool:
     own = dict(tables.own_cursors.pop(record.subject, {}))
     found = own.pop((record.stream, record.name), None) is not None

@@ -192,6 +192,9 @@ class Batcher:
         file = await self.grid_files.find(grid, as_of, plan.past.names)
         coordinates = file.coordinates if file else None
         if reduction and reduction.area:
+            if coordinates and reduction.area.fractions and call.size not in (None, "small"):
+                # Work on a grid file has no cap on its memory, so a child tries this part first.
+                await self._work_on(None, plan, call, _try_redrawing, feature)
             facts = grid, feature, coordinates, reduction, call.request_id, sealed
             found = await self._work_on(coordinates, plan, call, _over_area, *facts)
             read, reach = found
@@ -282,6 +285,12 @@ def _reduced(read: GridRead, reduction: Reduction, regions: int, sealed: float) 
             stage.statistics
         )
     return replace(read, seconds=seconds, sealed=sealed)
+
+
+def _try_redrawing(feature: geometry.Polygons) -> None:
+    from cubelake.geometry.regions import fractions  # shapely is slow to import
+
+    fractions.try_redrawing(feature)
 
 
 def _over_area(

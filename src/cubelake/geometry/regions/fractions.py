@@ -48,7 +48,7 @@ def crossed_cells(grid: Grid, lattice: Lattice, feature: Polygons) -> Crossed:
     pieces, regions, sheets = _on_sheets(_valid_shapes(feature), lattice.sheets())
     leg = min(LONGEST_LEG, grid.spacing)
     steps = shapely.length(pieces) / leg
-    check_limit(int(steps.sum()), 4 * MAX_CROSSINGS, "steps of outline", A_CROSSING)
+    _check_steps(steps)
     edges = np.flatnonzero(np.diff(steps.cumsum() // STEPS_AT_ONCE)) + 1
     parts = zip(*(np.split(own, edges) for own in (pieces, regions, sheets)), strict=True)
     found = [_crossed_by_pieces(grid, lattice, leg, *part) for part in parts]
@@ -84,7 +84,9 @@ def nearly_crossed_cells(grid: Grid, feature: Polygons) -> Crossed:
     Its share is counted from points scattered over the region, to a few hundredths.
     """
     found = []
-    outlines = shapely.segmentize(shapely.boundary(_valid_shapes(feature)), grid.spacing / 4)
+    outlines, leg = shapely.boundary(_valid_shapes(feature)), grid.spacing / 4
+    _check_steps(shapely.length(outlines) / leg)
+    outlines = shapely.segmentize(outlines, leg)
     for number, shape in each_region(feature):
         east, north = shapely.get_coordinates(outlines[number]).T
         edge = grid.nearest(north, east)[0]
@@ -100,6 +102,15 @@ def nearly_crossed_cells(grid: Grid, feature: Polygons) -> Crossed:
         shares = np.minimum(inside[inside > 0] / grid.areas(edge), 1)
         found.append(Crossed(np.full(len(shares), number), edge, shares))
     return _together(found)
+
+
+def try_redrawing(feature: Polygons) -> None:
+    """Does the one part of the work whose memory cannot be told beforehand. It needs no grid."""
+    _valid_shapes(feature)
+
+
+def _check_steps(steps: Floats) -> None:
+    check_limit(int(steps.sum()), 4 * MAX_CROSSINGS, "steps of outline", A_CROSSING)
 
 
 def _together(found: list[Crossed]) -> Crossed:

@@ -11,6 +11,7 @@ from cubelake.geometry.features import Polygons
 from cubelake.geometry.grids.base import FoundCells, Grid
 from cubelake.geometry.grids.cache import Coordinates
 from cubelake.geometry.grids.rows import RowGrid
+from cubelake.geometry.limits import MAX_PLACED_CELLS, check_limit
 from cubelake.geometry.regions.sampling import shares_on_grid
 from cubelake.geometry.regions.shapes import Shape, each_region, part_regions, region_count
 from cubelake.geometry.selection import area_of, cells_under, grids, is_line, nothing_inside
@@ -107,7 +108,11 @@ def in_columns(segments: Segments) -> tuple[Ints, Segments]:
 
 
 def _by_centre(grid: Grid, feature: Shape, *, weighed: bool) -> ListedCells:
-    several = [cells_under(grid, shape) for _, shape in each_region(feature)]
+    several, count = list[FoundCells](), 0
+    for _, shape in each_region(feature):  # They may overlap.
+        several.append(cells_under(grid, shape))
+        count += len(several[-1].index)
+        check_limit(count, MAX_PLACED_CELLS, "or more cells in all its regions")
     cells = FoundCells.joined(several)
     known = weighed and len(cells.index)
     weights = grid.weights(cells) if known else np.ones(len(cells.index))
