@@ -29,7 +29,6 @@ def test_a_restart_goes_on_while_an_older_site_is_silent():
     assert orca.save(1, 3, beside_older=True) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken to lack the run still")
 def test_an_older_site_counts_as_silent_before_its_cut_is_noticed():
     orca, answers = Site("orca"), [Surveyed([Held(False, False, None)], [], 3)]
     orca.save(0, 1, attempt=2)
@@ -46,6 +45,7 @@ def test_an_older_site_counts_as_silent_before_its_cut_is_noticed():
 
     async def silent_at(day):
         keys = {Run(NAME, None): [(0, (day * DAY, 0))]}
-        return (await comparer.look_elsewhere(keys, False, False)).silent
+        found = await comparer.look_elsewhere(keys, False, False)
+        return found.silent, found.perhaps_older
 
-    assert [asyncio.run(silent_at(day)) for day in (1, 2)] == [[], ["lynx"]]
+    assert [asyncio.run(silent_at(day)) for day in (1, 2)] == [([], set()), (["lynx"], {"lynx"})]

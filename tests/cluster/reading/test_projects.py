@@ -329,7 +329,6 @@ def test_publishing_opens_edr_polytope_joins_and_waiting_subscriptions(cluster):
     assert [event.sequence for event in waiting] == [1, 2]
 
 
-@pytest.mark.xfail(reason="an outsider's upload can get Forbidden after the cut")
 def test_a_restart_by_an_outsider_behind_a_cut_hides_nothing_of_the_project(make_cluster):
     cluster, run = make_cluster(sites=("orca", "lynx")), Simulation()
     writer, other = (
@@ -342,9 +341,12 @@ def test_a_restart_by_an_outsider_behind_a_cut_hides_nothing_of_the_project(make
         other.ingest(Simulation("0002", seed=1).steps([0]), supersede=True)
     writer.ingest(run.steps(range(3)), stream="ours", project="p1")
     other.ingest(Simulation(seed=1).steps([1]), supersede=True)
+    other.ingest(Simulation(seed=2).steps([0, 1]), supersede=True)
     cluster.links.heal("orca", "lynx")
     eventually(lambda: all(link["up"] for link in other.status()["links"]))
-    other.ingest(Simulation(seed=2).steps([0]), supersede=True)
+    with pytest.raises(cubelake.Forbidden):  # at once, though Orca's record may not have come
+        other.ingest(Simulation(seed=3).steps([0]), supersede=True)
+    other.withdraw(run.request([1]), "not ours", site="lynx")  # Orca now has the restarts too.
     Simulation(seed=2).check_readable(other, [0])
     writer.ingest(run.steps([3]), stream="ours")
     run.check(writer.extract(run.request(range(4), source="ours", feature=BOX)), range(4))

@@ -131,19 +131,21 @@ def test_a_restart_keeps_the_files_that_it_sent_before_it_changed_anything(conne
     assert hidden(job.ingest(old.steps([1], THIRD), supersede=True)) == [("orca", 2, 6, date(1))]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are spared only at one site")
 def test_a_restart_keeps_the_files_that_it_sent_to_another_site_before(connect):
     (old, new), job = versions("j013"), connect()
     connect().ingest(old.steps([0]))
     job.ingest(new.steps([0], THIRD), supersede=True)
     assert hidden(job.ingest(new.steps([0]), "lynx", supersede=True)) == [("orca", 1, 2, date(0))]
+    new.check_readable(job, [0], ["2t", "msl", *THIRD])
 
 
-def test_a_job_that_changes_a_file_which_it_had_only_repeated_starts_again(connect):
-    (old, new), job = versions("j008"), connect()
+@pytest.mark.parametrize(("expver", "site"), [("j008", "orca"), ("j018", "lynx")])
+def test_a_job_that_changes_a_file_which_it_had_only_repeated_starts_again(connect, expver, site):
+    (old, new), job = versions(expver), connect()
     connect().ingest(old.steps(range(4)))
     job.ingest(old.steps(range(4)), supersede=True)
-    assert hidden(job.ingest(new.steps([2]), supersede=True)) == [("orca", 2, 4, date(2))]
+    assert hidden(job.ingest(new.steps([2]), site, supersede=True)) == [("orca", 2, 4, date(2))]
+    assert not list(job.keys(old.request([3]), partial=True))
 
 
 @pytest.mark.parametrize(("expver", "attempt"), [("j009", None), ("j010", 2)])
@@ -177,13 +179,21 @@ def test_a_restart_that_repeats_a_constant_goes_on_in_the_attempt_that_it_named(
     assert job.ingest(new.steps([2])).attempt == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is spared only at one site")
 def test_a_named_restart_keeps_the_constant_that_it_sent_to_another_site(connect):
     (old, new), job = versions("j017"), connect()
     connect().ingest((constant := old.steps([0], THIRD)) + old.steps(range(2)), attempt=1)
     job.ingest(constant, attempt=2, supersede=True)
     receipt = job.ingest(new.steps([0]), "lynx", attempt=2, supersede=True)
     assert hidden(receipt) == [("orca", 2, 4, date(0))]
+    old.check_readable(job, [0], THIRD)
+
+
+def test_a_named_restart_replaces_the_constant_that_it_changes_at_another_site(connect):
+    (old, new), terms = versions("j019"), {"attempt": 2, "supersede": True}
+    connect().ingest((constant := old.steps([0], THIRD)) + old.steps(range(2)), attempt=1)
+    connect().ingest(constant, **terms)
+    assert hidden(connect().ingest(new.steps([0], THIRD), "lynx", **terms))[0][2] == 5
+    new.check_readable(connect(), [0], THIRD)
 
 
 def test_an_attempt_that_supersede_opened_lists_what_it_later_hides_elsewhere(connect):

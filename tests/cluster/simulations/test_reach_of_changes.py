@@ -30,7 +30,6 @@ def test_a_restart_hides_nothing_at_a_site_that_its_token_may_not_write(lake):
     assert not lake.download(run.request([1]), partial=True).partial
 
 
-@known_to_fail("a plain upload supersedes withdrawn versions only at its own site")
 def test_reinstating_at_one_site_brings_back_no_version_that_another_has_replaced(lake):
     bad, good = Simulation("r002"), Simulation("r002", seed=1)
     lake.ingest(bad.steps([0]), "orca")

@@ -64,7 +64,6 @@ def test_other_bytes_for_one_key_at_two_sites_leave_one_version(cluster, replace
     assert not all(len(lake.download(request, partial=True)) for request in requests)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="both versions stand, and reads then get Conflict")
 def test_other_bytes_that_race_a_reinstatement_at_another_site_leave_one_version(cluster):
     lake, old, new = cluster.connect("orca"), Simulation("r004"), Simulation("r004", seed=1)
     lake.ingest(old.steps([0]), "lynx")

@@ -11,7 +11,7 @@ import numpy as np
 
 from cubelake.catalog.rules import scheduling
 from cubelake.catalog.simulations import epochs, hiding
-from cubelake.catalog.simulations.sparing import apart_from
+from cubelake.catalog.simulations.sparing import apart_from, sent_before
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import NO_STREAMS, SUPERSEDED, Bound
 from cubelake.catalog.state.stream import Stream
@@ -63,9 +63,11 @@ def hide_overtaken(
     """Hides them, for one attempt after another. `site` made the new claims."""
     for rank in np.unique(new["rank"]) if run.name in state.by_default_name else ():
         own = attempts.chosen(new, new["rank"] == rank)
-        selections = apart_from(overtaken(state, run, before, own), spared)
+        is_own = site == state.tables.site
+        kept = spared if is_own else sent_before(state.tables, run.name, before, own)
+        selections = apart_from(overtaken(state, run, before, own), kept)
         restarts = attempts.is_open_ended(own).any()
-        is_news = (selections or restarts) and site != state.tables.site
+        is_news = (selections or restarts) and not is_own
         late_for = _late_for(state, run, own, rank) if is_news else []
         if selections:
             reason = _reason(state.tables.streams[selections[0].stream], own, site)

@@ -1,5 +1,6 @@
 """The files that a restart sent before it opened its attempt, which that attempt must not hide."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
@@ -9,9 +10,34 @@ from cubelake.catalog.records import NoteSent
 from cubelake.catalog.state.tables import Tables
 from cubelake.catalog.state.veils import ranges_of, sequences_in
 from cubelake.model.arrays import distinct, without
+from cubelake.simulations import attempts
+from cubelake.simulations.attempts import Attempt, Claims
 from cubelake.simulations.record import FieldSelection
 
 JOBS_KEPT = 10_000
+
+
+def job_code(name: str, forecast: int | None, job: int, attempt: int | None) -> int:
+    """All that name one attempt are one job, through whatever connections."""
+    return attempts.code_of(f"{job if attempt is None else 0} {attempt} {name} {forecast}")
+
+
+def sent_before(tables: Tables, name: str, before: Claims, new: Claims) -> list[FieldSelection]:
+    """Returns what was sent to this site for the one attempt that another site's claims are of.
+
+    A job that opens a second attempt is starting again, and gives up what it had sent.
+    """
+    attempt, bases = Attempt.of(new[0]), np.unique(new["first"].real).tolist()
+    found = list[FieldSelection]()
+    for forecast in [None, *map(int, filter(math.isfinite, bases))] if tables.sent else ():
+        found += tables.sent.get(job_code(name, forecast, 0, attempt.number), ())
+        if attempt.job:
+            own = attempts.is_in_forecast(before, forecast) & (before["job"] == attempt.job)
+            code, ranks = job_code(name, forecast, attempt.job, None), before["rank"][own]
+            if len(ranks) and attempt.rank not in ranks:
+                tables.sent.pop(code, None)
+            found += tables.sent.get(code, ())
+    return found
 
 
 def note_sent(tables: Tables, record: NoteSent) -> None:

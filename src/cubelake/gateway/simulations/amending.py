@@ -170,7 +170,8 @@ class Amender:
                 " or name a `site`"
             )
         found = {name: one for name, one in looked.items() if one.meant or purpose == "publish"}
-        if not found:
+        are_replaced = purpose == "reinstate" and any(one.unexpired for one in looked.values())
+        if not (found or are_replaced):
             live = "" if purpose == "publish" else "live "
             raise NotFound(f"{target.site or 'the lake'} has no {live}{described(target.steps)}")
         check_one_is_meant(target.steps, (one.keys for one in found.values()))

@@ -5,7 +5,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from cubelake.catalog.records import NoteRivals, Restart
+from cubelake.catalog.records import NoteRivals, NoteSent, Restart
 from cubelake.errors import Conflict
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment
@@ -60,6 +60,7 @@ class Surveyed(msgspec.Struct):
     # For each span and member, the packed moments that have a field, even a withdrawn one.
     steps: list[dict[int, bytes]] | None = None  # None from a release that knows no format 4
     writers: list[str] = []  # the sites that it knows to have written any of the simulations
+    taken: dict[str, str] = {}  # the project that has each open run's keys there, by default name
 
 
 class Survey(Call[Surveyed]):
@@ -94,6 +95,9 @@ class Compared(msgspec.Struct):
     mark: str = ""
     in_doubt: bool = False  # Just one of the two sites knows the project, so their records differ.
     expiries: dict[int, float] = {}  # as `places`
+    sent: tuple[FieldSelection, ...] = ()  # by the job, as in NoteSent. `places` come with them.
+    # From format 4 on: the withdrawn versions of the fields asked, each with its digest.
+    withdrawn: list[tuple[int, Place, bytes]] = []
 
 
 class Compare(Call[Compared]):
@@ -102,23 +106,29 @@ class Compare(Call[Compared]):
     which: bytes  # int64 for each field: its place among the variables
     moments: bytes
     places: bool = False
+    job: int = 0  # as in NoteSent
 
     def needs_format(self) -> int:
-        return 3 if self.places else 2
+        return 4 if self.job else 3 if self.places else 2
 
 
 class Preview(Call[list[Changed]]):
     """Asks what these facts would hide at the site."""
 
     facts: list[RunRecord]
+    spared: tuple[FieldSelection, ...] = ()
 
     def needs_format(self) -> int:
-        return 3
+        return 4 if self.spared else 3
 
 
 class Tell(Call[None]):
     restarts: list[Restart] = []  # of a site of format 2
     rivals: list[NoteRivals] = []
+    sent: list[NoteSent] = []
+
+    def needs_format(self) -> int:
+        return 4 if self.sent else 2
 
 
 class ListRestarts(Call[tuple[int, list[Restart]]]):
@@ -154,6 +164,7 @@ class StepCounts(msgspec.Struct):
     expired_at: bytes = b""
     # The rest answers a purpose.
     meant: int = 0  # steps that it applies to, or had already been applied to
+    unexpired: int = 0  # steps, even if they are superseded
     mark: str = ""
     fields: list[tuple[RunName, tuple[FieldSelection, ...]]] = []  # to name in an order
     keys_meant: list[tuple[Keys, ...]] = []  # of each of those

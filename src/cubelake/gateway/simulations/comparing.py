@@ -4,16 +4,17 @@ import asyncio
 import contextlib
 import itertools
 import math
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
 from cachetools import LRUCache
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import AddFacts, NoteInquiry, NoteWriter, Reach, Record
+from cubelake.catalog.records import NoteInquiry, NoteSent, NoteWriter, Reach, Record
 from cubelake.catalog.simulations.numbering import latest_step
-from cubelake.catalog.state.spans import HIDDEN
+from cubelake.catalog.state.spans import HIDDEN, SUPERSEDED
+from cubelake.catalog.state.veils import WITHDRAWN
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import answers_from
@@ -42,11 +43,12 @@ from cubelake.model.arrays import Flags
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Changed
+from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.query import parse_request
 from cubelake.runtime import runtime
 from cubelake.simulations import doubt
 from cubelake.simulations.attempts import end_of
-from cubelake.simulations.record import FieldSelection, RunName, Versions
+from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
 from cubelake.transport.server import Handlers
 
 Key = tuple[int, Moment]  # a variable's number here, and a moment
@@ -61,6 +63,7 @@ class Elsewhere:
 
     is_for_saving: bool = False  # Those sites then hold back their own uploads of the same steps.
     is_rehearsal: bool = False  # of a dry run, which those sites do not remember
+    jobs: dict[Run, int] = field(default_factory=dict)  # as in NoteSent, if the upload may claim
     silent: list[str] = field(default_factory=list)
     writers: set[str] = field(default_factory=set)  # that those which answered know to have had any
     holders: set[str] = field(default_factory=set)  # sites with live steps of any
@@ -80,6 +83,11 @@ class Elsewhere:
     expiries: dict[tuple[Key, str], float] = field(default_factory=dict)
     marks: dict[str, str] = field(default_factory=dict)
     seen: dict[tuple[Run, str], Versions] = field(default_factory=dict)  # of each site's record
+    taken: dict[str, str] = field(default_factory=dict)  # as in Surveyed
+    # By job and site, as in NoteSent. With these come the site's `places`.
+    sent: dict[tuple[int, str], tuple[FieldSelection, ...]] = field(default_factory=dict)
+    # Each withdrawn version of a key: its site, its place there and its digest.
+    withdrawn: dict[Key, list[tuple[str, Place, bytes]]] = field(default_factory=dict)
 
     def is_ahead(self, run: Run, moment: Moment) -> bool:
         return moment < self.heads.get(run, moment)
@@ -115,6 +123,7 @@ class Comparer:
         self._spreader, self._reader, self._here = spreader, reader, gateways.site
         # By site and name: until when it need not be asked again, and its links' outages so far.
         self._absences = LRUCache[tuple[str, str], tuple[float, int]](ABSENCES_KEPT)
+        self._formats: dict[str, int] = {}  # of each site's catalog, when it was last surveyed
         self.handlers: Handlers = {
             Survey: self._survey,
             Compare: self._compare,
@@ -128,14 +137,19 @@ class Comparer:
         return self._asker.others
 
     async def look_elsewhere(
-        self, keys: dict[Run, list[Key]], ahead: bool, places: bool, saving: bool | None = None
+        self,
+        keys: dict[Run, list[Key]],
+        ahead: bool,
+        places: bool,
+        saving: bool | None = None,
+        jobs: dict[Run, int] | None = None,
     ) -> Elsewhere:
         """Asks the other sites for these keys.
 
         With `ahead` it asks for their later steps too, and with `places` for where they lie.
         `saving` is False for a dry run.
         """
-        found = Elsewhere(bool(saving), saving is False)
+        found = Elsewhere(bool(saving), saving is False, jobs or {})
         if keys and self.others:
             await self._catalog.current()
             looks = [self._look_at(name, keys, ahead, places, found) for name in self.others]
@@ -145,12 +159,16 @@ class Comparer:
                 found.of_other_variables.setdefault(run, set()).add(name)
         return found
 
-    async def preview(self, added: list[AddFacts], sites: list[str]) -> dict[str, list[Changed]]:
+    async def preview(
+        self, facts: list[RunRecord], sites: list[str], spared: Mapping[str, list[FieldSelection]]
+    ) -> dict[str, list[Changed]]:
         """Returns what the facts would hide, here and at those of the sites that answer."""
-        call = Preview([one.facts for one in added])
-        spared = [selection for one in added for selection in one.spared]
-        here = {self._here: await self._preview(call, memoryview(b""), spared)}
-        return here | await answers_from(sites, lambda site: self._asker.ask(site, call))
+        calls = {site: Preview(facts, (*spared.get(site, ()),)) for site in (self._here, *sites)}
+        here = {self._here: await self._preview(calls[self._here], memoryview(b""))}
+        return here | await answers_from(sites, lambda site: self._asker.ask(site, calls[site]))
+
+    async def note_sent(self, site: str, notes: list[NoteSent]) -> None:
+        await self._asker.ask(site, Tell(sent=notes))
 
     async def survey(
         self, name: str, spans: list[Span], saving: bool = False, rehearsing: bool = False
@@ -159,17 +177,24 @@ class Comparer:
         if (saving or rehearsing) and self._asker.reads(name, 4):
             call.saving, call.rehearsing = saving, rehearsing
         surveyed = await self._asker.ask(name, call)
+        self._formats[name] = surveyed.format
         await adopt(self._catalog, self._asker, surveyed.restarts)
         return surveyed
 
     async def compare(
-        self, name: str, span: Span, numbers: list[int], keys: list[Key], places: bool = False
+        self,
+        name: str,
+        span: Span,
+        numbers: list[int],
+        keys: list[Key],
+        places: bool = False,
+        job: int = 0,
     ) -> Compared:
         order = {number: place for place, number in enumerate(numbers)}
         which = np.array([order[number] for number, _ in keys], "<i8").tobytes()
         variables = [self._catalog.view.variable(number) for number in numbers]
         moments = Moments.of(moment for _, moment in keys).pack()
-        call = Compare(span, variables, which, moments, places)
+        call = Compare(span, variables, which, moments, places, job)
         return await self._asker.ask(name, call, len(keys) / 1e4)
 
     async def _look_at(
@@ -193,6 +218,7 @@ class Comparer:
             links = self._gateways.by_site[name]
             formats = [link.presence.reads_format for link in links if link.presence]
             found.older.update([name] * any(one < 3 for one in formats))
+            formats.append(self._formats.get(name, NEWEST_FORMAT))
             found.perhaps_older.update([name] * any(one < 4 for one in formats))
 
     async def _had_only_others(self, name: str, run: Run, numbers: set[int]) -> bool:
@@ -208,11 +234,12 @@ class Comparer:
     ) -> list[tuple[Span, Held, dict[int, bytes] | None]]:
         """Surveys the site, but not for runs that it lately lacked, unless `afresh`."""
         outages = sum(link.outages for link in self._gateways.by_site[name])
-        shared = [span for span in spans if not self._lacks(name, span.run.name, outages)]
+        shared = [span for span in spans if not self._lacks(name, span.run, outages)]
         spans, saving = spans if afresh else shared, found.is_for_saving and bool(shared)
         rehearsing = found.is_rehearsal
         surveyed = await self.survey(name, spans, saving, rehearsing) if spans else Surveyed([], [])
         found.writers.update(surveyed.writers)
+        found.taken |= surveyed.taken
         steps: Sequence[dict[int, bytes] | None] = surveyed.steps or [None] * len(spans)
         pairs = list(zip(spans, surveyed.held, steps, strict=True))
         for span, held, _ in pairs:
@@ -229,9 +256,14 @@ class Comparer:
         self, name: str, span: Span, keys: list[Key], places: bool, found: Elsewhere
     ) -> None:
         numbers = sorted({number for number, _ in keys})
-        compared = await self.compare(name, span, numbers, keys, places)
+        job = found.jobs.get(span.run, 0) if found.jobs and self._asker.reads(name, 4) else 0
+        compared = await self.compare(name, span, numbers, keys, places, job)
         if await self._agree_on(span.run.of_record, name, compared.seen):
-            compared = await self.compare(name, span, numbers, keys, places)
+            compared = await self.compare(name, span, numbers, keys, places, job)
+        if compared.sent:
+            found.sent[job, name] = compared.sent
+        for at, place, digest in compared.withdrawn:
+            found.withdrawn.setdefault(keys[at], []).append((name, place, digest))
         found.marks[name], found.seen[span.run, name] = compared.mark, compared.seen or {}
         found.in_doubt.update([name] * compared.in_doubt)
         for at, digest in compared.digests.items():
@@ -255,13 +287,19 @@ class Comparer:
             await self._spreader.relay([run], self._here, site)
         return is_behind
 
-    def _lacks(self, name: str, simulation: str, outages: int) -> bool:
+    def _lacks(self, name: str, run: Run, outages: int) -> bool:
         """Whether the site lately had none of it, and would have said so if it had begun.
 
-        It cannot say so while the link is down, so an outage ends this certainty.
+        It cannot say so while the link is down, so an outage ends this certainty. A cut takes
+        a while to notice, which is too long where a claim would hide what the site saves meanwhile.
         """
-        until, outages_then = self._absences.get((name, simulation), (0.0, 0))
-        written = self._catalog.view.is_written_at(simulation, name)
+        view, (until, outages_then) = (
+            self._catalog.view,
+            self._absences.get((name, run.name), (0.0, 0)),
+        )
+        if min(view.format, self._formats.get(name, 0)) < 4 and view.record(run.of_record).claims:
+            return False
+        written = view.is_written_at(run.name, name)
         return outages == outages_then and not written and runtime().monotonic() < until
 
     async def _propose(self, records: Sequence[Record]) -> None:
@@ -276,7 +314,9 @@ class Comparer:
         view, spans = self._catalog.view, call.spans
         held, steps = [_held(view, one) for one in spans], [_steps_in(view, one) for one in spans]
         writers = known_writers(view, [span.run for span in spans], self.others)
-        return Surveyed(held, restarts_in(view, spans), view.format, steps, writers)
+        owners = {name: view.project_by_keys(name) for (name, _, own), *_ in spans if not own}
+        taken = {name: own for name, own in owners.items() if own and not doubt.is_stand_in(own)}
+        return Surveyed(held, restarts_in(view, spans), view.format, steps, writers, taken)
 
     async def _note_inquiry(self, call: Survey) -> None:
         reaches = [Reach(span.run.name, span.first, span.last) for span in call.spans]
@@ -295,33 +335,58 @@ class Comparer:
             compared = Compared({}, latest, mark=str(view.mark()))
             compared.in_doubt = view.project_by_keys(run.name) != run.project
             compared.seen = view.record(run.of_record).seen if view.format >= 3 else None
+            compared.sent = view.sent_by(call.job)
             which, addresses = np.frombuffer(call.which, "<i8").tolist(), {}
-            fields = zip(which, Moments.unpack(call.moments).pairs(), strict=True)
+            fields = [*zip(which, Moments.unpack(call.moments).pairs(), strict=True)]
             for at, (variable, moment) in enumerate(fields):
                 number = numbers[variable] if latest[variable] else None
                 if number is not None and (saved := view.locate(number, moment)):
                     addresses[at] = saved.address
-                    if call.places:
+                    if call.places or compared.sent:
                         compared.places[at] = Place(saved.stream.name, saved.sequence, number)
                         compared.expiries[at] = saved.stream.expiry(saved.sequence)
             digests = await self._reader.digests(list(addresses.values()))
+            if view.format >= 4:
+                keys = {
+                    (n, when): at
+                    for at, (v, when) in enumerate(fields)
+                    if (n := numbers[v]) is not None
+                }
+                compared.withdrawn = await self._withdrawn(view, call.span, keys)
         compared.digests = {at: own for at, own in zip(addresses, digests, strict=True) if own}
         return compared
 
-    async def _preview(
-        self, call: Preview, body: memoryview, spared: Sequence[FieldSelection] = ()
-    ) -> list[Changed]:
+    async def _withdrawn(
+        self, view: View, span: Span, places: dict[Key, int]
+    ) -> list[tuple[int, Place, bytes]]:
+        """Returns the withdrawn versions of the keys, as in Compared."""
+        streams = view.streams_by_default_name(span.run.name).reaching(*span[1:], SUPERSEDED)
+        numbers, found = {number for number, _ in places}, []
+        for stream in (one for one in streams if one.veils):
+            near = stream.steps_between(span.first, span.last)
+            for number in sorted(numbers.intersection(stream.schema.variables.tolist())):
+                own = stream.steps_of(number, near[stream.are_live(near)])
+                for step in stream.in_state(WITHDRAWN, number, own).tolist():
+                    at = places.get((number, stream.moment(step)))
+                    if at is not None and (address := stream.address(number, step)):
+                        found.append((at, Place(stream.name, step, number), address))
+        digests = await self._reader.digests([address for *_, address in found]) if found else []
+        return [(at, place, own or b"") for (at, place, _), own in zip(found, digests, strict=True)]
+
+    async def _preview(self, call: Preview, body: memoryview) -> list[Changed]:
         view = await self._catalog.current()
         for name, project in (facts.run for facts in call.facts):
             if has_run(view, Run(name, None, project)) and view.project_by_keys(name) != project:
                 raise Unavailable("what that hides is not known until the run's project is")
-        selections = [one for facts in call.facts for one in view.hidden_by(facts, spared)]
+        selections = [one for facts in call.facts for one in view.hidden_by(facts, call.spared)]
         return summarize(view, self._here, view.readable_among(selections))
 
     async def _take_news(self, call: Tell, body: memoryview) -> None:
         await self._catalog.current()
         await adopt(self._catalog, self._asker, call.restarts)
         await self._propose([one for one in call.rivals if not self._catalog.view.has_noted(one)])
+        for note in call.sent:
+            await self._catalog.propose(note)
 
     async def _list_restarts(self, call: ListRestarts, body: memoryview) -> tuple[int, list]:
         view = await self._catalog.current()

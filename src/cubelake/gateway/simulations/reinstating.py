@@ -3,11 +3,16 @@
 A version that can still be read stays the only one. Otherwise the one that was withdrawn last comes
 back, at every site that has those bytes, unless the key was saved again and that has expired since.
 Each site applies this rule to its own fields.
+
+A site that is not reinstating offers no version, but one that it saved since still keeps the older
+one out. That matters only behind a cut, since an upload otherwise supersedes the older one itself.
 """
 
 import math
 from collections.abc import Iterator
 from typing import NamedTuple
+
+import numpy as np
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN
@@ -25,7 +30,7 @@ from cubelake.gateway.simulations.comparing import has_run
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.simulations.spreading import relay
 from cubelake.grib.naming.streams import simulation_name
-from cubelake.model.arrays import without
+from cubelake.model.arrays import Ints, without
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment, Moments
 from cubelake.simulations.record import FieldSelection
@@ -33,6 +38,7 @@ from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
 READABLE = math.inf
+Found = tuple[Moment, float, str, bytes, Place]  # as in Version
 
 
 class Keys(NamedTuple):
@@ -54,9 +60,10 @@ class FindVersions(Call[list[Version]]):
     """Asks for the site's fields with these keys, unless they are superseded."""
 
     keys: list[Keys]
+    as_saved: bool = False  # whether withdrawn ones give when they were saved, and none has expired
 
     def needs_format(self) -> int:
-        return 3
+        return 4 if self.as_saved else 3
 
 
 class VersionChooser:
@@ -69,20 +76,24 @@ class VersionChooser:
     ) -> list[FieldSelection]:
         """Returns those of this site's withdrawn fields that may come back.
 
-        `sites` are reinstating too, and must answer. Of other sites, only what is readable counts.
+        `sites` are reinstating too, and must answer.
         """
         view = self._catalog.view
         call = FindVersions([_keys_of(view, one) for one in fields])
         work = sum(len(sequences_in(one.steps)) * len(one.variables or ()) for one in fields) / 1e4
         asked = self._asker.others if fields else []
-        answers = await answers_from(asked, lambda site: self._versions_at(site, call, work))
+        calls = {
+            site: FindVersions(call.keys, site not in sites and self._asker.reads(site, 4))
+            for site in asked
+        }
+        answers = await answers_from(asked, lambda site: self._versions_at(site, calls[site], work))
         if silent := [site for site in asked if site in sites and site not in answers]:
             raise Unavailable(f"{self._here} cannot compare its fields with {', '.join(silent)}")
         theirs = [
             one
             for site, versions in answers.items()
             for one in versions
-            if site in sites or one.withdrawn_at == READABLE
+            if site in sites or calls[site].as_saved or one.withdrawn_at == READABLE
         ]
         if not theirs:
             return fields
@@ -112,14 +123,15 @@ class VersionChooser:
                 for at, number, stream in streams_with(view, keys, SUPERSEDED):
                     moments = Moments.unpack(keys.moments)
                     found = await self._versions_in(stream, number, moments)
-                    found += self._expired_in(view, stream, number, moments)
+                    if call.as_saved:
+                        found = _as_saved(view, stream, found)
+                    else:
+                        found += self._expired_in(view, stream, number, moments)
                     differs = (view.owner_by_name(stream.name) or OPEN).project != keys.project
                     versions += [Version((which, at, one[0]), *one[1:], differs) for one in found]
         return versions
 
-    async def _versions_in(
-        self, stream: Stream, variable: int, moments: Moments
-    ) -> list[tuple[Moment, float, str, bytes, Place]]:
+    async def _versions_in(self, stream: Stream, variable: int, moments: Moments) -> list[Found]:
         steps = stream.without_withdrawals().readable(variable, stream.steps_at(moments))
         times = [
             READABLE if code % KINDS == SHOWN else stream.hidings[code // KINDS - 1].at
@@ -134,20 +146,29 @@ class VersionChooser:
 
     def _expired_in(
         self, view: View, stream: Stream, variable: int, moments: Moments
-    ) -> list[tuple[Moment, float, str, bytes, Place]]:
-        """A copy is no new version."""
-        steps = without(
-            stream.steps_of(variable, stream.steps_at(moments)), sequences_in(stream.copied)
-        )
-        steps, simulation = steps[~stream.are_live(steps)], view.simulation(stream.source)
-        if not (len(steps) and simulation):
-            return []
-        stamps, numbers = view.stamps(stream.source), numbers_of(simulation, stream.name, steps)
-        places = (Place(stream.name, step, variable) for step in steps.tolist())
+    ) -> list[Found]:
+        steps = stream.steps_of(variable, stream.steps_at(moments))
         return [
-            (stream.moment(place.sequence), stamps.not_before(number), self._here, b"", place)
-            for place, number in zip(places, numbers.tolist(), strict=True)
+            (stream.moment(step), at, self._here, b"", Place(stream.name, step, variable))
+            for step, at in _saved_at(view, stream, steps[~stream.are_live(steps)]).items()
         ]
+
+
+def _saved_at(view: View, stream: Stream, steps: Ints) -> dict[int, float]:
+    """Returns a time at or after which each step was saved. A copy is no new version."""
+    steps, simulation = without(steps, sequences_in(stream.copied)), view.simulation(stream.source)
+    if not (len(steps) and simulation):
+        return {}
+    stamps, numbers = view.stamps(stream.source), numbers_of(simulation, stream.name, steps)
+    return dict(zip(steps.tolist(), map(stamps.not_before, numbers.tolist()), strict=True))
+
+
+def _as_saved(view: View, stream: Stream, found: list[Found]) -> list[Found]:
+    saved = _saved_at(view, stream, np.array([place.sequence for *_, place in found], np.int64))
+    return [
+        (moment, at if at == READABLE else saved.get(place.sequence, 0.0), site, digest, place)
+        for moment, at, site, digest, place in found
+    ]
 
 
 def _keys_of(view: View, fields: FieldSelection) -> Keys:

@@ -176,9 +176,10 @@ def describe(
             (RunName(n, own.project), s) for n, s, own in owners if own and own.project
         ]
         return found
+    unexpired = ((one.stream, one.steps[one.stream.are_live(one.steps)]) for one in chosen)
+    found.unexpired = _count_moments(unexpired)
     if purpose == "free":
-        unexpired = ((one.stream, one.steps[one.stream.are_live(one.steps)]) for one in chosen)
-        found.meant = _count_moments(unexpired)
+        found.meant = found.unexpired
     by_record = defaultdict(list)
     for selection in fields:
         by_record[record_for(view, view.stream_of(selection))].append(selection)

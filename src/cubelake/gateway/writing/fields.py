@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.simulations.sparing import job_code
 from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
@@ -43,6 +44,10 @@ class Terms:
     @property
     def may_replace(self) -> bool:
         return self.supersede or self.replace or self.attempt is not None
+
+    def job_in(self, run: Run) -> int:
+        """As in NoteSent."""
+        return job_code(run.name, run.base, self.job, self.attempt)
 
 
 @dataclass(frozen=True, slots=True)

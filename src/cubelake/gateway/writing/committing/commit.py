@@ -17,7 +17,7 @@ from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.writing.committing import correcting
 from cubelake.gateway.writing.committing.originals import Original, still_stand
-from cubelake.gateway.writing.committing.owners import Owners
+from cubelake.gateway.writing.committing.owners import Owners, refuse_if_taken
 from cubelake.gateway.writing.committing.replacing import Replacement, Replacer, saved_among
 from cubelake.gateway.writing.committing.restoring import Restorer
 from cubelake.gateway.writing.committing.steps import (
@@ -144,9 +144,11 @@ class Committer:
         keys = {run: [one.key for one in own] for run, own in runs.items()}
         times = ((run, [moment for _, moment in own]) for run, own in keys.items())
         asked = catalog.view.index, [Reach(run.name, min(own), max(own)) for run, own in times]
+        jobs = {run: terms.job_in(run) for run in runs if terms.may_replace}
         others = await self._comparer.look_elsewhere(
-            keys, terms.supersede, terms.replace or bool(order.originals), not terms.dry_run
+            keys, terms.supersede, terms.replace or bool(order.originals), not terms.dry_run, jobs
         )
+        refuse_if_taken(others.taken, terms)
         if terms.may_replace and (older := others.older & others.holders):
             raise not_upgraded(older)
         if terms.supersede and others.older:  # It would hide the steps that are saved there later.
@@ -163,9 +165,9 @@ class Committer:
         order.owners.check(view)
         confirmed = not order.originals or still_stand(view, runs, order.originals, others)
         sorting = await sort_out(catalog, self._reader, order.fields, terms)
-        rivals = await self._rivals(order.fields, others)
+        rivals, outdated = await self._other_versions(order.fields, others)
         site, now = self._nodes.site, self._nodes.now()
-        replacer = Replacer(catalog.view, terms, sorting, others, rivals, site, now)
+        replacer = Replacer(catalog.view, terms, sorting, others, rivals, site, now, outdated)
         replacement = replacer.decide(runs if catalog.format >= 3 else {})
         if any(set(own).intersection(sorting.new) for own in replacement.unclaimed.values()):
             await catalog.require_format(4, "Adding variables with `supersede`")
@@ -177,15 +179,21 @@ class Committer:
         behind = any(others.is_ahead(run, min(at for _, at in own)) for run, own in keys.items())
         return Decision(seen, records_seen, sorting, others, replacement, behind, confirmed, asked)
 
-    async def _rivals(self, fields: list[UploadedField], others: Elsewhere) -> dict[Key, list[str]]:
-        """Returns the other sites that hold other bytes for each key."""
-        doubled = [one for one in fields if one.key in others.digests and one.address]
-        rivals = defaultdict(list)
+    async def _other_versions(
+        self, fields: list[UploadedField], others: Elsewhere
+    ) -> tuple[dict[Key, list[str]], dict[Key, list[tuple[str, Place]]]]:
+        """Returns the sites that serve other bytes for each key, and where others are withdrawn."""
+        known = others.digests.keys() | others.withdrawn.keys()
+        doubled = [one for one in fields if one.key in known and one.address]
+        rivals, outdated = defaultdict(list), defaultdict(list)
         for one, digest in zip(doubled, await digests_of(self._reader, doubled), strict=True):
-            for site, theirs in others.digests[one.key].items():
+            for site, theirs in others.digests.get(one.key, {}).items():
                 if theirs != digest:
                     rivals[one.key].append(site)
-        return dict(rivals)
+            for site, place, theirs in others.withdrawn.get(one.key, ()):
+                if theirs != digest:
+                    outdated[one.key].append((site, place))
+        return dict(rivals), dict(outdated)
 
     async def _begin_receipt(self, order: Order, decision: Decision) -> Receipt:
         """Returns a receipt that says what is about to be hidden, at every site that answers."""
@@ -194,7 +202,9 @@ class Committer:
         receipt.attempt = decision.replacement.attempt
         if order.terms.may_replace:
             holders = decision.others.holders if any(one.urgent for one in facts) else set()
-            hidden = await self._comparer.preview(facts, sorted(holders))
+            hidden = await self._comparer.preview(
+                [one.facts for one in facts], sorted(holders), decision.replacement.spared
+            )
             receipt.hidden = [changed for own in hidden.values() for changed in own]
             receipt.unasked = sorted({*decision.others.silent, *(holders - hidden.keys())})
         return receipt
@@ -219,6 +229,8 @@ class Committer:
         replayed = Counter((saved.stream.name, saved.sequence) for _, saved in sorting.replayed)
         record = self._record(order, decision, steps, replayed)
         news = [added.facts.run for added in record.facts if self._is_pressing(added)]
+        for site, notes in decision.replacement.notes.items():
+            await self._comparer.note_sent(site, notes)
         if steps or record.lengthen or record.completes or record.facts:
             order.is_proposed = True
             if not await self._catalog.propose(record):
@@ -261,8 +273,6 @@ class Committer:
             )
 
     async def _note_sent(self, replacement: Replacement) -> None:
-        for job in replacement.begun_anew:
-            await self._catalog.propose(NoteSent(job, ()))
         for job, fields in replacement.unclaimed.items() if self._catalog.format >= 4 else ():
             if saved := saved_among(self._catalog.view, (one.key for one in fields)):
                 await self._catalog.propose(NoteSent(job, saved))

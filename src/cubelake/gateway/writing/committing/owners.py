@@ -110,6 +110,12 @@ async def find_owners(
     return owners
 
 
+def refuse_if_taken(taken: dict[str, str], terms: Terms) -> None:
+    """Refuses open keys that another site has for a project, though no record here says so yet."""
+    for name, project in taken.items():
+        _choose({"", project}, terms, name)
+
+
 def opened_by(view: View, fields: list[UploadedField], terms: Terms, owners: Owners) -> list[str]:
     """The streams that a project's member is about to begin with no project, perhaps by a slip."""
     samples = {one.stream: one for one in fields} if terms.projects else {}

@@ -6,7 +6,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from cubelake.catalog.records import AddFacts
+from cubelake.catalog.records import AddFacts, NoteSent
+from cubelake.catalog.simulations.hiding import SAVED_AGAIN
 from cubelake.catalog.simulations.sparing import apart_from
 from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.state.veils import sequences_in
@@ -40,7 +41,9 @@ class Replacement:
     to_remember: dict[str, tuple[int, int, float]] = field(default_factory=dict)  # by the writer
     # By job, as in NoteSent: what it sends with `supersede` outside any attempt of its own.
     unclaimed: dict[int, list[UploadedField]] = field(default_factory=dict)
-    begun_anew: set[int] = field(default_factory=set)  # the jobs that give up such fields
+    spared: dict[str, list[FieldSelection]] = field(default_factory=dict)  # such fields, by site
+    # What each site must note before the claims reach it, since the job gives up the rest.
+    notes: dict[str, list[NoteSent]] = field(default_factory=dict)
     expiries: dict[Key, float] = field(default_factory=dict)  # the latest of each corrected field
     given_up: dict[Key, Saved] = field(default_factory=dict)  # lost fields
 
@@ -87,8 +90,10 @@ class Replacer:
         rivals: dict[Key, list[str]],
         site: str,
         now: float,
+        outdated: dict[Key, list[tuple[str, Place]]] | None = None,
     ) -> None:
-        """`rivals` are the other sites that hold other bytes for each key."""
+        """Each key's `rivals` serve other bytes for it, and its `outdated` ones are withdrawn."""
+        self._outdated = outdated or {}
         self._view, self._terms, self._sorting, self._others = view, terms, sorting, others
         self._rivals, self._site, self._now = rivals, site, now
         self._changed = {one.key for one in sorting.differing} | rivals.keys()
@@ -135,9 +140,9 @@ class Replacer:
             rows += self._continue(RunUpload(self._view, upload.run, rest) if claimed else upload)
         is_known = terms.attempt is not None or (terms.job and not terms.running)
         if rest and terms.supersede and is_known:
-            found.unclaimed[self._job_in(upload.run)] = rest
+            found.unclaimed[terms.job_in(upload.run)] = rest
         claims = attempts.joined(rows)
-        orders = self._corrections(upload) if terms.replace else ()
+        orders = (self._corrections(upload) if terms.replace else ()) + self._outdating(upload)
         facts = RunRecord(
             upload.run.of_record,
             frozenset([self._site]),
@@ -190,21 +195,48 @@ class Replacer:
     def _spared(
         self, upload: RunUpload, claimed: set[Key], reopens: bool
     ) -> tuple[FieldSelection, ...]:
-        """Returns what the job sent before it had an attempt, unless it is now starting again."""
-        if not (sent := self._view.sent_by(job := self._job_in(upload.run))):
-            return ()
-        changed = saved_among(self._view, claimed & self._changed)
-        if reopens or (
-            self._terms.attempt is None and _count(apart_from(changed, sent)) < _count(changed)
-        ):
-            self._found.begun_anew.add(job)
-            return ()
-        return tuple(apart_from(sent, saved_among(self._view, claimed)))
+        """Spares what the job sent before it had an attempt, unless it is now starting again.
 
-    def _job_in(self, run: Run) -> int:
-        """All that name one attempt are one job, through whatever connections."""
-        job = self._terms.job if self._terms.attempt is None else 0
-        return attempts.code_of(f"{job} {self._terms.attempt} {run.name} {run.base}")
+        Returns this site's share. Each other site goes by its own notes once it hears the claims.
+        """
+        job, found = self._terms.job_in(upload.run), self._found
+        sent = {site: own for (code, site), own in self._others.sent.items() if code == job}
+        if here := self._view.sent_by(job):
+            sent[self._site] = here
+        for site, own in sent.items() if self._terms.attempt is None else ():
+            changed = self._saved_at(site, claimed & self._changed)
+            reopens |= _count(apart_from(changed, own)) < _count(changed)
+        kept = {
+            site: () if reopens else tuple(apart_from(own, self._saved_at(site, claimed)))
+            for site, own in sent.items()
+        }
+        for site, own in kept.items():
+            found.spared.setdefault(site, []).extend(own)
+            if _count(own) < _count(sent[site]):
+                found.notes.setdefault(site, []).extend([NoteSent(job, ()), NoteSent(job, own)])
+        return kept.get(self._site, ())
+
+    def _saved_at(self, site: str, keys: set[Key]) -> tuple[FieldSelection, ...]:
+        if site == self._site:
+            return saved_among(self._view, keys)
+        places = (self._others.places.get((key, site)) for key in sorted(keys))
+        return selections_of(filter(None, places))
+
+    def _outdating(self, upload: RunUpload) -> tuple[Withdrawal, ...]:
+        """Returns the orders that keep other sites' withdrawn bytes for these keys from returning.
+
+        They also hide a field that is reinstated before they arrive, so only one version stands.
+        """
+        places: defaultdict[str, list[Place]] = defaultdict(list)
+        saved = {one.key for one in upload.fields} if self._outdated else set()
+        for key in sorted(saved - self._unchanged):  # A copy is no new version.
+            for site, place in self._outdated.get(key, ()):
+                places[site].append(place)
+        marks = self._others.marks
+        return tuple(
+            Withdrawal("superseded", site, marks[site], selections_of(own), SAVED_AGAIN)
+            for site, own in sorted(places.items())
+        )
 
     def _corrections(self, upload: RunUpload) -> tuple[Withdrawal, ...]:
         """Returns the orders that hide, at each site, the fields with other bytes than these."""
