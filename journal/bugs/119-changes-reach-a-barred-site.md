@@ -1,6 +1,6 @@
 # 119. `declare` and `free` change a site that the token may not write
 
-**Status:** fixed for `declare` and `free`. Restarts and corrections are unchanged.
+**Status:** fixed for `declare` and `free`. Restarts and corrections are unchanged, since no check of rights can stop a stranger and let a job move.
 
 **Found by** a model testing access and bad input.
 
@@ -13,6 +13,14 @@ A `free` with the `as_of` of one site's dry run freed a copy that another site h
 
 The manual both allowed and forbade that `supersede` hides fields at another site. A writer's token is for one site, and a job that restarts at another must hide its old steps,
 even across a cut. So that stays, and the page on security now says so.
+
+A moved job and a stranger show the same thing: a token for the second site, and the run's keys. Each rule that was weighed refuses what the manual allows.
+
+- Asking for the right at every site that changes would leave moving a job, and correcting a run that has a copy, to admins of all sites.
+- Asking for the subject that first wrote the run would refuse a colleague's restart, and a token that was issued under another name. A site's admin can issue any subject, so it would prove little.
+- Letting the other site ignore the claim would leave two attempts readable for good.
+
+Behind a cut none of these can be checked. A project is what says whose a run is, and it keeps strangers out at every site.
 
 **Cost.** None.
 

@@ -1,6 +1,6 @@
 # 127. A lost field that is resent with other bytes takes its place
 
-**Status:** fixed.
+**Status:** fixed. Other bytes are not always refused: see Cost.
 
 **Found by** a model that reproduced the known issues.
 
@@ -18,4 +18,7 @@ The first try had no checksum, and made every such field a new version. The simu
 **Cost.** Four bytes for each live step. Nothing can tell for a step from before format 4, or one whose lost fields come in several uploads.
 Even for the same bytes, subscribers then hear a withdrawal and the step again, and earlier snapshots stay incomplete.
 
-**Tests.** `tests/cluster/failures/test_loss.py`.
+So other bytes can be saved there without `replace`. The digests went with the disks, and one sum cannot vouch for half of its terms. Refusing whatever cannot be checked would also refuse
+the same bytes, with which the manual says to restore a field, for every step of the last release. No answer is wrong: no snapshot changes, and subscribers are told.
+
+**Tests.** `tests/cluster/failures/test_loss.py`. The last test in `tests/simulations/test_lasting.py` shows what is left.

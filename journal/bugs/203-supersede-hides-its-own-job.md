@@ -1,6 +1,6 @@
 # `supersede` hides its own job's fields, or more of the run than was meant
 
-**Status.** Fixed, but for the two limits under Cost.
+**Status.** Fixed, but for the case under Still open.
 
 **Found by.** Models testing simulations, and reviewing their design.
 
@@ -18,12 +18,23 @@ matters only if that site has written the run, or was last heard to have it with
 and the upload is then refused. An unchanged field whose variable has no other time does not move
 the restart back.
 
+At first only the site that took the restart spared those files. Now every site looks up its own
+notes when it hears of a job's claims, so this also holds across a cut. If the job is starting again,
+or changes a file that it sent elsewhere, that site is told before the claims are made.
+
 **Cost.** One more catalog entry for a file with `supersede` that opens no attempt. Such a file with
-new variables is refused until the site has format 4. Only files at the site that takes the restart
-are spared. A test that is expected to fail shows this. A site that never heard of the run takes
-`supersede` as a restart, which is how a job moves behind a cut.
+new variables is refused until the site has format 4.
+
+**Still open.** A site that is cut off, and has no summary of the run, takes `supersede` as a restart
+even if it only adds a variable. That site sees the same upload in three histories: a new run, a job
+that has moved, and a new variable. It could refuse all three, but then no job that passes
+`supersede` could begin while any site is down, and each site is promised to go on alone. To let the
+other site decide later, every claim would have to name its variables, and sites with different
+variables would disagree on whether the run was restarted. The receipt gives the attempt and names
+the site in `unasked`, and an earlier snapshot still reads the hidden fields.
 
 **Tests.** `test_one_restart_is_one_attempt_for_all_its_members`,
 `test_a_restart_keeps_the_files_that_it_sent_before_it_changed_anything`,
 `test_a_constant_field_that_comes_again_moves_no_restart_back` and the test of a cut in
-`tests/cluster/simulations/test_jobs.py`.
+`tests/cluster/simulations/test_jobs.py`, which also has restarts at two sites. The open case is in
+`tests/cluster/simulations/test_changes_behind_a_cut.py`.

@@ -15,9 +15,11 @@ And an expired successor no longer kept its predecessor out.
 and a correction supersedes them at every site. The upgrade redraws stored hidings, and applies those rules and stored restarts to withdrawn fields.
 In any format, the version that was withdrawn last is chosen for each key, and a successor that expired at another site counts as the last.
 
-A plain upload does not supersede what another site has withdrawn, since its writer may have no rights there. So an expired successor is known only by its site's stamps,
-of which 32 are kept for each run. If those are too coarse, or its stream is forgotten, the older version can still come back. So can one whose successor expired before the upgrade.
+A plain upload now also supersedes the other bytes that any answering site has withdrawn for its keys ([633](633-reinstate-at-one-site-revives-corrected-field.md)).
+
+**Still open.** A successor that was saved behind a cut, or before the upgrade, is known only by its site's stamps, of which 32 are kept for each run. If those are too coarse,
+or its stream is forgotten, the older version can come back. With `site` it also does once the successor has expired: its digest has gone with it, and it may have had the same bytes.
 
 **Cost.** Format 4. Each hiding keeps its set of variables. An upload that goes back in time looks for withdrawn versions. Fields that format 3 wrongly brought back stay readable.
 
-**Tests.** `tests/simulations/test_reinstating.py` has random histories beside a model, and upgrades of such histories. `tests/cluster/simulations/test_amending.py` has the successor at another site.
+**Tests.** `tests/simulations/test_reinstating.py` has random histories beside a model, and upgrades of such histories. `tests/cluster/simulations/test_amending.py` has the successor at another site, and `tests/simulations/test_between_sites.py` the open case.

@@ -1,6 +1,6 @@
 # Jobs that name no attempt mix with their restart
 
-**Status.** Fixed.
+**Status.** Fixed, but for a job that connects anew for each step, where no fix is possible.
 
 **Found by.** Earlier fault tests, and a model testing simulations.
 
@@ -15,9 +15,15 @@ attempt for each run and member, and the client gives that with later uploads. A
 replaced then gets `Conflict`.
 
 **Cost.** Writers of parts must add `attempt`. A long-lived connection must connect anew, or name
-the attempt, to add to a restart that another made. It remembers 100 members. A job that connects
-for each step must still name its attempt to be kept out.
+the attempt, to add to a restart that another made. It remembers 100 members.
+
+**Why no fix is possible for the rest.** After a restart, a new connection sends the next step and
+names no attempt. If the restart sent it, it must be saved. If the replaced job did, it must be
+refused. The token, the keys and the request are the same in both cases, and the lake cannot judge
+values. Refusing both would make every later file of a restarted run need an `attempt`, though a job
+with one writer is to need no new argument. Such a job must name its attempt to be kept out.
 
 **Tests.** `test_a_part_that_names_no_attempt_is_refused` in
 `tests/cluster/simulations/test_parts.py`, and
 `test_a_replaced_job_that_names_no_attempt_is_kept_out` in `tests/cluster/simulations/test_jobs.py`.
+The next test there shows the open case.

@@ -12,6 +12,8 @@
 **Fix.** From format 4 on, reinstating shares it too. A correction keeps the step's expiry, and if it names a later one, the rest of the step gets that at every site.
 
 Still open: a variable that is added or copied at another site keeps its own expiry. Sharing it would let one site's writer fill another site, and would defeat a copy of one variable.
+One derived variable that is kept for ten years would hold its whole run at the first site for as long, and nothing shortens an expiry. Cutting the new variable's expiry instead would break the one that its writer stated,
+and refusing would refuse every upload with the default expiry, which is always a little later. So no rule for writers can close it. The fix left to try is for readers: `param=all` could list a step's expired variables.
 The seed 1101519 of an older commit was not run again.
 
 **Cost.** None beyond that of [109](109-correction-undoes-an-extension.md).

@@ -1,6 +1,6 @@
 # 224. Old bytes are read after a correction or an attempt
 
-**Status:** partly fixed.
+**Status:** fixed.
 
 **Found by** models that checked copies and attempts under faults.
 
@@ -11,8 +11,9 @@ By reading, two attempts that save one step at one instant can both be readable 
 
 **Fix.** Every correction now reaches the other sites before its receipt. The first race was not reproduced on real processes.
 
-The second stays open for jobs that write less often than that. Sending every claim first would cost two round trips for each step of any run that has ever moved.
+From format 4 on, the fix of [611](611-two-sites-both-save-one-key.md) closes the second. One of the two commits is turned down, asks again, and finds the other's step.
+The lower attempt then gets `Conflict`, or the higher one sends its claim first. The test that was expected to fail had left that question out, and now has it.
 
 **Cost.** One more round trip for a correction at a run's only site.
 
-**Tests.** `tests/simulations/test_lasting.py`, which also shows the open case.
+**Tests.** `tests/simulations/test_lasting.py`.

@@ -1,6 +1,6 @@
 # Two sites both save other bytes for one key, with every link up
 
-**Status:** fixed for uploads, and open for a race with `reinstate`.
+**Status:** fixed.
 
 **Found by:** a model testing the storage core.
 
@@ -12,6 +12,8 @@ The promise: other bytes for a saved key get `Conflict`, or replace it. The manu
 
 **Fix:** from format 4 on, a site that is asked about steps which are about to be saved notes that in its catalog before it answers. A commit is turned down if its site was asked about the same times of the run since it began to ask. So at least one of two racing uploads asks again, and finds the other. The site whose name comes later waits first. A note in a gateway's memory would have missed the site's other gateways.
 
-**Cost:** while a run is written at several sites, each upload waits for one catalog entry at the others. Jobs that write the same step at two sites at one moment take turns. `reinstate` makes no such note, so it can still race an upload at another site. So can an upload while the other site's catalog takes over a second for the note.
+`reinstate` needs no note. An upload sees the other version either as readable, and gets `Conflict`, or as withdrawn, and orders it superseded. That order also hides a field that was reinstated meanwhile.
 
-**Tests:** `tests/cluster/writing/test_racing_writers.py::test_other_bytes_for_one_key_at_two_sites_leave_one_version`. The next test there races `reinstate`, and is expected to fail.
+**Cost:** while a run is written at several sites, each upload waits for one catalog entry at the others. Jobs that write the same step at two sites at one moment take turns. A site whose catalog takes over a second for the note is no better than a silent one, so two versions can then stand, as behind a cut.
+
+**Tests:** `tests/cluster/writing/test_racing_writers.py::test_other_bytes_for_one_key_at_two_sites_leave_one_version`. The next test there races `reinstate`.

@@ -1,6 +1,6 @@
 # A named restart hides the orography that it sent itself
 
-**Status.** Fixed, but for a restart that goes to two sites. The fix of
+**Status.** Fixed. The fix of
 [203](203-supersede-hides-its-own-job.md) caused it.
 
 **Found by.** A model testing the fixes of attempts and parts.
@@ -13,11 +13,10 @@ one upload got `Conflict` for its next, which named no attempt.
 sent it, and only in format 4. Its old attempt also overwrote the one that the job was to remember.
 
 **Fix.** All uploads that name one attempt count as one job. A job remembers the attempt that it
-named.
+named. Each site spares what it was sent, whichever site takes the restart.
 
-**Cost.** Such an upload gets 503 until its site has format 4. The field is spared only at the site
-that was sent it, so a restart that goes on from the run's first step at another site still hides
-it. Its receipt says so.
+**Cost.** Such an upload gets 503 until its site has format 4. If the job sends other bytes for that
+field behind a cut, both versions stand, as for any key that one attempt saves on both sides.
 
-**Tests.** `test_a_named_restart_keeps_the_constant_that_another_command_sent` and the two tests
-after it in `tests/cluster/simulations/test_jobs.py`. The last is expected to fail.
+**Tests.** `test_a_named_restart_keeps_the_constant_that_another_command_sent` and the three tests
+after it in `tests/cluster/simulations/test_jobs.py`, and `test_changes_behind_a_cut.py` beside it.

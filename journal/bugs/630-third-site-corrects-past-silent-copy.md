@@ -11,4 +11,6 @@ The fix of [108](108-correction-beside-a-silent-site.md) left this.
 
 **Fix.** Each site that answers also names the sites that it knows to have written the run. A holder that no answering site has heard of is still [unknown](limit-a-site-behind-a-cut.md).
 
+**Cost.** A correction gets `Unavailable` for more silent sites: all that any answering site knows to have had the run. It makes no further call.
+
 **Tests.** `tests/cluster/simulations/test_amending.py`.

@@ -1,6 +1,6 @@
 # 631. A copy opens a private run under a published name
 
-**Status:** partly fixed.
+**Status:** fixed.
 
 **Found by** a model testing the fixes of corrections and withdrawals.
 
@@ -10,6 +10,8 @@ A published run that is copied the other way is private at its target. The fix o
 **Cause.** A site publishes a name as a whole, and whatever is saved under it later shares that.
 
 **Fix.** A run that has begun and is not published gets `Conflict` under a published name, and is not opened by another site's publication of that name. New keys that a writer saves under a published name are still published with it, as the receipt says.
-The other way stays open, since it needs a publication for each run in a stream.
+The other way, a published run gets `Conflict` under a name that holds a private one there.
 
-**Tests.** `tests/cluster/simulations/test_amending.py`, which also shows the open case.
+**Cost.** Two runs with one `stream` name can share a site only if both are published, or neither is. The refusal says to publish the other first.
+
+**Tests.** `tests/cluster/simulations/test_amending.py`.

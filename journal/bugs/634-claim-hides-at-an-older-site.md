@@ -1,7 +1,8 @@
 # An upload that names no attempt hides fields at a site of format 3
 
-**Status.** Partly fixed. The fix of [201](201-unnamed-upload-ranks-as-zero.md) caused it where the
-cut is known. In the first seconds of a cut the last release does the same, and that is open.
+**Status.** Fixed, but for the case under Still open. The fix of
+[201](201-unnamed-upload-ranks-as-zero.md) caused it where the cut is known. In the first seconds of
+a cut the last release does the same.
 
 **Found by.** A model testing the fixes of attempts and parts.
 
@@ -14,11 +15,16 @@ known to have written the run, but a site can begin to behind a cut. And until a
 site that lately lacked the run is not asked at all.
 
 **Fix.** The claim is refused while any silent site is known to be older, or this site is. Saving
-the step with no claim would have brought back 201. For the open half, an older site should be
-asked before every claim. A first try at that was not shown to work, and was left out.
+the step with no claim would have brought back 201. Once a run has any claim, an older site is
+asked before every upload, so a cut shows at once. A site counts as older if its gateways said so,
+or if its catalog was when it last answered.
 
 **Cost.** During an upgrade, such an upload gets 503 while a site is silent. Runs in attempt 0, and
-steps after a `supersede`, need no claim and go on. A site is not known to be older if it has been
-silent since the gateway started, or if only its nodes are.
+steps after a `supersede`, need no claim and go on. Until the upgrade ends, each upload of a run
+with attempts waits for one round trip.
+
+**Still open.** A site that has been silent since the gateway started is not known to be older.
+Taking it to be so would refuse sound uploads in every lake, whenever a gateway restarts during an
+outage. The fix left to try is a note of each site's format in the catalog.
 
 **Tests.** `tests/simulations/test_claims_in_an_upgrade.py`. Its last test is expected to fail.

@@ -29,9 +29,8 @@ def test_a_restart_goes_on_while_an_older_site_is_silent():
     assert orca.save(1, 3, beside_older=True) == 1
 
 
-def test_an_older_site_counts_as_silent_before_its_cut_is_noticed():
-    orca, answers = Site("orca"), [Surveyed([Held(False, False, None)], [], 3)]
-    orca.save(0, 1, attempt=2)
+def look_from_a_new_gateway(orca, answers):
+    """Returns a look for one day's step. Lynx is cut off once it has given its answers."""
 
     async def ask(site, call, work=0.0):
         if not answers:
@@ -48,4 +47,18 @@ def test_an_older_site_counts_as_silent_before_its_cut_is_noticed():
         found = await comparer.look_elsewhere(keys, False, False)
         return found.silent, found.perhaps_older
 
-    assert [asyncio.run(silent_at(day)) for day in (1, 2)] == [([], set()), (["lynx"], {"lynx"})]
+    return lambda day: asyncio.run(silent_at(day))
+
+
+def test_an_older_site_counts_as_silent_before_its_cut_is_noticed():
+    (orca := Site("orca")).save(0, 1, attempt=2)
+    look = look_from_a_new_gateway(orca, [Surveyed([Held(False, False, None)], [], 3)])
+    assert [look(1), look(2)] == [([], set()), (["lynx"], {"lynx"})]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a gateway remembers its format")
+def test_an_older_site_is_known_to_be_so_after_a_gateway_restarts():
+    orca, answers = Site("orca"), [Surveyed([Held(False, False, None)], [], 3)]
+    orca.save(0, 1, attempt=2)
+    look_from_a_new_gateway(orca, answers)(1)
+    assert look_from_a_new_gateway(orca, answers)(2) == (["lynx"], {"lynx"})

@@ -8,11 +8,18 @@ import pytest
 from cubelake.catalog import records
 from cubelake.catalog.rules import commits
 from cubelake.catalog.state.stream import Stream
+from cubelake.gateway.simulations.calls import Run
+from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.simulations.outlasting import Outlaster
 from cubelake.gateway.simulations.reinstating import Keys
 from cubelake.gateway.writing.committing.commit import Committer
-from cubelake.gateway.writing.committing.steps import appends_for, number_steps
-from cubelake.gateway.writing.fields import Terms, UploadedField
+from cubelake.gateway.writing.committing.replacing import Replacer
+from cubelake.gateway.writing.committing.steps import (
+    add_checksums_and_sizes,
+    appends_for,
+    number_steps,
+)
+from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, sort_out
 from cubelake.model.moments import DAY, Moments
 from cubelake.simulations.record import is_behind
 from tests.simulations.paper import NAME, VARIABLES, Site
@@ -84,7 +91,6 @@ def test_other_sites_hear_of_a_correction_before_its_writer_does(monkeypatch):
     assert [committer._is_pressing(added) for added in commits_made[0].facts] == [True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both are readable until they meet")
 def test_two_slow_attempts_that_save_one_step_at_once_are_never_read_together():
     orca, lynx = Site("orca"), Site("lynx")
     for day in 1, 2:
@@ -92,6 +98,27 @@ def test_two_slow_attempts_that_save_one_step_at_once_are_never_read_together():
         lynx.hear(orca)
         lynx.save(10 + day, 100.5 + day, attempt=2, sees_others=True)
         orca.hear(lynx)
+    field = UploadedField(0, NAME, (20 * DAY, 0), None, 1, None)
+    reaches, run = [records.Reach(NAME, field.moment, field.moment)], Run(NAME, None)
+    asked = lynx.view.index, reaches
+    lynx.apply(records.NoteInquiry("orca", reaches))  # Each has asked, and found the other empty.
     orca.save(20, 2000, attempt=1, sees_others=True)
-    lynx.save(20, 2000, attempt=2, sees_others=True)
+    assert not lynx.apply(commit_of(lynx, [20], asked=asked))
+    again = Replacer(
+        lynx.view, Terms(attempt=2), Sorting(), Elsewhere(overlapping={run}), {}, "lynx", 2000
+    )
+    lynx.apply(*again.decide({run: [field]}).facts)
     assert is_behind(orca.record.seen, lynx.record.urgent)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="half a step has no checksum")
+def test_other_bytes_for_one_of_a_steps_lost_fields_are_found_to_differ():
+    site = Site("orca")
+    volume = site.apply(records.Open(["n"], "g", 0))
+    fields = [UploadedField(n, NAME, (DAY, 0), (volume, n, 0), 1, b"lost") for n in (0, 1)]
+    appends = appends_for(steps := number_steps(site.view, fields, Terms(), ()), 1e9)
+    add_checksums_and_sizes(appends, steps)
+    site.apply(records.Commit(appends, [], {volume: 2}, at=1))
+    reader = SimpleNamespace(digests=lambda own, **_: asyncio.sleep(0, [None] * len(own)))
+    other = UploadedField(0, NAME, (DAY, 0), (volume, 0, 1), 1, b"else")
+    assert asyncio.run(sort_out(site, reader, [other], Terms())).differing

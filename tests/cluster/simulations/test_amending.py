@@ -224,19 +224,20 @@ def test_a_dry_run_at_a_site_does_not_make_corrections_wait_for_it(beside_silent
     eventually(lambda: can_correct(beside_silent_lynx, "orca", "s001"), 20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as having had the run")
 def test_a_refused_upload_at_a_site_does_not_make_corrections_wait_for_it(beside_silent_lynx):
-    assert can_correct(beside_silent_lynx, "orca", "s002")
+    eventually(lambda: can_correct(beside_silent_lynx, "orca", "s002"), 20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a name is published as a whole")
-def test_a_published_run_stays_so_when_copied_beside_a_private_one_of_its_name(
+def test_a_published_run_is_not_made_private_by_a_copy_beside_another_of_its_name(
     shared_cluster, lake
 ):
     shown, private = Simulation("m021"), Simulation("m022")
     lake.ingest(shown.steps([0]), project="p1", stream="current")
     lake.ingest(private.steps([0]), "lynx", project="p1", stream="current")
     lake.publish({"expver": shown.expver})
+    with pytest.raises(cubelake.Conflict, match="Publish the private run first"):
+        lake.copy({"expver": shown.expver}, "lynx")
+    lake.publish({"expver": private.expver})
     lake.copy({"expver": shown.expver}, "lynx")
     outsider = acting(shared_cluster, "read", "lynx")
     assert not outsider.download(shown.request([0], site="lynx"), partial=True).partial

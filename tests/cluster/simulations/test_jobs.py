@@ -1,5 +1,7 @@
 """Which attempt an upload gets if it names none, and what `supersede` leaves of its own job."""
 
+import contextlib
+
 import eccodes
 import pytest
 
@@ -98,6 +100,16 @@ def test_a_replaced_job_that_names_no_attempt_is_kept_out(connect):
     new.check_readable(first, [2, 3, 4])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like the restart going on")
+def test_a_replaced_job_that_connects_for_each_step_is_kept_out(connect):
+    old, new = versions("j024")
+    connect().ingest(old.steps(range(2)))
+    connect().ingest(new.steps([1]), supersede=True)
+    with contextlib.suppress(cubelake.Conflict):
+        connect().ingest(old.steps([2]))
+    assert not list(connect().keys(old.request([2]), partial=True))
+
+
 def test_a_job_stays_in_its_attempt_while_another_redoes_some_steps(connect):
     (old, new), first, second = versions("j005"), connect(), connect()
     first.ingest(old.steps(range(3)))
@@ -117,6 +129,27 @@ def test_one_restart_is_one_attempt_for_all_its_members(connect):
     more = of_members(new, [1, 2], range(3), THIRD)
     assert [job.ingest(one, supersede=True).attempt for one in (again, more)] == [2, 2]
     assert held(job, new) == {*again, *more, *of_members(new, [2], range(3))}
+
+
+@pytest.mark.parametrize(("expver", "site"), [("j020", "orca"), ("j021", "lynx")])
+def test_a_member_that_was_withdrawn_is_restarted_while_the_others_go_on(connect, expver, site):
+    (old, new), first, job = versions(expver), connect(), connect()
+    first.ingest(of_members(old, [1, 2], range(3)))
+    job.withdraw(blown_up := old.request([1, 2], number=1), "unstable")
+    receipt = job.ingest(again := of_members(new, [1], [1]), site, supersede=True)
+    assert (receipt.attempt, receipt.hidden, job.reinstate(blown_up).steps) == (1, [], 0)
+    with pytest.raises(cubelake.Conflict, match="replaced this job's attempt 0"):
+        first.ingest(of_members(old, [1], [3]))
+    assert held(job, new) == {*again, *of_members(old, [1], [0]), *of_members(old, [2], range(3))}
+
+
+@pytest.mark.parametrize(("expver", "site"), [("j022", "orca"), ("j023", "lynx")])
+def test_a_withdrawn_variable_that_comes_again_with_supersede_hides_no_other(connect, expver, site):
+    (old, new), lake = versions(expver), connect()
+    lake.ingest(old.steps(range(2)))
+    lake.withdraw(old.request(range(2), ["2t"]), "units")
+    assert not lake.ingest(new.steps(range(2), ["2t"]), site, supersede=True).hidden
+    old.check_readable(lake, range(2), ["msl"])
 
 
 def test_a_restart_keeps_the_files_that_it_sent_before_it_changed_anything(connect):

@@ -27,7 +27,7 @@ def sent_before(tables: Tables, name: str, before: Claims, new: Claims) -> list[
 
     A job that opens a second attempt is starting again, and gives up what it had sent.
     """
-    attempt, bases = Attempt.of(new[0]), np.unique(new["first"].real).tolist()
+    attempt, bases = Attempt.of(new[new["job"].argmax()]), np.unique(new["first"].real).tolist()
     found = list[FieldSelection]()
     for forecast in [None, *map(int, filter(math.isfinite, bases))] if tables.sent else ():
         found += tables.sent.get(job_code(name, forecast, 0, attempt.number), ())

@@ -12,10 +12,12 @@ from cubelake.model.moments import Moment
 from cubelake.protocol.api import Changed
 from cubelake.query import Request
 from cubelake.security.tokens import Projects
+from cubelake.simulations.attempts import EVERY_MEMBER
 from cubelake.simulations.copies import Keys
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
 from cubelake.transport import Call
 
+Key = tuple[int, Moment]  # a variable's number here, and a moment
 Purpose = Literal["withdraw", "free", "reinstate", "publish"]
 
 
@@ -98,6 +100,7 @@ class Compared(msgspec.Struct):
     sent: tuple[FieldSelection, ...] = ()  # by the job, as in NoteSent. `places` come with them.
     # From format 4 on: the withdrawn versions of the fields asked, each with its digest.
     withdrawn: list[tuple[int, Place, bytes]] = []
+    members: list[int] = [EVERY_MEMBER]  # that may have a readable field from the span's first on
 
 
 class Compare(Call[Compared]):
@@ -107,6 +110,7 @@ class Compare(Call[Compared]):
     moments: bytes
     places: bool = False
     job: int = 0  # as in NoteSent
+    ahead: bool = False  # whether to find the `members`. It goes with a job.
 
     def needs_format(self) -> int:
         return 4 if self.job else 3 if self.places else 2

@@ -16,8 +16,8 @@ from cubelake.catalog.state.veils import SUPERSEDED, ranges_of
 from cubelake.catalog.view import View
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.asking import Asker
+from cubelake.gateway.simulations.answering import has_run
 from cubelake.gateway.simulations.calls import Run
-from cubelake.gateway.simulations.comparing import has_run
 from cubelake.gateway.simulations.reinstating import Keys, streams_with
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints

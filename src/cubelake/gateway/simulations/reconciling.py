@@ -14,8 +14,8 @@ from cubelake.catalog.state.veils import sequences_in
 from cubelake.errors import Unavailable
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.simulations.calls import Run, Span, Tell
-from cubelake.gateway.simulations.comparing import Comparer, Key
+from cubelake.gateway.simulations.calls import Key, Run, Span, Tell
+from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.membership.gateways import Gateways
 from cubelake.model.arrays import Ints, distinct
 from cubelake.model.moments import Moment, Moments

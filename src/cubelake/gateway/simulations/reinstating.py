@@ -25,8 +25,8 @@ from cubelake.errors import Unavailable
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.simulations.answering import has_run
 from cubelake.gateway.simulations.calls import Place, Run
-from cubelake.gateway.simulations.comparing import has_run
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.simulations.spreading import relay
 from cubelake.grib.naming.streams import simulation_name

@@ -9,8 +9,9 @@ import numpy as np
 
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
-from cubelake.gateway.simulations.calls import Run
-from cubelake.gateway.simulations.comparing import Elsewhere, Key, head_of
+from cubelake.gateway.simulations.answering import head_of, members_from
+from cubelake.gateway.simulations.calls import Key, Run
+from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.writing.fields import Terms, UploadedField, key_of
 from cubelake.model.moments import Moment, Moments
 from cubelake.simulations import attempts
@@ -224,7 +225,20 @@ class RunUpload:
                 " restarts it. Nothing was saved: name the `attempt` if it does, or leave out"
                 " `supersede` if it only adds variables"
             )
-        return is_there
+        return is_there and not (news and self._was_withdrawn(others))
+
+    def _was_withdrawn(self, others: Elsewhere) -> bool:
+        """Whether its members had some of these steps, but have nothing left from the first on."""
+        here = self._view.steps_with_fields(
+            self.run.name, self.first, max(one.moment for one in self.fields)
+        )
+        if not all(
+            member in here or others.has_fields(self.run, member, moments).any()
+            for member, moments in self._steps.items()
+        ):
+            return False
+        left = members_from(self._view, self.run, self.first) | others.members.get(self.run, set())
+        return left.isdisjoint([*self._steps, attempts.EVERY_MEMBER])
 
     def _goes_back(self, news: list[UploadedField], others: Elsewhere) -> bool:
         """Whether any site has one of these variables at the time of its new field, or later."""

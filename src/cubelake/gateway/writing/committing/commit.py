@@ -10,8 +10,9 @@ from cubelake.catalog.records import AddFacts, Commit, NoteSent, Reach
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.simulations.calls import Place, not_upgraded
-from cubelake.gateway.simulations.comparing import Comparer, Elsewhere, Key, known_writers
+from cubelake.gateway.simulations.answering import known_writers
+from cubelake.gateway.simulations.calls import Key, Place, not_upgraded
+from cubelake.gateway.simulations.comparing import Comparer, Elsewhere
 from cubelake.gateway.simulations.outlasting import Outlaster
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.simulations.spreading import Spreader
@@ -111,10 +112,13 @@ class Committer:
 
         It decides against the catalog as it stands, and starts again if that changes under it.
         """
+        if self._is_first_here(order):  # A site that refuses it must not count as having the run.
+            sorting = (await self._decide(order, saving=False)).sorting
+            order.owners.charge(self._catalog.view, self._nodes.site, sorting.new)
         restored = set[Step]()
         for _ in range(TRIES):
             began = runtime().monotonic()
-            decision = await self._decide(order)
+            decision = await self._decide(order, saving=True)
             receipt = await self._begin_receipt(order, decision)
             for sent, lost in decision.sorting.lost:
                 await self._restorer.restore(sent, lost.address)
@@ -132,13 +136,22 @@ class Committer:
 
     async def rehearse(self, order: Order) -> Receipt:
         """Returns the receipt of a dry run, or raises as the commit would."""
-        decision = await self._decide(order)
+        decision = await self._decide(order, saving=False)
         receipt = await self._begin_receipt(order, decision)
         order.owners.charge(self._catalog.view, self._nodes.site, decision.sorting.new)
         receipt.steps = planned_receipts(self._catalog.view, decision.sorting)
         return receipt
 
-    async def _decide(self, order: Order) -> Decision:
+    def _is_first_here(self, order: Order) -> bool:
+        """Whether the upload begins a run at this site, which has others to tell of that."""
+        view = self._catalog.view
+        samples = {one.variable: one for one in order.fields}
+        unknown = [one for number, one in samples.items() if not view.streams_of(number)]
+        runs = order.owners.by_run(view, unknown)
+        begins = not all(view.streams_by_default_name(run.name) for run in runs)
+        return begins and bool(self._comparer.others)
+
+    async def _decide(self, order: Order, *, saving: bool) -> Decision:
         terms, catalog = order.terms, self._catalog
         runs = order.owners.by_run(catalog.view, order.fields)
         keys = {run: [one.key for one in own] for run, own in runs.items()}
@@ -146,7 +159,7 @@ class Committer:
         asked = catalog.view.index, [Reach(run.name, min(own), max(own)) for run, own in times]
         jobs = {run: terms.job_in(run) for run in runs if terms.may_replace}
         others = await self._comparer.look_elsewhere(
-            keys, terms.supersede, terms.replace or bool(order.originals), not terms.dry_run, jobs
+            keys, terms.supersede, terms.replace or bool(order.originals), saving, jobs
         )
         refuse_if_taken(others.taken, terms)
         if terms.may_replace and (older := others.older & others.holders):

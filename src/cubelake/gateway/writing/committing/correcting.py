@@ -6,8 +6,9 @@ from collections.abc import Collection, Iterable
 
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.gateway.simulations.calls import Run
-from cubelake.gateway.simulations.comparing import Elsewhere, Key, known_writers
+from cubelake.gateway.simulations.answering import known_writers
+from cubelake.gateway.simulations.calls import Key, Run
+from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.simulations.reinstating import Keys
 from cubelake.gateway.writing.fields import UploadedField
 from cubelake.model.field import Variable

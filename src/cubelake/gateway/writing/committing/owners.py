@@ -236,6 +236,15 @@ class _Chooser:
                     " name. Publish that run first, or leave it where it is"
                 )
             owner = Owner(project, False)
+        if (
+            named
+            and not named.published
+            and any(self._is_shown(name, one, project) for one in defaults)
+        ):
+            raise Conflict(
+                f"{name!r} holds a private run at this site, and would hide a published run of that"
+                " name. Publish the private run first, or leave the other where it is"
+            )
         self.owners.by_name[name] = owner
         self.owners.by_keys.update(dict.fromkeys(defaults, project))
 
@@ -250,6 +259,14 @@ class _Chooser:
             (self._view.owner_by_name(source) or OPEN).published for source in here
         )
         return bool(record.sites or there or here) and not (record.published or is_published)
+
+    def _is_shown(self, name: str, default: str, project: str) -> bool:
+        """Whether a run that is published under that name elsewhere is new to the name here."""
+        if not project or name in self._view.streams_by_default_name(default).sources:
+            return False
+        there = (one for one in self._holders.found.get(default, ()) if one.project == project)
+        record = self._view.record(RunName(default, project))
+        return name in record.published or any(name in one.published for one in there)
 
     def _here(self, default: str) -> str | None:
         return self.owners.by_keys.get(default, self._view.project_by_keys(default))

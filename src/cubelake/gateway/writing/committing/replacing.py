@@ -13,8 +13,8 @@ from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.state.veils import sequences_in
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
-from cubelake.gateway.simulations.calls import Place, Run
-from cubelake.gateway.simulations.comparing import Elsewhere, Key
+from cubelake.gateway.simulations.calls import Key, Place, Run
+from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.simulations.outlasting import REPLACED
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.writing.committing.claiming import RunUpload

@@ -1,0 +1,204 @@
+"""Answers other sites' questions about this site's fields."""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Collection, Iterable, Sequence
+
+import numpy as np
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import NoteInquiry, NoteWriter, Reach, Record
+from cubelake.catalog.simulations.numbering import latest_step
+from cubelake.catalog.state.spans import HIDDEN, SUPERSEDED
+from cubelake.catalog.state.veils import WITHDRAWN
+from cubelake.catalog.view import View
+from cubelake.errors import Unavailable
+from cubelake.gateway.other_sites.asking import Asker
+from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.simulations.calls import (
+    Compare,
+    Compared,
+    Held,
+    Key,
+    ListRestarts,
+    Place,
+    Preview,
+    Run,
+    Span,
+    Survey,
+    Surveyed,
+    Tell,
+)
+from cubelake.gateway.simulations.restarts import adopt, restarts_in
+from cubelake.gateway.simulations.selecting import summarize
+from cubelake.model.moments import Moment, Moments
+from cubelake.protocol.api import Changed
+from cubelake.simulations import doubt
+from cubelake.simulations.attempts import end_of, member_of
+from cubelake.transport.server import Handlers
+
+NOTE_WAIT = 1.0  # A site whose catalog takes no changes saves nothing, and must still answer.
+
+
+class Answerer:
+    def __init__(self, catalog: Replica, asker: Asker, reader: FieldReader, site: str) -> None:
+        self._catalog, self._asker, self._reader, self._here = catalog, asker, reader, site
+        self.handlers: Handlers = {
+            Survey: self._survey,
+            Compare: self._compare,
+            Preview: self.preview,
+            Tell: self._take_news,
+            ListRestarts: self._list_restarts,
+        }
+
+    async def _propose(self, records: Sequence[Record]) -> None:
+        await asyncio.gather(*map(self._catalog.propose, records))
+
+    async def _survey(self, call: Survey, body: memoryview) -> Surveyed:
+        view, names = await self._catalog.current(), sorted({span.run.name for span in call.spans})
+        unheard = [name for name in names if not view.is_written_at(name, call.caller)]
+        notes = [NoteWriter(name, call.caller) for name in unheard if not call.rehearsing]
+        await asyncio.gather(self._propose(notes), self._note_inquiry(call))
+        await adopt(self._catalog, self._asker, call.restarts)
+        view, spans = self._catalog.view, call.spans
+        held, steps = [_held(view, one) for one in spans], [_steps_in(view, one) for one in spans]
+        writers = known_writers(view, [span.run for span in spans], self._asker.others)
+        owners = {name: view.project_by_keys(name) for (name, _, own), *_ in spans if not own}
+        taken = {name: own for name, own in owners.items() if own and not doubt.is_stand_in(own)}
+        return Surveyed(held, restarts_in(view, spans), view.format, steps, writers, taken)
+
+    async def _note_inquiry(self, call: Survey) -> None:
+        reaches = [Reach(span.run.name, span.first, span.last) for span in call.spans]
+        if call.saving and self._catalog.format >= 4:
+            with contextlib.suppress(TimeoutError, Unavailable):
+                async with asyncio.timeout(NOTE_WAIT):
+                    await self._catalog.propose(NoteInquiry(call.caller, reaches))
+
+    async def _compare(self, call: Compare, body: memoryview) -> Compared:
+        with self._catalog.pinned():
+            view, run = await self._catalog.current(), call.span.run
+            if not has_run(view, run):
+                return Compared({}, [None] * len(call.variables), members=[])
+            numbers = [view.numbers.get(variable.identity) for variable in call.variables]
+            latest = view.last_of_series(call.variables, call.span.first, end_of(run.base))
+            compared = Compared({}, latest, mark=str(view.mark()))
+            compared.in_doubt = view.project_by_keys(run.name) != run.project
+            compared.seen = view.record(run.of_record).seen if view.format >= 3 else None
+            compared.sent = view.sent_by(call.job)
+            if call.ahead:
+                compared.members = sorted(members_from(view, run, call.span.first))
+            which, addresses = np.frombuffer(call.which, "<i8").tolist(), {}
+            fields = [*zip(which, Moments.unpack(call.moments).pairs(), strict=True)]
+            for at, (variable, moment) in enumerate(fields):
+                number = numbers[variable] if latest[variable] else None
+                if number is not None and (saved := view.locate(number, moment)):
+                    addresses[at] = saved.address
+                    if call.places or compared.sent:
+                        compared.places[at] = Place(saved.stream.name, saved.sequence, number)
+                        compared.expiries[at] = saved.stream.expiry(saved.sequence)
+            digests = await self._reader.digests(list(addresses.values()))
+            if view.format >= 4:
+                keys = {
+                    (n, when): at
+                    for at, (v, when) in enumerate(fields)
+                    if (n := numbers[v]) is not None
+                }
+                compared.withdrawn = await self._withdrawn(view, call.span, keys)
+        compared.digests = {at: own for at, own in zip(addresses, digests, strict=True) if own}
+        return compared
+
+    async def _withdrawn(
+        self, view: View, span: Span, places: dict[Key, int]
+    ) -> list[tuple[int, Place, bytes]]:
+        """Returns the withdrawn versions of the keys, as in Compared."""
+        streams = view.streams_by_default_name(span.run.name).reaching(*span[1:], SUPERSEDED)
+        numbers, found = {number for number, _ in places}, []
+        for stream in (one for one in streams if one.veils):
+            near = stream.steps_between(span.first, span.last)
+            for number in sorted(numbers.intersection(stream.schema.variables.tolist())):
+                own = stream.steps_of(number, near[stream.are_live(near)])
+                for step in stream.in_state(WITHDRAWN, number, own).tolist():
+                    at = places.get((number, stream.moment(step)))
+                    if at is not None and (address := stream.address(number, step)):
+                        found.append((at, Place(stream.name, step, number), address))
+        digests = await self._reader.digests([address for *_, address in found]) if found else []
+        return [(at, place, own or b"") for (at, place, _), own in zip(found, digests, strict=True)]
+
+    async def preview(self, call: Preview, body: memoryview) -> list[Changed]:
+        view = await self._catalog.current()
+        for name, project in (facts.run for facts in call.facts):
+            if has_run(view, Run(name, None, project)) and view.project_by_keys(name) != project:
+                raise Unavailable("what that hides is not known until the run's project is")
+        selections = [one for facts in call.facts for one in view.hidden_by(facts, call.spared)]
+        return summarize(view, self._here, view.readable_among(selections))
+
+    async def _take_news(self, call: Tell, body: memoryview) -> None:
+        await self._catalog.current()
+        await adopt(self._catalog, self._asker, call.restarts)
+        await self._propose([one for one in call.rivals if not self._catalog.view.has_noted(one)])
+        for note in call.sent:
+            await self._catalog.propose(note)
+
+    async def _list_restarts(self, call: ListRestarts, body: memoryview) -> tuple[int, list]:
+        view = await self._catalog.current()
+        if view.format >= 3:
+            return call.generation, []
+        return view.generation, view.restarts[call.heard * (call.generation == view.generation) :]
+
+
+def known_writers(view: View, runs: Collection[Run], sites: Iterable[str]) -> list[str]:
+    """Returns those of the sites that are known to have saved steps of the runs, or begun to."""
+    return [
+        site
+        for site in sorted(sites)
+        if any(
+            site in view.record(run.of_record).sites or view.is_written_at(run.name, site)
+            for run in runs
+        )
+    ]
+
+
+def has_run(view: View, run: Run) -> bool:
+    """Whether the site's fields under these keys are of that simulation, or will turn out to be."""
+    here = view.project_by_keys(run.name)
+    return here is not None and (
+        run.project == here
+        or doubt.may_become(here, run.project)
+        or doubt.may_become(run.project, here)
+    )
+
+
+def head_of(view: View, run: Run) -> Moment | None:
+    first = (-math.inf if run.base is None else run.base, -math.inf)
+    return latest_step(view.streams_by_default_name(run.name), first, end_of(run.base))
+
+
+def members_from(view: View, run: Run, first: Moment) -> set[int]:
+    """Returns the members that have a readable field at that moment or later."""
+    bounds, found = (first, end_of(run.base)), set[int]()
+    for stream in view.streams_by_default_name(run.name).reaching(*bounds, HIDDEN):
+        steps = stream.steps_between(*bounds)
+        for alike in stream.alike(stream.schema.variables.tolist()):
+            if len(stream.readable(alike[0], steps)):
+                found.update(member_of(view.variable(number)) for number in alike)
+    return found
+
+
+def _steps_in(view: View, span: Span) -> dict[int, bytes]:
+    run, first, last = span
+    steps = view.steps_with_fields(run.name, first, last) if has_run(view, run) else {}
+    return {
+        member: Moments(own.real.astype(np.int64), own.imag.astype(np.int64)).pack()
+        for member, own in steps.items()
+    }
+
+
+def _held(view: View, span: Span) -> Held:
+    run, first, last = span
+    if not has_run(view, run):
+        return Held(False, False, None)
+    streams = view.streams_by_default_name(run.name)
+    near = streams.reaching(first, last, HIDDEN)
+    in_span = any(len(one.readable(None, one.steps_between(first, last))) for one in near)
+    return Held(any(one.expiries for one in reversed(streams)), in_span, head_of(view, run))
