@@ -22,4 +22,4 @@ or its stream is forgotten, the older version can come back. With `site` it also
 
 **Cost.** Format 4. Each hiding keeps its set of variables. An upload that goes back in time looks for withdrawn versions. Fields that format 3 wrongly brought back stay readable.
 
-**Tests.** `tests/simulations/test_reinstating.py` has random histories beside a model, and upgrades of such histories. `tests/cluster/simulations/test_amending.py` has the successor at another site, and `tests/simulations/test_between_sites.py` the open case.
+**Tests.** `tests/simulations/test_reinstating.py` has random histories beside a model, and upgrades of such histories. `tests/cluster/simulations/test_amending.py` has the successor at another site, and `tests/simulations/test_versions_behind_a_cut.py` the open case.

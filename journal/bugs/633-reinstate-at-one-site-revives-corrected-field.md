@@ -16,4 +16,4 @@ For an upload behind a cut, `reinstate` with `site` yields to a version that ano
 **Cost.** Such an upload waits for its order to reach the other site. It ends the chance to reinstate there, even if its token may not write there. Earlier snapshots still read the field.
 `reinstate` of fields that are all superseded now answers with no steps, where it raised `NotFound`.
 
-**Tests.** `tests/cluster/simulations/test_amending.py`, `tests/cluster/simulations/test_reach_of_changes.py` and `tests/simulations/test_between_sites.py`.
+**Tests.** `tests/cluster/simulations/test_amending.py`, `tests/cluster/simulations/test_reach_of_changes.py` and `tests/simulations/test_versions_behind_a_cut.py`.

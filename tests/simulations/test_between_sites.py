@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from cubelake.catalog.records import Expire, Learn, Open, Restart, Upgrade
+from cubelake.catalog.records import Learn, Open, Restart, Upgrade
 from cubelake.catalog.rules.migration import records_of
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, Unavailable
@@ -73,7 +73,7 @@ class Routes:
             logs = Logs(site.name, catalog := Catalog(site), Settings())
             self._handlers[site.name] = logs.handlers | Spreader(catalog, *[None] * 3).handlers
             others = [name for name in self.sites if name != site.name]
-            asker = SimpleNamespace(others=others, ask=self.ask, reads=lambda *_: True)
+            asker = SimpleNamespace(others=others, ask=self.ask)
             self.choosers[site.name] = VersionChooser(catalog, asker, Reader(site), site.name)
             self._handlers[site.name] |= self.choosers[site.name].handlers
 
@@ -125,31 +125,6 @@ def test_a_version_that_its_site_has_yet_to_hide_keeps_no_step_from_being_reinst
     (order,) = orca.order("reinstate", [1], 4).facts.withdrawals["orca"]
     chosen = asyncio.run(Routes(sites).choosers["orca"].unrivalled([*order.fields], ["orca"]))
     assert chosen == [*order.fields] and not lynx.holds(1)
-
-
-@pytest.mark.parametrize(("saved_at", "returns"), [(1.5, True), (3, False)])
-def test_reinstating_at_one_site_yields_to_a_version_saved_since_behind_a_cut(saved_at, returns):
-    sites = orca, lynx = Site("orca"), Site("lynx")
-    orca.save(1, 1)
-    orca.withdraw([1], 2)
-    lynx.save(1, saved_at)
-    lynx.withdraw([1], 4)
-    assert returns_at_orca(sites) == returns
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="expired bytes cannot be compared")
-def test_reinstating_at_one_site_yields_to_a_version_saved_behind_a_cut_that_has_expired():
-    sites = orca, lynx = Site("orca"), Site("lynx")
-    orca.save(1, 1)
-    orca.withdraw([1], 2)
-    lynx.save(1, 3)
-    lynx.apply(Expire(2e9))
-    assert not returns_at_orca(sites)
-
-
-def returns_at_orca(sites):
-    (order,) = sites[0].order("reinstate", [1], 5).facts.withdrawals["orca"]
-    return bool(asyncio.run(Routes(sites).choosers["orca"].unrivalled([*order.fields], ["orca"])))
 
 
 def test_a_part_that_is_sent_again_forms_no_step_alone_if_its_step_goes_meanwhile():

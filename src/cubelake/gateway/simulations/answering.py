@@ -79,7 +79,7 @@ class Answerer:
         with self._catalog.pinned():
             view, run = await self._catalog.current(), call.span.run
             if not has_run(view, run):
-                return Compared({}, [None] * len(call.variables), members=[])
+                return Compared({}, [None] * len(call.variables), members=())
             numbers = [view.numbers.get(variable.identity) for variable in call.variables]
             latest = view.last_of_series(call.variables, call.span.first, end_of(run.base))
             compared = Compared({}, latest, mark=str(view.mark()))
@@ -87,7 +87,7 @@ class Answerer:
             compared.seen = view.record(run.of_record).seen if view.format >= 3 else None
             compared.sent = view.sent_by(call.job)
             if call.ahead:
-                compared.members = sorted(members_from(view, run, call.span.first))
+                compared.members = (*sorted(members_from(view, run, call.span.first)),)
             which, addresses = np.frombuffer(call.which, "<i8").tolist(), {}
             fields = [*zip(which, Moments.unpack(call.moments).pairs(), strict=True)]
             for at, (variable, moment) in enumerate(fields):

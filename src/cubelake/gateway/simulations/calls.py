@@ -100,7 +100,8 @@ class Compared(msgspec.Struct):
     sent: tuple[FieldSelection, ...] = ()  # by the job, as in NoteSent. `places` come with them.
     # From format 4 on: the withdrawn versions of the fields asked, each with its digest.
     withdrawn: list[tuple[int, Place, bytes]] = []
-    members: list[int] = [EVERY_MEMBER]  # that may have a readable field from the span's first on
+    # Those that may have a readable field from the first moment on.
+    members: tuple[int, ...] = (EVERY_MEMBER,)
 
 
 class Compare(Call[Compared]):

@@ -82,8 +82,9 @@ class VersionChooser:
         call = FindVersions([_keys_of(view, one) for one in fields])
         work = sum(len(sequences_in(one.steps)) * len(one.variables or ()) for one in fields) / 1e4
         asked = self._asker.others if fields else []
+        apart = [site for site in asked if site not in sites] if self._catalog.format >= 4 else []
         calls = {
-            site: FindVersions(call.keys, site not in sites and self._asker.reads(site, 4))
+            site: FindVersions(call.keys, site in apart and self._asker.reads(site, 4))
             for site in asked
         }
         answers = await answers_from(asked, lambda site: self._versions_at(site, calls[site], work))
