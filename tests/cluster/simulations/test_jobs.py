@@ -135,12 +135,12 @@ def test_one_restart_is_one_attempt_for_all_its_members(connect):
 def test_a_member_that_was_withdrawn_is_restarted_while_the_others_go_on(connect, expver, site):
     (old, new), first, job = versions(expver), connect(), connect()
     first.ingest(of_members(old, [1, 2], range(3)))
-    job.withdraw(blown_up := old.request([1, 2], number=1), "unstable")
-    receipt = job.ingest(again := of_members(new, [1], [1]), site, supersede=True)
+    job.withdraw(blown_up := old.request([1, 2], number=2), "unstable")
+    receipt = job.ingest(again := of_members(new, [2], [1]), site, supersede=True)
     assert (receipt.attempt, receipt.hidden, job.reinstate(blown_up).steps) == (1, [], 0)
     with pytest.raises(cubelake.Conflict, match="replaced this job's attempt 0"):
-        first.ingest(of_members(old, [1], [3]))
-    assert held(job, new) == {*again, *of_members(old, [1], [0]), *of_members(old, [2], range(3))}
+        first.ingest(of_members(old, [2], [3]))
+    assert held(job, new) == {*again, *of_members(old, [2], [0]), *of_members(old, [1], range(3))}
 
 
 @pytest.mark.parametrize(("expver", "site"), [("j022", "orca"), ("j023", "lynx")])
