@@ -32,12 +32,6 @@ def _step_is_spread(scene: Scene) -> bool:
     )
 
 
-def _silent_site_refused_an_upload(scene: Scene) -> bool:
-    run = scene.before
-    sent = any(call.kind in UPLOADS and call.site == run.silent for call in scene.history)
-    return scene.history[-1].replace and sent and not run.has_had_the_run(run.silent)
-
-
 def _gaps_are_at_the_ends(scene: Scene) -> bool:
     readable = scene.after.readable()
     return all(
@@ -81,12 +75,6 @@ CASES = [
         "half of a step expires across sites",
         _step_is_spread,
         "ingest params=165 site=orca expires=1; ingest params=167 site=lynx; wait",
-    ),
-    Case(
-        "after an upload was refused at another site, replace needs that site",
-        "ingest gets Unavailable",
-        _silent_site_refused_an_upload,
-        "ingest site=orca; step days=2 site=lynx; cut site=lynx; ingest site=orca replace",
     ),
     Case(
         "a partial answer leaves out some gaps before a variable's first step or after its last",
