@@ -8,6 +8,6 @@
 
 **Cause.** `Access.identify` requires a catalog that has been read, also for `/v1/admin/reload`. And `Gateway._reload_if_behind` rereads the file only if a node has a higher claim, the config is known to be old, or a sibling disagrees. None of these holds for a gateway that has claimed the nodes for a store which never came up.
 
-**Fix.** None yet. Have `_reload_if_behind` reread a changed file whenever the catalog is not ready.
+**Fix.** None yet. Have `_reload_if_behind` reread a changed file whenever the gateway has never read its catalog. One that has must keep it [for a rescue](685-deploy-before-a-rescue-wipes-the-gateways-memory.md).
 
 **Tests.** `test_a_gateway_takes_up_the_config_that_undoes_a_failed_move` in `tests/operations/test_missed_deploys.py`, which is expected to fail.

@@ -1,16 +1,19 @@
 """What an operator finds after doing as the manual says about a rescue."""
 
+import contextlib
 import os
 import time
 
 import pytest
 
 import cubelake
+from cubelake.config import save_config
 from tests.cluster.failures.test_recovery import ONE, RUN, THREE, TWO, forget_catalog
 from tests.cluster.failures.test_rescue import GATEWAY, forget_entries, lose_disks, settled_index
 from tests.lake import Simulation, eventually, volume_files
 
 PRIVATE, EXPIRING, PUBLISHED = Simulation("0002"), Simulation("0003"), Simulation("0004")
+FOLLOWED = Simulation("0005")
 DAY = 86400
 SLOW_CLOCK = f"import time\nreal = time.time\ntime.time = lambda: real() - {4 * DAY}\n"
 
@@ -33,14 +36,16 @@ def outsider(lake):
 
 @pytest.fixture(scope="module")
 def rescued(make_module_cluster, run_cli, tmp_path_factory):
-    """A site that has lost a withdrawal and a private run, with the report and the found fields.
+    """A site that has lost a step, a withdrawal and a private run, with the report and `found`.
 
     The rescue ran on a machine with a slow clock.
     """
     cluster = make_module_cluster(settings={"sealing": False})
     lake, folder = cluster.connect(), tmp_path_factory.mktemp("rescue")
     lake.ingest(RUN.steps(range(3)), expires="1h")
+    lake.ingest(FOLLOWED.steps([0]))
     index = settled_index(lake)
+    lake.ingest(FOLLOWED.steps([1]))
     lake.withdraw(RUN.request([2]), reason="wrong forcing")
     lake.ingest(PRIVATE.steps([0]), project="p1")
     lose_entries(cluster, index)
@@ -54,7 +59,7 @@ def rescued(make_module_cluster, run_cli, tmp_path_factory):
 def test_a_private_run_that_a_rescue_finds_stays_private(rescued):
     lake, said, found = rescued
     try:
-        lake.ingest(found)
+        lake.ingest([path for path in found.iterdir() if PRIVATE.field(0) in path.read_bytes()])
     except cubelake.BadRequest:
         return
     leaked = outsider(lake).download(PRIVATE.request([0]), partial=True)
@@ -95,3 +100,30 @@ def test_steps_that_had_expired_are_not_lost_after_a_rescue(make_cluster, run_cl
     run_cli("rescue", cluster.config_path, GATEWAY, "--accept-loss", tmp_path / "found")
     settled = run_cli("settle", cluster.up(), "--timeout", 8, check=False)
     assert "lost" not in settled.stderr
+
+
+@open_bug("a gateway restarts for another store, though only its memory has the whole catalog")
+def test_a_gateway_keeps_the_catalog_for_a_rescue_into_another_store(make_cluster, run_cli):
+    cluster = make_cluster()
+    lake = cluster.connect()
+    index = settled_index(lake)
+    lake.ingest(RUN.steps(range(3)))
+    cluster.kill(ONE, TWO, THREE)
+    config = cluster.config
+    config.sites["kestrel"].sqlite += ".moved"
+    save_config(config, cluster.config_path)
+    cluster.call("POST", "/v1/admin/reload")
+    forget_entries(cluster, THREE, index)
+    lose_disks(cluster, ONE, TWO)
+    cluster.start(THREE)
+    said = run_cli("rescue", cluster.config_path, GATEWAY).stdout
+    assert "No acknowledged change to it is lost" in said
+
+
+@open_bug("the steps of a side stream take the numbers of those that were lost")
+def test_resuming_by_a_sequence_that_a_rescue_lost_skips_nothing(rescued):
+    lake, _, _ = rescued
+    lake.ingest(FOLLOWED.steps([2, 3]))
+    with contextlib.suppress(cubelake.Conflict):
+        events = lake.subscribe({"expver": FOLLOWED.expver}, after=2, timeout=0)
+        assert len(list(events)) == 2
