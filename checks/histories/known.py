@@ -32,14 +32,6 @@ def _step_is_spread(scene: Scene) -> bool:
     )
 
 
-def _gaps_are_at_the_ends(scene: Scene) -> bool:
-    readable = scene.after.readable()
-    return all(
-        len({key.day < gap.day for key in readable if key[:2] == gap[:2]}) == 1
-        for gap in scene.found.keys
-    )
-
-
 def _variables_are_gone(scene: Scene) -> bool:
     left = {key[:2] for key in scene.after.readable()}
     return not any(key[:2] in left for key in scene.found.keys)
@@ -75,12 +67,6 @@ CASES = [
         "half of a step expires across sites",
         _step_is_spread,
         "ingest params=165 site=orca expires=1; ingest params=167 site=lynx; wait",
-    ),
-    Case(
-        "a partial answer leaves out some gaps before a variable's first step or after its last",
-        "`all` lists only some gaps",
-        _gaps_are_at_the_ends,
-        "ingest days=3/4 site=orca; ingest members=2 params=167 days=2 site=orca",
     ),
     Case(
         "a variable that has wholly gone is missing outside the run's readable steps too",

@@ -1,6 +1,6 @@
 # A partial answer for `all` does not list just the gaps that are due
 
-**Status.** Open.
+**Status.** The first is fixed. The second is meant, and the manual now says so.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
@@ -15,10 +15,10 @@ the run's readable steps. The promise: whatever is asked for and not delivered i
 python -m checks.histories --real --strict --calls 'ingest days=3/4 site=orca; ingest members=2 params=167 days=2 site=orca'
 ```
 
-**Cause.** Not traced. A variable seems to be compared only with those that differ from it in one
-key.
+**Cause.** A variable was due as far as its own member's run reached, and as far as its siblings did, but not as far as its siblings' runs.
 
-**Fix.** None yet. Give all variables of a run the same span.
+**Fix.** The runs of the members that are asked for share one span. Listing a variable that has wholly gone only within that span was tried, and undone: each of those entries is true, and `tests/query/test_against_sets.py` has always required them.
 
-**Tests.** Its case in `checks/histories/known.py` has an example, which
-`tests/simulations/test_model_histories.py` expects to fail.
+**Cost.** None.
+
+**Tests.** `tests/query/test_one_judge.py`.

@@ -25,6 +25,14 @@ def test_what_one_member_or_level_declares_hides_no_gap_of_another(name, values)
     assert (gap.key[name], gap.key["date"], gap.key["time"]) == ("1", "20000104", "1200")
 
 
+def test_a_day_that_one_members_parameter_has_is_due_for_every_member_and_parameter():
+    lake, days = Lake(), every("2000-01-01", 3)
+    for number, param in product((1, 2), (165, 167)):
+        lake.add(variable(number=number, param=param), days[(number, param) != (2, 167) :])
+    missing = lake.ask("number=all, param=all, date=all")[1].missing
+    assert sum(gap.count for gap in missing) == 3
+
+
 def test_a_level_that_a_member_lacks_is_not_excused_by_another_levels_declaration():
     lake, days = Lake(), every("2000-01-01", 6)
     lake.add(variable(number=1, levelist=850), days)

@@ -21,6 +21,7 @@ from cubelake.protocol.answer import SiteResult
 from cubelake.query.joins import joined
 from cubelake.query.match.table import Column, SeriesTable, encode
 from cubelake.query.request import Request
+from cubelake.query.schedules.declared import MEMBER_KEYS
 
 _NAME_A_VARIABLE = frozenset({"param", "levtype", "levelist"})
 _WITHIN_A_RUN = _NAME_A_VARIABLE.union(SOFT_KEYS)
@@ -75,7 +76,7 @@ def untold(result: SiteResult) -> SiteResult:
 
 
 def live_spans(table: SeriesTable, results: list[SiteResult]) -> Column[tuple[LiveSpan, ...]]:
-    """For each row, what all the sites have told of its run."""
+    """For each row, what all the sites have told of its run, and of the other members asked for."""
     known: defaultdict[bytes, list[LiveSpan]] = defaultdict(list)
     for tag, packed in (entry for result in results for entry in result.contexts):
         if tag == _TAG:
@@ -83,10 +84,15 @@ def live_spans(table: SeriesTable, results: list[SiteResult]) -> Column[tuple[Li
             known[run] += spans
     if not (known and table.size):
         return Column(np.zeros(table.size, np.int64), [()])
-    runs = table.alike(set(table.names) - _WITHIN_A_RUN, table.shapes.codes)
-    some = np.unique(runs, return_index=True)[1].tolist()
-    codes, values = encode(tuple(known[_run_of(table.variables[row])]) for row in some)
-    return Column(codes[runs], values)
+    names = set(table.names) - _WITHIN_A_RUN
+    runs, ensembles = (
+        table.alike(own, table.shapes.codes) for own in (names, names.difference(MEMBER_KEYS))
+    )
+    shared: defaultdict[int, set[LiveSpan]] = defaultdict(set)
+    for row in np.unique(runs, return_index=True)[1].tolist():
+        shared[int(ensembles[row])].update(known[_run_of(table.variables[row])])
+    codes, values = encode(tuple(sorted(shared[number])) for number in range(len(shared)))
+    return Column(codes[ensembles], values)
 
 
 @lru_cache(4096)
