@@ -20,7 +20,8 @@ def rename_nodes(blow: Blow) -> None:
     gateways = rig.cluster.names(blow.site, "gateway") if blow.dice.random() < 0.5 else []
     rig.cluster.stop(*blow.victims, *gateways)
     blow.victims = [rig.rename(name, f"{blow.dice.getrandbits(24):06x}") for name in blow.victims]
-    rig.start(*blow.victims, *gateways)
+    blow.victims += gateways
+    rig.start(*blow.victims)
     if not gateways:
         rig.reload(blow.site)
     time.sleep(UNNOTICED)
