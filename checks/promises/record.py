@@ -438,13 +438,23 @@ class Fault(Entry):
     start: float
     end: float
     outage: bool = False  # It cuts a link, or stops more of a site than the site can do without.
+    destroys: bool = False  # what its victims had stored. All was repaired before it began.
+
+    @property
+    def nodes(self) -> set[str]:
+        return {name for name in self.targets[1:] if "-node-" in name}
 
     def may_be_inside(self, site: str) -> bool:
         return "link" not in self.kind.split("-") and self.targets[:1] in ([], [site])
 
+    def may_silence(self, site: str) -> bool:
+        """Its gateways answer without a few nodes, but not without each other or the catalog."""
+        only_nodes = self.nodes and self.nodes.issuperset(self.targets[1:])
+        return self.may_be_inside(site) and (self.outage or not only_nodes)
+
     def may_part(self, one: str, other: str) -> bool:
-        """By striking either site, or the link between them."""
-        if self.may_be_inside(one) or self.may_be_inside(other):
+        """By silencing either site, or striking the link between them."""
+        if self.may_silence(one) or self.may_silence(other):
             return True
         links = [{self.targets[0], far} for far in self.targets[1:]]
         return not self.targets or {one, other} in links

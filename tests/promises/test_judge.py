@@ -358,7 +358,8 @@ def test_a_site_needs_no_other(kind, targets, excused):
     [
         ("cut-link", ["orca", "lynx"], True, set()),
         ("kill-site", ["lynx"], True, set()),
-        ("kill", ["lynx", "lynx-node-1"], False, {"too few"}),
+        ("kill", ["lynx", "lynx-gateway-1"], False, {"too few"}),
+        ("kill", ["lynx", "lynx-node-1"], False, {"too few", "a site "}),
         ("cut-link", ["kestrel", "lynx"], True, {"too few", "a site "}),
     ],
 )

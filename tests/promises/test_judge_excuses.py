@@ -39,15 +39,22 @@ def gap(params, reason):
     return Missing(key, reason, None, "orca")
 
 
-@too_lenient("any fault in a site is taken for a cut")
 def test_the_loss_of_one_node_parts_no_sites():
     assert not one_node("orca", 0, 5).may_part("orca", "lynx")
 
 
-@too_lenient("one node's restart excuses 20 s of unreachable")
 def test_one_nodes_restart_does_not_explain_a_silent_site_afterwards():
     late = download(20, gap="unreachable", site="lynx")
     assert not has_a_cause(History([RUN, one_node("lynx", 0, 5), late]), late)
+
+
+def test_one_node_hides_fields_only_once_two_others_have_lost_theirs():
+    late, nodes = download(20, gap="unreachable", site="lynx"), ["lynx-node-2", "lynx-node-3"]
+    for lost in 1, 2:
+        targets = ["lynx", *nodes[:lost]]
+        loss = r.Fault(kind="empty-disk", targets=targets, start=-30, end=-25, destroys=True)
+        history = History([RUN, loss, one_node("lynx", 18, 25), late])
+        assert has_a_cause(history, late) == (lost == 2)
 
 
 @too_lenient("an entry that says unreachable excuses half a step")

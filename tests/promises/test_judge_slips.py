@@ -61,7 +61,9 @@ def download(at, keys, *missing, **changes):
 
 
 def fault(kind, start=12, end=50):
-    return r.Fault(kind=kind, targets=["orca", "orca-node-1"], start=start, end=end)
+    count = {"kill-two-nodes": 2, "lose-fields": 4}.get(kind, 1)
+    nodes = [f"orca-node-{number + 1}" for number in range(count)]
+    return r.Fault(kind=kind, targets=["orca", *nodes], start=start, end=end)
 
 
 def test_the_truth_about_a_loss_passes():

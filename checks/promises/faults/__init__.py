@@ -100,6 +100,7 @@ class Schedule:
                     start=start,
                     end=end,
                     outage=outage,
+                    destroys=kind.destroys,
                 )
             )
         return f"{kind.name} of {', '.join(blow.victims)}"

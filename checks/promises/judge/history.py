@@ -195,6 +195,17 @@ class History:
             if fault.start < call.end and call.start < fault.end + after_fault
         ]
 
+    def may_hide_fields(self, fault: record.Fault, site: str) -> bool:
+        """By taking all copies: two of a step that only two nodes saved, or the last of three."""
+        earlier = [
+            one
+            for one in self.all(record.Fault)
+            if one.destroys and one.may_be_inside(site) and one.start <= fault.start
+        ]
+        unrepaired = max(earlier, key=lambda one: one.start).nodes if earlier else set()
+        is_enough = len(fault.nodes) > 1 or len(fault.nodes | unrepaired) > 2
+        return fault.may_be_inside(site) and is_enough
+
     def _version_cut(self, read: record.Read, key: Key, found: int) -> Key:
         rival = key.rival()
         is_rival = rival in self.genuine and self.right_digests(read, [rival]) == [found]

@@ -26,7 +26,7 @@ def has_a_cause(history: History, call: Call) -> bool:
     if any(not fault.targets for fault in faults):  # Nothing is known of a remote lake's faults.
         return True
     if isinstance(call, TokenChange):
-        return any(fault.may_be_inside(call.site) for fault in faults)
+        return any(_keeps_from(history, fault, call, call.site, call.site) for fault in faults)
     if isinstance(call, Write):
         site = history.streams[call.stream].site
         during = history.faults_near(call, 0)
@@ -76,10 +76,17 @@ def _parts_it_from_its_sites(history: History, call: Call, faults: list[Fault]) 
 
     def parted_from(site: str) -> Iterator[bool]:
         entries = [entry] if (entry := getattr(call, "entry", None)) else history.run.sites
-        return (fault.may_part(one, site) for fault in faults for one in entries)
+        return (_keeps_from(history, f, call, one, site) for f in faults for one in entries)
 
     if isinstance(call, Listen):  # It waits for every site that holds a part of its run.
         return any(any(parted_from(site)) for site in _sites_of_run(history, call.stream))
     if needed := silent_sites(call):
         return all(any(parted_from(site)) for site in needed)
     return any(any(parted_from(site)) for site in history.run.sites)
+
+
+def _keeps_from(history: History, fault: Fault, call: Call, entry: str, site: str) -> bool:
+    """The site may not have answered, or have lacked the nodes or the room that the call needs."""
+    if call.error == "storage_full":
+        return fault.kind in FILLING and fault.may_be_inside(site)
+    return fault.may_part(entry, site) or history.may_hide_fields(fault, site)
