@@ -81,7 +81,7 @@ class _Answer:
     def _may_be_of_nodes(self, gap: Gap) -> bool:
         """A site that answers knows what it lacks, even if some of its nodes are out of reach.
 
-        Such an entry names that one site, during a fault in it, and only fields that it was sent.
+        Such an entry names that one site, during such a fault, and only fields that it was sent.
         """
         site, *others = gap.sites
         sent = {key[:4] for key, step in self.sent.items() if step.stream.site == site}
@@ -89,7 +89,10 @@ class _Answer:
             not others
             and gap.counted
             and gap.size == sum(gap.covers(Key(*key)) for key in sent)
-            and not self.history.is_undisturbed(self.read, AFTERSHOCK, site)
+            and any(
+                fault.may_silence(site) or self.history.may_hide_fields(fault, site)
+                for fault in self.history.faults_near(self.read, AFTERSHOCK)
+            )
         )
 
     def _never_sent(self) -> list[Key]:
