@@ -62,7 +62,6 @@ def test_half_a_step_is_found_though_the_rest_is_called_unreachable():
     assert mistakes(delivered=[b"one"], missing=gap("151", "unreachable"))
 
 
-@too_lenient("any fault anywhere excuses a long read that loses its snapshot")
 def test_a_fault_at_another_site_does_not_excuse_a_lost_snapshot(rules):  # noqa: F811
     slow = download(100, gap="expired", first_values=101, end=120)
     assert rules(slow, one_node("lynx", 105, 106)) == {"a step expires early"}

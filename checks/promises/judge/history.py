@@ -195,6 +195,11 @@ class History:
             if fault.start < call.end and call.start < fault.end + after_fault
         ]
 
+    def may_be_parted(self, call: record.Call, one: str, others: Iterable[str]) -> bool:
+        """One site from any of the others, while the call ran."""
+        faults = self.faults_near(call, AFTERSHOCK)
+        return any(fault.may_part(one, other) for other in others for fault in faults)
+
     def may_hide_fields(self, fault: record.Fault, site: str) -> bool:
         """By taking all copies: two of a step that only two nodes saved, or the last of three."""
         earlier = [

@@ -55,9 +55,10 @@ class _Answer:
         self.unknown = {key for key, d in zip(blanks, right, strict=True) if d == MISSING_CELL}
         self.unknown |= {key for key in blanks if MISSING_CELL in history.other_digests(read, key)}
         self.sent = {key: step for key, step in self.sent.items() if key not in self.unknown}
-        # A request that nothing disturbs keeps the snapshot in which its first values were sent.
+        # It keeps the snapshot of its first values, unless it loses a site and has to start over.
         self.snapshot_by = read.end
-        if read.first_values and history.is_undisturbed(read, AFTERSHOCK):
+        holders = {read.entry} | {step.stream.site for step in self.sent.values()}
+        if read.first_values and not history.may_be_parted(read, read.entry, holders):
             self.snapshot_by = read.first_values
 
     def judge(self) -> Iterator[Breach]:
