@@ -394,6 +394,7 @@ class Knock(Call, kw_only=True):
 
     subject: str
     gateway: str
+    site: str = ""  # the gateway's
 
 
 class Look(Call, kw_only=True):

@@ -21,6 +21,10 @@ def one_node(site, start, end):
     return r.Fault(kind="kill", targets=[site, f"{site}-node-1"], start=start, end=end)
 
 
+def cut(start, end):
+    return r.Fault(kind="cut-link", targets=["orca", "lynx"], start=start, end=end, outage=True)
+
+
 def mend(at, kind, **more):
     return r.Mend(start=at, end=at + 1, run=0, kind=kind, day=0, site="orca", **more)
 
@@ -67,11 +71,17 @@ def test_a_fault_at_another_site_does_not_excuse_a_lost_snapshot(rules):  # noqa
     assert rules(slow, one_node("lynx", 105, 106)) == {"a step expires early"}
 
 
-@too_lenient("any fault anywhere excuses a revoked token")
 def test_a_fault_at_another_site_does_not_excuse_a_revoked_token(rules):  # noqa: F811
     revoke = r.Revoke(start=20, end=21, subject="ana", site="orca")
-    knock = r.Knock(start=500, end=501, subject="ana", gateway="orca-gateway-1")
+    knock = r.Knock(start=500, end=501, subject="ana", gateway="orca-gateway-1", site="orca")
     assert rules(revoke, one_node("lynx", 495, 496), knock) == {"a revoked token works"}
+
+
+@pytest.mark.parametrize(("cut_at", "is_excused"), [(10, True), (100, False)])
+def test_a_cut_excuses_a_revoked_token_only_if_it_kept_the_news_out(rules, cut_at, is_excused):  # noqa: F811
+    revoke = r.Revoke(start=20, end=21, subject="ana", site="orca")
+    knock = r.Knock(start=500, end=501, subject="ana", gateway="lynx-gateway-1", site="lynx")
+    assert (not rules(revoke, cut(cut_at, 600), knock)) == is_excused
 
 
 def freed_and_reinstated(*faults):

@@ -200,6 +200,15 @@ class History:
         faults = self.faults_near(call, AFTERSHOCK)
         return any(fault.may_part(one, other) for other in others for fault in faults)
 
+    def may_not_have_heard(self, one: str, other: str, since: float, until: float) -> bool:
+        """From `since` to `until`, the two sites were never clear of a fault that may part them."""
+        faults = [fault for fault in self.all(record.Fault) if fault.may_part(one, other)]
+        spans = [(fault.start, fault.end + AFTERSHOCK) for fault in faults]
+        return not any(
+            since <= at <= until and not any(start < at < end for start, end in spans)
+            for at in [since, *(end for _, end in spans)]
+        )
+
     def may_hide_fields(self, fault: record.Fault, site: str) -> bool:
         """By taking all copies: two of a step that only two nodes saved, or the last of three."""
         earlier = [

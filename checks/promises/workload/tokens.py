@@ -37,6 +37,7 @@ def gateways(clients: Clients) -> list[str]:
 
 def knock(clients: Clients, subject: str, token: str, url: str) -> None:
     reader = Target(clients.target.lake, token, clients.target.ca)
-    call = Knock(subject=subject, gateway=url)
+    (site,) = (site for site, lake in clients.lakes.items() if url in lake.sites[site])
+    call = Knock(subject=subject, gateway=url, site=site)
     with clients.calling(call), reader.get(url, "/v1/sites", {}, PATIENCE) as response:
         response.read()
