@@ -8,7 +8,7 @@ from checks.promises.judge.findings import Breach, Finding, Promise
 from checks.promises.judge.gaps import Gap, unlisted_holes
 from checks.promises.judge.history import AFTERSHOCK, History
 from checks.promises.judge.simulations.timeline import Timeline, Version
-from checks.promises.record import Call, Change, Fetch, Key, digest
+from checks.promises.record import Change, Fetch, Key, digest
 
 HIDDEN_AS = {"restart": "superseded", "withdrawal": "withdrawn"}
 
@@ -104,19 +104,19 @@ class _Answer:
             yield Promise.SNAPSHOT, f"a {HIDDEN_AS[hider.kind]} step is delivered", what
 
     def _may_be_unheard(self, restart: Change, version: Version) -> bool:
-        """The old run's site was cut off from the restart, and this request may be so too."""
+        """The old run's site has been cut off since the restart, and this request may be so too."""
         history, fetch, site = self._history, self._fetch, restart.site
         if restart.kind != "restart" or site == version.change.site:
             return False
 
-        def parted(call: Call, other: str) -> bool:
-            return any(f.may_part(site, other) for f in history.faults_near(call, AFTERSHOCK))
-
         spelt = fetch.days and fetch.params and "class" in fetch.request
         named = any(gap.names_silent(site) for gap in self._gaps)
         sends = self._timeline.sends[restart.number]
-        return any(parted(send, version.change.site) for send in sends) and (
-            named or (bool(spelt) and parted(fetch, fetch.entry))
+        old, told = version.change.site, self._timeline.acknowledged(restart)
+        return (
+            any(history.may_be_parted(send, site, [old]) for send in sends)
+            and history.may_not_have_heard(site, old, told, fetch.start)
+            and (named or (bool(spelt) and history.may_be_parted(fetch, site, [fetch.entry])))
         )
 
     def _left_out(self, version: Version, param: int) -> Iterator[Breach]:
