@@ -6,7 +6,7 @@ from itertools import permutations
 
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.gaps import Gap
-from checks.promises.judge.history import AFTERSHOCK, History
+from checks.promises.judge.history import History
 from checks.promises.record import SECOND_RUN, Call, JobFollow, JobRead, JobStep, Key, digest
 
 Steps = dict[tuple[int, int], list[JobStep]]  # by run and day
@@ -133,7 +133,9 @@ class _Day:
         # Of two uploads, it is the later one that has to find the other.
         later = [one for one, other in permutations((owed, step)) if other.start < one.end]
         is_unseen = any(_may_be_parted(self._history, one, owed.site, step.site) for one in later)
-        if not (is_cut_off and is_unseen):
+        since = max(owed.end, step.end)
+        is_unheard = self._history.may_not_have_heard(owed.site, step.site, since, read.start)
+        if not (is_cut_off and is_unseen and is_unheard):
             yield Promise.SNAPSHOT, "a lower attempt is delivered after a higher one was saved"
 
     def _left_out(self) -> Iterator[tuple[Promise, str]]:
@@ -153,8 +155,7 @@ def _fields_of(step: JobStep, read: JobRead) -> int:
 
 
 def _may_be_parted(history: History, call: Call, one: str, other: str) -> bool:
-    faults = [] if call.final else history.faults_near(call, AFTERSHOCK)
-    return one != other and any(fault.may_part(one, other) for fault in faults)
+    return one != other and not call.final and history.may_be_parted(call, one, [other])
 
 
 def _describe(steps: list[JobStep]) -> str:
