@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from checks.promises.judge.findings import Finding, Promise
-from checks.promises.judge.history import AFTERSHOCK, History
+from checks.promises.judge.history import History
 from checks.promises.judge.simulations.answers import judge_answers
 from checks.promises.judge.simulations.events import judge_subscriber
 from checks.promises.judge.simulations.jobs import judge_jobs
@@ -25,7 +25,7 @@ def judge_simulations(history: History) -> Iterator[Finding]:
     for lives in subscribers.values():
         yield from judge_subscriber(timelines[lives[0].simulation], lives)
     for send in history.all(Send):
-        if send.conflicts and (send.final or history.is_undisturbed(send, AFTERSHOCK)):
+        if send.conflicts and (send.final or not _may_miss_a_site(history, timelines, send)):
             detail = f"{send}; {timelines[send.simulation]}"
             yield Finding(Promise.PROGRESS, "a sound change is refused", detail, send.start)
     for pry in history.all(Pry):
@@ -36,6 +36,12 @@ def judge_simulations(history: History) -> Iterator[Finding]:
         is_named = _secrets_in(pry, own.simulation) and all(_is_private(t, pry) for t in of_project)
         if is_named or (pry.found and _is_private(own, pry)):
             yield Finding(Promise.ACCESS, "an outsider learns of a project", str(pry), pry.start)
+
+
+def _may_miss_a_site(history: History, timelines: dict[int, Timeline], send: Send) -> bool:
+    """One at which its run was changed before, and which may know of a restart."""
+    changes = [c for c in timelines[send.simulation].changes if c.number <= send.change]
+    return history.may_be_parted(send, changes[-1].site, {change.site for change in changes})
 
 
 def _is_private(timeline: Timeline, pry: Pry) -> bool:
