@@ -93,6 +93,5 @@ def test_a_reinstatement_that_does_nothing_is_found():
     assert freed_and_reinstated() == ["a reinstatement brings back too much or too little"]
 
 
-@too_lenient("one clock fault excuses every reinstatement that does nothing")
 def test_a_later_clock_fault_elsewhere_does_not_excuse_that():
     assert freed_and_reinstated(r.Fault(kind="clock-jump", targets=["lynx"], start=50, end=55))

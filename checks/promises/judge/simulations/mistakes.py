@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.gaps import Gap
 from checks.promises.judge.history import History
-from checks.promises.record import Fault, Key, Mend, MendedRead, digest
+from checks.promises.record import Key, Mend, MendedRead, digest
 
 Fields = frozenset[tuple[int, int]]  # of one step: each parameter, with its message's digest
 NOTHING: Fields = frozenset()
@@ -87,7 +87,7 @@ def _after(history: History, state: Fields, call: Mend, earlier: list[Mend]) -> 
 
 def _kept(history: History, freed: Mend, reinstated: Mend) -> list[bool]:
     """Whether the freed step can still have been there. Any of the tries may have freed it."""
-    if not freed.free_at or any(fault.kind.startswith("clock") for fault in history.all(Fault)):
+    if not freed.free_at:
         return [True, False]
     latest = freed.free_at - history.run.wall_offset
     if reinstated.end < latest - (freed.end - freed.start):
