@@ -61,7 +61,6 @@ def test_one_node_hides_fields_only_once_two_others_have_lost_theirs():
         assert has_a_cause(history, late) == (lost == 2)
 
 
-@too_lenient("an entry that says unreachable excuses half a step")
 def test_half_a_step_is_found_though_the_rest_is_called_unreachable():
     assert mistakes(delivered=[b"one"], missing=gap("151", "unreachable"))
 

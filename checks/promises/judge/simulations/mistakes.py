@@ -53,11 +53,24 @@ def _breaches(
     if not all(any(gap.covers(key) for gap in gaps) for key in absent):
         yield Promise.NEVER_SILENT, "a key is neither delivered nor listed"
     silent = [gap for gap in gaps if gap.reason == "unreachable" and not read.final]
+    silent = [gap for gap in silent if any(gap.names_silent(call.site) for call in calls)]
     excused = {key.param for key in absent if any(gap.covers(key) for gap in silent)}
-    allowed = [{f for f in one if f[0] not in excused} for one in _possible(history, calls)]
-    if got not in allowed:
+    allowed = [one for one in _possible(history, calls) if got == _without(one, excused)]
+    if not allowed:
         is_mixed = calls[0].kind == "dead part"
         yield Promise.SNAPSHOT, MIXED if is_mixed else RULES[calls[-1].kind]
+    elif all(_is_torn(state, got, calls) for state in allowed):
+        yield Promise.SNAPSHOT, "half a step is delivered"
+
+
+def _without(state: Fields, params: set[int]) -> Fields:
+    return frozenset(field for field in state if field[0] not in params)
+
+
+def _is_torn(state: Fields, got: set[tuple[int, int]], calls: list[Mend]) -> bool:
+    """Only a correction lies apart from the rest of its step, which was saved at one instant."""
+    rest = state.difference(*(_fields_of(call) for call in calls if call.kind == "replace"))
+    return bool(rest & got and rest - got)
 
 
 def _possible(history: History, calls: list[Mend]) -> set[Fields]:
