@@ -125,7 +125,7 @@ class _Answer:
         gaps = [gap for gap in self._gaps if gap.covers(key)]
         if fetch.start < timeline.acknowledged(version.change):
             return
-        if any(gap.names_silent(version.change.site) for gap in self._gaps):
+        if any(gap.names_silent(version.change.site) for gap in gaps):
             return
         if any(gap.reason == "unreachable" for gap in gaps) and self._may_be_in_doubt(version):
             return
