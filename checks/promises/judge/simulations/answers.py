@@ -58,13 +58,14 @@ class _Answer:
         messages = [version.messages[param] for version, param in self._asked]
         feature = fetch.request.get("feature")
         right = history.oracle.digests(messages, feature) if feature else map(digest, messages)
-        known = dict(zip(right, self._asked, strict=True))
-        self._strange = [
-            key
-            for key, found in fetch.fields
-            if found not in known or (feature and key != self._key(*known[found]))
-        ]
-        self._got = [known[found] for _, found in fetch.fields if found in known]
+        # Two days can have equal values, so those count with their key. A message holds its own.
+        known = {
+            (self._key(*field) if feature else None, found): field
+            for found, field in zip(right, self._asked, strict=True)
+        }
+        fields = [(key if feature else None, found) for key, found in fetch.fields]
+        self._strange = [field for field in fields if field not in known]
+        self._got = [known[field] for field in fields if field in known]
 
     def breaches(self) -> Iterator[Breach]:
         if self._strange:
