@@ -24,7 +24,10 @@ def judge_answers(history: History, timelines: dict[int, Timeline]) -> Iterator[
             continue
         elif fetch.as_of:
             first = firsts.get((fetch.as_of, str(fetch.request)))
-            breaches = list(_repeated(first, fetch)) if first else []
+            both = [_Answer(history, timeline, one) for one in (first, fetch)] if first else []
+            is_same = all(one.accounts_for(other) for one, other in itertools.permutations(both, 2))
+            rule = "`as_of` gives another answer"
+            breaches = [] if is_same else [(Promise.SNAPSHOT, rule, fetch.as_of)]
         else:
             breaches = list(_Answer(history, timeline, fetch).breaches())
         for promise, rule, what in {breach[1]: breach for breach in breaches}.values():
@@ -34,14 +37,6 @@ def judge_answers(history: History, timelines: dict[int, Timeline]) -> Iterator[
                 f" missing {list(map(str, fetch.missing))}; {timeline}"
             )
             yield Finding(promise, rule, detail, fetch.start)
-
-
-def _repeated(first: Fetch, again: Fetch) -> Iterator[Breach]:
-    """Only a silent site or node excuses a difference, and only by leaving fields out."""
-    for one, other in (first, again), (again, first):
-        lacking = set(one.fields) - set(other.fields)
-        if lacking and not any(missing.reason == "unreachable" for missing in other.missing):
-            yield Promise.SNAPSHOT, "`as_of` gives another answer", again.as_of
 
 
 class _Answer:
@@ -88,6 +83,21 @@ class _Answer:
             key = Key(own.generation, own.realization, param, day)
             if key not in keys and not any(gap.covers(key) for gap in self._gaps):
                 yield Promise.NEVER_SILENT, "a key is neither delivered nor listed", key
+
+    def accounts_for(self, other: "_Answer") -> bool:
+        """Of one snapshot. Only a silent site or node excuses a difference, by whole steps that
+        are listed, and never by other bytes.
+        """
+        if not set(other._fetch.fields) - set(self._fetch.fields):
+            return True
+        own = {self._key(*field): field[0].messages[field[1]] for field in self._got}
+        lacking = [(v, p) for v, p in other._got if own.get(self._key(v, p)) != v.messages[p]]
+        shared = {version for version, param in other._got if self._key(version, param) in own}
+        silent = [gap for gap in self._gaps if gap.reason == "unreachable"]
+        return not other._strange and all(
+            version not in shared and any(gap.covers(self._key(version, param)) for gap in silent)
+            for version, param in lacking
+        )
 
     def _delivered(self, version: Version, count: int) -> Iterator[Breach]:
         what, hider = f"change {version.change.number}", version.hidden_by
