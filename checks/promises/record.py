@@ -440,6 +440,7 @@ class Fault(Entry):
     end: float
     outage: bool = False  # It cuts a link, or stops more of a site than the site can do without.
     destroys: bool = False  # what its victims had stored. All was repaired before it began.
+    leaves_calls: bool = False  # It stops no process, and fails none of their calls.
 
     @property
     def nodes(self) -> set[str]:
@@ -451,7 +452,7 @@ class Fault(Entry):
     def may_silence(self, site: str) -> bool:
         """Its gateways answer without a few nodes, but not without each other or the catalog."""
         only_nodes = self.nodes and self.nodes.issuperset(self.targets[1:])
-        return self.may_be_inside(site) and (self.outage or not only_nodes)
+        return self.may_be_inside(site) and (self.outage or not (only_nodes or self.leaves_calls))
 
     def may_part(self, one: str, other: str) -> bool:
         """By silencing either site, or striking the link between them."""

@@ -47,6 +47,12 @@ def test_the_loss_of_one_node_parts_no_sites():
     assert not one_node("orca", 0, 5).may_part("orca", "lynx")
 
 
+def test_a_wrong_clock_parts_no_sites():
+    gateway = ["orca", "orca-gateway-1"]
+    jump = r.Fault(kind="clock-jump", targets=gateway, start=0, end=5, leaves_calls=True)
+    assert not jump.may_part("orca", "lynx")
+
+
 def test_one_nodes_restart_does_not_explain_a_silent_site_afterwards():
     late = download(20, gap="unreachable", site="lynx")
     assert not has_a_cause(History([RUN, one_node("lynx", 0, 5), late]), late)

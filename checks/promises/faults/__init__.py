@@ -101,6 +101,7 @@ class Schedule:
                     end=end,
                     outage=outage,
                     destroys=kind.destroys,
+                    leaves_calls=blow.leaves_calls,
                 )
             )
         return f"{kind.name} of {', '.join(blow.victims)}"

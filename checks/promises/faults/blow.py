@@ -46,6 +46,7 @@ class Blow:
     site: str
     victims: list[str]
     embedded_catalog: Path | None = None  # its folder, if it is aimed at
+    leaves_calls: bool = False  # as in the record
 
     @property
     def disks(self) -> list[Path]:

@@ -180,6 +180,8 @@ def _set_clock_wrong(blow: Blow, error: int) -> None:
         blow.rig.set_clock(name, error)
     if blow.dice.random() < 0.3:
         restart(blow)
+    else:  # But certificates are valid only between two dates.
+        blow.leaves_calls = not blow.rig.cluster.config.tls
     time.sleep(2)
     blow.hold()
     for name in sharing:

@@ -218,7 +218,7 @@ class History:
         ]
         unrepaired = max(earlier, key=lambda one: one.start).nodes if earlier else set()
         is_enough = len(fault.nodes) > 1 or len(fault.nodes | unrepaired) > 2
-        return fault.may_be_inside(site) and is_enough
+        return fault.may_be_inside(site) and is_enough and not fault.leaves_calls
 
     def _version_cut(self, read: record.Read, key: Key, found: int) -> Key:
         rival = key.rival()
