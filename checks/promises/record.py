@@ -260,7 +260,6 @@ class Send(Call, kw_only=True):
     change: int
     name: str | None = None  # as the receipt gives it
     conflicts: list[tuple[float, str]] = []
-    refused_at: list[float] = []  # when a try ended as unavailable
 
 
 class Fetch(Call, kw_only=True):

@@ -431,23 +431,11 @@ def test_each_refusal_needs_a_cause(call, kind, targets, outage, explained):
     assert (rule not in progress_rules(call, fault)) == explained
 
 
-@pytest.mark.parametrize(
-    ("kind", "outages", "refused_at", "too_long"),
-    [
-        ("withdrawal", [(0, 200)], range(20, 200, 20), False),
-        ("withdrawal", [(0, 50)], range(20, 200, 20), True),
-        ("withdrawal", [(0, 200)], [20, 180], True),
-        ("withdrawal", [(at, at + 1) for at in range(10, 200, 20)], range(20, 200, 20), True),
-        ("step", [(0, 200)], range(20, 200, 20), True),
-    ],
-)
-def test_only_prompt_refusals_in_an_outage_excuse_a_change_that_needs_every_site(
-    kind, outages, refused_at, too_long
-):
-    faults = [r.Fault("kill-site", ["orca"], start, end, outage=True) for start, end in outages]
-    change = r.Change(simulation=0, number=0, kind=kind, site="lynx", days=[1], at=0)
-    send = r.Send(simulation=0, change=0, start=0, end=200, refused_at=list(refused_at))
-    assert ("a call takes too long" in progress_rules(*faults, change, send)) == too_long
+def test_no_outage_excuses_a_withdrawal_that_takes_too_long():
+    fault = r.Fault("kill-site", ["orca"], 0, 1000, outage=True)
+    change = r.Change(simulation=0, number=0, kind="withdrawal", site="lynx", days=[1], at=0)
+    send = r.Send(simulation=0, change=0, start=0, end=1000)
+    assert "a call takes too long" in progress_rules(fault, change, send)
 
 
 @pytest.mark.parametrize("outage", [False, True])

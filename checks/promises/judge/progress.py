@@ -2,7 +2,6 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
 
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import AFTERSHOCK, History
@@ -12,7 +11,6 @@ from checks.promises.judge.writes import rivals_of
 from checks.promises.record import (
     LARGE_GENERATION,
     Call,
-    Change,
     Extend,
     Fault,
     Follow,
@@ -22,14 +20,12 @@ from checks.promises.record import (
     Listen,
     Pry,
     Read,
-    Send,
     Summary,
     Trouble,
     Write,
 )
 
 LONGEST_WAIT = 120.0  # for one call, and for a step that is sent again and again
-PROMPT = 60.0  # for a try, in which the client itself goes round the gateways many times
 LEAST_SHARE = 0.5  # of each sort of call, that must be served, unless a fault forbids it
 
 
@@ -56,32 +52,8 @@ def _breaches(history: History, call: Call) -> Iterator[str]:
         yield "a call is refused, and no fault explains it"
     if silent_sites(call) and not has_a_cause(history, call):
         yield "a site is called unreachable though no fault is near"
-    if _wait(history, call) > LONGEST_WAIT:
+    if call.end - call.start > LONGEST_WAIT:
         yield "a call takes too long"
-
-
-def _wait(history: History, call: Call) -> float:
-    """Some changes need every site, and outages can follow each other without a gap.
-
-    So their tries do not count for as long as they were refused promptly, during an outage.
-    """
-    whole = call.end - call.start
-    if whole <= LONGEST_WAIT or not (isinstance(call, Send) and _needs_every_site(history, call)):
-        return whole
-    outages = [(fault.start, fault.end) for fault in history.faults_near(call, 0) if fault.outage]
-    return whole - sum(
-        end - start - time_outside(start, end, outages)
-        for start, end in pairwise([call.start, *call.refused_at])
-        if end - start < PROMPT
-    )
-
-
-def _needs_every_site(history: History, send: Send) -> bool:
-    return any(
-        change.kind in ("withdrawal", "reinstatement", "publication") and not change.only_at_site
-        for change in history.all(Change)
-        if (change.simulation, change.number) == (send.simulation, send.change)
-    )
 
 
 def time_outside(start: float, end: float, spans: list[tuple[float, float]]) -> float:

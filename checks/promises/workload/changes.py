@@ -109,8 +109,6 @@ def send(clients: Clients, dice: random.Random, simulation: Simulation, change: 
             except (Conflict, Overloaded, StorageFull, Unavailable) as error:
                 if isinstance(error, Conflict):
                     call.conflicts.append((time.monotonic(), str(error)))
-                if isinstance(error, Unavailable):
-                    call.refused_at.append(time.monotonic())
                 if clients.final or not clients.rest(dice, RETRY_PAUSE):
                     raise
     return call
