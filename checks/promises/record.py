@@ -287,6 +287,7 @@ class Told(msgspec.Struct, array_like=True):
     expired: bool
     reason: str | None
     position: str
+    key: dict[str, str] = {}
 
 
 class Follow(Call, kw_only=True):

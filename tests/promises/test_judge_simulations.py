@@ -15,7 +15,7 @@ CHANGES = [
 RIGHT = "step 1 kestrel, step 2 orca, backfill 0 orca, withdrawn 2 orca, step 2 kestrel"
 
 
-def rules_broken_by(heard, changes=CHANGES, added=False):
+def rules_broken_by(heard, changes=CHANGES, added=False, **named):
     own = {"expver": "q001", "generation": 1, "realization": 1, "name": None, "project": None}
     timeline = Timeline(Simulation(id=0, moves=True, restarts=True, roams=False, **own))
     for number, (kind, site, day) in enumerate(changes):
@@ -25,9 +25,20 @@ def rules_broken_by(heard, changes=CHANGES, added=False):
         what["added"] = {228: b""} if kind == "reinstatement" and added else {}
         timeline.add(Change(simulation=0, number=number, at=number, **what))
         timeline.sends[number].append(Send(simulation=0, change=number, end=number + 0.5))
+    key = {"expver": "q001", "generation": "1", "realization": "1", "param": "167"} | named
     events = [
-        Told(10.0, sequence, kind, int(day), site, False, "mistake 2", "")
-        for sequence, (kind, day, site) in enumerate(map(str.split, heard.split(",")), 1)
+        Told(
+            10.0,
+            sequence,
+            kind,
+            int(day),
+            site,
+            False,
+            "mistake 2",
+            "",
+            key | {"param": param[0]} if param else key,
+        )
+        for sequence, (kind, day, site, *param) in enumerate(map(str.split, heard.split(",")), 1)
     ]
     who = {"simulation": 0, "subscriber": "one", "entry": "lynx", "name": None, "after": None}
     life = Follow(start=9.0, end=11.0, final=True, events=events, **who)
@@ -81,4 +92,10 @@ def test_a_reinstated_step_is_announced_again():
     assert broken == ["a reinstatement of a simulation is never announced"]
     once = f"{heard}, backfill 1 kestrel"
     assert rules_broken_by(once, changes=changes, added=True) == broken
-    assert not rules_broken_by(f"{once}, backfill 1 kestrel", changes=changes, added=True)
+    assert not rules_broken_by(f"{once}, backfill 1 kestrel 228", changes=changes, added=True)
+
+
+@pytest.mark.parametrize("named", [{"param": "151"}, {"param": "167/151"}, {"realization": "2"}])
+def test_an_event_must_select_just_the_fields_that_changed(named):
+    rule = "an event's key selects other fields than were changed"
+    assert rules_broken_by(RIGHT, **named) == [rule]

@@ -18,8 +18,8 @@ class Gap:
 
     @classmethod
     def of(cls, missing: Missing) -> "Gap":
-        numbers = (_values(missing.key.get(name), int) for name in Key._fields[:3])
-        axes = (*numbers, _values(missing.key.get("date"), day_of))
+        numbers = (values_of(missing.key.get(name), int) for name in Key._fields[:3])
+        axes = (*numbers, values_of(missing.key.get("date"), day_of))
         return cls(missing.reason, (missing.site or "").split("/"), missing.count is not None, axes)
 
     @property
@@ -45,7 +45,7 @@ def unlisted_holes(delivered: Iterable[Key], gaps: list[Gap]) -> Iterator[Key]:
             yield from (key for key in holes if not any(gap.covers(key) for gap in gaps))
 
 
-def _values(text: str | None, number: Callable[[str], int]) -> frozenset[int] | None:
+def values_of(text: str | None, number: Callable[[str], int]) -> frozenset[int] | None:
     """A MARS list, whose items may be ranges: a/b/to/c/by/2/d."""
     if text in (None, "all"):
         return None

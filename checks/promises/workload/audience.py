@@ -147,7 +147,7 @@ def hear(
         for e in itertools.islice(events, most):
             day, now = day_of(e.key["date"]), time.monotonic()
             call.events.append(
-                Told(now, e.sequence, e.kind, day, e.site, e.expired, e.reason, e.position)
+                Told(now, e.sequence, e.kind, day, e.site, e.expired, e.reason, e.position, e.key)
             )
     return call.events[-1].position if call.events else call.after
 
