@@ -366,6 +366,38 @@ class MendedRead(JobRead, kw_only=True):
     joined: bool = False
 
 
+class Piece(NamedTuple):
+    """One field of an ensemble."""
+
+    member: int
+    param: int
+    day: int
+
+
+class EnsembleChange(Call, kw_only=True):
+    """Of some members and days. The call is repeated until it is answered."""
+
+    run: int
+    kind: Literal["save", "correct", "copy", "free", "withdraw"]  # `free` acts only at its site
+    site: str
+    members: list[int]
+    days: list[int]
+    source: str | None = None  # of a copy
+    messages: list[tuple[Piece, bytes]] = []
+
+    def again(self) -> "EnsembleChange":
+        return msgspec.structs.replace(self, error=None, message="")
+
+
+class EnsembleRead(JobRead, kw_only=True):
+    pieces: list[Piece]  # in place of `keys`
+    joined: bool = False
+
+
+class EnsembleFollow(JobFollow, kw_only=True):
+    subscriber: str
+
+
 class Pry(Call, kw_only=True):
     """Someone outside a simulation's project asks about it."""
 
@@ -528,6 +560,9 @@ AnyEntry = (
     | JobFollow
     | Mend
     | MendedRead
+    | EnsembleChange
+    | EnsembleRead
+    | EnsembleFollow
     | Pry
     | Grant
     | Revoke

@@ -70,6 +70,7 @@ class _Owed:
         changed = [grib for change in history.all(Change) for grib in change.messages.values()]
         changed += [grib for step in history.all(JobStep) for grib in step.messages.values()]
         changed += [grib for call in history.all(Mend) for grib in call.messages.values()]
+        changed += [grib for one in history.all(record.EnsembleChange) for _, grib in one.messages]
         self.room |= {record.digest(grib): len(grib) * BYTES_PER_LIVE_BYTE for grib in changed}
 
 
@@ -117,6 +118,7 @@ def _space(history: History, censuses: list[Census], room: int) -> Iterator[Find
     steps = sum(bool(step.parts_sent) for step in history.steps.values())
     steps += len(history.all(Change)) + len(history.all(JobStep))
     steps += sum(bool(call.messages) for call in history.all(Mend))
+    steps += sum(bool(one.messages) for one in history.all(record.EnsembleChange))
     overhead = BYTES_PER_NODE + BYTES_PER_STEP * steps // len(history.run.sites)
     allowed = room + overhead * len(censuses)
     if used.total() > allowed:

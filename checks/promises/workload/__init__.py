@@ -13,6 +13,7 @@ from checks.promises.record import Recorder, Run
 from checks.promises.workload import (
     audience,
     changes,
+    ensembles,
     front_ends,
     jobs,
     large,
@@ -79,6 +80,7 @@ def run_workload(
     writing["every-way"] = partial(scripted.change_in_every_way, board=board, project=embargoed)
     writing["jobs"] = jobs.run_jobs
     writing["mistakes"] = mistakes.make_mistakes
+    writing["ensembles"] = ensembles.keep_ensembles
     writing["published"] = partial(scripted.publish, board=board, project=f"brief-{clients.expver}")
     for name, project in {"open": None, "embargoed": embargoed}.items():
         writing[f"changes-{name}"] = partial(changes.write_changes, board=board, project=project)

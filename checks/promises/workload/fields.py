@@ -68,6 +68,17 @@ def make_field(
             eccodes.codes_release(handle)
 
 
+def as_member(message: bytes, number: int) -> bytes:
+    with _eccodes:
+        handle = eccodes.codes_new_from_message(message)
+        try:
+            eccodes.codes_set(handle, "productDefinitionTemplateNumber", 1)
+            eccodes.codes_set(handle, "perturbationNumber", number)
+            return eccodes.codes_get_message(handle)
+        finally:
+            eccodes.codes_release(handle)
+
+
 @cache
 def _template(expver: str, param: int, grid: str, packing: str) -> tuple[bytes, int]:
     layout, cells = _layout(grid)

@@ -47,9 +47,7 @@ def sweep_jobs(clients: Clients, dice: random.Random, entries: Sequence[record.E
         for joined in (False, True):
             read_jobs(clients, dice, run, joined=joined)
     saved = {e.run for e in entries if isinstance(e, JobStep) and e.saved and e.attempt in ATTEMPTS}
-    positions = {
-        e.run: e.events[-1].position for e in entries if isinstance(e, JobFollow) and e.events
-    }
+    positions = {e.run: e.events[-1].position for e in entries if type(e) is JobFollow and e.events}
     for run in sorted(saved):
         _hear(clients, dice, run, positions.get(run))
 

@@ -7,7 +7,7 @@ import contextlib
 import itertools
 import random
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -20,18 +20,32 @@ from checks.promises.workload.writers import KEPT, RETRY_PAUSE
 from cubelake import NotFound, Overloaded, StorageFull, Unavailable
 from cubelake.client import Lake
 
+C = TypeVar("C", bound=record.Call)
 Messages = dict[int, bytes]  # by parameter
 
 
-class _Stopped(Exception):
+class Stopped(Exception):
     """A call was not acknowledged, so nothing more may be done to its run."""
+
+
+def insist(clients: Clients, dice: random.Random, call: C, send: Callable[[C], None]) -> None:
+    with clients.calling(call):
+        while True:
+            try:
+                send(call)
+                break
+            except (Overloaded, StorageFull, Unavailable):
+                if clients.final or not clients.rest(dice, RETRY_PAUSE):
+                    raise
+    if call.error:
+        raise Stopped
 
 
 def make_mistakes(clients: Clients, dice: random.Random, pace: float) -> None:
     for run in itertools.takewhile(lambda _: clients.rest(dice, pace), itertools.count()):
         modeller = _Modeller(clients, dice, run)
         mistakes = [modeller.correct, modeller.free, modeller.mix, modeller.free_and_regret]
-        with contextlib.suppress(_Stopped):
+        with contextlib.suppress(Stopped):
             modeller.save(0, clients.pick_entry(dice))
             for day, mistake in enumerate(dice.sample(mistakes, len(mistakes)), 1):
                 mistake(day, clients.pick_entry(dice))
@@ -45,7 +59,7 @@ def sweep_mistakes(clients: Clients, dice: random.Random, entries: Sequence[reco
     for run, last in {one.run: one.day for one in done}.items():
         modeller = _Modeller(clients, dice, run)
         modeller.read(last)
-        with contextlib.suppress(_Stopped):
+        with contextlib.suppress(Stopped):
             for freed in (one for one in done if (one.run, one.kind) == (run, "free")):
                 modeller.reinstate(freed.day, freed.site, last)
 
@@ -145,16 +159,7 @@ class _Modeller:
         self._insist(Mend(run=self._run, kind=kind, day=day, site=site, messages=messages), send)
 
     def _insist(self, call: Mend, send: Callable[[Mend], None]) -> None:
-        with self._clients.calling(call):
-            while True:
-                try:
-                    send(call)
-                    break
-                except (Overloaded, StorageFull, Unavailable):
-                    if self._clients.final or not self._clients.rest(self._dice, RETRY_PAUSE):
-                        raise
-        if call.error:
-            raise _Stopped
+        insist(self._clients, self._dice, call, send)
 
     def _only(self, site: str) -> str | None:
         return site if self._dice.random() < 0.6 else None

@@ -15,6 +15,7 @@ from checks.promises import record
 from checks.promises.health import RECOVERY, await_no_complaint, site_complaint, site_status
 from checks.promises.workload.audience import sweep_simulations
 from checks.promises.workload.clients import Clients, Progress, Target
+from checks.promises.workload.ensembles import sweep_ensembles
 from checks.promises.workload.fields import PARAMS
 from checks.promises.workload.jobs import sweep_jobs
 from checks.promises.workload.mistakes import sweep_mistakes
@@ -65,6 +66,7 @@ def sweep(target: Target, folder: Path) -> None:
     sweep_simulations(clients, dice, entries)
     sweep_jobs(clients, dice, entries)
     sweep_mistakes(clients, dice, entries)
+    sweep_ensembles(clients, dice, entries)
     for entry in entries:
         if isinstance(entry, record.Revoke) and entry.token:
             for url in gateways(clients):

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import History
 from checks.promises.judge.simulations.answers import judge_answers
+from checks.promises.judge.simulations.ensembles import judge_ensembles
 from checks.promises.judge.simulations.events import judge_subscriber
 from checks.promises.judge.simulations.jobs import judge_jobs
 from checks.promises.judge.simulations.mistakes import judge_mistakes
@@ -19,6 +20,7 @@ def judge_simulations(history: History) -> Iterator[Finding]:
     yield from judge_answers(history, timelines)
     yield from judge_jobs(history)
     yield from judge_mistakes(history)
+    yield from judge_ensembles(history)
     subscribers: dict[str, list[Follow]] = defaultdict(list)
     for life in history.all(Follow):
         subscribers[life.subscriber].append(life)
