@@ -13,10 +13,6 @@ RUN = r.Run(seed=0, expver="test", sites=["orca", "lynx"], start=0, seconds=60, 
 KEYS = [r.Key(1, 1, param, 0) for param in (167, 151)]
 
 
-def too_lenient(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 def one_node(site, start, end):
     return r.Fault(kind="kill", targets=[site, f"{site}-node-1"], start=start, end=end)
 
