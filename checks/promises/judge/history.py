@@ -210,14 +210,18 @@ class History:
         )
 
     def may_hide_fields(self, fault: record.Fault, site: str) -> bool:
-        """By taking all copies: two of a step that only two nodes saved, or the last of three."""
+        """By taking all copies: two of a step that only two nodes saved, or the last of three.
+
+        A disk that was destroyed in an outage may have held one of two.
+        """
         earlier = [
             one
             for one in self.all(record.Fault)
             if one.destroys and one.may_be_inside(site) and one.start <= fault.start
         ]
-        unrepaired = max(earlier, key=lambda one: one.start).nodes if earlier else set()
-        is_enough = len(fault.nodes) > 1 or len(fault.nodes | unrepaired) > 2
+        last = max(earlier, key=lambda one: one.start, default=fault)
+        struck = len(fault.nodes | last.nodes)
+        is_enough = len(fault.nodes) > 1 or struck >= (2 if last.outage else 3)
         return fault.may_be_inside(site) and is_enough and not fault.leaves_calls
 
     def _version_cut(self, read: record.Read, key: Key, found: int) -> Key:
