@@ -6,12 +6,14 @@
 Each number is a trial of so many requests a second, of the mix, with new dates and warm reads.
 The answers are read and not decoded, so that the generator needs one core. Give it its own.
 Goodput counts the answers that arrived whole within the trial's second half.
+With --kill, those nodes die a quarter into each trial, and start again after --away seconds.
 """
 
 import asyncio
 import functools
 import json
 import ssl
+import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -31,6 +33,7 @@ from cubelake.local import LocalCluster
 from cubelake.protocol.tiles import NEWEST_TILES, STRAYS_HEADER, TILES_HEADER
 
 ANALYSTS = 2000
+PERIOD = 10  # seconds, of a line of the report
 PATIENCE = 30.0  # seconds, after which an analyst hangs up
 HEADERS = {TILES_HEADER: str(NEWEST_TILES), STRAYS_HEADER: "1"}
 
@@ -95,7 +98,20 @@ def report(outcomes: list[Outcome], seconds: float, cpu_seconds: dict[str, float
         waits = [one.wait for one in outcomes if (one.kind, one.status) == group]
         figures = "/".join(f"{wait:.3f}" for wait in np.percentile(waits, [50, 90, 99, 100]))
         lines.append(f"  {count:5} {' '.join(group)}: p50/90/99/100 {figures} s")
+    for start in range(0, int(seconds), PERIOD):
+        own = [one for one in outcomes if start <= one.due < start + PERIOD]
+        waits = [one.wait for one in own if one.status == "answered"] or [np.nan]
+        figures = "/".join(f"{wait:.2f}" for wait in np.percentile(waits, [50, 99]))
+        counts = dict(sorted(Counter(one.status for one in own).items()))
+        lines.append(f"  due from {start:3} s: p50/99 {figures} s, {counts}")
     return "\n".join(lines)
+
+
+def strike(cluster: LocalCluster, nodes: list[str], after: float, away: float) -> None:
+    time.sleep(after)
+    cluster.kill(*nodes)
+    time.sleep(away)
+    cluster.start(*nodes)
 
 
 @click.command(help=__doc__)
@@ -104,14 +120,29 @@ def report(outcomes: list[Outcome], seconds: float, cpu_seconds: dict[str, float
 @click.option("--seconds", default=20.0, show_default=True, help="Of each trial.")
 @click.option("--only", type=click.Choice(list(SHARES)), help="One class, in place of the mix.")
 @click.option("--seed", default=0, show_default=True)
-def main(folder: Path, rates: list[float], seconds: float, only: str | None, seed: int) -> None:
+@click.option("--kill", multiple=True, metavar="NODE")
+@click.option("--away", default=8.0, show_default=True)
+def main(
+    folder: Path,
+    rates: list[float],
+    seconds: float,
+    only: str | None,
+    seed: int,
+    kill: list[str],
+    away: float,
+) -> None:
     cluster, oracle = LocalCluster(folder), read_oracles(folder / "bench")[0]
     generator, shares = Generator(cluster, oracle), {only: 1.0} if only else SHARES
     for number, rate in enumerate(rates):
         traffic = Traffic(3600 * rate, seconds, seed + number, shares, ANALYSTS)
         arrivals = draw_arrivals(traffic, oracle.atlas(), 1)
+        fault = threading.Thread(target=strike, args=(cluster, kill, seconds / 4, away))
         with Meter(cluster) as meter:
+            if kill:
+                fault.start()
             began, outcomes = time.process_time(), uvloop.run(generator.offer(arrivals))
+        if kill:
+            fault.join()
         usage = meter.usage(time.process_time() - began)
         print(f"{rate:g}/s offered: {report(outcomes, seconds, usage.cpu_seconds)}", flush=True)
 
