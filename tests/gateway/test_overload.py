@@ -10,9 +10,9 @@ import pytest
 
 from cubelake.errors import Overloaded
 from cubelake.flow.hedging import HedgeBudget, Hedging, first_of
-from cubelake.flow.overload import Door
+from cubelake.flow.overload import Backlog, Door
 from cubelake.flow.stragglers import Stragglers
-from cubelake.gateway.coordinator.admission import Admission
+from cubelake.gateway.coordinator.admission import Admission, Quota
 from cubelake.gateway.reading.fetching.fanout import LOOKS_GROW, Watch
 from cubelake.runtime import runtime
 
@@ -162,3 +162,35 @@ def test_fewer_large_answers_run_while_a_crowd_is_slow(run):
         return [admission.places["small"].take_if_free(f"analyst-{n}") for n in range(48)]
 
     assert sum(map(bool, run(scenario()))) < 12
+
+
+@pytest.mark.parametrize(
+    ("analysts", "takes", "is_behind"), [(3, 5, True), (2, 5, False), (3, 1.8, False)]
+)
+def test_only_a_crowds_work_that_stays_overdue_is_a_backlog(run, analysts, takes, is_behind):
+    async def scenario():
+        backlog, looks = Backlog(), []
+
+        async def read(number):
+            with backlog.awaiting(f"analyst-{number % analysts}", 1.0):
+                await asyncio.sleep(takes)
+
+        reads = asyncio.gather(*map(read, range(20)))
+        while not reads.done():
+            looks.append(backlog.is_behind(crowd=3))
+            await asyncio.sleep(0.1)
+        return any(looks), backlog.is_behind(crowd=3)
+
+    assert run(scenario()) == (is_behind, False)
+
+
+def test_answers_that_began_first_do_not_keep_all_the_reading_ahead():
+    quota, held = Quota(72, 27), Counter()
+    for analysts in range(1, 13):
+        for analyst in [*range(analysts)] * 27:  # Each gets a batch, and asks for all it may.
+            if held[analyst]:
+                quota.give_back(str(analyst))
+                held[analyst] -= 1
+            while quota.take(str(analyst)):
+                held[analyst] += 1
+    assert set(held.values()) == {5}

@@ -3,8 +3,10 @@
 journal/overload.md has the trials behind these rules.
 """
 
+import contextlib
 import math
 from collections import deque
+from collections.abc import Iterator
 
 from cubelake.runtime import runtime
 
@@ -50,3 +52,30 @@ class Door:
         while self._served and self._served[0] < since:
             self._served.popleft()
         return len(self._served)
+
+
+class Backlog:
+    """Work that is under way, and when each piece is due.
+
+    One analyst's may be slow for reasons of its own. If that of a crowd is overdue, and that
+    lasts, whatever does the work is behind, and catches up only if it is given no more.
+    """
+
+    def __init__(self) -> None:
+        self._due: dict[object, tuple[float, str]] = {}
+        self._behind = Spell()
+
+    @contextlib.contextmanager
+    def awaiting(self, analyst: str, seconds: float) -> Iterator[None]:
+        self._due[piece := object()] = runtime().monotonic() + seconds, analyst
+        try:
+            yield
+        finally:
+            del self._due[piece]
+
+    def is_behind(self, crowd: float) -> bool:
+        now = runtime().monotonic()
+        if len({analyst for due, analyst in self._due.values() if due < now}) < crowd:
+            return False
+        self._behind.note()
+        return self._behind.lasts()

@@ -3,6 +3,8 @@ import contextlib
 import http.client
 import json
 import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import uvloop
@@ -115,6 +117,29 @@ def test_stalled_readers_are_capped_and_hold_up_nobody_else(make_cluster):
         response.close()
         connection.close()
     eventually(lambda: all(response.status == 200 for _, response in [begin(), begin(), begin()]))
+
+
+def test_a_site_whose_nodes_are_behind_refuses_until_they_have_caught_up(make_cluster):
+    """Requests come so seldom that the gateway's own queue stays empty."""
+    cluster, run = make_cluster(settings={"silence": 120}), Simulation()
+    lake, request = cluster.connect(), run.request([0], feature=BOX)
+    lake.ingest(run.steps([0]))
+    tokens = [lake.issue_token(f"analyst-{number}", "read")["token"] for number in range(60)]
+    nodes, asked = cluster.names(role="node"), []
+    with ThreadPoolExecutor(len(tokens)) as threads:
+        cluster.pause(*nodes)
+        try:
+            while tokens and not any(one.done() for one in asked):
+                asked.append(threads.submit(lake.with_token(tokens.pop()).extract, request))
+                time.sleep(0.25)
+        finally:
+            cluster.resume(*nodes)
+    refused = [one.exception() for one in asked if one.exception()]
+    assert {(error.code, str(error)) for error in refused} == {
+        ("overloaded", "the nodes of kestrel are too busy")
+    }
+    run.check(asked[0].result(), [0])
+    run.check_readable(lake, [0])
 
 
 def test_the_cost_is_known_beforehand(shared_cluster):

@@ -38,14 +38,19 @@ LOOK_EVERY = 0.5  # for such a client, while its place is wanted
 
 
 class Quota:
-    """So many of something, in all and for each analyst."""
+    """So many of something, in all and for each analyst.
+
+    Whoever gives one back is the first to ask again, so equal shares leave one for a newcomer.
+    """
 
     def __init__(self, total: int, each: int) -> None:
-        self._free, self._each = total, each
+        self._total, self._free, self._each = total, total, each
         self._held: Counter[str] = Counter()
 
     def take(self, analyst: str) -> bool:
-        if not self._free or self._held[analyst] >= self._each:
+        holders = len(self._held) + (analyst not in self._held)
+        share = max(1, (self._total - 1) // holders)
+        if not self._free or self._held[analyst] >= min(self._each, share):
             return False
         self._free -= 1
         self._held[analyst] += 1

@@ -16,7 +16,7 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.view import View
 from cubelake.config import Settings, SiteConfig
-from cubelake.errors import Conflict, Unavailable
+from cubelake.errors import Conflict, Overloaded, Unavailable
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of
 from cubelake.flow.turnstile import Turnstile
@@ -79,7 +79,7 @@ class SiteReads:
         threads: Workshop,
     ) -> None:
         self._site_name, self._catalog, self._reader = site_name, catalog, reader
-        self._settings = settings
+        self._settings, self._gateways = settings, len(section.gateways)
         self._held: dict[str, Snapshot] = {}
         self._plans = Plans(site_name, settings.most_fields)
         self._batcher = Batcher(site_name, catalog, reader, settings, threads)
@@ -123,6 +123,9 @@ class SiteReads:
                 snapshot.reducer, count = self._new_reducer(plan, call, batches), 1
             if call.want == "cost" or not count:
                 return Reply(Opened(pack(plan.site_result), cost, 0, 0, batches.gaps, history))
+            # An entry gateway cannot see this, if it is one of many and has few requests.
+            if self._reader.is_behind(self._gateways, bulk=count > 1 or bool(snapshot.reducer)):
+                raise Overloaded(f"the nodes of {self._site_name} are too busy", retry_after=2.0)
             if len(batches.row_ranges) == 1 and not batches.held_cells:
                 batch = await self._read(snapshot, 0)
                 gaps = batches.gaps + batch.gaps

@@ -12,6 +12,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.state.tables import Volume
 from cubelake.errors import PeerBug, Unavailable
 from cubelake.flow.hedging import LEAST_DELAY, Attempt, HedgeBudget, Hedging, first_of, hedge_delay
+from cubelake.flow.overload import Backlog
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.metrics import Metrics
@@ -32,6 +33,7 @@ SEEKS_A_FIELD = 6  # its own three, to its index and its values, and as many for
 SEEKS_BEFORE_HEDGING = 20  # A rebuild takes about as many, and delays other readers.
 HARD_DISK_RATE = 100e6  # bytes a second, beside other reads
 COLD_MESSAGE_PACE = 3.0  # Gathering it twice would only make slow disks slower.
+OVERDUE_AFTER = 1.0  # seconds from when a call is first hedged
 LOOKS_GROW = 1.5  # the time between one look at a late call and the next
 
 
@@ -117,12 +119,13 @@ class Fanout:
         nodes: Nodes,
         locator: Locator,
         metrics: Metrics,
+        backlog: Backlog,
         call: Read,
         cost: float,
         bulk: bool = False,
     ) -> None:
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
-        self._metrics = metrics
+        self._metrics, self._backlog = metrics, backlog
         self._call = call
         self._pace = nodes.read_paces["reduce" if call.reduce else call.want, bulk]
         self._cost = cost
@@ -272,8 +275,10 @@ class Fanout:
             return fetched.insist()
 
         attempts: list[Attempt[Fetched]] = [functools.partial(self._completed, sent), elsewhere]
+        hedging = self._hedging(sent)
         try:
-            return await first_of(attempts, self._hedging(sent), sent.budget)
+            with self._backlog.awaiting(self._call.analyst, hedging.delay + OVERDUE_AFTER):
+                return await first_of(attempts, hedging, sent.budget)
         except Unavailable as error:
             if isinstance(error, PeerBug) or not short:
                 raise

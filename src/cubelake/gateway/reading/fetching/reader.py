@@ -3,6 +3,7 @@
 import functools
 
 from cubelake.catalog.log.replica import Replica
+from cubelake.flow.overload import Backlog
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.metrics import Metrics
 from cubelake.gateway.reading.fetching.fanout import Fanout, Fetched
@@ -13,6 +14,9 @@ from cubelake.model.slices import COUNT, Address, cut, rows_of, slices_at
 from cubelake.node.calls import Read
 from cubelake.query.completeness.gaps import LOST
 
+# Analysts with overdue reads, by whether those are bulk, from which a site's nodes are behind.
+CROWDS = {False: 12, True: 32}
+LEAST_CROWD = 3  # at one gateway, which sees only its share of them
 DIGEST_BYTES = 16
 CHECKED_BYTES = 64 << 20  # of messages, in one read
 
@@ -21,12 +25,21 @@ class FieldReader:
     def __init__(self, catalog: Replica, nodes: Nodes, locator: Locator, metrics: Metrics) -> None:
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
         self._metrics = metrics
+        self._backlogs = {bulk: Backlog() for bulk in (False, True)}  # of calls to nodes
+
+    def is_behind(self, gateways: int, *, bulk: bool) -> bool:
+        """Points are not refused for the sake of large answers."""
+        return any(
+            self._backlogs[kind].is_behind(max(LEAST_CROWD, CROWDS[kind] / gateways))
+            for kind in {False, bulk}
+        )
 
     def seconds_a_read(self) -> float:
         return self._nodes.usual_disk.seconds_a_read
 
     def fanout(self, call: Read, cost: float, bulk: bool = False) -> Fanout:
-        return Fanout(self._catalog, self._nodes, self._locator, self._metrics, call, cost, bulk)
+        site = self._catalog, self._nodes, self._locator, self._metrics
+        return Fanout(*site, self._backlogs[bulk], call, cost, bulk)
 
     async def read(self, call: Read, slices: Ints, cost: float, *, bulk: bool) -> Fetched:
         fanout_of = functools.partial(self.fanout, cost=cost, bulk=bulk)
