@@ -3,7 +3,7 @@
 The aim was 2,000 new seeds of the default length with no rule broken. A seed takes about 400 CPU seconds, so fewer ran, and about one in 85 broke a rule.
 No finding was of a field that was lost. The table says what was known then. Since then, the pages in [`bugs/`](bugs) have explained and fixed
 1302622 (110), 1303210 (121), 1301800 and 1303616 (215), and the causes that 1102113 (120) and the foreign disk (101) point to. 1303710 fails by the check's own limit (121).
-The hung disks (409) and the judge's mistakes (507) are open, 1101519 has not been run again, and no large batch of seeds has run on the fixed code.
+Five of the hung disks (409) were the judge's mistakes, of which only 1303103 is mended (507). 1101519 has not been run again, and no large batch of seeds has run on the fixed code.
 
 | Commit | Seeds | Broke a rule |
 | --- | --- | --- |
@@ -19,14 +19,15 @@ A seed repeats only on its own commit. Those that begin with 11 or 12 are of the
 | 1102901, 1302622 | The lake removes a copy that a live field needs | In the first, a node put spare shards aside 4 s after two other disks were emptied, and a stripe went from three copies to two. They were kept aside, not deleted. The second was not read |
 | 1102113 | A revoked token works, and a site takes no writes | A flipped byte damaged the header of the embedded catalog. SQLite then called the file read-only, which the store does not take for damage, so it was never rebuilt. We think that the site could then not record the revocation |
 | 1303210, 1303710 | A site does not recover from being full | One stayed full with a failing job, and one had repairs waiting. Not diagnosed |
-| 1101105, 1101409, 1101610, 1302700, 1302810, 1302908, 1303426, 1303701 | A hung disk costs more than seconds | The one that we read was a write of 18 s. On real processes, [a like finding](promise-check.md) came from a restart that the check does not count as an outage |
+| 1302700, 1302810, 1302908, 1303426, 1303701 | A hung disk costs more than seconds | **The check is wrong.** In each, [a second fault](bugs/409-hung-disk-delays-calls.md) took the time |
+| 1101105, 1101409, 1101610 | A hung disk costs more than seconds | Not explained. On real processes, [a like finding](promise-check.md) came from a restart that the check does not count as an outage |
 | 1101901 | A site is called unreachable with no fault near | Not diagnosed |
 | 1200609 | A correction takes over 120 s | Outages kept its two sites apart for all but 2 s of that, which the check does not allow for |
-| 1303103 | A field is no version of what was asked for | **The check is wrong.** Two days had the same constant field, and the judge tells fields apart by their values. Both were right |
+| 1303103 | A field is no version of what was asked for | **The check was wrong.** Two days had the same constant field, and the judge told fields apart by their values. Since fixed |
 
-## A foreign disk of version 0.1 can be accepted
+## A foreign disk of version 0.1 was accepted
 
-`test_a_disk_of_another_stored_lake_is_refused_though_they_were_fed_alike` failed in one of three full runs, and in one of four runs by itself. The test is right, and was left as it is.
+`test_a_disk_of_another_stored_lake_is_refused_though_they_were_fed_alike` failed in one of three full runs, and in one of four runs by itself. The test was right, and the cause has since been fixed (101).
 
 A disk of version 0.1 has no label, so it is recognised by comparing its fields with other disks' copies of the same volumes. A site used to stay in format 1, and so seal nothing, while a node was away.
 Since 7bf2ab8 it moves to format 2 at once, and seals. In the failed run, sealing had begun when the foreign disk arrived, and the disk was accepted, we think because the copies that differed had gone.

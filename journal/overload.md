@@ -40,10 +40,10 @@ The tails after the change are from the first second, which counts as a burst. A
 Those runs are of the first version. On fdd535b the lake answered 117 a second at 139, 179 and 157 at 300, and 152 at 500, with none left unanswered. The median refusal took under 0.1 s.
 Full basins that were let in took 9 to 19 s.
 
-## Left: a flood of basins
+## A flood of basins
 
 With only small basins, 40 a second at a lake on two cores, 978 of 1,250 had no answer in 30 s. Each gateway still ran 48 large answers at once. Their number now shrinks with the turns, down to 9.
-On another, busier machine that left 317 unanswered and refused 890, but the lake answered only 2 a second, far below what its cores allow. We did not find why.
+On another, busier machine that left 317 unanswered and refused 890, but the lake answered only 2 a second, far below what its cores allow. We did not find why then. [A later entry](bugs/402-no-recovery-from-overload.md) has the causes and their cure.
 
 ## Wrong guesses
 

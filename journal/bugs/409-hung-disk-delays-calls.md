@@ -1,13 +1,23 @@
 # 409. A hung disk delays calls past their limits
 
-**Status:** open, and not yet tried.
+**Status:** refuted for the lake in the five seeds that were read. The judge's rule is at fault, and is open.
 
 **Found by** the simulator.
 
-**How it showed.** On commit 69555ef5, seeds 1302700, 1302810, 1302908, 1303426 and 1303701 have calls that a hung disk delays for too long (C2). [Open seeds](../open-seeds.md) lists more.
+**How it showed.** On commit 69555ef5, five seeds have one call each that breaks the rule that a hung or failing disk costs at most 15 s (C2). All five repeat there.
 
-**Cause.** Not diagnosed.
+**Cause.** In each, a second fault took the time.
 
-**Fix.** None yet.
+| Seed | The call | What happened |
+| --- | --- | --- |
+| 1302700 | A write, refused after 28 s | The disk's fault ended 2.3 s into it. From 3.3 s to 45 s the whole site had no power |
+| 1302908 | A write, refused after 27 s | The disk's fault ended 0.4 s into it. At 1.5 s the gateways' machine lost power, and from 7.4 s to 41 s both were down again |
+| 1303426 | A resend, served after 17.5 s | Two disks had been emptied and the third hung, so it was refused at once until that was back, at 13.6 s. Its next try took 3.9 s, and one gateway was cut off from 14.5 s |
+| 1302810 | A resend, served after 15.2 s | Two disks had been emptied. The third hung for 20 s, and 0.6 s later for 20 s more, so repair had no time. Each try was refused at once. The judge allows 20 s for that repair |
+| 1303701 | A read, `unreachable` at once | Two of the three nodes that were up went back to a snapshot, and the third hung 0.6 s after the site's return. The logs show stripes sealed on those three meanwhile. We did not trace the field to its stripe |
 
-**Tests.** None. A seed repeats only on its own commit, and no search has been made for one on this.
+The last three need three disks of one field, which is more than is promised. A resend must be compared with the stored bytes, so it cannot be served without them.
+
+**Fix.** None is due in the lake. The rule is unchanged, since every cure so far [was an excuse](../open-seeds.md#three-excuses-that-were-taken-back). Seeds 1101105, 1101409, 1101610 and 1101901 of b8db359 were not read.
+
+**Tests.** Two in `tests/promises/test_judge_open.py` show the judge's mistakes, and are expected to fail.

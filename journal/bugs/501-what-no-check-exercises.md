@@ -8,8 +8,15 @@
 
 **Cause.** The workloads were never given them.
 
-**Fix.** The suite now runs the upgrade check from the last release. The promise check and the simulator still lack the rest.
+**Fix.** The suite runs the upgrade check from the last release. The promise check and the simulator have a client that saves an ensemble, copies some members, corrects one field, withdraws one member's step,
+copies the rest and frees the originals. Its judge follows each field through reads and events. Every event of a simulation that moves or restarts must have a key that selects just the fields that changed.
 
-**Cost.** About two minutes of one worker.
+A key is judged against the fields that had been saved when it was told. Our first rule took in later ones too, and failed: a key leaves out `param` or `number` while its step has no other.
 
-**Tests.** `tests/compatibility/test_rolling_upgrade.py`.
+The new client met [a step that is announced twice](676-copy-corrected-at-its-site-told-twice.md) in one of its first seeds. While that is open, it sends no correction to the copy's site.
+
+Forecasts, declared schedules, quotas, the lazy view and short clock steps still meet no faults, and deep stripes only with a setting.
+
+**Cost.** About two minutes of one worker for the upgrade, and 3% more calls in a run.
+
+**Tests.** `tests/compatibility/test_rolling_upgrade.py`, and in `tests/promises`, `test_judge_ensembles.py` and `test_judge_simulations.py`.

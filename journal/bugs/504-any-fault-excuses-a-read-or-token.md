@@ -1,6 +1,6 @@
 # 504. Any fault excuses a lost snapshot or a revoked token
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model reviewing the fault checks.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `History.is_undisturbed` does not ask where a fault was.
 
-**Fix.** None yet.
+**Fix.** A read may start over only near a fault that [parts](502-any-fault-passes-for-a-cut.md) its entry site from a site that it reads. A revoked token may work only at a site that has been parted from the revoking one ever since.
 
-**Tests.** The two tests of a fault at another site in `tests/promises/test_judge_excuses.py`, expected to fail.
+**Cost.** None.
+
+**Tests.** `tests/promises/test_judge_excuses.py`.

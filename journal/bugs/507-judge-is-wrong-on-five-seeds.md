@@ -1,13 +1,25 @@
 # 507. The judge is wrong on five seeds
 
-**Status:** open.
+**Status:** partly fixed.
 
-**Found by** the simulator.
+**Found by** the simulator, and for seed 3261 the promise check.
 
-**How it showed.** Seeds 1303103, 1200609, 3261, 870245 and 951013 broke a rule on their commits although the lake did no wrong. See [open seeds](../open-seeds.md). So did [1303710](121-full-site-never-frees.md).
+**How it showed.** These seeds broke a rule on their commits although the lake did no wrong. So did [1303710](121-full-site-never-frees.md).
 
-**Cause.** One rule tells fields apart by their values, and two days can be equal. Others do not allow for an outage.
+**Cause.**
 
-**Fix.** None yet. Each rule needs one as strict in its place, which someone else checks.
+| Seed | The judge's mistake | Now |
+| --- | --- | --- |
+| 1303103 | It told extracted fields apart by their values alone, and two days had the same constant field | Fixed |
+| 1200609, 951013 | It counts all tries of a correction as one call, and a site that it needed was away for 120 s | Open |
+| 3261 | It charges a later restart of both gateways to a hung disk, as in row 409 | Open |
+| 870245 | The run's end leaves a bare upload one try, which met a gateway that was losing packets | Open |
 
-**Tests.** None.
+We ran 1303103 again on 69555ef5. The other readings are from [earlier](../last-storage-seeds.md) [entries](../promise-check.md#seed-3261).
+
+**Fix.** A field is looked up by its key and its values together, so it must still have the values of a version of its own key.
+For the others we know no rule as strict: each that was tried lets a record pass that fails now, and [was taken back](../open-seeds.md#three-excuses-that-were-taken-back).
+
+**Cost.** None.
+
+**Tests.** `test_two_days_may_have_the_same_values` in `tests/promises/test_judge_answers.py`. Those in `test_judge_open.py` are expected to fail. 870245 has none.
