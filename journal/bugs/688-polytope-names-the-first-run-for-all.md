@@ -1,6 +1,6 @@
 # 688. Through Polytope, one step of several forecasts is labelled as the first's
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** a model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `Arrangement.runs` takes fields of one step as a single series. `point_series` in `frontends/covjson/polytope.py` then names the run of its first field.
 
-**Fix.** None yet. Give each run its own coverage if the step is not 0, or leave the label out as EDR does.
+**Fix.** Such a series names no run, as in EDR.
 
-**Tests.** `tests/frontends/test_one_step_of_several_runs.py`, as an expected failure.
+**Cost.** covjsonkit then gives a Dataset along `t` alone for each point, member and level.
+
+**Tests.** `tests/frontends/test_one_step_of_several_runs.py`.

@@ -15,10 +15,9 @@ def cluster(make_module_cluster):
     return cluster
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all have the first run's date")
 def test_no_value_has_the_date_of_another_run(earthkit):
     request = {"param": "2t", "date": "20200101/to/20200104", "time": 0, "step": 24}
     request["feature"] = {"type": "timeseries", "points": [[50, 10]], "time_axis": "date"}
-    rows = earthkit(request).to_xarray()["2t"].to_dataframe().dropna().reset_index()
-    for run, valid in zip(rows.get("datetime", ()), rows["t"].values, strict=False):
-        assert valid - np.datetime64(run.removesuffix("Z")) == np.timedelta64(24, "h")
+    series = earthkit(request).to_xarray()
+    assert series["2t"].dims == ("t",) and "reference_time" not in series.attrs
+    assert list(series.t.values) == list(np.datetime64("2020-01-02") + np.arange(4))

@@ -13,6 +13,7 @@ from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.gateway.coordinator import answer
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.histories import Lag
+from cubelake.gateway.coordinator.judging import Judge
 from cubelake.gateway.coordinator.site_stream import SiteOrder
 from cubelake.gateway.following.calls import Followed
 from cubelake.gateway.following.follower import Follower
@@ -198,7 +199,7 @@ def test_a_site_that_dies_before_it_has_passed_on_its_news_is_the_one_left_out(m
     async def open_stream(routes, site, *_, **__):
         if site in dead:
             raise Unavailable("it is dead")
-        return SimpleNamespace(opened=None, close=lambda: None)
+        return SimpleNamespace(opened=SimpleNamespace(history=ResultHistory()), close=lambda: None)
 
     async def relay(ask, runs, source, target):
         dead.add(source)
@@ -217,7 +218,7 @@ def test_a_site_that_dies_before_it_has_passed_on_its_news_is_the_one_left_out(m
     kept, routes = [], Routes([Site("orca"), Site("lynx")])
     request, routes.here = parse_request({"expver": NAME}), "orca"
     order = SiteOrder(request, "keys", "ana", partial=True)
-    asyncio.run(answer.Answer(routes, None, None, Admission(), order).open())
+    asyncio.run(answer.Answer(routes, None, Judge(None, None), Admission(), order).open())
     assert kept == ["lynx"]
 
 

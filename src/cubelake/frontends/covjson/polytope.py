@@ -84,16 +84,19 @@ class _Coverages:
     def point_series(self) -> Iterator[Json]:
         layout = self.layout
         monthly = all("month" in own[0].variable.axes for own in layout.variables.values())
+        leads = layout.time.leads
+        of_no_one_run = monthly or (len(leads) == 1 and leads[0] and layout.time.size > 1)
         # Given a forecast date, covjsonkit puts the first point's labels on all points, and all
         # runs on one axis of time. So each run is then spread over the times of all.
-        has_date = not (monthly or layout.has_several_labels or len(layout.runs()) > MOST_SPREAD)
+        are_apart = layout.has_several_labels or len(layout.runs()) > MOST_SPREAD
+        has_date = not (of_no_one_run or are_apart)
         shared = np.unique(layout.valid) if has_date and len(layout.runs()) > 1 else None
         for layer in layout.layers:
             for number in layout.numbers:
                 for run in layout.runs():
                     own = layout.valid[run]
                     t = {"t": encoded({"values": own if shared is None else shared})}
-                    about = {} if monthly else {_RUN[has_date]: layout.base(run.start)}
+                    about = {} if of_no_one_run else {_RUN[has_date]: layout.base(run.start)}
                     blocks = {name: layout.read(name, number, layer, run) for name in self._names}
                     for point in range(layout.cells(layer)):
                         axes = self._place(layer.grid, point, [layer.height]) | t
