@@ -1,6 +1,6 @@
 # An upload that names no attempt hides fields at a site of format 3
 
-**Status.** Fixed, but for the case under Still open. The fix of
+**Status.** Fixed. The fix of
 [201](201-unnamed-upload-ranks-as-zero.md) caused it where the cut is known. In the first seconds of
 a cut the last release does the same.
 
@@ -17,14 +17,11 @@ site that lately lacked the run is not asked at all.
 **Fix.** The claim is refused while any silent site is known to be older, or this site is. Saving
 the step with no claim would have brought back 201. Once a run has any claim, an older site is
 asked before every upload, so a cut shows at once. A site counts as older if its gateways said so,
-or if its catalog was when it last answered.
+or if its catalog was when it last answered. That is kept in the catalog (`NoteFormat`), and after
+this site's own upgrade every other counts as older until it has answered in format 4.
 
 **Cost.** During an upgrade, such an upload gets 503 while a site is silent. Runs in attempt 0, and
 steps after a `supersede`, need no claim and go on. Until the upgrade ends, each upload of a run
 with attempts waits for one round trip.
 
-**Still open.** A site that has been silent since the gateway started is not known to be older.
-Taking it to be so would refuse sound uploads in every lake, whenever a gateway restarts during an
-outage. The fix left to try is a note of each site's format in the catalog.
-
-**Tests.** `tests/simulations/test_claims_in_an_upgrade.py`. Its last test is expected to fail.
+**Tests.** `tests/simulations/test_claims_in_an_upgrade.py`.

@@ -1,6 +1,6 @@
 # A long upload is turned down while another site writes the same period
 
-**Status.** Open. The fix of [611](611-two-sites-both-save-one-key.md) caused it.
+**Status.** Fixed. The fix of [611](611-two-sites-both-save-one-key.md) caused it.
 
 **Found by.** A model testing the fixes of attempts and parts.
 
@@ -11,8 +11,13 @@ once. Nothing is lost, and the upload succeeds once the others pause or leave it
 **Cause.** A commit is turned down if another site asked about any time in its span, whatever the
 members and variables. Only the site whose name comes later ever waits.
 
-**Fix.** None yet. An inquiry could name its variables, or a commit that was turned down could hold
-back the other site's next one.
+**Fix.** An upload that has been turned down twice asks for a turn with its next inquiry. The other
+site's uploads of that period wait until the turn ends. If both sites want one, the first name has
+it. Naming the variables in each inquiry would have kept megabytes in the catalog, and would not
+help jobs that do share a variable.
+
+**Cost.** Those uploads wait for twice the time of a try. That doubles with each further try, up to
+5 s. A turn only orders the uploads, so a wrong clock can cost time but no right answer.
 
 **Tests.** `test_a_long_upload_is_saved_while_another_site_writes_other_variables` in
-`tests/cluster/writing/test_racing_writers.py` is expected to fail.
+`tests/cluster/writing/test_racing_writers.py`.

@@ -1,6 +1,6 @@
 # A part that repeats a saved field is saved alone, and the others never are
 
-**Status.** Open.
+**Status.** Fixed, but for the case under Still open.
 
 **Found by.** A model testing the storage core.
 
@@ -14,8 +14,18 @@ waiting. The promise: a step in parts is invisible until all are saved, and then
 if any one of its fields was ever saved, even if since withdrawn. It is then committed alone, with
 its new fields, and never staged. So the other parts cannot find it.
 
-**Fix.** None yet. Commit a part alone only if all of its fields were saved. Stage one that only
-repeats fields too, if other parts of its step are waiting.
+**Fix.** A part that has any new field waits for the others. That alone would have dropped the new
+variable of a job that is run again, if its other parts have nothing new and are only replayed. So
+such a repeat is noted (`NoteRepeat`), and for an hour counts as present beside a part that also
+repeats a field. Staging the repeat itself was weighed: it would block or join later, unrelated parts.
+
+**Cost.** One more catalog entry for a part of files that is wholly replayed. A site keeps the old
+rule until it has format 4.
+
+**Still open.** A part with only new variables is not completed by one with none, and stays
+`pending`. The repeat may be a late one from the job that first wrote the step, and the real part
+may be yet to come.
 
 **Tests.** `test_parts_that_add_variables_appear_together_though_one_repeats_a_field` in
-`tests/cluster/simulations/test_changes_to_saved_steps.py` is expected to fail.
+`tests/cluster/simulations/test_changes_to_saved_steps.py`, and the two tests after it. The last
+shows the open case.

@@ -1,6 +1,6 @@
 # Freeing as of a dry run withdraws the copy of a later correction
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the storage core.
 
@@ -14,8 +14,10 @@ copy stays. The promise: with `as_of`, a withdrawal spares whatever was saved si
 `describe` puts their keys into the order's `Copies`. `hiding.obey_for_copies` then hides every
 later copy with those keys, whichever version it is a copy of.
 
-**Fix.** None yet. Give `keys_meant` only the fields that are still readable, as a withdrawal
-without `free` does.
+**Fix.** The order names for copies only the keys of fields that are still readable, as a withdrawal
+without `free` does. The order that hid the others has dealt with their copies.
+
+**Cost.** None.
 
 **Tests.** `test_freeing_as_of_a_dry_run_spares_the_copy_of_a_later_correction` in
-`tests/cluster/simulations/test_changes_to_saved_steps.py` is expected to fail.
+`tests/cluster/simulations/test_changes_to_saved_steps.py`.

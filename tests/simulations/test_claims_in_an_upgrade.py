@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from cubelake.catalog.records import Upgrade
 from cubelake.errors import Unavailable
 from cubelake.gateway.simulations.calls import Held, Run, Surveyed
 from cubelake.gateway.simulations.comparing import Comparer
@@ -56,9 +57,16 @@ def test_an_older_site_counts_as_silent_before_its_cut_is_noticed():
     assert [look(1), look(2)] == [([], set()), (["lynx"], {"lynx"})]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a gateway remembers its format")
 def test_an_older_site_is_known_to_be_so_after_a_gateway_restarts():
     orca, answers = Site("orca"), [Surveyed([Held(False, False, None)], [], 3)]
     orca.save(0, 1, attempt=2)
     look_from_a_new_gateway(orca, answers)(1)
     assert look_from_a_new_gateway(orca, answers)(2) == (["lynx"], {"lynx"})
+
+
+def test_a_site_counts_as_older_from_this_ones_upgrade_until_it_answers_in_the_new_format():
+    (orca := Site("orca", version=3)).save(0, 1, attempt=2)
+    orca.apply(Upgrade(4))
+    assert look_from_a_new_gateway(orca, [])(1) == (["lynx"], {"lynx"})
+    look_from_a_new_gateway(orca, [Surveyed([Held(False, False, None)], [], 4)])(1)
+    assert look_from_a_new_gateway(orca, [])(1) == (["lynx"], set())

@@ -202,6 +202,18 @@ class StagePart(Record, tag="Stage"):
         return self.supersedes and not self.named
 
 
+class NoteRepeat(Record):
+    """A part of some saved steps came again with nothing new. Their other parts may have more."""
+
+    stream: str
+    attempt: int
+    part: int
+    of: int
+    first: Moment
+    last: Moment
+    at: float
+
+
 class Restart(Record):
     """A simulation begins again at `start`, and what any site held from there on is superseded.
 
@@ -272,6 +284,14 @@ class NoteInquiry(Record):
 
     site: str
     reaches: list[Reach]
+    until: float = 0.0  # by the wall clock. If it keeps being turned down, others wait so long.
+
+
+class NoteFormat(Record):
+    """Another site's catalog was in this format when it last answered."""
+
+    site: str
+    format: int
 
 
 class Commit(Record):
@@ -460,4 +480,6 @@ AnyRecord = (
     | NoteToken
     | NoteSent
     | NoteInquiry
+    | NoteFormat
+    | NoteRepeat
 )

@@ -13,7 +13,7 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.records import MoveCursor, NoteRivals, Owner, Reach, Restart
+from cubelake.catalog.records import MoveCursor, NoteRepeat, NoteRivals, Owner, Reach, Restart
 from cubelake.catalog.rules import filling, forgetting, migration, scheduling
 from cubelake.catalog.simulations import (
     changes,
@@ -437,6 +437,17 @@ class View(StorageView):
 
     def inquirers(self, since: int, reaches: list[Reach]) -> set[str]:
         return elsewhere.inquirers(self._tables, since, reaches)
+
+    @property
+    def repeats(self) -> Sequence[NoteRepeat]:
+        return self._tables.repeats
+
+    def waiting_sites(self, now: float, reaches: list[Reach]) -> dict[str, float]:
+        return elsewhere.waiting_sites(self._tables, now, reaches)
+
+    def format_of(self, site: str) -> int:
+        """The format that another site may still be in."""
+        return elsewhere.format_of(self._tables, site)
 
     def is_written_at(self, default_name: str, site: str) -> bool:
         return (default_name, site) in self._tables.writers

@@ -13,11 +13,6 @@ def lake(shared_cluster):
     return shared_cluster.connect("orca")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="one part is saved alone, and one never",
-)
 def test_parts_that_add_variables_appear_together_though_one_repeats_a_field(lake):
     run = Simulation("s001")
     lake.ingest(run.field(0), attempt=1)
@@ -27,7 +22,28 @@ def test_parts_that_add_variables_appear_together_though_one_repeats_a_field(lak
     run.check_readable(lake, [0], ["2t", "msl", "10u"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy is withdrawn and freed")
+@pytest.mark.parametrize(
+    ("expver", "order"), [("s011", [0, 1, 2]), ("s012", [1, 2, 0]), ("s013", [2, 0, 1])]
+)
+def test_a_job_that_is_run_again_may_add_a_variable_in_only_one_part(lake, expver, order):
+    run, parts = Simulation(expver), [["2t"], ["msl"], ["10u"]]
+    for at, own in enumerate(parts):
+        lake.ingest(run.steps(range(2), own), part=at, of=3, attempt=1)
+    parts[2].append("10v")
+    for at in order:
+        assert not list(lake.keys(run.request(range(2), ["10v"]), partial=True))
+        lake.ingest(run.steps(range(2), parts[at]), part=at, of=3, attempt=1)
+    run.check_readable(lake, range(2), ["2t", "msl", "10u", "10v"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repeat may be of an earlier job")
+def test_a_part_with_only_new_variables_is_completed_by_one_with_none(lake):
+    run = Simulation("s014")
+    lake.ingest(run.field(0), attempt=1)
+    lake.ingest(run.field(0), part=0, of=2, attempt=1)
+    assert lake.ingest(run.field(0, "msl"), part=1, of=2, attempt=1).steps[0].status == "saved"
+
+
 def test_freeing_as_of_a_dry_run_spares_the_copy_of_a_later_correction(lake):
     old, new, selector = Simulation("s002"), Simulation("s002", seed=1), {"expver": "s002"}
     lake.ingest(old.steps([0]))

@@ -85,7 +85,6 @@ def test_threads_may_make_their_first_uploads_together(cluster, tmp_path):
     assert done.returncode == 0, done.stderr
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="each upload at the other site turns it down")
 def test_a_long_upload_is_saved_while_another_site_writes_other_variables(cluster):
     run, done = Simulation("r020"), threading.Event()
     lake = cluster.connect("orca", timeouts=cubelake.Timeouts(retry=0))

@@ -63,6 +63,10 @@ def apply(state: State, record: r.AnyRecord) -> int:
             elsewhere.note_writer(tables, record)
         case r.NoteInquiry():
             elsewhere.note_inquiry(tables, record, state.index)
+        case r.NoteRepeat():
+            staging.note_repeat(tables, record)
+        case r.NoteFormat():
+            tables.formats[record.site] = record.format
         case r.NoteRivals():
             elsewhere.note_rivals(tables, record)
         case r.Relabel():

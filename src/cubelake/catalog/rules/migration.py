@@ -45,6 +45,7 @@ def upgrade(state: State, newer: int) -> None:
         scheduling.migrate(state)
     if tables.format < 4 <= newer:
         _give_fields_their_states(state)
+        tables.format_before = tables.format if tables.runs else 0
     tables.format = max(tables.format, newer)
     _drop_unmoved_cursors(tables)
 

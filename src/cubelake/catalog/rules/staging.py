@@ -13,7 +13,7 @@ from cubelake.catalog.state.tables import JobSeen, Staged, Tables
 
 K = TypeVar("K")
 V = TypeVar("V")
-REMEMBERED = 10_000  # steps that several jobs made, and jobs
+REMEMBERED = 10_000  # steps that several jobs made, jobs, and repeats
 
 
 def stage(state: State, record: r.StagePart) -> bool:
@@ -43,6 +43,11 @@ def stage(state: State, record: r.StagePart) -> bool:
         seen = state.tables.jobs.get(record.job, JobSeen(state.index, 0))
         _remember(state.tables.jobs, record.job, seen._replace(last=state.index))
     return True
+
+
+def note_repeat(tables: Tables, record: r.NoteRepeat) -> None:
+    tables.repeats.append(record)
+    del tables.repeats[:-REMEMBERED]
 
 
 def _lasts_longer(record: r.StagePart, staged: Staged) -> bool:

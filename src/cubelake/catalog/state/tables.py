@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Era
-from cubelake.catalog.records import NoteInquiry, Restart, StagePart
+from cubelake.catalog.records import NoteInquiry, NoteRepeat, Restart, StagePart
 from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.state.stream import Stream
 from cubelake.membership.clocks import ClockNote
@@ -177,6 +177,9 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     given_up: dict[int, frozenset[tuple[int, int]]] = {}  # places of lost fields, by volume
     inquiries: list[tuple[int, NoteInquiry]] = []  # the latest, each with its entry
     redeclared: list[Redeclared] = []  # the latest, oldest first
+    repeats: list[NoteRepeat] = []  # the latest
+    formats: dict[str, int] = {}  # of other sites, as in NoteFormat
+    format_before: int = 0  # in which it had runs before format 4. Other sites may still be in it.
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

@@ -34,6 +34,7 @@ from cubelake.gateway.simulations.restarts import adopt, restarts_in
 from cubelake.gateway.simulations.selecting import summarize
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Changed
+from cubelake.runtime import runtime
 from cubelake.simulations import doubt
 from cubelake.simulations.attempts import end_of, member_of
 from cubelake.transport.server import Handlers
@@ -71,9 +72,10 @@ class Answerer:
     async def _note_inquiry(self, call: Survey) -> None:
         reaches = [Reach(span.run.name, span.first, span.last) for span in call.spans]
         if call.saving and self._catalog.format >= 4:
+            until = call.turn and runtime().wall_time() + call.turn
             with contextlib.suppress(TimeoutError, Unavailable):
                 async with asyncio.timeout(NOTE_WAIT):
-                    await self._catalog.propose(NoteInquiry(call.caller, reaches))
+                    await self._catalog.propose(NoteInquiry(call.caller, reaches, until))
 
     async def _compare(self, call: Compare, body: memoryview) -> Compared:
         with self._catalog.pinned():

@@ -76,6 +76,7 @@ class Survey(Call[Surveyed]):
     restarts: list[Restart]  # as in Surveyed
     saving: bool = False  # whether the caller is about to save those steps
     rehearsing: bool = False  # whether it asks for a dry run
+    turn: float = 0.0  # seconds for which the site's own uploads of them should wait, if `saving`
 
     def needs_format(self) -> int:
         return 4 if self.saving or self.rehearsing else 2

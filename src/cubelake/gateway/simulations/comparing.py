@@ -9,7 +9,7 @@ import numpy as np
 from cachetools import LRUCache
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import NoteSent
+from cubelake.catalog.records import NoteFormat, NoteSent
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.asking import Asker
@@ -37,7 +37,6 @@ from cubelake.model.arrays import Flags
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Changed
-from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.query import parse_request
 from cubelake.runtime import runtime
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
@@ -53,6 +52,7 @@ class Elsewhere:
     is_for_saving: bool = False  # Those sites then hold back their own uploads of the same steps.
     is_rehearsal: bool = False  # of a dry run, which those sites do not remember
     jobs: dict[Run, int] = field(default_factory=dict)  # as in NoteSent, if the upload may claim
+    turn: float = 0.0  # as in Survey
     silent: list[str] = field(default_factory=list)
     writers: set[str] = field(default_factory=set)  # that those which answered know to have had any
     holders: set[str] = field(default_factory=set)  # sites with live steps of any
@@ -108,7 +108,6 @@ class Comparer:
         self._spreader, self._here = spreader, gateways.site
         # By site and name: until when it need not be asked again, and its links' outages so far.
         self._absences = LRUCache[tuple[str, str], tuple[float, int]](ABSENCES_KEPT)
-        self._formats: dict[str, int] = {}  # of each site's catalog, when it was last surveyed
         self._answerer = Answerer(catalog, asker, reader, self._here)
         self.handlers = self._answerer.handlers
 
@@ -123,13 +122,14 @@ class Comparer:
         places: bool,
         saving: bool | None = None,
         jobs: dict[Run, int] | None = None,
+        turn: float = 0.0,
     ) -> Elsewhere:
         """Asks the other sites for these keys.
 
         With `ahead` it asks for their later steps too, and with `places` for where they lie.
         `saving` is False for a dry run.
         """
-        found = Elsewhere(bool(saving), saving is False, jobs or {})
+        found = Elsewhere(bool(saving), saving is False, jobs or {}, turn)
         if keys and self.others:
             await self._catalog.current()
             looks = [self._look_at(name, keys, ahead, places, found) for name in self.others]
@@ -151,13 +151,19 @@ class Comparer:
         await self._asker.ask(site, Tell(sent=notes))
 
     async def survey(
-        self, name: str, spans: list[Span], saving: bool = False, rehearsing: bool = False
+        self,
+        name: str,
+        spans: list[Span],
+        saving: bool = False,
+        rehearsing: bool = False,
+        turn: float = 0.0,
     ) -> Surveyed:
         call = Survey(self._here, spans, restarts_in(self._catalog.view, spans))
         if (saving or rehearsing) and self._asker.reads(name, 4):
-            call.saving, call.rehearsing = saving, rehearsing
+            call.saving, call.rehearsing, call.turn = saving, rehearsing, turn
         surveyed = await self._asker.ask(name, call)
-        self._formats[name] = surveyed.format
+        if self._catalog.format >= 4 and surveyed.format != self._catalog.view.format_of(name):
+            await self._catalog.propose(NoteFormat(name, surveyed.format))
         await adopt(self._catalog, self._asker, surveyed.restarts)
         return surveyed
 
@@ -199,7 +205,7 @@ class Comparer:
             links = self._gateways.by_site[name]
             formats = [link.presence.reads_format for link in links if link.presence]
             found.older.update([name] * any(one < 3 for one in formats))
-            formats.append(self._formats.get(name, NEWEST_FORMAT))
+            formats.append(self._catalog.view.format_of(name))
             found.perhaps_older.update([name] * any(one < 4 for one in formats))
 
     async def _had_only_others(self, name: str, run: Run, numbers: set[int]) -> bool:
@@ -218,7 +224,8 @@ class Comparer:
         shared = [span for span in spans if not self._lacks(name, span.run, outages)]
         spans, saving = spans if afresh else shared, found.is_for_saving and bool(shared)
         rehearsing = found.is_rehearsal
-        surveyed = await self.survey(name, spans, saving, rehearsing) if spans else Surveyed([], [])
+        asked = name, spans, saving, rehearsing, found.turn
+        surveyed = await self.survey(*asked) if spans else Surveyed([], [])
         found.writers.update(surveyed.writers)
         found.taken |= surveyed.taken
         steps: Sequence[dict[int, bytes] | None] = surveyed.steps or [None] * len(spans)
@@ -278,7 +285,7 @@ class Comparer:
         """
         view = self._catalog.view
         until, outages_then = self._absences.get((name, run.name), (0.0, 0))
-        if min(view.format, self._formats.get(name, 0)) < 4 and view.record(run.of_record).claims:
+        if min(view.format, view.format_of(name)) < 4 and view.record(run.of_record).claims:
             return False
         written = view.is_written_at(run.name, name)
         return outages == outages_then and not written and runtime().monotonic() < until

@@ -184,7 +184,9 @@ def describe(
     for selection in fields:
         by_record[record_for(view, view.stream_of(selection))].append(selection)
     found.fields = [(run, tuple(own)) for run, own in by_record.items()]
-    found.keys_meant = [tuple(_keys_of(view, one) for one in own) for own in by_record.values()]
+    # A later copy with the key of a hidden field is of another version.
+    shown = (view.readable_among(own) if purpose == "free" else own for own in by_record.values())
+    found.keys_meant = [tuple(_keys_of(view, one) for one in own) for own in shown]
     changed = view.readable_among(fields) if purpose == "free" else fields
     found.changes = summarize(view, site, changed)
     return found

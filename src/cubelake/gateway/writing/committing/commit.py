@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts, Commit, NoteSent, Reach
+from cubelake.catalog.simulations.elsewhere import LONGEST_TURN
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
@@ -90,6 +91,7 @@ class Decision:
     behind: bool  # whether another site has later steps
     is_confirmed: bool  # by the sites that it is a copy of
     asked: tuple[int, list[Reach]]  # as in Commit
+    began: float  # when it began to ask
 
 
 class Committer:
@@ -115,10 +117,9 @@ class Committer:
         if self._is_first_here(order):  # A site that refuses it must not count as having the run.
             sorting = (await self._decide(order, saving=False)).sorting
             order.owners.charge(self._catalog.view, self._nodes.site, sorting.new)
-        restored = set[Step]()
+        restored, losses, turn = set[Step](), 0, 0.0
         for _ in range(TRIES):
-            began = runtime().monotonic()
-            decision = await self._decide(order, saving=True)
+            decision = await self._decide(order, saving=True, turn=turn)
             receipt = await self._begin_receipt(order, decision)
             for sent, lost in decision.sorting.lost:
                 await self._restorer.restore(sent, lost.address)
@@ -130,8 +131,11 @@ class Committer:
             if await self._save(order, decision, receipt, restored):
                 return receipt
             inquirers = self._catalog.view.inquirers(*decision.asked)
-            if any(site < self._nodes.site for site in inquirers):
-                await asyncio.sleep(2 * (runtime().monotonic() - began))  # That site goes first.
+            took, losses = runtime().monotonic() - decision.began, losses + bool(inquirers)
+            if losses > 1:
+                turn = min(2 * max(took, turn), LONGEST_TURN / 2)
+            elif any(site < self._nodes.site for site in inquirers):
+                await asyncio.sleep(2 * took)  # That site goes first.
         raise Unavailable("other writers kept changing the stream; send the step again")
 
     async def rehearse(self, order: Order) -> Receipt:
@@ -151,15 +155,18 @@ class Committer:
         begins = not all(view.streams_by_default_name(run.name) for run in runs)
         return begins and bool(self._comparer.others)
 
-    async def _decide(self, order: Order, *, saving: bool) -> Decision:
+    async def _decide(self, order: Order, *, saving: bool, turn: float = 0.0) -> Decision:
         terms, catalog = order.terms, self._catalog
         runs = order.owners.by_run(catalog.view, order.fields)
         keys = {run: [one.key for one in own] for run, own in runs.items()}
         times = ((run, [moment for _, moment in own]) for run, own in keys.items())
-        asked = catalog.view.index, [Reach(run.name, min(own), max(own)) for run, own in times]
+        reaches = [Reach(run.name, min(own), max(own)) for run, own in times]
+        if saving:
+            await self._give_way(reaches, wants_turn=bool(turn))
+        began, asked = runtime().monotonic(), (catalog.view.index, reaches)
         jobs = {run: terms.job_in(run) for run in runs if terms.may_replace}
         others = await self._comparer.look_elsewhere(
-            keys, terms.supersede, terms.replace or bool(order.originals), saving, jobs
+            keys, terms.supersede, terms.replace or bool(order.originals), saving, jobs, turn
         )
         refuse_if_taken(others.taken, terms)
         if terms.may_replace and (older := others.older & others.holders):
@@ -190,7 +197,20 @@ class Committer:
             replacement.give_up(sorting.unknown, others)
         sorting.save_again(replacement.keys)
         behind = any(others.is_ahead(run, min(at for _, at in own)) for run, own in keys.items())
-        return Decision(seen, records_seen, sorting, others, replacement, behind, confirmed, asked)
+        return Decision(
+            seen, records_seen, sorting, others, replacement, behind, confirmed, asked, began
+        )
+
+    async def _give_way(self, reaches: list[Reach], *, wants_turn: bool) -> None:
+        """Waits out other sites' turns at these steps. If both want one, the first name has it."""
+        for _ in range(TRIES):
+            waiting = self._catalog.view.waiting_sites(now := runtime().wall_time(), reaches)
+            ends = [
+                end for site, end in waiting.items() if site < self._nodes.site or not wants_turn
+            ]
+            if not ends:
+                return
+            await asyncio.sleep(max(ends) - now)
 
     async def _other_versions(
         self, fields: list[UploadedField], others: Elsewhere

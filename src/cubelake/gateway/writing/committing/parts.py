@@ -13,7 +13,7 @@ from collections.abc import Awaitable, Callable
 import numpy as np
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import STAGED_FIELD, StagePart
+from cubelake.catalog.records import STAGED_FIELD, NoteRepeat, StagePart
 from cubelake.catalog.state.tables import Staged
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
@@ -25,6 +25,8 @@ from cubelake.gateway.writing.committing.staged import (
     abandon,
     fields_of,
     members_of,
+    place_of,
+    project_staged_for,
     step_name,
 )
 from cubelake.gateway.writing.committing.steps import is_there, was_saved
@@ -104,6 +106,7 @@ class Parts:
         there = [step for step, own in self._waiting.items() if self._is_saved(own)]
         left = [step for step in there if step in view.staged and self._is_left_over(step)]
         await abandon(self._catalog, [(step, view.staged[step].begun) for step in left])
+        repeats = [] if terms.running or view.format < 4 else [self._waiting[s][0] for s in there]
         there += [
             step
             for step, (first, *_) in self._waiting.items()
@@ -113,7 +116,30 @@ class Parts:
             fields = [one for step in there for one in self._waiting[step]]
             terms = dataclasses.replace(terms, supersede=False)
             order = dataclasses.replace(self._order, fields=fields, terms=terms, is_part=True)
-            self._settle(there, await self._committer.commit(order))
+            self._settle(there, receipt := await self._committer.commit(order))
+            if receipt and repeats:
+                await self._stand_for_itself(repeats)
+
+    async def _stand_for_itself(self, samples: list[UploadedField]) -> None:
+        """Lets a part with nothing new complete the steps to which other parts add variables."""
+        terms, places = self._terms, {(one.stream, one.moment) for one in samples}
+        assert terms.part is not None and terms.of is not None
+        numbers = terms.attempt or 0, terms.part, terms.of
+        for stream in sorted({stream for stream, _ in places}):
+            moments = [moment for name, moment in places if name == stream]
+            span = min(moments), max(moments)
+            await self._catalog.propose(NoteRepeat(stream, *numbers, *span, self._nodes.now()))
+        projects = set(map(self._order.owners.project_of, samples))
+        view, steps = self._catalog.view, dict[str, Whole]()
+        gatherer = Gatherer(view, self._nodes.now())
+        for step, staged in view.staged.items():
+            part = next(iter(staged.parts.values()))
+            is_own = place_of(step) in places and project_staged_for(step) in projects
+            is_own &= (part.attempt, part.of) == (terms.attempt, terms.of)
+            if is_own and (whole := gatherer.whole(step, part)):
+                steps[min(whole)] = whole
+        for _, alike in itertools.groupby(steps.items(), lambda pair: _supersedes(pair[1])):
+            await self._complete(dict(alike))
 
     def _is_saved(self, fields: list[UploadedField]) -> bool:
         """Whether the step is saved, and not by an attempt that this part is to replace.
@@ -125,7 +151,8 @@ class Parts:
             return True
         if not is_there(view, fields[0].stream, fields[0].moment, fields):
             return False
-        if not (terms.running or any(was_saved(view, one) for one in fields)):
+        is_repeat = all if view.format >= 4 else any  # Before that, no repeat could be noted.
+        if not (terms.running or is_repeat(was_saved(view, one) for one in fields)):
             return False
         return terms.attempt is None or all(
             upload.rank_of(one) == upload.numbered(terms.attempt).rank
@@ -150,7 +177,7 @@ class Parts:
                 raise Unavailable("the part could not be staged; send it again")
             await asyncio.gather(*[self._catalog.propose(own[step]) for step in unstaged])
             return
-        gatherer = Gatherer(view)
+        gatherer = Gatherer(view, self._nodes.now())
         whole = {step: all_ for step in own if (all_ := gatherer.whole(step, own[step]))}
         pending = [step for step in own if step not in whole]
         waits = Receipt(self._nodes.site, list(map(self._pending, pending)))

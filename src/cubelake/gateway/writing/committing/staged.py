@@ -15,6 +15,7 @@ from cubelake.catalog.records import STAGED_FIELD, Abandon, StagePart
 from cubelake.catalog.state.tables import Staged
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
+from cubelake.gateway.writing.committing.steps import was_saved
 from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.ensembles import product_of, type_of_members
@@ -23,6 +24,8 @@ from cubelake.model.moments import Moment
 from cubelake.security.tokens import is_member
 from cubelake.simulations import doubt
 from cubelake.simulations.attempts import MEMBER_KEY, code_of
+
+REPEAT_COUNTS = 3600.0  # seconds for which a part that had nothing new stands for itself
 
 
 def step_name(stream: str, moment: Moment, project: str, members: Collection[str] = ()) -> str:
@@ -90,8 +93,9 @@ class _Contents(NamedTuple):
 class Gatherer:
     """Finds all the parts of a step, under whatever names they wait."""
 
-    def __init__(self, view: View) -> None:
+    def __init__(self, view: View, now: float) -> None:
         self._view, self._by_place = view, defaultdict[str, list[str]](list)
+        self._since = now - REPEAT_COUNTS
         for name in view.staged:
             self._by_place[name.partition("\n")[0]].append(name)
 
@@ -108,10 +112,27 @@ class Gatherer:
             fitting = (name for name in rest if self._may_join(name, step, own, numbers))
             name = next((name for name in fitting if self._is_related(name, found)), None)
             if name is None:
-                return None
+                return found if self._rest_was_repeated(step, own, found, numbers) else None
             found[name] = self._view.staged[name]
             numbers.update(found[name].parts)
         return found
+
+    def _rest_was_repeated(
+        self, step: str, own: StagePart, found: dict[str, Staged], numbers: set[int]
+    ) -> bool:
+        """Whether a job is sending a saved step again, and its other parts had nothing new."""
+        (stream, moment), alike = place_of(step), (own.attempt, own.of)
+        lately = itertools.takewhile(lambda one: one.at > self._since, reversed(self._view.repeats))
+        repeated = {
+            one.part
+            for one in lately
+            if (one.stream, one.attempt, one.of) == (stream, *alike)
+            and one.first <= moment <= one.last
+        }
+        fields = (
+            one for name, all_ in found.items() for one in fields_of(name, all_.parts.values())
+        )
+        return len(numbers | repeated) >= own.of and any(was_saved(self._view, f) for f in fields)
 
     def _may_join(self, name: str, step: str, own: StagePart, numbers: set[int]) -> bool:
         parts = self._view.staged[name].parts
