@@ -27,5 +27,5 @@ rule until it has format 4.
 may be yet to come.
 
 **Tests.** `test_parts_that_add_variables_appear_together_though_one_repeats_a_field` in
-`tests/cluster/simulations/test_changes_to_saved_steps.py`, and the two tests after it. The last
+`tests/cluster/simulations/test_changes_to_saved_steps.py`, and the three tests after it. The last
 shows the open case.

@@ -209,8 +209,7 @@ class NoteRepeat(Record):
     attempt: int
     part: int
     of: int
-    first: Moment
-    last: Moment
+    moments: bytes
     at: float
 
 

@@ -36,6 +36,18 @@ def test_a_job_that_is_run_again_may_add_a_variable_in_only_one_part(lake, expve
     run.check_readable(lake, range(2), ["2t", "msl", "10u", "10v"])
 
 
+def test_parts_that_were_repeated_do_not_stand_for_a_step_that_is_since_withdrawn(lake):
+    run = Simulation("s015")
+
+    def send_parts():
+        parts = enumerate(run.steps([0], [param]) for param in ("2t", "msl"))
+        return [lake.ingest(own, part=at, of=2, attempt=1).steps[0].status for at, own in parts]
+
+    assert [send_parts(), send_parts()] == [["pending", "saved"], ["replayed", "replayed"]]
+    lake.withdraw(run.request([0]), "wrong")
+    assert send_parts() == ["pending", "saved"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repeat may be of an earlier job")
 def test_a_part_with_only_new_variables_is_completed_by_one_with_none(lake):
     run = Simulation("s014")

@@ -32,7 +32,7 @@ from cubelake.gateway.writing.committing.staged import (
 from cubelake.gateway.writing.committing.steps import is_there, was_saved
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run, sort_out
 from cubelake.membership.nodes import Nodes
-from cubelake.model.moments import time_key
+from cubelake.model.moments import Moments, time_key
 from cubelake.model.slices import VOLUME
 from cubelake.node.table import digest
 from cubelake.protocol.api import Receipt, StepReceipt
@@ -126,9 +126,8 @@ class Parts:
         assert terms.part is not None and terms.of is not None
         numbers = terms.attempt or 0, terms.part, terms.of
         for stream in sorted({stream for stream, _ in places}):
-            moments = [moment for name, moment in places if name == stream]
-            span = min(moments), max(moments)
-            await self._catalog.propose(NoteRepeat(stream, *numbers, *span, self._nodes.now()))
+            moments = Moments.of(sorted(moment for name, moment in places if name == stream)).pack()
+            await self._catalog.propose(NoteRepeat(stream, *numbers, moments, self._nodes.now()))
         projects = set(map(self._order.owners.project_of, samples))
         view, steps = self._catalog.view, dict[str, Whole]()
         gatherer = Gatherer(view, self._nodes.now())

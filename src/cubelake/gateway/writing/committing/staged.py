@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import functools
 import itertools
 from collections import defaultdict
 from collections.abc import Collection, Iterable
@@ -15,12 +16,11 @@ from cubelake.catalog.records import STAGED_FIELD, Abandon, StagePart
 from cubelake.catalog.state.tables import Staged
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
-from cubelake.gateway.writing.committing.steps import was_saved
 from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.ensembles import product_of, type_of_members
 from cubelake.model.field import Variable
-from cubelake.model.moments import Moment
+from cubelake.model.moments import Moment, Moments
 from cubelake.security.tokens import is_member
 from cubelake.simulations import doubt
 from cubelake.simulations.attempts import MEMBER_KEY, code_of
@@ -95,7 +95,7 @@ class Gatherer:
 
     def __init__(self, view: View, now: float) -> None:
         self._view, self._by_place = view, defaultdict[str, list[str]](list)
-        self._since = now - REPEAT_COUNTS
+        self._since, self._repeats = now - REPEAT_COUNTS, functools.cache(self._find_repeats)
         for name in view.staged:
             self._by_place[name.partition("\n")[0]].append(name)
 
@@ -121,18 +121,24 @@ class Gatherer:
         self, step: str, own: StagePart, found: dict[str, Staged], numbers: set[int]
     ) -> bool:
         """Whether a job is sending a saved step again, and its other parts had nothing new."""
-        (stream, moment), alike = place_of(step), (own.attempt, own.of)
-        lately = itertools.takewhile(lambda one: one.at > self._since, reversed(self._view.repeats))
-        repeated = {
-            one.part
-            for one in lately
-            if (one.stream, one.attempt, one.of) == (stream, *alike)
-            and one.first <= moment <= one.last
-        }
+        stream, moment = place_of(step)
+        if len(numbers | self._repeats(stream, own.attempt, own.of).get(moment, set())) < own.of:
+            return False
         fields = (
-            one for name, all_ in found.items() for one in fields_of(name, all_.parts.values())
+            f for name, staged in found.items() for f in fields_of(name, staged.parts.values())
         )
-        return len(numbers | repeated) >= own.of and any(was_saved(self._view, f) for f in fields)
+        return any(self._view.locate(*one.key) for one in fields)
+
+    def _find_repeats(self, *wanted: str | int) -> dict[Moment, set[int]]:
+        """Returns the parts that were lately repeated, for a stream, an attempt and an `of`."""
+        found = defaultdict[Moment, set[int]](set)
+        for one in itertools.takewhile(
+            lambda one: one.at > self._since, reversed(self._view.repeats)
+        ):
+            if (one.stream, one.attempt, one.of) == wanted:
+                for moment in Moments.unpack(one.moments).pairs():
+                    found[moment].add(one.part)
+        return found
 
     def _may_join(self, name: str, step: str, own: StagePart, numbers: set[int]) -> bool:
         parts = self._view.staged[name].parts
