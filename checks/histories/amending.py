@@ -108,7 +108,6 @@ def wait(run: Run, call: Call) -> None:
     run.now += 1
     run.parts = []
     for one in run.held:
-        one.replaced |= one.state == "superseded"
         if one.most <= run.now:
             one.state = "expired"
 

@@ -32,10 +32,8 @@ def never_missing(run: Run) -> set[Key]:
     spared = {key for key, said in run.declared.items() if said == "irregular"}
     spared -= {one.key for one in run.held}
     outside = {key for key in EVERY_KEY if not min(days) <= key.day <= max(days)}
-    for variable in {key[:2] for key in outside}:  # One with a single date is due on that date.
-        own = {one.key for one in run.held if one.key[:2] == variable and not one.is_replaced}
-        if len(own) == 1:
-            outside -= own
+    left = {key[:2] for key in readable}  # One with no readable step has all its steps listed.
+    outside = {key for key in outside if key[:2] in left}
     variables = {one.key[:2] for one in run.held}
     members, params = {each[0] for each in variables}, {each[1] for each in variables}
     unknown = {key for key in EVERY_KEY if key[:2] not in {*product(members, params)}}

@@ -30,7 +30,7 @@ class Subscribers:
         self._places: list[Subscriber] = []  # from which one could resume
 
     def note(self, run: Run, *, expiry: bool) -> None:
-        self._chronicle.add(run.calls, run.readable(), run.retaken, expiry)
+        self._chronicle.add(run, expiry=expiry)
 
     def checks(self) -> list[Callable[[Run, random.Random], None]]:
         return [self.check_late, self.check_resumed]
@@ -44,8 +44,7 @@ class Subscribers:
             self._catch_up(self._subscriber("late", dice), dice)
 
     def check_resumed(self, run: Run, dice: random.Random) -> None:
-        if self._places and not run.silent:
-            place = dice.choice(self._places)
+        for place in [] if run.silent else dice.sample(self._places, min(2, len(self._places))):
             listener = place.listener.fork("resumed")
             self._catch_up(Subscriber(place.followed, listener, place.position), dice)
 

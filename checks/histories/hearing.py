@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 
 from checks.histories.calls import EVERY_KEY, Key
 from checks.histories.findings import Disagreement
+from checks.histories.model import Run
 from checks.histories.naming import keys_in
 
 
@@ -28,8 +29,10 @@ class Chronicle:
 
     news: defaultdict[Key, list[News]] = field(default_factory=lambda: defaultdict(list))
     readable: dict[Key, int] = field(default_factory=dict)
+    places: set[tuple[str, Key]] = field(default_factory=set)
 
-    def add(self, call: int, readable: dict[Key, int], retaken: set[Key], expiry: bool) -> None:
+    def add(self, run: Run, *, expiry: bool) -> None:
+        call, readable, retaken = run.calls, run.readable(), run.retaken
         for key in self.readable.keys() | readable.keys():
             old, new = self.readable.get(key), readable.get(key)
             if old != new or key in retaken:
@@ -37,7 +40,7 @@ class Chronicle:
                     self.news[key].append(News(call, True, old, old == new, expiry))
                 if new is not None:
                     self.news[key].append(News(call, False, new, old == new))
-        self.readable = readable
+        self.readable, self.places = readable, set(run.shown())
 
 
 @dataclass
@@ -96,7 +99,8 @@ class Listener:
         for other in self.keys:
             news = chronicle.news[other]
             due = _next_due(news, max(self._places(other)))
-            if other.day < day and due is not None and news[due][:2] == (call, False):
+            overtaken = other.day < day and due is not None and news[due][:2] == (call, False)
+            if overtaken and event.kind == "step":
                 raise self._wrong(
                     "steps come out of order", f"{said} before {other}", [other, *told]
                 )
@@ -104,9 +108,16 @@ class Listener:
         standing = {key for key in readable if told[key] == {len(chronicle.news[key])}}
         explicit = "number" in event.key and "param" in event.key
         if event.expired and standing and (explicit or standing == told.keys()):
-            raise self._wrong("a readable field is called expired", said, told)
+            raise self._wrong("a readable field is called expired", said, keys_in(event.key))
+        there = any((event.site, key) in chronicle.places for key in readable)
+        if not event.expired and standing == told.keys() and not there:
+            raise self._wrong(
+                "an event names a site without its fields", f"{said}: {event.site}", told
+            )
         if not event.expired and not readable:
-            raise self._wrong("fields that are gone are not called expired", said, told)
+            raise self._wrong(
+                "fields that are gone are not called expired", said, keys_in(event.key)
+            )
 
     def _places(self, key: Key) -> frozenset[int]:
         return self.heard.get(key, frozenset([0]))

@@ -37,14 +37,9 @@ class Held:
     most: int
     batch: int  # the call that saved it here
     state: str = "live"  # or withdrawn, superseded (for good) or expired
-    replaced: bool = False  # It was superseded, and may have expired since.
     before_free: tuple[int, int] | None = None  # `least` and `most`
     doubtful: bool = False  # whether it is in that state, or hidden for good
     sent_by: set[int] = field(default_factory=set)  # the jobs, with `supersede`
-
-    @property
-    def is_replaced(self) -> bool:
-        return self.replaced or self.state == "superseded"
 
 
 @dataclass

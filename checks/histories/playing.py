@@ -18,11 +18,12 @@ from checks.histories.stage import Stage
 from checks.histories.uploading import upload
 from cubelake.errors import CubelakeError
 
+SHORT = 5  # A history of so few calls gets every comparison after each.
 MOST_RUNS = 200  # that the model keeps in mind at once
 
 
 def play(stage: Stage, history: list[Call], seed: int) -> Verdict:
-    with Player(stage, seed) as player:
+    with Player(stage, seed, thorough=len(history) <= SHORT) as player:
         try:
             for at, call in enumerate(history):
                 player.make(call, last=at == len(history) - 1)
@@ -39,8 +40,9 @@ def play(stage: Stage, history: list[Call], seed: int) -> Verdict:
 
 
 class Player(ExitStack):
-    def __init__(self, stage: Stage, seed: int) -> None:
+    def __init__(self, stage: Stage, seed: int, *, thorough: bool) -> None:
         super().__init__()
+        self.thorough = thorough
         self.stage, self.seed, self.expver = stage, seed, stage.begin()
         self.runs = [Run()]  # all that fit what the lake has shown
         self.before = self.runs[0]
@@ -139,7 +141,7 @@ class Player(ExitStack):
             checks.append(partial(_check_whole_steps, before, run))
         for check in (*self.reader.checks(), *self.subscribers.checks()):
             own = random.Random(dice.random())
-            if own.random() < 0.2 or last:
+            if own.random() < 0.2 or last or self.thorough:
                 checks.append(partial(check, run, own))
         for each in checks:  # After these the model still knows what the lake holds.
             try:

@@ -121,9 +121,12 @@ class Reader:
 
     def check_old(self, run: Run, dice: random.Random) -> None:
         """A snapshot gives the same answer, or is refused once one of its fields has expired."""
-        if run.silent or not self._old:
-            return
-        request, old, places = dice.choice(self._old)
+        for each in [] if run.silent else dice.sample(self._old, min(2, len(self._old))):
+            self._check_snapshot(run, dice, *each)
+
+    def _check_snapshot(
+        self, run: Run, dice: random.Random, request: dict[str, str], old: Answer, places: list[int]
+    ) -> None:
         try:
             answer = self._extract(self._entry(run, dice), request, as_of=old.snapshot)
         except CubelakeError as error:
@@ -137,7 +140,9 @@ class Reader:
                 raise Disagreement("a snapshot gives a field that has expired", detail)
         elif all(one.least > run.now for one in held):
             what = "other fields" if answer.fields != old.fields else "other gaps"
-            raise Disagreement(f"a snapshot gives {what}", detail)
+            raise Disagreement(
+                f"a snapshot gives {what}", detail, old.missing.keys() ^ answer.missing.keys()
+            )
         elif answer.fields.items() - old.fields.items() or (
             old.fields.keys() - answer.fields.keys() - answer.missing.keys()
         ):

@@ -1,51 +1,66 @@
 """Makes a history shorter and plainer, for as long as it breaks the same rule."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import fields, replace
+from functools import partial
 from typing import Any
 
 from checks.histories.calls import Call
 from checks.histories.findings import Verdict
 
+History = list[Call]
+Edit = Callable[[History], History]
+Play = Callable[[list[History]], list[Verdict]]
+AXES = ("members", "params", "days")
 PLAIN = ("job", "again", "free", "expires", "supersede", "replace", "attempt")
 
 
-def shrink(
-    verdict: Verdict, play: Callable[[list[list[Call]]], list[Verdict]], jobs: int
-) -> Verdict:
+def shrink(verdict: Verdict, play: Play, jobs: int) -> Verdict:
     """`play` gets up to `jobs` histories at a time."""
-    tried: set[tuple[Call, ...]] = set()
-    for simpler in (_shorter, _plainer, _shorter):
-        while batch := [each for each in simpler(verdict.history) if (*each,) not in tried][:jobs]:
-            tried.update((*each,) for each in batch)
-            same = [each for each in play(batch) if each.rule == verdict.rule]
-            verdict = min(same, key=lambda each: len(each.history), default=verdict)
+    for list_edits in (_shorter, _narrower, _shorter, _plainer, _shorter):
+        edits = list_edits(verdict.history)
+        while edits:
+            batch, edits = edits[:jobs], edits[jobs:]
+            edited = {edit: edit(verdict.history) for edit in batch}
+            edited = {edit: new for edit, new in edited.items() if new and new != verdict.history}
+            verdicts = zip(edited, play([*edited.values()]), strict=True)
+            if good := [(edit, each) for edit, each in verdicts if each.rule == verdict.rule]:
+                verdict = good[0][1]
+                edits = [edit for edit, _ in good[1:]] + edits
     return verdict
 
 
-def _shorter(history: list[Call]) -> Iterator[list[Call]]:
-    for size in (4, 2, 1):
-        for at in range(0, len(history) - size + 1, size):
-            if len(history) > size:
-                yield history[:at] + history[at + size :]
+def _shorter(history: History) -> list[Edit]:
+    """From the end, so that an edit moves no call that another means."""
+
+    def without(at: int, calls: History) -> History:
+        return calls[:at] + calls[at + 1 :]
+
+    return [partial(without, at) for at in reversed(range(len(history)))]
 
 
-def _plainer(history: list[Call]) -> Iterator[list[Call]]:
-    for axis in ("members", "params", "days"):
-        for value in sorted({value for call in history for value in getattr(call, axis)}):
-            narrowed = [_without(call, axis, value) for call in history]
-            if (kept := [call for call in narrowed if getattr(call, axis)]) and kept != history:
-                yield kept
-    for at, call in enumerate(history):
-        for each in fields(call):
-            needed = (call.kind, each.name) == ("part", "attempt")
-            if each.name in PLAIN and getattr(call, each.name) != each.default and not needed:
-                plain: dict[str, Any] = {each.name: each.default}
-                yield [*history[:at], replace(call, **plain), *history[at + 1 :]]
+def _narrower(history: History) -> list[Edit]:
+    def without(axis: str, value: int, calls: History) -> History:
+        kept = []
+        for call in calls:
+            rest: dict[str, Any] = {axis: tuple(v for v in getattr(call, axis) if v != value)}
+            if call.kind in ("wait", "cut", "heal"):
+                kept.append(call)
+            elif rest[axis]:
+                kept.append(replace(call, **rest))
+        return kept
+
+    return [partial(without, axis, value) for axis in AXES for value in getattr(Call(""), axis)]
 
 
-def _without(call: Call, axis: str, value: int) -> Call:
-    if call.kind in ("wait", "cut", "heal"):
-        return call
-    rest: dict[str, Any] = {axis: tuple(each for each in getattr(call, axis) if each != value)}
-    return replace(call, **rest)
+def _plainer(history: History) -> list[Edit]:
+    def plain(at: int, default: dict[str, Any], calls: History) -> History:
+        return [replace(call, **default) if n == at else call for n, call in enumerate(calls)]
+
+    return [
+        partial(plain, at, {each.name: each.default})
+        for at, call in enumerate(history)
+        for each in fields(call)
+        if each.name in PLAIN and getattr(call, each.name) != each.default
+        if (call.kind, each.name) != ("part", "attempt")
+    ]

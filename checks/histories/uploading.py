@@ -13,10 +13,19 @@ Step = tuple[int, int]  # member and day
 def upload(run: Run, call: Call, versions: Versions) -> None:
     if call.kind == "part":
         return _add_part(run, call, versions)
-    if any(part.call.days[0] in call.days or call.supersede for part in run.parts):
-        _drop_overtaken_parts(run, call)
+    for part in [part for part in run.parts if part.call.days[0] in call.days]:
+        same = set(part.call.members) & set(call.members)
+        if same and (part.call.attempt or 0) > (call.attempt or 0) and run.either():
+            raise Refused("Conflict")  # The higher attempt has begun that step.
     job = run.jobs.setdefault(call.job, Job()) if call.job else Job()
+    higher = call.attempt and call.job and call.attempt > (job.named or 0)
+    if higher and run.reads("a refused call names its attempt"):
+        job.named = call.attempt
     _save(run, call, versions, job)
+    for part in [*run.parts]:
+        held = (run.attempts.get(_step(key), 0) for key in part.versions)
+        if max(held) > (part.call.attempt or 0) and run.either():
+            run.parts.remove(part)  # It can never be saved.
 
 
 def _save(run: Run, call: Call, versions: Versions, job: Job) -> None:
@@ -114,14 +123,16 @@ def _restart(run: Run, call: Call, versions: Versions, changed: set[Key], job: J
         new = [key for key in versions if key not in readable]
         steps, days = {_step(key) for key in readable}, {key.day for key in readable}
         hidden = {one.key for one in run.held}
-        if all(_step(key) in steps and key not in hidden for key in new):
+        may_add = call.kind == "ingest" or not new  # `lake.step` may take it for a restart.
+        if may_add and all(_step(key) in steps and key not in hidden for key in new):
             return None
         days |= {one.key.day for one in run.held if one.state == "withdrawn"}
         if all(key.day in days for key in new) and run.either():
             return None  # Is another member, or a withdrawn field, a variable that is added?
     if not run.held and run.reads("a run that begins with supersede is attempt 0"):
         return 0
-    return _current(run, [*call.members], "the next attempt is that of the whole run") + 1
+    current = _current(run, [*call.members], "the next attempt is that of the whole run")
+    return max(current, joined or 0) + 1
 
 
 def _first_day(run: Run, call: Call, versions: Versions) -> int:
@@ -149,10 +160,10 @@ def _take(run: Run, call: Call, step: Step, attempt: int, versions: Versions) ->
         if _step(one.key) != step or one.state not in ("live", "withdrawn"):
             continue
         unchanged = one.state == "live" and versions.get(one.key) == one.version
-        spared = call.attempt is None and call.job in one.sent_by and one.site == call.site  # 7
+        spared = call.attempt is None and call.job in one.sent_by  # 7
         if unchanged or (spared and one.state == "live" and one.key not in versions):
             run.retaken.add(one.key)
-            one.attempt, one.doubtful = attempt, one.site != call.site
+            one.attempt, one.doubtful = attempt, unchanged and one.site != call.site
             if unchanged and one.site == call.site:
                 one.least = min(one.least, call.expires)  # It may be saved anew.
         else:
@@ -229,7 +240,11 @@ def _add_part(run: Run, call: Call, versions: Versions) -> None:
     attempts = [run.attempts.get(_step(key), 0) for key in versions]
     if max(attempts) > call.attempt:
         raise Refused("Conflict")
-    steps = {_step(key) for key in versions if run.attempts.get(_step(key)) == call.attempt}
+    sent = [
+        *versions,
+        *(key for part in run.parts for key in part.versions if key.day in call.days),
+    ]
+    steps = {_step(key) for key in sent if run.attempts.get(_step(key)) == call.attempt}
     if any(_step(one.key) in steps for one in run.held):
         raise Unspecified("a part of a step that its attempt has saved")
     near = [part for part in run.parts if part.call.site == call.site]
@@ -259,9 +274,3 @@ def _add_part(run: Run, call: Call, versions: Versions) -> None:
 
 def _have_in_common(one: Call, other: Call) -> bool:
     return bool({*one.members} & {*other.members} or {*one.params} & {*other.params})
-
-
-def _drop_overtaken_parts(run: Run, call: Call) -> None:
-    if any(part.call.days[0] in call.days for part in run.parts):
-        raise Unspecified("a whole upload of a step whose parts wait")
-    raise Unspecified("a restart while parts wait")
