@@ -64,7 +64,8 @@ class Told:
         fleeting = log.hidden_next(moment, deed.variables, deed.number)
         if deed.act == Act.COPY:
             gone = deed.variables if entry.expired else fleeting
-            return next(self._with_original(log, moment, deed, gone), None)
+            sources = self._with_original(log, moment, deed, gone)
+            return min(sources, key=lambda k: k.time_of(next(k.coming(moment))), default=None)
         if earlier := next(self._ending_sooner(log, moment, deed), None):
             return earlier
         if self._is_in_passing(log, moment, deed):
