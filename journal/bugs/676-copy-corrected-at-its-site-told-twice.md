@@ -1,6 +1,6 @@
 # A step that was corrected at its copy is announced twice
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the storage core.
 
@@ -16,8 +16,9 @@ version, since its site also saves that key. So the original waits for the copy'
 for the original. The copy then goes first, and covers no original. With that rule taken out, the
 events are right.
 
-**Fix.** None yet. Count only the end of a version that the other site had saved before it, and not
-that of a copy.
+**Fix.** Only the end of an unheard original counts, and not that of a copy. The fault checks now correct a step at any site, its copy's too.
+
+**Cost.** None.
 
 **Tests.** `test_a_late_subscriber_hears_once_of_a_step_that_was_corrected_at_its_copy` in
-`tests/cluster/simulations/test_changes_to_saved_steps.py` is expected to fail.
+`tests/cluster/simulations/test_changes_to_saved_steps.py`.

@@ -1,6 +1,6 @@
 # A run's sequences are used again after a rescue
 
-**Status.** Open.
+**Status.** Fixed. A run that was lost whole [stays open](227-late-retry-undoes-a-withdrawal.md).
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The rescue ends the stream, and `_unterminated` in `gateway/writing/committing/steps.py` sends later steps to a side stream. A selector's events are numbered through all the run's streams, so these take the numbers of the lost steps. A plain number carries no mark of the catalog, and only a subscription by name ends with its stream.
 
-**Fix.** None yet. Refuse to resume by a number that is past the end of a stream which a rescue has ended.
+**Fix.** A sequence gets `Conflict` if it counts a change that came after those of a log which a rescue has ended.
 
-**Tests.** `test_resuming_by_a_sequence_that_a_rescue_lost_skips_nothing` in `tests/cluster/failures/test_after_a_rescue.py`, which is expected to fail.
+**Cost.** Such a run's later steps can be resumed only by position or cursor. A withdrawal in the ended log itself can still take a lost step's number.
+
+**Tests.** `test_resuming_by_a_sequence_that_a_rescue_lost_skips_nothing` in `tests/cluster/failures/test_after_a_rescue.py`.

@@ -181,7 +181,7 @@ def follow(seed, acts, say=None):
     late.catch_up(dice)
 
 
-@pytest.mark.parametrize("seed", [*range(40), 974, 2343, 5897, 6779])
+@pytest.mark.parametrize("seed", [*range(40), 974, 2343, 5897, 6779, 10024])
 def test_each_field_is_told_as_it_comes_and_goes(seed, monkeypatch):
     monkeypatch.setattr(stamps, "STAMPS_KEPT", 2 if seed % 2 else 32)
     follow(seed, ACTS + ["expire"] * (seed % 4 > 1))

@@ -77,8 +77,7 @@ class _Modeller:
         home, away = dice.sample(sites, 2) if len(sites) > 1 else sites * 2
         some = sorted(dice.sample(MEMBERS, dice.choice([1, 2])))
         wrong, corrected = dice.sample(list(itertools.product(MEMBERS, DAYS[:2])), 2)
-        # One at the copy's site is known to repeat events: see the README's known issues.
-        mender = dice.choice([site for site in sites if site != away] or sites)
+        mender = dice.choice(sites)
         changes = [self._upload("save", home, MEMBERS, DAYS[0], PARAMS)]
         changes += [self._upload("save", home, [member], DAYS[1], PARAMS) for member in MEMBERS]
         changes += [self._change("copy", away, some, DAYS[: dice.choice([1, 2])], source=home)]

@@ -120,7 +120,6 @@ def test_a_gateway_keeps_the_catalog_for_a_rescue_into_another_store(make_cluste
     assert "No acknowledged change to it is lost" in said
 
 
-@open_bug("the steps of a side stream take the numbers of those that were lost")
 def test_resuming_by_a_sequence_that_a_rescue_lost_skips_nothing(rescued):
     lake, _, _ = rescued
     lake.ingest(FOLLOWED.steps([2, 3]))

@@ -67,7 +67,6 @@ def test_freeing_as_of_a_dry_run_spares_the_copy_of_a_later_correction(lake):
     assert not lake.download(new.request([0], site="lynx"), partial=True).missing
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy and the original are told")
 def test_a_late_subscriber_hears_once_of_a_step_that_was_corrected_at_its_copy(lake):
     selector = {"expver": "s003"}
     lake.ingest(Simulation("s003").steps([0]))

@@ -1,12 +1,13 @@
 """Finds where a subscriber stands that gives only how many changes it has heard. No I/O.
 
 The changes are counted again in the order in which they would be told now. That is refused if the
-subscriber may have heard them in another, or only some events of the last.
+subscriber may have heard them in another, or only some events of the last, or changes that a
+rescue has lost.
 """
 
 import math
 
-from cubelake.errors import BadRequest
+from cubelake.errors import BadRequest, Conflict
 from cubelake.gateway.following.calls import Entry
 from cubelake.gateway.following.merging import Change, Silence, changes, move
 from cubelake.gateway.following.position import Position
@@ -24,6 +25,8 @@ class Count:
         """Counts the changes that the sites have sent. Returns whether `found` is certain."""
         for change in changes(logs, Silence(), exchanged=True):
             log, entry = change.log, change.log.entries[0]
+            if change.counts and not self.found:
+                self._check_none_lost(log, logs)
             if change.events and not _gives_way(entry):
                 if not self.found:
                     self._note_heard(log, entry)
@@ -40,6 +43,16 @@ class Count:
             if self.found and not any(map(self._may_have_earlier, logs)):
                 return True
         return bool(self.found) and all(log.is_heard for log in logs)
+
+    def _check_none_lost(self, log: Log, logs: list[Log]) -> None:
+        """Raises if the log's next change may have the sequence of one that a rescue lost."""
+        for ended in (other for other in logs if other.source.terminated and other is not log):
+            if ended.is_heard or (ended.site == log.site and not log.source.terminated):
+                raise Conflict(
+                    f"a rescue of {ended.site} may have lost steps of this run, so"
+                    f" {self._sequence} may now be the sequence of another: resume with the"
+                    f" `position` of an event, or with {self.position.sequence}"
+                )
 
     def _note_heard(self, log: Log, entry: Entry) -> None:
         place = log.site, log.source.name

@@ -103,12 +103,10 @@ class Told:
         ends = log.next_deeds(moment, deed.variables, deed.number) if deed.act == Act.SAVE else ()
         for end in (one for one in ends if one.act in HIDES):
             for other in self._others(log):
-                rivals = end.variables & other.will(Act.SAVE, moment)
-                for rival_end in other.coming(moment):
-                    if rival_end.act == Act.SUPERSEDE and rival_end.variables & rivals:
-                        ours, theirs = log.entry_of(end), other.entry_of(rival_end)
-                        if ours and theirs and 0 < theirs.made_at < ours.made_at:
-                            yield other
+                for rival_end in _ends_of_originals(other, moment, end.variables):
+                    ours, theirs = log.entry_of(end), other.entry_of(rival_end)
+                    if ours and theirs and 0 < theirs.made_at < ours.made_at:
+                        yield other
 
     def _of_new_version(self, moment: Moment, deed: Deed) -> Variables:
         """The fields of an original, or those of a reinstatement that others may hold otherwise."""
@@ -291,6 +289,17 @@ class Told:
 
 def _deed_of(log: Log, entry: Entry, moment: Moment) -> Deed:
     return next(one for one in log.deeds[moment] if one.number == entry.number)
+
+
+def _ends_of_originals(log: Log, moment: Moment, variables: Variables) -> Iterator[Deed]:
+    """Yields the changes that supersede any of these fields after an unheard save of it."""
+    saved = NONE
+    for deed in log.coming(moment):
+        if deed.act == Act.SAVE:
+            saved |= deed.variables & variables
+        elif deed.act == Act.SUPERSEDE and deed.variables & saved:
+            saved -= deed.variables
+            yield deed
 
 
 def _superseded_next(log: Log, moment: Moment, deed: Deed) -> Variables:
