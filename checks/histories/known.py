@@ -88,10 +88,10 @@ CASES = [
         "ingest params=165 site=orca expires=1; ingest params=167 site=lynx; wait",
     ),
     Case(
-        "a field that was uploaded to two sites is announced wrongly",
+        "a field that was uploaded to a second site with new ones is announced wrongly",
         "subscriber",
         _was_uploaded_to_two_sites,
-        "ingest site=orca; ingest site=lynx again; withdraw days=3 site=orca",
+        "ingest params=165 site=orca; ingest site=lynx again; withdraw days=3 site=orca",
     ),
     Case(
         "replace lets a replaced job write on",

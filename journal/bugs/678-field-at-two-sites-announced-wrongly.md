@@ -1,6 +1,6 @@
 # A field that was uploaded to two sites is announced wrongly
 
-**Status.** Open.
+**Status.** Partly fixed.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
@@ -13,10 +13,17 @@ subscriber hears of a field once, and of its withdrawal when the last site has h
 python -m checks.histories --real --strict --calls 'ingest site=orca; ingest site=lynx again; withdraw days=3 site=orca'
 ```
 
-**Cause.** Not traced. With `copy` in place of the second upload, the events are right, so the
-second upload seems not to count as a copy.
+**Cause.** The second upload was logged as an original, which the merge takes for a new version. So
+a subscriber that had not passed it yet was first told of the other's withdrawal.
 
-**Fix.** None yet. Treat an upload of bytes that another site holds as a copy of them.
+**Fix.** From format 4 on, a commit that hides nothing marks the steps whose very bytes another site
+serves, and subscribers take those for copies. Going by the times of the upload and the withdrawal
+was dropped, since a wrong clock could then hide a correction.
 
-**Tests.** Its case in `checks/histories/known.py` has an example, which
-`tests/simulations/test_model_histories.py` expects to fail.
+It stays open for a step that also has new fields, since a change is a copy in whole or not at all,
+and for an upload that could not reach the other site. Such fields are repeated, and not skipped.
+
+**Cost.** A range of steps in the catalog. The digests were compared already.
+
+**Tests.** `tests/cluster/simulations/test_events.py`. The open case is in
+`checks/histories/known.py`, and `tests/simulations/test_model_histories.py` expects it to fail.

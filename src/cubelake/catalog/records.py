@@ -158,6 +158,7 @@ class Append(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     extents: bytes  # rows of APPENDED_EXTENT, by variable and sequence
     checksums: list[int] = []  # of each step's fields. See gateway/writing/checksums.py.
     sizes: list[int] = []  # each step's bytes of GRIB
+    mirrored: list[int] = []  # the sequences of steps whose very bytes another site served
 
 
 class Lengthen(Record):

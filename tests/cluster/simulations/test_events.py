@@ -105,6 +105,15 @@ def test_a_copy_of_one_of_two_runs_under_a_name_is_not_announced(lake):
     assert not list(lake.subscribe({"expver": "e205"}, after=event.position, timeout=0))
 
 
+def test_the_same_bytes_at_a_second_site_are_a_copy(lake):
+    run = Simulation("e208")
+    name = lake.ingest(run.steps(range(2))).steps[0].stream
+    *_, last = lake.subscribe(name, timeout=0)
+    lake.ingest(run.steps(range(3)), "lynx")
+    lake.withdraw(name, "moved", site="orca")
+    assert short(lake.subscribe(name, after=last.position, timeout=0)) == steps([2])
+
+
 def test_server_sent_events_have_positions_as_ids_and_resume_from_a_number(lake, shared_cluster):
     name = lake.ingest(Simulation("e206").steps(range(3))).steps[0].stream
     sent = server_sent(shared_cluster, 3, stream=name)

@@ -79,6 +79,8 @@ def commit(state: State, record: r.Commit) -> bool:
     newcomers = {append.stream: _append(state, append, owners) for append in record.appends}
     for append in record.appends if record.copied else ():
         tables.streams[append.stream].note_copied(append.after + 1)
+    for append in record.appends:
+        tables.streams[append.stream].note_mirrored(append.mirrored)
     _fill_volumes(state, record)
     if tables.format >= 2:  # A stored log may begin with entries of format 1.
         _add_to_simulations(state, record, parts, newcomers)

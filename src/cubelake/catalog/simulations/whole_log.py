@@ -171,7 +171,7 @@ class WholeLog:
         if kind < ChangeKind.WITHDRAWAL:
             sets, which = altered.saved(stream, steps)
             self["fields"][numbers] = np.array([*map(self._number_of, sets)])[which]
-            are_copies = np.isin(steps, sequences_in(stream.copied))
+            are_copies = np.isin(steps, sequences_in(stream.copied + stream.mirrored))
             self["act"][numbers] = np.where(are_copies, Act.COPY, Act.SAVE)
             return
         causes = zip(steps.tolist(), numbers.tolist(), logged["entry"].tolist(), strict=True)

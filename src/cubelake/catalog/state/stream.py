@@ -91,6 +91,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     uploads: bytes = b""  # UPLOAD rows, from the first that has `first_kept`
     checksums: bytes = b""  # uint32 for each of its last steps, or 0. See Append.
     sizes: bytes = b""  # int64 bytes of GRIB for each of its last steps, or 0 if that is not known
+    mirrored: Ranges = ()  # as in Append. Subscribers take them for copies.
 
     @property
     def source(self) -> str:
@@ -306,9 +307,11 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
 
     def note_copied(self, first: int) -> None:
         """The steps from that sequence on are copies."""
-        if self.copied and self.copied[-1][1] + 1 == first:
-            first, self.copied = self.copied[-1][0], self.copied[:-1]
-        self.copied += ((first, self.last),)
+        self.copied = _lengthened(self.copied, first, self.last)
+
+    def note_mirrored(self, sequences: list[int]) -> None:
+        for sequence in sequences:
+            self.mirrored = _lengthened(self.mirrored, sequence, sequence)
 
     def add_extents(self, variables: Ints, extents: Ints) -> list[int]:
         """Adds one extent for each of `variables`. Returns those that are new to it."""
@@ -421,3 +424,9 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         self.checksums = self.checksums[max(len(self.checksums) - len(self.expiries) // 2, 0) :]
         self.sizes = self.sizes[max(len(self.sizes) - len(self.expiries), 0) :]
         self.next_expiry = float(expiries[live].min(initial=math.inf))
+
+
+def _lengthened(ranges: Ranges, first: int, last: int) -> Ranges:
+    if ranges and ranges[-1][1] + 1 == first:
+        return (*ranges[:-1], (ranges[-1][0], last))
+    return (*ranges, (first, last))

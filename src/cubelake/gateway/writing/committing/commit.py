@@ -28,6 +28,7 @@ from cubelake.gateway.writing.committing.steps import (
     appends_for,
     is_there,
     lengthenings,
+    mark_mirrored,
     number_steps,
     planned_receipts,
     receipts,
@@ -92,6 +93,7 @@ class Decision:
     is_confirmed: bool  # by the sites that it is a copy of
     asked: tuple[int, list[Reach]]  # as in Commit
     began: float  # when it began to ask
+    mirrored: set[Key]  # whose bytes another site serves, and goes on serving
 
 
 class Committer:
@@ -197,8 +199,19 @@ class Committer:
             replacement.give_up(sorting.unknown, others)
         sorting.save_again(replacement.keys)
         behind = any(others.is_ahead(run, min(at for _, at in own)) for run, own in keys.items())
+        hides = any(one.urgent or one.facts.withdrawals for one in replacement.facts)
+        mirrored = set() if hides or order.originals else others.digests.keys() - rivals.keys()
         return Decision(
-            seen, records_seen, sorting, others, replacement, behind, confirmed, asked, began
+            seen,
+            records_seen,
+            sorting,
+            others,
+            replacement,
+            behind,
+            confirmed,
+            asked,
+            began,
+            mirrored,
         )
 
     async def _give_way(self, reaches: list[Reach], *, wants_turn: bool) -> None:
@@ -352,6 +365,7 @@ class Committer:
             record.asked = decision.asked
         if view.format >= 4:
             add_checksums_and_sizes(record.appends, steps)
+            mark_mirrored(record.appends, steps, decision.mirrored)
         lost = decision.replacement.given_up.items()
         record.given_up = selections_of(Place(s.stream.name, s.sequence, n) for (n, _), s in lost)
         return record

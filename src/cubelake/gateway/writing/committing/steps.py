@@ -16,6 +16,7 @@ from cubelake.catalog.state.veils import ranges_of
 from cubelake.catalog.summaries.listing import termination_notice
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
+from cubelake.gateway.simulations.comparing import Key
 from cubelake.gateway.writing.checksums import checksum_of
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, key_of
 from cubelake.model.moments import Moment, Moments, time_key
@@ -134,6 +135,17 @@ def add_checksums_and_sizes(appends: list[Append], steps: dict[Step, list[Upload
         own = [steps[append.stream, sequence] for sequence in sequences]
         append.checksums = [checksum_of(one.digest for one in fields) for fields in own]
         append.sizes = [sum(one.size for one in fields) for fields in own]
+
+
+def mark_mirrored(
+    appends: list[Append], steps: dict[Step, list[UploadedField]], alike: Container[Key]
+) -> None:
+    """`alike` are the keys for which another site serves the same bytes."""
+    for append in appends:
+        sequences = range(append.after + 1, append.after + 1 + len(append.expires))
+        append.mirrored = [
+            at for at in sequences if all(one.key in alike for one in steps[append.stream, at])
+        ]
 
 
 def lengthenings(view: View, replayed: Iterable[Step], expires: float) -> list[Lengthen]:
