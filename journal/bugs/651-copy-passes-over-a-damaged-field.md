@@ -1,6 +1,6 @@
 # A repeated copy passes over a field that its target has lost
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the storage core.
 
@@ -15,8 +15,11 @@ and what it confirms can be read (M14, B1).
 are there without `verify`. A node gives them from its table, whatever has become of the bytes.
 Uploads do verify, in `Upload._are_saved`.
 
-**Fix.** None yet. Ask with `verify=True`, at the cost of reading what is present, or do so only for
-volumes with known damage.
+**Fix.** It asks with `verify`, as an upload does. A field with no sound copy is sent, and restored
+in its place.
+
+**Cost.** A repeated copy reads, at the target, the fields that are there. A first copy is
+unchanged.
 
 **Tests.** `test_a_repeated_copy_restores_a_field_that_is_damaged_at_its_target` in
-`tests/cluster/failures/test_lost_copies.py` is expected to fail.
+`tests/cluster/failures/test_lost_copies.py`.

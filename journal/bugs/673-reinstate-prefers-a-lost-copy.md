@@ -1,6 +1,6 @@
 # `reinstate` leaves a sound field withdrawn for the sake of a lost copy
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the storage core.
 
@@ -15,8 +15,13 @@ or been replaced or saved again (M10).
 It wins as the readable one, or as the last withdrawn, and `_is_like` finds no other version like an
 empty digest.
 
-**Fix.** None yet. Let a lost field that `copy` saved be no rival, as an expired one is not. For
-others, compare the step's checksum, or refuse and say why.
+**Fix.** A lost version is taken to have the bytes of its key's best other version, unless its site
+says that the step's checksum shows others (`gateway/simulations/lost_fields.py`). So it keeps no
+sound field out, and comes back with it, in case its disk returns.
 
-**Tests.** `test_a_moved_field_can_be_reinstated_once_its_copy_is_lost` in
-`tests/cluster/failures/test_lost_copies.py` is expected to fail.
+**Cost.** One more call to each site that has lost such fields. The checksum cannot tell for a step
+from before format 4, or if only some of its lost fields are reinstated. The older version then
+comes back, as it does when that site is silent. Two versions stand side by side only after a cut or
+from before format 4. A refusal would have left the only sound bytes to be freed.
+
+**Tests.** The three tests of reinstating in `tests/cluster/failures/test_lost_copies.py`.

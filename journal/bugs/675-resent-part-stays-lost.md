@@ -1,6 +1,6 @@
 # A waiting part that was lost is not restored by sending it again
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the storage core.
 
@@ -13,8 +13,10 @@ restores it (B1, R8).
 digest waiting, and drops the new bytes without asking whether the old ones can be read. Nor does
 the commit ask.
 
-**Fix.** None yet. Verify a waiting part's fields when it is sent again, and stage the new ones in
-their place if any is lost.
+**Fix.** A waiting part that comes again has its fields read, and those with no sound copy are
+restored in their places. So are saved fields that it repeats. No rule of the catalog changes.
+
+**Cost.** A part that is sent again reads its earlier fields once. A first part is unchanged.
 
 **Tests.** `test_a_waiting_part_that_was_lost_can_be_sent_again` in
-`tests/cluster/failures/test_lost_copies.py` is expected to fail.
+`tests/cluster/failures/test_lost_copies.py`.

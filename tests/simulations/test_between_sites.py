@@ -143,7 +143,7 @@ def test_a_part_that_is_sent_again_forms_no_step_alone_if_its_step_goes_meanwhil
     field = UploadedField(0, NAME, (DAY, 0), (volume, 0, 0), 1, b"same")
     order = Order([field], Terms(running=True, part=0, of=2, attempt=0), Owners(), 1e9)
     committer = Committer(catalog, nodes, reader, comparer, None, None, None)
-    receipt = asyncio.run(Parts(catalog, nodes, reader, committer, None, order).commit())
+    receipt = asyncio.run(Parts(catalog, nodes, reader, committer, None, None, order).commit())
     assert [step.status for step in receipt.steps] == ["pending"] and not orca.holds(1)
 
 

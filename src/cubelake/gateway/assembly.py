@@ -30,6 +30,7 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.site_reads import SiteReads
 from cubelake.gateway.simulations.amending import Amender
 from cubelake.gateway.simulations.comparing import Comparer
+from cubelake.gateway.simulations.lost_fields import LostFields
 from cubelake.gateway.simulations.outlasting import Outlaster
 from cubelake.gateway.simulations.owning import Registry
 from cubelake.gateway.simulations.reconciling import Reconciler
@@ -134,6 +135,7 @@ class Gateway:
             summaries,
             volumes,
             committer,
+            restorer,
         )
         grid_files = GridFileComparer(catalog, routes, reads.grid_files)
         self.copier = Copier(catalog, routes, reader, spreader, self.ingest, grid_files)
@@ -162,6 +164,7 @@ class Gateway:
             *answering,
             registry,
             versions,
+            LostFields(catalog, reader),
             outlaster,
             grid_files,
             self.declarer,

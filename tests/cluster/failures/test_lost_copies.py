@@ -39,7 +39,6 @@ def missing_at_lynx(lake, run):
     return [one.reason for one in answer.missing]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the damaged field counts as present")
 def test_a_repeated_copy_restores_a_field_that_is_damaged_at_its_target(cluster):
     run = Simulation("l001")
     lake = copy_and_lose(cluster, run, lambda data: flip_a_byte(data, run.field(0)))
@@ -55,13 +54,33 @@ def test_a_correction_hides_and_outlasts_a_copy_that_is_lost(cluster):
     assert receipt.steps[0].expires > time.time() + 360 * DAY
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lost copy counts as a rival")
 def test_a_moved_field_can_be_reinstated_once_its_copy_is_lost(cluster):
     run = Simulation("l003")
     lake = copy_and_lose(cluster, run, delete)
     lake.withdraw({"expver": run.expver}, "moved", site="orca", free=True)
     assert lake.reinstate({"expver": run.expver}, site="orca").steps == 1
     run.check_readable(lake, [0], ["2t"])
+
+
+def test_a_sound_field_is_reinstated_with_a_lost_copy_that_was_withdrawn_after_it(cluster):
+    run = Simulation("l006")
+    lake = copy_and_lose(cluster, run, delete)
+    for site in "orca", "lynx":
+        lake.withdraw({"expver": run.expver}, "wrong", site=site)
+    lake.reinstate({"expver": run.expver})
+    run.check_readable(lake, [0], ["2t"])
+
+
+def test_a_field_is_not_reinstated_if_a_later_version_of_it_is_lost(cluster):
+    lake, old, new = cluster.connect("orca"), Simulation("l007"), Simulation("l007", seed=1)
+    lake.ingest(old.field(0))
+    lake.withdraw({"expver": old.expver}, "wrong")
+    cluster.links.cut("orca", "lynx")
+    cluster.connect("lynx").ingest(new.field(0))
+    cluster.links.heal("orca", "lynx")
+    lose(cluster, new, delete)
+    eventually(lambda: missing_at_lynx(lake, new) == ["lost"])
+    assert lake.reinstate({"expver": old.expver}).steps == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are saved in the lost place")
@@ -75,7 +94,6 @@ def test_other_bytes_do_not_restore_one_lost_field_of_a_copied_step(cluster):
     assert missing_at_lynx(lake, run) == ["lost"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the step is saved with the lost one")
 def test_a_waiting_part_that_was_lost_can_be_sent_again(cluster):
     lake, run = cluster.connect("lynx"), Simulation("l005")
     lake.ingest(run.field(0), part=0, of=2, attempt=1)

@@ -6,6 +6,8 @@ Each site applies this rule to its own fields.
 
 A site that is not reinstating offers no version, but one that it saved since still keeps the older
 one out. That matters only behind a cut, since an upload otherwise supersedes the older one itself.
+
+A lost version is taken for the best sound one, unless its step's checksum shows other bytes.
 """
 
 import math
@@ -27,6 +29,7 @@ from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.answering import has_run
 from cubelake.gateway.simulations.calls import Place, Run
+from cubelake.gateway.simulations.lost_fields import are_same
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.simulations.spreading import relay
 from cubelake.grib.naming.streams import simulation_name
@@ -38,6 +41,7 @@ from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
 READABLE = math.inf
+LOST = b"lost"  # in place of a digest
 Found = tuple[Moment, float, str, bytes, Place]  # as in Version
 
 
@@ -51,7 +55,7 @@ class Version(NamedTuple):
     key: tuple[int, int, Moment]  # which of the call's Keys, which of its variables, and when
     withdrawn_at: float  # or READABLE. For an expired version, when it was saved
     site: str
-    digest: bytes  # empty if it has expired, or no node could give it
+    digest: bytes  # or LOST. Empty if it has expired
     place: Place
     in_doubt: bool  # Just one of the two sites knows the project, so their records differ.
 
@@ -99,9 +103,24 @@ class VersionChooser:
         if not theirs:
             return fields
         own = await self._asker.ask(self._here, call, work)
-        winners = {one.key: one for one in sorted(own + theirs)}
+        versions = await self._with_lost_digests(sorted(own + theirs))
+        winners = {one.key: one for one in versions}
+        own = [one for one in versions if one.site == self._here]
         meant = (one for one in own if one.place.stream == fields[one.key[0]].stream)
         return [*selections_of(one.place for one in meant if _is_like(one, winners[one.key]))]
+
+    async def _with_lost_digests(self, versions: list[Version]) -> list[Version]:
+        """Gives each lost version the digest of its key's best other one, unless they differ."""
+        lost = [one for one in versions if _is_lost(one)]
+        best = {one.key: one.digest for one in versions if not _is_lost(one)}
+        taken = {one: best[one.key] for one in lost if best.get(one.key)}
+        for site in sorted({one.site for one in taken}):
+            there = {one.place: digest for one, digest in taken.items() if one.site == site}
+            known = await are_same(self._asker, site, there)
+            for one in lost:
+                if one.site == site and known.get(one.place) is False:
+                    del taken[one]
+        return [one._replace(digest=taken[one]) if one in taken else one for one in versions]
 
     async def _versions_at(self, site: str, call: FindVersions, work: float) -> list[Version]:
         """A version counts only once both sites have the same records, which may hide it."""
@@ -141,7 +160,13 @@ class VersionChooser:
         addresses = (stream.address(variable, step) for step in steps.tolist())
         digests = await self._reader.digests(list(filter(None, addresses)))
         return [
-            (stream.moment(step), at, self._here, digest or b"", Place(stream.name, step, variable))
+            (
+                stream.moment(step),
+                at,
+                self._here,
+                digest or LOST,
+                Place(stream.name, step, variable),
+            )
             for step, at, digest in zip(steps.tolist(), times, digests, strict=True)
         ]
 
@@ -194,6 +219,11 @@ def streams_with(view: View, keys: Keys, left_out: int) -> Iterator[tuple[int, i
         if number is not None and has_run(view, _run_of(variable, keys)):
             for stream in view.streams_of(number).reaching(*ends, left_out):
                 yield at, number, stream
+
+
+def _is_lost(version: Version) -> bool:
+    """A release before format 4 gives a lost field no digest, like an expired one."""
+    return version.digest == LOST or (version.withdrawn_at == READABLE and not version.digest)
 
 
 def _is_like(version: Version, winner: Version) -> bool:

@@ -89,7 +89,7 @@ class Round:
             await self._batches.put(None)
 
     async def _batch_of(self, fields: list[Wanted]) -> Batch:
-        """A field that no node here has any more is new, and so is restored."""
+        """A field of which no node here has a sound copy is new, and so is restored."""
         view = await self._catalog.current()
         numbers = ((one, view.numbers.get(one.identity)) for one in fields)
         saved = [
@@ -97,7 +97,7 @@ class Round:
             for one, number in numbers
             if number is not None and (found := view.locate(number, one.moment))
         ]
-        digests = await self._reader.digests([address for *_, address in saved])
+        digests = await self._reader.digests([address for *_, address in saved], verify=True)
         present = [
             (one, UploadedField(number, self._simulation, one.moment, None, 0, digest))
             for (one, number, _), digest in zip(saved, digests, strict=True)

@@ -21,6 +21,7 @@ from cubelake.gateway.writing.committing.grid_files import accept_grid_files, ad
 from cubelake.gateway.writing.committing.originals import Original
 from cubelake.gateway.writing.committing.owners import find_owners, opened_by
 from cubelake.gateway.writing.committing.parts import Parts
+from cubelake.gateway.writing.committing.restoring import Restorer
 from cubelake.gateway.writing.committing.staged import with_project_that_waits
 from cubelake.gateway.writing.fields import Terms, UploadedField, key_of
 from cubelake.gateway.writing.placing.volumes import Volumes
@@ -61,6 +62,7 @@ class Ingest:
         summaries: Summaries,
         volumes: Volumes,
         committer: Committer,
+        restorer: Restorer,
     ) -> None:
         self.volumes, self.committer, self.intake = volumes, committer, Intake()
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
@@ -70,7 +72,9 @@ class Ingest:
             Upload, catalog, nodes, reader, settings, upload_threads, background, volumes
         )
         self._find_owners = partial(find_owners, catalog, registry, summaries)
-        self._new_parts = partial(Parts, catalog, nodes, reader, committer, self._find_owners)
+        self._new_parts = partial(
+            Parts, catalog, nodes, reader, committer, restorer, self._find_owners
+        )
 
     def lag(self) -> float:
         return max((runtime().monotonic() - upload.began for upload in self._uploads), default=0.0)

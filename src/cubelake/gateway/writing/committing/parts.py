@@ -20,6 +20,7 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.writing.committing.claiming import RunUpload
 from cubelake.gateway.writing.committing.commit import TRIES, Committer, Order
 from cubelake.gateway.writing.committing.owners import Owners
+from cubelake.gateway.writing.committing.restoring import Restorer
 from cubelake.gateway.writing.committing.staged import (
     Gatherer,
     abandon,
@@ -33,7 +34,7 @@ from cubelake.gateway.writing.committing.steps import is_there, was_saved
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run, sort_out
 from cubelake.membership.nodes import Nodes
 from cubelake.model.moments import Moments, time_key
-from cubelake.model.slices import VOLUME
+from cubelake.model.slices import VOLUME, Address
 from cubelake.node.table import digest
 from cubelake.protocol.api import Receipt, StepReceipt
 from cubelake.simulations import doubt
@@ -51,13 +52,14 @@ class Parts:
         nodes: Nodes,
         reader: FieldReader,
         committer: Committer,
+        restorer: Restorer,
         find_owners: Callable[[list[UploadedField], Terms], Awaitable[Owners]],
         order: Order,
     ) -> None:
         self._catalog, self._nodes, self._reader = catalog, nodes, reader
         self._committer, self._order, self._terms = committer, order, order.terms
         self._waiting = defaultdict[str, list[UploadedField]](list)  # by step, until settled
-        self._find_owners = find_owners
+        self._restorer, self._find_owners = restorer, find_owners
         size = sum(one.size for one in order.fields)
         self._receipt = Receipt(nodes.site, fields=len(order.fields), bytes=size)
 
@@ -68,6 +70,10 @@ class Parts:
         sorting = await sort_out(self._catalog, self._reader, order.fields, self._terms)
         order.owners.charge(self._catalog.view, self._nodes.site, sorting.new)
         order.is_proposed = True
+        unsure = {one.address for one in sorting.unknown.values()}
+        for sent, lost in sorting.lost:  # A part that waits may have left them out, as saved.
+            if lost.address not in unsure:
+                await self._restorer.restore(sent, lost.address)
         for _ in range(TRIES):
             await self._settle_those_there()
             await self._stage_or_complete()
@@ -176,6 +182,10 @@ class Parts:
                 raise Unavailable("the part could not be staged; send it again")
             await asyncio.gather(*[self._catalog.propose(own[step]) for step in unstaged])
             return
+        await self._restore_waiting(own)
+        view = self._catalog.view
+        if not all([await self._is_staged(step, own[step]) for step in own]):
+            return  # Their steps were saved or given up meanwhile.
         gatherer = Gatherer(view, self._nodes.now())
         whole = {step: all_ for step in own if (all_ := gatherer.whole(step, own[step]))}
         pending = [step for step in own if step not in whole]
@@ -185,6 +195,18 @@ class Parts:
         for _, alike in itertools.groupby(whole.items(), lambda pair: _supersedes(pair[1])):
             steps = dict(alike)
             self._settle(list(steps), await self._complete(steps))
+
+    async def _restore_waiting(self, own: dict[str, StagePart]) -> None:
+        """Puts back what has been lost of these parts, which were sent before with these bytes."""
+        staged, sent = self._catalog.view.staged, dict[Address, Address]()
+        for step, part in own.items():
+            again = {one.variable: one.address for one in self._waiting[step]}
+            for one in fields_of(step, [staged[step].parts[part.part]]):
+                if one.address and (copy := again[one.variable]) and copy != one.address:
+                    sent[one.address] = copy
+        for lost, sound in zip(sent, await self._reader.digests([*sent], verify=True), strict=True):
+            if not sound:
+                await self._restorer.restore(sent[lost], lost)
 
     def _own_parts(self) -> dict[str, StagePart]:
         """Returns this writer's part of each waiting step, unless its attempt has been replaced."""
