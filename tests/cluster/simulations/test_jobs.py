@@ -110,6 +110,39 @@ def test_a_replaced_job_that_connects_for_each_step_is_kept_out(connect):
     assert not list(connect().keys(old.request([2]), partial=True))
 
 
+def test_a_replaced_job_is_kept_out_though_it_passes_replace(connect):
+    (old, new), first = versions("j025"), connect()
+    first.ingest(old.steps(range(2)), replace=True)
+    connect().ingest(new.steps([1]), supersede=True)
+    for day, replace in (1, True), (2, True), (2, False):
+        with pytest.raises(cubelake.Conflict, match="replaced this job's attempt 0"):
+            first.ingest(old.steps([day]), replace=replace)
+    assert first.ingest(new.steps([0]), replace=True).hidden
+    assert connect().ingest(old.steps([1]), replace=True).hidden
+
+
+@pytest.mark.parametrize(
+    ("expver", "site", "days"),
+    [("j026", "orca", [1, 2]), ("j027", "lynx", [1, 2]), ("j028", "lynx", [2])],
+)
+def test_a_restart_that_only_goes_further_keeps_the_old_job_out(connect, expver, site, days):
+    (old, _), first, job = versions(expver), connect(), connect()
+    saved = of_members(old, [2], range(2)) + of_members(old, [3], range(4))
+    first.ingest(saved)
+    receipt = job.ingest(again := of_members(old, [2], days, ["2t"]), site, supersede=True)
+    assert (receipt.attempt, receipt.hidden) == (1, []) and held(job, old) == {*saved, *again}
+    with pytest.raises(cubelake.Conflict, match="replaced this job's attempt 0"):
+        first.ingest(of_members(old, [2], [3]))
+
+
+@pytest.mark.parametrize(("expver", "site"), [("j029", "orca"), ("j030", "lynx")])
+def test_a_file_that_comes_again_with_a_gap_filled_hides_nothing(connect, expver, site):
+    run, lake = Simulation(expver), connect()
+    lake.ingest(run.steps([0, 2], ["2t"]) + run.steps(range(3), ["msl"]))
+    assert not lake.ingest(run.steps(range(3), ["2t"]), site, supersede=True).hidden
+    run.check_readable(lake, range(3))
+
+
 def test_a_job_stays_in_its_attempt_while_another_redoes_some_steps(connect):
     (old, new), first, second = versions("j005"), connect(), connect()
     first.ingest(old.steps(range(3)))

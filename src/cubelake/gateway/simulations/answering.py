@@ -10,7 +10,7 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteInquiry, NoteWriter, Reach, Record
 from cubelake.catalog.simulations.numbering import latest_step
-from cubelake.catalog.state.spans import HIDDEN, SUPERSEDED
+from cubelake.catalog.state.spans import HIDDEN, SUPERSEDED, Bound
 from cubelake.catalog.state.veils import WITHDRAWN
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
@@ -81,7 +81,7 @@ class Answerer:
         with self._catalog.pinned():
             view, run = await self._catalog.current(), call.span.run
             if not has_run(view, run):
-                return Compared({}, [None] * len(call.variables), members=())
+                return Compared({}, [None] * len(call.variables), heads={})
             numbers = [view.numbers.get(variable.identity) for variable in call.variables]
             latest = view.last_of_series(call.variables, call.span.first, end_of(run.base))
             compared = Compared({}, latest, mark=str(view.mark()))
@@ -89,7 +89,7 @@ class Answerer:
             compared.seen = view.record(run.of_record).seen if view.format >= 3 else None
             compared.sent = view.sent_by(call.job)
             if call.ahead:
-                compared.members = (*sorted(members_from(view, run, call.span.first)),)
+                compared.heads = heads_by_member(view, run)
             which, addresses = np.frombuffer(call.which, "<i8").tolist(), {}
             fields = [*zip(which, Moments.unpack(call.moments).pairs(), strict=True)]
             for at, (variable, moment) in enumerate(fields):
@@ -172,19 +172,24 @@ def has_run(view: View, run: Run) -> bool:
 
 
 def head_of(view: View, run: Run) -> Moment | None:
-    first = (-math.inf if run.base is None else run.base, -math.inf)
-    return latest_step(view.streams_by_default_name(run.name), first, end_of(run.base))
+    return latest_step(view.streams_by_default_name(run.name), *_all_of(run))
 
 
-def members_from(view: View, run: Run, first: Moment) -> set[int]:
-    """Returns the members that have a readable field at that moment or later."""
-    bounds, found = (first, end_of(run.base)), set[int]()
+def heads_by_member(view: View, run: Run) -> dict[int, Moment]:
+    """Returns each member's last step that has a readable field."""
+    bounds, found = _all_of(run), dict[int, Moment]()
     for stream in view.streams_by_default_name(run.name).reaching(*bounds, HIDDEN):
         steps = stream.steps_between(*bounds)
         for alike in stream.alike(stream.schema.variables.tolist()):
-            if len(stream.readable(alike[0], steps)):
-                found.update(member_of(view.variable(number)) for number in alike)
+            if len(shown := stream.readable(alike[0], steps)):
+                last = stream.moment(int(shown[-1]))
+                members = {member_of(view.variable(number)) for number in alike}
+                found |= {member: max(last, found.get(member, last)) for member in members}
     return found
+
+
+def _all_of(run: Run) -> tuple[Bound, Bound]:
+    return (-math.inf if run.base is None else run.base, -math.inf), end_of(run.base)
 
 
 def _steps_in(view: View, span: Span) -> dict[int, bytes]:

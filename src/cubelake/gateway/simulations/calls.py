@@ -12,7 +12,6 @@ from cubelake.model.moments import Moment
 from cubelake.protocol.api import Changed
 from cubelake.query import Request
 from cubelake.security.tokens import Projects
-from cubelake.simulations.attempts import EVERY_MEMBER
 from cubelake.simulations.copies import Keys
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
 from cubelake.transport import Call
@@ -101,8 +100,7 @@ class Compared(msgspec.Struct):
     sent: tuple[FieldSelection, ...] = ()  # by the job, as in NoteSent. `places` come with them.
     # From format 4 on: the withdrawn versions of the fields asked, each with its digest.
     withdrawn: list[tuple[int, Place, bytes]] = []
-    # Those that may have a readable field from the first moment on.
-    members: tuple[int, ...] = (EVERY_MEMBER,)
+    heads: dict[int, Moment] | None = None  # each member's last readable step, if asked for
 
 
 class Compare(Call[Compared]):
@@ -112,7 +110,7 @@ class Compare(Call[Compared]):
     moments: bytes
     places: bool = False
     job: int = 0  # as in NoteSent
-    ahead: bool = False  # whether to find the `members`. It goes with a job.
+    ahead: bool = False  # whether to find the `heads`. It goes with a job.
 
     def needs_format(self) -> int:
         return 4 if self.job else 3 if self.places else 2

@@ -67,7 +67,8 @@ class Elsewhere:
     heads: dict[Run, Moment] = field(default_factory=dict)
     digests: dict[Key, dict[str, bytes]] = field(default_factory=dict)  # by site
     latest: dict[tuple[Run, int], Moment] = field(default_factory=dict)  # of each variable
-    members: dict[Run, set[int]] = field(default_factory=dict)  # as in Compared
+    # Each site's `heads`, as in Compared. An older site gives none.
+    member_heads: dict[Run, list[dict[int, Moment] | None]] = field(default_factory=dict)
     # Only if asked for: where each site has each key and until when, and its catalog's mark.
     places: dict[tuple[Key, str], Place] = field(default_factory=dict)
     expiries: dict[tuple[Key, str], float] = field(default_factory=dict)
@@ -249,7 +250,7 @@ class Comparer:
         compared = await self.compare(*asked)
         if await self._agree_on(span.run.of_record, name, compared.seen):
             compared = await self.compare(*asked)
-        found.members.setdefault(span.run, set()).update(compared.members)
+        found.member_heads.setdefault(span.run, []).append(compared.heads)
         if compared.sent:
             found.sent[job, name] = compared.sent
         for at, place, digest in compared.withdrawn:

@@ -9,7 +9,7 @@ import numpy as np
 
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
-from cubelake.gateway.simulations.answering import head_of, members_from
+from cubelake.gateway.simulations.answering import head_of, heads_by_member
 from cubelake.gateway.simulations.calls import Key, Run
 from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.writing.fields import Terms, UploadedField, key_of
@@ -181,9 +181,41 @@ class RunUpload:
         news = [one for one in self.fields if one.key not in unchanged]
         if own and self._goes_on(own, terms, changed, news, others):
             return own
-        if self._only_adds(news, others):
+        if self._only_adds(news, changed, unchanged, others):
             return None
-        return attempts.following(self._claims, self.run.base, now, terms.job)
+        return self.next_attempt(terms.job, now)
+
+    def next_attempt(self, job: int, now: float) -> Attempt:
+        return attempts.following(self._claims, self.run.base, now, job)
+
+    def past_the_end(self, unchanged: Set[Key], others: Elsewhere) -> "RunUpload | None":
+        """Returns the steps from its first new field on, if they follow all that its members have.
+
+        Other members may be further, and it may first repeat some steps. An attempt that takes
+        only these steps hides nothing readable, and keeps the old job out.
+        """
+        news = [one.moment for one in self.fields if one.key not in unchanged]
+        theirs = others.member_heads.get(self.run, [])
+        if not news or None in theirs:
+            return None
+        first, heads = min(news), [heads_by_member(self._view, self.run), *filter(None, theirs)]
+        there = self._steps_there(others)
+        for member, moments in self._steps.items():
+            lasts = [own[member] for own in heads if member in own]
+            has_begun = lasts or any((member, at) in there for at in moments.pairs())
+            if not has_begun or any(last >= first for last in lasts):
+                return None
+        return RunUpload(self._view, self.run, [one for one in self.fields if one.moment >= first])
+
+    def _steps_there(self, others: Elsewhere) -> set[tuple[int, Moment]]:
+        """Returns the members' steps that have a field at any site, even a withdrawn one."""
+        last, found = max(one.moment for one in self.fields), set[tuple[int, Moment]]()
+        here = self._view.steps_with_fields(self.run.name, self.first, last)
+        for member, moments in self._steps.items():
+            taken = np.isin(moments.sortable(), here.get(member, ()))
+            taken |= others.has_fields(self.run, member, moments)
+            found.update((member, at) for at in moments[taken].pairs())
+        return found
 
     def _goes_on(
         self,
@@ -209,13 +241,17 @@ class RunUpload:
         goes_forwards = bool((self._claims["last"][steps] < complex(*self.first)).all())
         return goes_forwards and (replaced or not self._goes_back(news, others))
 
-    def _only_adds(self, news: list[UploadedField], others: Elsewhere) -> bool:
+    def _only_adds(
+        self, news: list[UploadedField], changed: Set[Key], unchanged: Set[Key], others: Elsewhere
+    ) -> bool:
         """Whether the upload only repeats steps, or adds variables to the run as it stands.
 
         So a file for each variable makes one attempt, and any file can be sent twice.
         """
         if self._goes_back(news, others):
-            return False
+            is_changed = any(one.key in changed for one in news)
+            if is_changed or not self._only_fills_in(news, unchanged, others):
+                return False
         head, silent = self._head(others), others.of_other_variables.get(self.run, set())
         if is_there := head is not None and self.first <= head:
             silent = self._writers(others).intersection(others.silent) | silent
@@ -225,32 +261,36 @@ class RunUpload:
                 " restarts it. Nothing was saved: name the `attempt` if it does, or leave out"
                 " `supersede` if it only adds variables"
             )
-        return is_there and not (news and self._was_withdrawn(others))
-
-    def _was_withdrawn(self, others: Elsewhere) -> bool:
-        """Whether its members had some of these steps, but have nothing left from the first on."""
-        here = self._view.steps_with_fields(
-            self.run.name, self.first, max(one.moment for one in self.fields)
-        )
-        if not all(
-            member in here or others.has_fields(self.run, member, moments).any()
-            for member, moments in self._steps.items()
-        ):
-            return False
-        left = members_from(self._view, self.run, self.first) | others.members.get(self.run, set())
-        return left.isdisjoint([*self._steps, attempts.EVERY_MEMBER])
+        return is_there
 
     def _goes_back(self, news: list[UploadedField], others: Elsewhere) -> bool:
         """Whether any site has one of these variables at the time of its new field, or later."""
+        return bool(self._behind(news, others))
+
+    def _only_fills_in(
+        self, news: list[UploadedField], unchanged: Set[Key], others: Elsewhere
+    ) -> bool:
+        """Whether it goes back only to steps that are there, and repeats those variables' ends."""
+        there = self._steps_there(others)
+        return all(
+            (one.variable, latest) in unchanged
+            and (self._member[one.variable], one.moment) in there
+            for one, latest in self._behind(news, others).items()
+        )
+
+    def _behind(self, news: list[UploadedField], others: Elsewhere) -> dict[UploadedField, Moment]:
+        """Returns those that do not follow their variable's last field, with that one's time."""
         numbers = sorted({one.variable for one in news})
         variables = [self._view.variable(number) for number in numbers]
         lasts = self._view.last_of_series(variables, self.first, attempts.end_of(self.run.base))
         here = dict(zip(numbers, lasts, strict=True))
-        return any(
-            latest and one.moment <= latest
+        known = ((n, [*filter(None, (here[n], others.latest.get((self.run, n))))]) for n in numbers)
+        latest = {number: max(own) for number, own in known if own}
+        return {
+            one: latest[one.variable]
             for one in news
-            for latest in (here[one.variable], others.latest.get((self.run, one.variable)))
-        )
+            if one.variable in latest and one.moment <= latest[one.variable]
+        }
 
     def _has_other_times(self, one: UploadedField, others: Elsewhere) -> bool:
         variables, (base, lead) = [self._view.variable(one.variable)], one.moment

@@ -162,24 +162,29 @@ class Replacer:
             return [Chosen(own, own.numbered(terms.attempt))]
         if not (own and terms.supersede):
             return []
+        return [self._restart_of(*pair) for pair in own.by_attempt_opened(terms.job)]
+
+    def _restart_of(self, earlier: Attempt | None, upload: RunUpload) -> Chosen:
         seen = self._changed, self._unchanged, self._others, self._now
-        return [
-            Chosen(some, some.superseding_attempt(earlier, terms, *seen), earlier)
-            for earlier, some in own.by_attempt_opened(terms.job)
-        ]
+        attempt = upload.superseding_attempt(earlier, self._terms, *seen)
+        if not attempt and (later := upload.past_the_end(self._unchanged, self._others)):
+            return Chosen(later, later.next_attempt(self._terms.job, self._now), earlier)
+        return Chosen(upload, attempt, earlier)
 
     def _continue(self, upload: RunUpload) -> list[Claims]:
-        """A correction is for whatever attempt is there, and so is an upload that may restart."""
+        """What an upload that may restart has left over is for whatever attempt is there."""
         terms, found, rows = self._terms, self._found, []
-        terms = dataclasses.replace(terms, remembered={}) if terms.may_replace else terms
+        if terms.supersede or terms.attempt is not None:
+            terms = dataclasses.replace(terms, remembered={})
+        # Without `replace`, other bytes are refused anyway, and for a plainer reason.
+        passed = self._unchanged if terms.replace else self._unchanged | self._changed
         for attempt, own in upload.by_attempt_continued(terms):
-            own.refuse_if_replaced(attempt, self._unchanged | self._changed)
+            own.refuse_if_replaced(attempt, passed)
             claims, number = own.claims_to_continue(attempt, self._others)
             rows.append(claims)
             found.attempt = max(found.attempt, number)
-            if not terms.replace:
-                named = attempt if terms.attempt is None else own.numbered(terms.attempt)
-                found.to_remember = own.to_remember(named) | found.to_remember
+            named = attempt if terms.attempt is None else own.numbered(terms.attempt)
+            found.to_remember = own.to_remember(named) | found.to_remember
         return rows
 
     def _may_hide_elsewhere(self, upload: RunUpload, attempt: Attempt, claims: Claims) -> bool:
