@@ -11,14 +11,14 @@ its later days back beside the new ones.
 **Cause.** The upload counted as adding variables to steps that are there, since other members had
 those steps. In a run of one member the same calls did open an attempt.
 
-**Fix.** An upload opens an attempt if its members had some of its steps, and have no readable field
-from its first step on, at any site. That attempt can hide nothing readable.
+**Fix.** An upload opens an attempt if its members have begun, and have no readable field from its
+first new one on, at any site. That attempt can hide nothing readable.
 
 One withdrawn variable that comes again, while its steps keep others, still opens none. The manual
 calls that adding a variable, and an attempt would hide the others.
 
-**Cost.** Other sites list their readable members when they compare an upload with `supersede`. A
-site of the last release does not, and counts as having them all.
+**Cost.** Other sites give each member's last step when they compare an upload with `supersede`. A
+site of the last release does not, and the upload then counts as an addition.
 
 **Tests.** `test_a_member_that_was_withdrawn_is_restarted_while_the_others_go_on` and the test after
 it in `tests/cluster/simulations/test_jobs.py`.

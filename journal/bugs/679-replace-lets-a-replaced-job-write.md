@@ -1,6 +1,6 @@
 # With `replace`, a replaced job writes on
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
@@ -14,11 +14,13 @@ a job is in the attempt that was current when it first wrote that member, so a r
 python -m checks.histories --real --strict --calls 'ingest site=orca job=1; ingest site=orca attempt=2; ingest site=orca job=1 replace'
 ```
 
-**Cause.** Not traced. An upload with `replace` seems neither to be checked against the job's
-attempt nor to record it.
+**Cause.** A correction was taken to be for whatever attempt is there. It was neither checked against
+the job's attempt, nor recorded it.
 
-**Fix.** None yet. Judge it as any other upload of the job, or else say in the manual that a
-correction belongs to no job.
+**Fix.** It is judged as any other upload of the job.
 
-**Tests.** Its case in `checks/histories/known.py` has an example, which
-`tests/simulations/test_model_histories.py` expects to fail.
+**Cost.** To correct a restart that another job made, a connection that wrote the run before must
+name the `attempt`, or connect anew. The refusal says so.
+
+**Tests.** `test_a_replaced_job_is_kept_out_though_it_passes_replace` in
+`tests/cluster/simulations/test_jobs.py`.

@@ -1,6 +1,6 @@
 # `supersede` opens no attempt if it repeats a step and adds later ones
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
@@ -13,9 +13,14 @@ only repeats fields or adds variables to steps that are there.
 python -m checks.histories --real --strict --calls 'ingest days=1/2 site=orca; ingest days=2/3 site=orca supersede again'
 ```
 
-**Cause.** Not traced.
+**Cause.** The upload counted as an addition, since its first step was not past the run's last.
 
-**Fix.** None yet. Open an attempt whenever the upload has a step that is not there.
+**Fix.** If all of an upload's new fields follow the last readable step of its members, it opens an
+attempt from the first of them. That keeps the old job out, and hides nothing. Opening it from the
+repeated step would have hidden the other variables of a run whose files grow, which the last
+release left alone. The same rule covers [672](672-withdrawn-member-is-not-restarted.md).
 
-**Tests.** Its case in `checks/histories/known.py` has an example, which
-`tests/simulations/test_model_histories.py` expects to fail.
+**Cost.** None beyond that of 672.
+
+**Tests.** `test_a_restart_that_only_goes_further_keeps_the_old_job_out` in
+`tests/cluster/simulations/test_jobs.py`.
