@@ -1,6 +1,6 @@
 # `supersede` that repeats some fields and adds others hides acknowledged variables
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
@@ -13,10 +13,13 @@ no attempt if the upload only repeats fields or adds variables to steps that are
 python -m checks.histories --real --strict --calls 'ingest params=165 days=1/3 site=orca; ingest params=167 days=1/2 site=orca; ingest params=165 days=1/2/3 site=orca supersede again'
 ```
 
-**Cause.** Not traced. A new field of a variable that the run already has seems to count as a
-restart.
+**Cause.** Any new field before its variable's last one counted as going back in time.
 
-**Fix.** None yet. Ask only whether the member has that step.
+**Fix.** It is an addition if its step is there, nothing changes, and the upload repeats that
+variable's last field. Asking only for the step would miss a restart on another grid, or from a
+withdrawn step.
 
-**Tests.** Its case in `checks/histories/known.py` has an example, which
-`tests/simulations/test_model_histories.py` expects to fail.
+**Cost.** The missing field alone, sent with `supersede`, is still a restart. The manual now says so.
+
+**Tests.** `test_a_file_that_comes_again_with_a_gap_filled_hides_nothing` in
+`tests/cluster/simulations/test_jobs.py`.
