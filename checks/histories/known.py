@@ -44,25 +44,6 @@ def _was_uploaded_to_two_sites(scene: Scene) -> bool:
     )
 
 
-def _job_has_used_replace(scene: Scene) -> bool:
-    last = scene.history[-1]
-    own = [call for call in scene.history if call.job == last.job]
-    return bool(last.job) and last.attempt is None and any(call.replace for call in own)
-
-
-def _steps_that_are_there(scene: Scene) -> set[bool]:
-    """For each step of an unnumbered `supersede` that changes no field."""
-    last, readable = scene.history[-1], scene.before.readable()
-    if not last.supersede or last.attempt or (readable.keys() & last.keys and not last.again):
-        return set()
-    return {any(other[::2] == key[::2] for other in readable) for key in last.keys}
-
-
-def _supersede_fills_a_variable(scene: Scene) -> bool:
-    repeats = scene.before.readable().keys() & scene.history[-1].keys
-    return _steps_that_are_there(scene) == {True} and bool(repeats)
-
-
 def _expired_at_two_sites(scene: Scene) -> bool:
     gone = [
         one for one in scene.after.held if one.key in scene.found.keys and one.state == "expired"
@@ -92,25 +73,6 @@ CASES = [
         "subscriber",
         _was_uploaded_to_two_sites,
         "ingest params=165 site=orca; ingest site=lynx again; withdraw days=3 site=orca",
-    ),
-    Case(
-        "replace lets a replaced job write on",
-        "ingest gets no refusal, not Conflict",
-        _job_has_used_replace,
-        "ingest site=orca job=1; ingest site=orca attempt=2; ingest site=orca job=1 replace",
-    ),
-    Case(
-        "supersede opens no attempt for some uploads that add steps and change no field",
-        ("a receipt names another attempt", "a field is readable that should not be"),
-        lambda scene: False in _steps_that_are_there(scene),
-        "ingest days=1/2 site=orca; ingest days=2/3 site=orca supersede again",
-    ),
-    Case(
-        "supersede hides other variables if it repeats some fields and adds others",
-        ("a field is not readable", "a receipt names another attempt"),
-        _supersede_fills_a_variable,
-        "ingest params=165 days=1/3 site=orca; ingest params=167 days=1/2 site=orca;"
-        "ingest params=165 days=1/2/3 site=orca supersede again",
     ),
     Case(
         "a field that was saved again at another site is not announced once it has expired",
