@@ -21,4 +21,4 @@ Refusing the move in `federation init` was the first idea. It would not have cov
 
 **What cannot be fixed.** A stale gateway that is cut off together with the only node that missed the move can still answer from its old catalog, though it can acknowledge nothing. It sees just what it would if the other nodes had died, and then it must serve what that node holds. The move cannot wait for that node either, since a lost machine is the usual reason for it. So stop the units that are left over, as the manual says. And where an earlier release gave one index to two acknowledged entries, no order of the log keeps both, so an operator has to choose by a rescue.
 
-**Tests.** `tests/operations/test_out_of_step.py`, `tests/node/test_claims.py`, and the last two of `tests/security/test_federation.py`.
+**Tests.** `tests/operations/test_out_of_step.py`, `tests/node/test_claims.py`, and the last two of `tests/security/test_federation.py`. Those of the claims and of a gateway without nodes were seen to fail with their rules taken out.

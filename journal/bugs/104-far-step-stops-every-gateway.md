@@ -23,4 +23,4 @@ none has acknowledged it. Trying each entry on a copy of the state before the co
 **Tests.** `tests/cluster/failures/test_rescue.py::test_a_gateway_starts_again_without_an_entry_that_cannot_be_applied`,
 `tests/query/test_long_axes.py`, and `tests/cluster/writing/test_extreme_inputs.py`, whose seeded test sends extreme dates, steps,
 levels, keys, attempts, schedules and expiries beside a sound run. `EXTREME_SEEDS=0:600` runs more seeds. It found one more fault: a `--set param` of
-30 digits raised `ValueError` in the client.
+30 digits raised `ValueError` in the client. The first test was seen to fail with the rebuild taken out.

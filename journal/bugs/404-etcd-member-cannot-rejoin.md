@@ -12,4 +12,4 @@
 
 **Cost.** One idle thread in each supervisor.
 
-**Tests.** The last two of `tests/catalog/stores/test_supervisor.py`.
+**Tests.** The last two of `tests/catalog/stores/test_supervisor.py`. Both were seen to fail with the fix taken out.

@@ -25,4 +25,4 @@ makes it the janitor too.
 **Cost.** A gateway that missed the removal of one of its site's processes serves nothing until the next deploy. A site records nothing until it has format 4, and a removal under an earlier release, or by hand, raises no revision.
 
 **Tests.** `test_a_gateway_that_has_left_the_config_serves_nothing` in
-`tests/operations/test_removed_gateway.py`.
+`tests/operations/test_removed_gateway.py`. That was seen to fail with the fix taken out.
