@@ -84,10 +84,12 @@ class Repairer:
             await self._catalog.propose(record)
         return await self._fill(number)
 
-    async def _count_lost(self, number: int) -> None:
+    async def _count_lost(self, number: int, absent: int) -> None:
         """Repair then has the last word, in case it has mended something meanwhile."""
         layout = self._locator.layout_of(number)
         if isinstance(layout, SealedLayout):
+            if absent:
+                self.losses.note_faulty(number, absent)
             await self.stripes.count_lost(number)
         elif layout:
             lost = await self._reader.count_lost(number)

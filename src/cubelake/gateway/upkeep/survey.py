@@ -14,8 +14,9 @@ class LossSurvey:
         nodes: Nodes,
         locator: Locator,
         scheduler: Scheduler,
-        count: Callable[[int], Awaitable[None]],
+        count: Callable[[int, int], Awaitable[None]],
     ) -> None:
+        """`count` takes a volume, and the number of its disks that are known to lack it."""
         self._nodes, self._locator, self._count = nodes, locator, count
         self._surveys = scheduler.surveys
         self._surveys.run_with(self._survey)
@@ -54,7 +55,9 @@ class LossSurvey:
         return layout.margin(there.difference(damaged_on)) < 0
 
     async def _survey(self, number: int) -> bool:
-        if number in self._suspects or number in self._vanished:
-            await self._count(number)
+        if number in self._vanished:
+            await self._count(number, sum(number in absent for absent in self._absent.values()))
             self._vanished.discard(number)
+        elif number in self._suspects:
+            await self._count(number, 0)
         return True
