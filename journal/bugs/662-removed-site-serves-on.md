@@ -1,6 +1,6 @@
 # The gateways of a removed site go on serving, and never hear of a revocation
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `Editions` in `membership/editions.py` asks only whether another config has a higher revision for the gateway's own site, or a further site. A config that lacks the site has neither. The remaining sites still answer the removed gateway, since its keys come from the lake's secret, but they send revocations only to the sites in their config.
 
-**Fix.** None yet. Count a config as later if it lacks this site and has a higher revision for its own. And refuse calls from a gateway whose site is not in the config.
+**Fix.** A config also counts as later if it lacks the gateway's site, and has a higher revision for any other. The gateway then answers 503, and says that its site has been removed.
 
-**Tests.** `test_the_gateway_of_a_removed_site_refuses_a_revoked_token` in `tests/operations/test_missed_deploys.py`, which is expected to fail.
+**Cost.** None. The gateway learns it from another site's next heartbeat. One that is cut off from all of them cannot, and one of an earlier release does not, so a removed site's units should still be stopped.
+
+**Tests.** `test_the_gateway_of_a_removed_site_refuses_a_revoked_token` in `tests/operations/test_missed_deploys.py`.

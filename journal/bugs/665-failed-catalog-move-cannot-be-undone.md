@@ -1,6 +1,6 @@
 # A move of the catalog that fails cannot be undone by a deploy
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `Access.identify` requires a catalog that has been read, also for `/v1/admin/reload`. And `Gateway._reload_if_behind` rereads the file only if a node has a higher claim, the config is known to be old, or a sibling disagrees. None of these holds for a gateway that has claimed the nodes for a store which never came up.
 
-**Fix.** None yet. Have `_reload_if_behind` reread a changed file whenever the gateway has never read its catalog. One that has must keep it [for a rescue](685-deploy-before-a-rescue-wipes-the-gateways-memory.md).
+**Fix.** A gateway also rereads a changed file while its catalog is not ready. That is safe since it no longer forgets a catalog that [a rescue](685-deploy-before-a-rescue-wipes-the-gateways-memory.md) needs.
 
-**Tests.** `test_a_gateway_takes_up_the_config_that_undoes_a_failed_move` in `tests/operations/test_missed_deploys.py`, which is expected to fail.
+**Cost.** Such a gateway reads its config file once a heartbeat. It also takes up a node's removal without the restart that the manual asks for.
+
+**Tests.** `test_a_gateway_takes_up_the_config_that_undoes_a_failed_move` in `tests/operations/test_missed_deploys.py`.

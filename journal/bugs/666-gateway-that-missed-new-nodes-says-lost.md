@@ -1,6 +1,6 @@
 # A gateway that missed new nodes calls sound fields lost
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `revisions_after` raises no revision for a further node. `Locator.knows_all` takes a disk that no node in the config has for gone, unless a sibling with another config answers at that moment.
 
-**Fix.** None yet. The catalog says which node serves each disk. Have gateways note their number of nodes or their fingerprint with their edition, and answer 503 for a disk that a later config has.
+**Fix.** The edition that each gateway records in the catalog has its site's number of nodes. No node leaves without a new revision, so a sibling's higher number at the same revision shows further nodes. The gateway then takes no disk for gone, and rereads its file.
 
-**Tests.** `test_a_gateway_that_missed_new_nodes_calls_nothing_lost` in `tests/operations/test_missed_deploys.py`, which is expected to fail.
+**Cost.** One more field in an edition, of format 4. The gateway goes on serving what its own nodes have.
+
+**Tests.** `test_a_gateway_that_missed_new_nodes_calls_nothing_lost` in `tests/operations/test_missed_deploys.py`.

@@ -1,6 +1,6 @@
 # A deploy before a rescue makes the gateways forget the catalog
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Since the fix for [two catalogs](102-two-catalogs.md), `Gateway.reload` starts the process again when the config names another store. It does not look whether the nodes could rebuild the catalog. A gateway whose store is silent still counts as ready, and so takes the order.
 
-**Fix.** None yet. Put the restart off while the nodes that answer could not rebuild the catalog, until the new store has one. Any fix for [a failed move](665-failed-catalog-move-cannot-be-undone.md) must keep to that too, or this becomes likelier.
+**Fix.** A gateway that reads such a config answers 503, and starts again only once the nodes could rebuild all that it holds, or the new store has it, as after a rescue. It takes up the config's nodes and sign-in meanwhile, but not its revision, which would let it claim the nodes for the old store.
 
-**Tests.** `test_a_gateway_keeps_the_catalog_for_a_rescue_into_another_store` in `tests/cluster/failures/test_after_a_rescue.py`, which is expected to fail.
+**Cost.** A move begins up to a heartbeat later. A restart by hand still loses what only the gateway held.
+
+**Tests.** `test_a_gateway_keeps_the_catalog_for_a_rescue_into_another_store` in `tests/cluster/failures/test_after_a_rescue.py`.

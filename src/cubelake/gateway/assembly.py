@@ -6,9 +6,11 @@ import logging
 from pathlib import Path
 
 from cubelake.catalog.log.lockout import Lockout
+from cubelake.catalog.log.moving import may_forget
 from cubelake.catalog.log.siblings import STORE_READ_EVERY, Siblings
 from cubelake.catalog.log.tenure import Tenure
-from cubelake.config import load_config
+from cubelake.catalog.stores import open_store
+from cubelake.config import LakeConfig, load_config
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.flow.threads import Threads
 from cubelake.flow.workshop import Workshop
@@ -89,7 +91,8 @@ class Gateway:
         self.catalog, self.nodes, section = catalog, nodes, config.sites[site]
         self.gateways = gateways = Gateways(config, name, credentials, background, self._greeting)
         self._store, self._config_text = section.store, b""
-        self.must_restart = asyncio.Event()  # to take up another catalog store
+        self._moved: LakeConfig | None = None  # a config that names another catalog store
+        self.must_restart = asyncio.Event()  # to take that up
         catalog.tenure = self._tenure = Tenure(
             nodes, section.store, lambda: gateways.editions.revision, settings
         )
@@ -206,6 +209,7 @@ class Gateway:
         repeat(self._reconciler.look_for_rivals, 2 * beat)
         repeat(self._reconciler.recheck_rivals, 10 * beat)
         repeat(self._reload_if_behind, beat)
+        repeat(self._restart_if_moved, beat)
         repeat(lambda: record_edition(catalog, gateways), beat)
         repeat(self.access.spread_revocations, 2 * beat)
         repeat(self.access.record_postdated, 2 * beat)
@@ -223,19 +227,30 @@ class Gateway:
         entry = config.locate(name)
         if (entry.site, entry.role) != (self.site_name, "gateway"):
             raise BadRequest(f"the config no longer has {name} as a gateway of {self.site_name}")
-        if (store := config.sites[self.site_name].store) != self._store:
-            log.warning("restarting, since the catalog has moved to %s", store)
-            self.must_restart.set()
-        else:
-            self.access.configure(config, self.background)
-            self.nodes.configure(config.sites[self.site_name])
+        site = config.sites[self.site_name]
+        self.access.configure(config, self.background)
+        self.nodes.configure(site)
+        if site.store == self._store:
+            self._moved = None
             self.gateways.configure(config)
+        else:  # Its revision must not be claimed for the old store.
+            self._moved, self.gateways.editions.next_store = config, site.store
         return config.fingerprint()
 
+    async def _restart_if_moved(self) -> None:
+        if config := self._moved:
+            store = open_store(config, self.site_name, self.gateways.name)
+            try:
+                if await may_forget(self.catalog, store) and self._moved is config:
+                    log.warning("restarting, since the catalog has moved")
+                    self.must_restart.set()
+            finally:
+                await store.close()
+
     async def _reload_if_behind(self) -> None:
-        """A gateway that was paused or cut off may have missed the order to reload."""
+        """The order to reload may have been missed, or refused for want of a catalog."""
         is_behind = self._tenure.is_contested() or self.gateways.editions.is_outdated
-        if is_behind or not self.gateways.siblings_agree():
+        if is_behind or not (self.catalog.ready and self.gateways.knows_all_nodes()):
             with contextlib.suppress(BadRequest, OSError):  # Status shows the disagreement.
                 if (text := self._config_path.read_bytes()) != self._config_text:
                     self._config_text = text

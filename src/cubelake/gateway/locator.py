@@ -52,7 +52,7 @@ class Locator:
         if len(nodes.holding(layout.disks)) == len(layout.disks):
             return True
         all_answer = len(nodes.answering(nodes.by_disk)) == len(nodes.all)
-        return all_answer and self._gateways.siblings_agree()
+        return all_answer and self._gateways.knows_all_nodes()
 
     def holders_of(
         self, stripes: list[int], disks: Sequence[str | None], late: Container[NodeLink] = ()

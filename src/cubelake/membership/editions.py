@@ -3,6 +3,7 @@
 from collections.abc import Callable, Mapping
 
 import msgspec
+from msgspec.structs import replace
 
 from cubelake.config import LakeConfig
 from cubelake.errors import Unavailable
@@ -14,10 +15,11 @@ OVERRULING = (
 
 class Edition(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """To a gateway, another config is later than its own if that has a higher revision for the
-    gateway's site, or else a further site."""
+    gateway's site, or else a further site. So is one that has been revised and lacks the site."""
 
     revisions: dict[str, int] = {}  # of each of its sites
     fingerprint: int = 0
+    nodes: int = 0  # at its gateway's site
 
 
 class Editions:
@@ -26,6 +28,7 @@ class Editions:
     def __init__(self, gateway: str, config: LakeConfig) -> None:
         self.own = Edition()
         self.recorded: Callable[[], Mapping[str, Edition]] = dict  # in the catalog, by gateway
+        self.next_store: str | None = None  # of a config that awaits the gateway's restart
         self._gateway, self._site = gateway, config.locate(gateway).site
         self._stated = 0  # the site's revision in the file, which `own` may have passed
         self._known_sites: set[str] = set()  # also those that were taken out by hand
@@ -44,7 +47,8 @@ class Editions:
         if self._stated >= before:
             revisions[self._site] = max(self._stated, self.revision)
         kept = self._known_sites if revisions[self._site] == self.revision else set()
-        self.own = Edition(revisions, config.fingerprint())
+        self.own = Edition(revisions, config.fingerprint(), len(config.sites[self._site].nodes))
+        self.next_store = None
         self._known_sites = {*kept, *config.sites}
         self._siblings = {one.name for one in config.sites[self._site].gateways} - {self._gateway}
         self._later = {name: one for name, one in self._later.items() if self._is_later(one)}
@@ -64,11 +68,27 @@ class Editions:
 
     @property
     def is_outdated(self) -> bool:
-        return bool(self._all_later())
+        return bool(self.next_store or self._all_later())
+
+    def lacks_nodes(self) -> bool:
+        """Whether a sibling has recorded further nodes. None can leave without a new revision."""
+        theirs = (one for name, one in self.recorded().items() if name in self._siblings)
+        level = (one for one in theirs if self._revision_in(one) == self.revision)
+        return any(one.nodes > self.own.nodes for one in level)
 
     def require_latest(self) -> None:
         """An outdated gateway may lack a site, use a node that has left, or honour old grants."""
+        if self.next_store:
+            raise Unavailable(
+                f"{self._gateway} keeps the catalog in memory until the nodes can rebuild it in"
+                f" {self.next_store}. If too many are lost for good, see `cubelake rescue`"
+            )
         for gateway, edition in self._all_later().items():
+            if self._site not in edition.revisions:
+                raise Unavailable(
+                    f"{self._site} has been removed from the lake, by the config of {gateway}."
+                    " Use another site, or else deploy again"
+                )
             lacking = sorted(edition.revisions.keys() - self._known_sites)
             revision = self._revision_in(edition)
             has = f"the site {lacking[0]}" if lacking else f"revision {revision}"
@@ -86,7 +106,7 @@ class Editions:
             return later
         alike = [one for one in later.values() if one.fingerprint == self.own.fingerprint]
         revision = max(map(self._revision_in, [self.own, *alike]))
-        self.own = Edition(self.own.revisions | {self._site: revision}, self.own.fingerprint)
+        self.own = replace(self.own, revisions=self.own.revisions | {self._site: revision})
         self._later = {name: one for name, one in self._later.items() if self._is_later(one)}
         return self._find_later()
 
@@ -105,6 +125,9 @@ class Editions:
         return self._revision_in(edition) > self.revision
 
     def _is_later(self, edition: Edition) -> bool:
+        if self._site not in edition.revisions:  # A site that leaves raises every revision.
+            own = self.own.revisions
+            return any(theirs > own.get(site, theirs) for site, theirs in edition.revisions.items())
         has_more = not self._known_sites.issuperset(edition.revisions)
         is_level = edition.revisions.get(self._site) == self.revision
         return self._is_revised(edition) or (has_more and is_level)

@@ -177,6 +177,10 @@ class Gateways:
     def siblings_agree(self) -> bool:
         return all(link.agrees_on(self.fingerprint) for link in self.siblings)
 
+    def knows_all_nodes(self) -> bool:
+        """False if a sibling has, or has had, a config that may list further nodes."""
+        return self.siblings_agree() and not self.editions.lacks_nodes()
+
     def leads(self) -> bool:
         """Whether this gateway does the site's upkeep. Two may for a while, which is harmless."""
         is_first = all(link.tried.is_set() and not link.serving for link in self._seniors)
