@@ -1,6 +1,6 @@
 # The fields that a rescue finds lose their project and their expiry
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The nodes do not keep a field's project or expiry, so `save_unrecorded` writes bare GRIB. An admin who names no project begins an open run.
 
-**Fix.** None yet. After a rescue of a site that may have had projects, refuse a new run that names none for `keep_aside`. At the least, the report and the manual should name both options.
+**Fix.** A rescue that may have lost entries leaves a mark in the catalog. From then on an admin, like a project's member, begins a run at that site only by naming a project, or `-` for none. The report and the manual name `--project` and `--expires`. A limit in time was weighed, but the files may be ingested at any later day. So was sparing sites without projects, but the first project may have begun in the lost entries.
 
-**Tests.** `test_a_private_run_that_a_rescue_finds_stays_private` in `tests/cluster/failures/test_after_a_rescue.py`, which is expected to fail.
+**Cost.** Admins of such a site name a project for each new run. The mark needs format 4. A token that is in no project can only mean open data, so it is not refused. The expiry cannot be known, and must be given.
+
+**Tests.** `test_a_private_run_that_a_rescue_finds_stays_private` in `tests/cluster/failures/test_after_a_rescue.py`.

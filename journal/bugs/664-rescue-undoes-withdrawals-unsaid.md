@@ -1,6 +1,6 @@
 # A rescue undoes withdrawals and corrections, and does not say so
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The lists in `_risks` of `cli/operating/rescue.py` and in `docs/operations.md` leave out these changes. Reinstatements, publications, schedules and grid files are missing from them too.
 
-**Fix.** None yet. Name them in both places. The entries themselves are gone.
+**Fix.** The report and the manual name them all, and say that what they replaced is served again. The entries themselves are gone, so the operator must repeat them.
 
-**Tests.** `test_a_rescue_warns_of_the_withdrawals_that_it_may_undo` in `tests/cluster/failures/test_after_a_rescue.py`, which is expected to fail.
+**Cost.** None.
+
+**Tests.** `test_a_rescue_warns_of_the_withdrawals_that_it_may_undo` in `tests/cluster/failures/test_after_a_rescue.py`.

@@ -1,6 +1,6 @@
 # A published run is private again under another stream name
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `RunRecord.published` holds stream names, and `_Chooser._decide` in `gateway/writing/committing/owners.py` publishes a new stream only if its own name is among them.
 
-**Fix.** None yet. Publish a new stream if all its runs are published already.
+**Fix.** A new stream is published if all its runs are: under every name that they have at this site, or else under any name elsewhere. Operational forecasts are left out, since each start is a run that is published by itself.
 
-**Tests.** `test_a_published_run_stays_published_under_another_stream_name` in `tests/cluster/failures/test_after_a_rescue.py`, which is expected to fail.
+**Cost.** None. Streams that an earlier release left private need another `publish`, as does a forecast that goes on under a new name.
+
+**Tests.** `test_a_published_run_stays_published_under_another_stream_name` in `tests/cluster/failures/test_after_a_rescue.py`.

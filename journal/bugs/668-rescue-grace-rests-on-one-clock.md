@@ -1,6 +1,6 @@
 # The grace after a rescue rests on one machine's clock
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `_rescue` in `cli/operating/rescue.py` counts `spared_until` from `time.time()`, and not from the vote of the site's machines.
 
-**Fix.** None yet. Count from `nodes.now()`, since the rescue has just heard the nodes.
+**Fix.** The grace is counted from `nodes.now()`, the vote of the machines that the rescue has just heard.
 
-**Tests.** `test_the_grace_after_a_rescue_does_not_rest_on_one_clock` in `tests/cluster/failures/test_after_a_rescue.py`, which is expected to fail.
+**Cost.** None.
+
+**Tests.** `test_the_grace_after_a_rescue_does_not_rest_on_one_clock` in `tests/cluster/failures/test_after_a_rescue.py`.

@@ -1,6 +1,6 @@
 # A rescue brings back expired steps as lost
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `install` in `gateway/operations/rescue.py` lengthens every step of the old catalog, also one whose expiry has passed and whose bytes no node has.
 
-**Fix.** None yet. Leave out steps that are past their expiry, if no node has their volume and none is silent.
+**Fix.** A step is not lengthened if its expiry has passed, no node has any of its volumes, and no node is silent. It then expires again at once.
 
-**Tests.** `test_steps_that_had_expired_are_not_lost_after_a_rescue` in `tests/cluster/failures/test_after_a_rescue.py`, which is expected to fail.
+**Cost.** If a lost entry had extended such a step, and its disks are lost too, it counts as expired and not as lost. While a node is silent every step is still kept, since that node may have it.
+
+**Tests.** `test_steps_that_had_expired_are_not_lost_after_a_rescue` in `tests/cluster/failures/test_after_a_rescue.py`.

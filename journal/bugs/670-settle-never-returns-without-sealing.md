@@ -1,6 +1,6 @@
 # `settle` never returns if `copies` is raised while sealing is off
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Only the sealer gives a stripe more parity. Status prints the line about older stripes only while sealing is on.
 
-**Fix.** None yet. The copies really are missing, so `settle` and status should say that `sealing` must be turned on. Or repair could seal such stripes again in any case.
+**Fix.** `settle` and status say that stripes gain parity only while `sealing` is on, and so does the manual. The copies really are missing, so `settle` goes on waiting. Sealing against the setting was rejected, since an operator may have turned it off to stop just that work.
 
-**Tests.** `test_settle_ends_or_says_why_if_only_sealing_could_add_the_copies` in `tests/operations/test_missed_deploys.py`, which is expected to fail.
+**Cost.** None.
+
+**Tests.** `test_settle_ends_or_says_why_if_only_sealing_could_add_the_copies` in `tests/operations/test_missed_deploys.py`.

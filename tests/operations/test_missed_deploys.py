@@ -3,8 +3,6 @@
 import contextlib
 import time
 
-import pytest
-
 from cubelake.config import MemberConfig, save_config
 from cubelake.security.federation.changes import revisions_after
 from tests.lake import Simulation, eventually, is_mended
@@ -12,10 +10,6 @@ from tests.operations.test_out_of_step import FIRST, SECOND, download, restart_w
 
 RUN = Simulation()
 ORCA = "orca-gateway-1"
-
-
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def install(cluster, config):
@@ -35,7 +29,6 @@ def soon(condition, seconds=8.0):
     return False
 
 
-@open_bug("a gateway does not notice that its whole site has left, and hears of no revocation")
 def test_the_gateway_of_a_removed_site_refuses_a_revoked_token(make_cluster, ask):
     cluster = make_cluster(sites=["kestrel", "orca"], nodes=1)
     before, after, lake = cluster.config, cluster.config, cluster.connect("kestrel")
@@ -52,7 +45,6 @@ def test_the_gateway_of_a_removed_site_refuses_a_revoked_token(make_cluster, ask
     assert soon(lambda: ask(cluster, ORCA, "POST", "/v1/download", order, token).status != 200)
 
 
-@open_bug("a gateway that has not read its catalog refuses `reload`, and does not reread its file")
 def test_a_gateway_takes_up_the_config_that_undoes_a_failed_move(make_cluster, ask):
     cluster = make_cluster(nodes=1)
     cluster.connect().ingest(RUN.steps([0]))
@@ -81,7 +73,6 @@ def test_a_gateway_takes_up_the_config_that_undoes_a_failed_move(make_cluster, a
     assert soon(lambda: download(ask, cluster, FIRST, [0]).status == 200, 20)
 
 
-@open_bug("a disk that no node of an old config has counts as gone while no sibling answers")
 def test_a_gateway_that_missed_new_nodes_calls_nothing_lost(make_cluster, ask):
     cluster = make_cluster(nodes=3, gateways=2)
     before = cluster.config
@@ -99,7 +90,6 @@ def test_a_gateway_that_missed_new_nodes_calls_nothing_lost(make_cluster, ask):
     assert not soon(lambda: b"lost (kestrel)" in download(ask, cluster, SECOND, [0]).content)
 
 
-@open_bug("stripes lack parity for ever, and nothing says that sealing is off")
 def test_settle_ends_or_says_why_if_only_sealing_could_add_the_copies(make_cluster, run_cli):
     cluster = make_cluster(copies=2)
     lake = cluster.connect()

@@ -379,6 +379,11 @@ class View(StorageView):
         return self._tables.is_new
 
     @property
+    def may_lack_runs(self) -> bool:
+        """Whether a rescue may have lost all trace of a project's run."""
+        return self._tables.may_lack_runs
+
+    @property
     def editions(self) -> Mapping[str, Edition]:
         return self._tables.editions
 

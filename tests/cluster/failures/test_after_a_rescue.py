@@ -3,6 +3,7 @@
 import contextlib
 import os
 import time
+from pathlib import Path
 
 import pytest
 
@@ -16,10 +17,6 @@ PRIVATE, EXPIRING, PUBLISHED = Simulation("0002"), Simulation("0003"), Simulatio
 FOLLOWED = Simulation("0005")
 DAY = 86400
 SLOW_CLOCK = f"import time\nreal = time.time\ntime.time = lambda: real() - {4 * DAY}\n"
-
-
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def lose_entries(cluster, after):
@@ -55,31 +52,28 @@ def rescued(make_module_cluster, run_cli, tmp_path_factory):
     return cluster.up().connect(), said, folder / "found"
 
 
-@open_bug("an admin's upload of the found fields opens the run for good")
 def test_a_private_run_that_a_rescue_finds_stays_private(rescued):
     lake, said, found = rescued
-    try:
-        lake.ingest([path for path in found.iterdir() if PRIVATE.field(0) in path.read_bytes()])
-    except cubelake.BadRequest:
-        return
-    leaked = outsider(lake).download(PRIVATE.request([0]), partial=True)
-    assert not leaked or "--project" in said
+    files = [path for path in found.iterdir() if PRIVATE.field(0) in path.read_bytes()]
+    with pytest.raises(cubelake.BadRequest, match="rescue has lost"):
+        lake.ingest(files)
+    assert "--project" in said and "--expires" in said
+    lake.ingest(files, project="p1")
+    PRIVATE.check_readable(lake, [0])
+    assert not outsider(lake).download(PRIVATE.request([0]), partial=True)
 
 
-@open_bug("the report lists neither withdrawals nor corrections nor quotas")
 def test_a_rescue_warns_of_the_withdrawals_that_it_may_undo(rescued):
     _, said, _ = rescued
     assert all(word in said for word in ("withdraw", "correct", "quota"))
 
 
-@open_bug("the grace is counted by the clock of the machine that runs the rescue")
 def test_the_grace_after_a_rescue_does_not_rest_on_one_clock(rescued):
     lake, _, _ = rescued
     (step,) = lake.ingest(RUN.steps([0]), expires="1h").steps
     assert step.expires > time.time() + 2 * DAY
 
 
-@open_bug("a publication holds only for the stream names that the run had")
 def test_a_published_run_stays_published_under_another_stream_name(rescued):
     lake, _, _ = rescued
     lake.ingest(PUBLISHED.steps([0, 1]), project="p1", stream="spin-up")
@@ -88,7 +82,6 @@ def test_a_published_run_stays_published_under_another_stream_name(rescued):
     assert not outsider(lake).download(PUBLISHED.request(range(3)), partial=True).missing
 
 
-@open_bug("a rescue lengthens steps that had expired and been freed")
 def test_steps_that_had_expired_are_not_lost_after_a_rescue(make_cluster, run_cli, tmp_path):
     cluster = make_cluster(settings={"sealing": False, "seal_after": 0.5})
     lake = cluster.connect()
@@ -102,22 +95,27 @@ def test_steps_that_had_expired_are_not_lost_after_a_rescue(make_cluster, run_cl
     assert "lost" not in settled.stderr
 
 
-@open_bug("a gateway restarts for another store, though only its memory has the whole catalog")
-def test_a_gateway_keeps_the_catalog_for_a_rescue_into_another_store(make_cluster, run_cli):
+def test_a_gateway_keeps_the_catalog_for_a_rescue_into_another_store(
+    make_cluster, run_cli, tmp_path
+):
     cluster = make_cluster()
     lake = cluster.connect()
     index = settled_index(lake)
     lake.ingest(RUN.steps(range(3)))
     cluster.kill(ONE, TWO, THREE)
     config = cluster.config
-    config.sites["kestrel"].sqlite += ".moved"
+    old = Path(config.sites["kestrel"].sqlite)
+    config.sites["kestrel"].sqlite = str(old.with_name("moved.sqlite"))
     save_config(config, cluster.config_path)
     cluster.call("POST", "/v1/admin/reload")
+    for suffix in "", "-wal", "-shm":
+        Path(f"{old}{suffix}").unlink(missing_ok=True)
     forget_entries(cluster, THREE, index)
     lose_disks(cluster, ONE, TWO)
     cluster.start(THREE)
-    said = run_cli("rescue", cluster.config_path, GATEWAY).stdout
+    said = run_cli("rescue", cluster.config_path, GATEWAY, "--accept-loss", tmp_path / "f").stdout
     assert "No acknowledged change to it is lost" in said
+    RUN.check_readable(lake, range(3))
 
 
 def test_resuming_by_a_sequence_that_a_rescue_lost_skips_nothing(rescued):

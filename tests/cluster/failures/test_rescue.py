@@ -94,7 +94,7 @@ def test_lost_steps_are_handed_over_and_their_numbers_are_not_used_again(
         next(events)
 
     eventually(lambda: len(volume_files(cluster, THREE)) == 1)
-    lake.ingest(found)
+    lake.ingest(found, project="-")
     assert len({path.name for path in volume_files(cluster, THREE)} - old_volumes) == 2
     eventually(lambda: is_mended(lake))
     cluster.kill(TWO, THREE)
@@ -116,7 +116,7 @@ def test_a_sequence_from_before_a_run_was_lost_skips_no_step(make_cluster, rescu
     cluster.start(THREE)
     rescue(cluster, "--accept-loss", tmp_path / "found")
     cluster.up()
-    lake.ingest(RUN.steps([1, 2]), stream="run")
+    lake.ingest(RUN.steps([1, 2]), stream="run", project="-")
     with contextlib.suppress(cubelake.Conflict, cubelake.BadRequest):
         dates = [event.key["date"] for event in lake.subscribe("run", after=heard, timeout=0)]
         assert dates == ["19900102", "19900103"]

@@ -132,6 +132,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     retired: frozenset[str] = frozenset()  # nodes that are given no entries of the log
     editions: dict[str, Edition] = {}  # of each gateway's config
     is_new: bool = False  # so that the lake may have projects of which it has not been told
+    may_lack_runs: bool = False  # since a rescue, so that a run which looks new may be a project's
     clock: ClockNote | None = None
     anchored: int = 0  # the generation last anchored
     eras: list[Era] = []  # the latest

@@ -3,7 +3,6 @@
 import asyncio
 import math
 import textwrap
-import time
 from pathlib import Path
 
 import click
@@ -47,7 +46,8 @@ def rescue(config: Path, gateway: str, folder: Path | None) -> None:
 async def _rescue(config: LakeConfig, gateway: str, folder: Path | None) -> None:
     async with reach_site(config, gateway) as (catalog, nodes):
         findings = await survey(config, gateway, catalog, nodes)
-        spared_until = time.time() + config.settings.keep_aside
+        now = nodes.now()
+        spared_until = now + config.settings.keep_aside
         _report(findings, spared_until)
         if folder is None:
             click.echo("Nothing was changed. To go ahead, add --accept-loss FOLDER.")
@@ -56,7 +56,7 @@ async def _rescue(config: LakeConfig, gateway: str, folder: Path | None) -> None
             saved = await save_unrecorded(findings, folder)
             damaged = f" {fields - saved:,} more had no intact copy." if saved < fields else ""
             click.echo(f"Saved {counted(saved, 'field')} in {folder}.{damaged}")
-        await install(catalog.store, findings, spared_until)
+        await install(catalog.store, findings, now, spared_until)
         site = config.locate(gateway).site
         click.echo(f"{site} has a catalog again. `cubelake settle` waits for its copies.")
 
@@ -91,7 +91,10 @@ def _risks(findings: Findings, spared_until: float) -> list[str]:
     view, sizes = findings.view, findings.unrecorded_sizes()
     lines = [
         "Later changes MAY BE LOST: steps after those above, other streams, longer expiries,"
-        " cursors, drains, and revocations that no other site has heard of."
+        " cursors, drains, quotas, schedules, grid files, publications, and revocations that no"
+        " other site has heard of.",
+        "Steps that have since been withdrawn, corrected or replaced by a new attempt MAY BE SERVED"
+        " AGAIN, and reinstated ones hidden. Repeat those changes.",
     ]
     if findings.failed_entry:
         lines.append(f"Entry {findings.failed_entry:,} cannot be applied, and is left out.")
@@ -100,7 +103,8 @@ def _risks(findings: Findings, spared_until: float) -> list[str]:
     lines += [
         f"The nodes hold {counted(len(sizes), 'field')} ({size_text(sum(sizes))}) that the catalog"
         " does not name, of lost steps or unfinished uploads. They will be saved in FOLDER as GRIB,"
-        " and then put aside on the nodes."
+        " and then put aside on the nodes. The files keep no project or expiry: ingest each run"
+        " with its own --project (- for none) and --expires."
         if sizes
         else "The nodes that answer hold no field of a later step.",
         "The streams above will be ended, so that no sequence number is used twice: writers need"
@@ -112,5 +116,8 @@ def _risks(findings: Findings, spared_until: float) -> list[str]:
         lines.append(f"All parts of {counted(staged, 'unfinished step')} must be sent again.")
     for first in view.expiries_due(math.inf)[:1]:
         earliest = time_text(max(first, spared_until))
-        lines.append(f"No step will expire before {earliest}. Repeat any recent `extend` by then.")
+        lines.append(
+            f"No step that the nodes hold will expire before {earliest}."
+            " Repeat any recent `extend` by then."
+        )
     return lines

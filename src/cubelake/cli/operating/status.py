@@ -158,6 +158,14 @@ def _space_lines(seen: SiteStatus) -> Iterator[str]:
         if seen.least_parity is not None and seen.least_parity < parity:
             code = f"{data}+{parity} shards, but older stripes may lose only {seen.least_parity}"
         yield f"sealing: {seen.unsealed_share:.0%} not yet sealed; {code}"
+    elif why := why_copies_stay_missing(seen):
+        yield f"sealing: {why}"
+
+
+def why_copies_stay_missing(seen: SiteStatus) -> str | None:
+    if seen.missing_copies and not seen.code and seen.least_parity is not None:
+        return "stripes gain parity only while the setting `sealing` is on, and it is off"
+    return None
 
 
 def _alarms(seen: SiteStatus) -> Iterator[str]:

@@ -7,6 +7,7 @@ so nothing that they could have given out is given out again.
 import asyncio
 import contextlib
 import os
+from collections import defaultdict
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -21,6 +22,7 @@ from cubelake.catalog.log.rebuilding import new_generation, replay
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.rules import apply as rules
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.veils import ranges_of
 from cubelake.catalog.stores import Checkpoint
 from cubelake.catalog.stores.base import LogStore
 from cubelake.catalog.view import View
@@ -73,10 +75,12 @@ class Findings:
     def unrecorded_sizes(self) -> list[int]:
         return [size for copies in self.unrecorded.values() for size in _merged(copies).values()]
 
-    def volumes_not_found(self) -> int:
+    def volumes_found(self) -> set[int]:
         found = set[int]().union(*self.held.values())
-        found = found.union(*(stripe.info.volumes for stripe in self.stripes.values()))
-        volumes = self.state.tables.volumes
+        return found.union(*(stripe.info.volumes for stripe in self.stripes.values()))
+
+    def volumes_not_found(self) -> int:
+        found, volumes = self.volumes_found(), self.state.tables.volumes
         return sum(
             1
             for number in volumes.keys() - found
@@ -166,7 +170,7 @@ async def save_unrecorded(findings: Findings, folder: Path) -> int:
     return saved
 
 
-async def install(store: LogStore, findings: Findings, spared_until: float) -> None:
+async def install(store: LogStore, findings: Findings, now: float, spared_until: float) -> None:
     """Writes the rescued catalog to the store, where gateways load it as any rebuilt one.
 
     If an `extend` may be lost, no step expires before `spared_until`, so that it can be repeated.
@@ -178,11 +182,26 @@ async def install(store: LogStore, findings: Findings, spared_until: float) -> N
     state.tables.retired = frozenset()  # They may be the only nodes that are left.
     if not findings.whole:
         _allow_for_lost_entries(state, findings.held, findings.stripes)
-        for name, stream in state.tables.streams.items():
-            if stream.live_fields:
-                rules.apply(state, records.Lengthen(name, 1, stream.last, spared_until))
+        _spare_steps(findings, now, spared_until)
     if not await store.restore(0, Checkpoint(new_generation(), state.index, state.pack()), 0):
         raise Conflict("the catalog came back meanwhile, so it was left as it is")
+
+
+def _spare_steps(findings: Findings, now: float, until: float) -> None:
+    """Lengthens all but those that lost entries have expired and freed, which would seem lost."""
+    state, found = findings.state, findings.volumes_found()
+    stored = defaultdict[str, list[tuple[int, int]]](list)
+    for number, volume in state.tables.volumes.items():
+        if findings.silent or number in found or volume.sealed_in in found:
+            for name, first, last in volume.spans:
+                stored[name].append((first, last))
+    for name, stream in state.tables.streams.items():
+        if stream.live_fields:
+            is_spared, start = stream.expiry_array() > now, stream.first_kept
+            for first, last in stored[name]:
+                is_spared[max(first - start, 0) : max(last + 1 - start, 0)] = True
+            for first, last in ranges_of(np.flatnonzero(is_spared) + start):
+                rules.apply(state, records.Lengthen(name, first, last, until))
 
 
 def _allow_for_lost_entries(
@@ -202,6 +221,7 @@ def _allow_for_lost_entries(
             if not volume.stripe:  # Repair finds a shard wherever it is.
                 rules.apply(state, records.Place(number, volume.placed, [*volume.disks, disk]))
     tables.next_volume += LEAP
+    tables.may_lack_runs = True
     for stream in tables.streams.values():
         stream.terminated = True
 

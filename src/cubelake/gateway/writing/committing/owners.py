@@ -95,7 +95,7 @@ async def find_owners(
     samples = list({(one.stream, one.variable): one for one in fields}.values())
     known = all(view.owner_by_name(one.stream) and view.streams_of(one.variable) for one in samples)
     is_all_open = not (terms.project or view.has_projects or (not known and view.had_projects))
-    is_alone = registry.is_alone and (known or not terms.projects)
+    is_alone = registry.is_alone and (known or not _why_name_project(view, terms))
     if is_all_open and (is_alone or (known and _goes_on_openly(view, samples, terms))):
         return Owners()
     defaults = _default_names(view, samples)
@@ -103,7 +103,8 @@ async def find_owners(
         await catalog.sync()
     if terms.project and not terms.dry_run:
         await _settle_doubts(catalog, registry, defaults, terms.project, terms.projects)
-    owners = await _ask_and_choose(catalog.view, registry, summaries, defaults, terms)
+    forecasts = {run.name for run in by_run(view, samples) if run.base is not None}
+    owners = await _ask_and_choose(catalog.view, registry, summaries, defaults, forecasts, terms)
     for run in owners.begins:
         await registry.prepare(run)
     owners.check(catalog.view)
@@ -128,25 +129,40 @@ def opened_by(view: View, fields: list[UploadedField], terms: Terms, owners: Own
 
 
 async def _ask_and_choose(
-    view: View, registry: Registry, summaries: Summaries, defaults: Defaults, terms: Terms
+    view: View,
+    registry: Registry,
+    summaries: Summaries,
+    defaults: Defaults,
+    forecasts: set[str],
+    terms: Terms,
 ) -> Owners:
     """Keys that turn out to be open are reserved as such, so that the writer need not ask again."""
     pairs = ((name, one) for name, own in defaults.items() for one in own)
     asked = sorted({one for name, one in pairs if _must_ask(view, name, one, terms)})
     holders = await registry.owners_elsewhere(asked)
-    owners = _Chooser(view, terms, holders, summaries).choose(defaults)
-    for name, project in owners.by_keys.items() if terms.projects else ():
+    owners = _Chooser(view, terms, holders, summaries).choose(defaults, forecasts)
+    why = _why_name_project(view, terms)
+    for name, project in owners.by_keys.items() if why else ():
         if not (project or holders.has_open(view, name)):
             raise BadRequest(
-                f"{name!r} would be open to all, for good, and this token is in a project. Nothing"
-                f" was saved: name the `project`, or give {NO_PROJECT!r} for none"
+                f"{name!r} would be open to all, for good, and {why}. Nothing was saved:"
+                f" name the `project`, or give {NO_PROJECT!r} for none"
             )
     if holders.silent or terms.dry_run or terms.projects == ():
         return owners
     free = (one for one in asked if not (owners.by_keys[one] or any(holders.projects_of(one))))
     if await registry.reserve([*map(RunName, free)]):
         return owners
-    return _Chooser(view, terms, replace(holders, silent=True), summaries).choose(defaults)
+    return _Chooser(view, terms, replace(holders, silent=True), summaries).choose(
+        defaults, forecasts
+    )
+
+
+def _why_name_project(view: View, terms: Terms) -> str | None:
+    """Why this writer must say so to begin an open run, if it must."""
+    if terms.projects is None and view.may_lack_runs:
+        return "may be a project's run that this site's rescue has lost"
+    return "this token is in a project" if terms.projects else None
 
 
 def _default_names(view: View, samples: list[UploadedField]) -> Defaults:
@@ -205,12 +221,15 @@ class _Chooser:
         self._view, self._terms, self._holders, self._summaries = view, terms, holders, summaries
         self.owners = Owners()
 
-    def choose(self, defaults: Defaults) -> Owners:
+    def choose(self, defaults: Defaults, forecasts: set[str]) -> Owners:
+        """Each start under the default names `forecasts` is a run, and is published by itself."""
         for name, own in defaults.items():
-            self._decide(name, own, self._summaries.owner_of(name))
+            self._decide(name, own, self._summaries.owner_of(name), forecasts)
         return self.owners
 
-    def _decide(self, name: str, defaults: list[str], heard: Owner | None) -> None:
+    def _decide(
+        self, name: str, defaults: list[str], heard: Owner | None, forecasts: set[str]
+    ) -> None:
         """`heard` is the owner of that name in another site's summary."""
         named = self._view.owner_by_name(name)
         here = {
@@ -228,6 +247,8 @@ class _Chooser:
             project = doubt.stand_in(self._terms.projects)
         there = (one for default in defaults for one in self._holders.found.get(default, ()))
         shown = any(one.project == project and name in one.published for one in there)
+        if project and defaults and forecasts.isdisjoint(defaults):
+            shown = shown or all(self._is_published(one, project) for one in defaults)
         owner = named or Owner(project, shown or heard == Owner(project, True))
         if owner.published and any(self._is_private(name, one, project) for one in defaults):
             if named:
@@ -247,6 +268,14 @@ class _Chooser:
             )
         self.owners.by_name[name] = owner
         self.owners.by_keys.update(dict.fromkeys(defaults, project))
+
+    def _is_published(self, default: str, project: str) -> bool:
+        """Whether the run is, under all the names that it has here or else under any elsewhere."""
+        if here := self._view.streams_by_default_name(default).sources:
+            return all((self._view.owner_by_name(source) or OPEN).published for source in here)
+        there = (one for one in self._holders.found.get(default, ()) if one.project == project)
+        record = self._view.record(RunName(default, project))
+        return bool(record.published) or any(one.published for one in there)
 
     def _is_private(self, name: str, default: str, project: str) -> bool:
         """Whether a run that is to be saved under another name has begun, and is not published."""
