@@ -1,14 +1,22 @@
 # 413. One slow node or reader can stall ingest or sealing
 
-**Status:** open, and not yet tried.
+**Status:** partly fixed.
 
 **Found by** a model reading the journal for what was left unfixed.
 
-**How it showed.** By reading (B6, B7): a site of three nodes has no other node to take a slow one's copy. Sealing jobs that wait for slow readers may take every slot. A copy loses a whole
-layer's work with its gateway. See [long links](../long-links.md) and [copying](../copy.md).
+**How it showed.** By reading (B6, B7), three ways:
 
-**Cause.** As above.
+1. Sealing jobs that wait for a slow reader take every slot. A test on real processes showed it: with one stalled reader and eight runs that had partly expired, a new step was not sealed in 60 s.
+2. A site of three nodes ingests at the pace of the slowest. See [long links](../long-links.md).
+3. A copy loses a whole layer's work with its gateway. See [copying](../copy.md).
 
-**Fix.** None yet.
+**Cause.** A stripe that leaves out expired fields is recorded only once older requests have ended, and its job counted as running meanwhile.
+Three nodes have no other to take a slow one's copy. A copy commits a layer at a time, since less would show half steps.
 
-**Tests.** None, since none has been reproduced.
+**Fix.** A job whose stripe is built leaves its slot to new volumes. Jobs that drop expired fields still count each other, since each takes room for a second stripe.
+
+The other two are open, and were neither reproduced nor tried. To go on without the slow node, a site would have to acknowledge two copies while it could have three. The manual says to add a node, or to stop the slow one.
+
+**Cost.** None.
+
+**Tests.** `test_stripes_that_wait_for_a_slow_reader_hold_up_no_other_sealing` in `tests/cluster/upkeep/test_expiry.py`.

@@ -77,6 +77,31 @@ def test_a_slow_reader_outlasts_expiry_and_a_drain(make_cluster):
     eventually(lambda: not any(n["draining"] and n["volumes"] for n in lake.status()["nodes"]))
 
 
+def test_stripes_that_wait_for_a_slow_reader_hold_up_no_other_sealing(make_cluster):
+    cluster = make_cluster(SkippingCluster, settings={"seal_after": 1})
+    lake, read, days = cluster.connect(), Simulation(nside=256), range(24)
+    lake.ingest(read.steps(days))
+    runs = [Simulation(f"01{number:02}") for number in range(8)]  # more than can be built at once
+    for run in runs:
+        lake.ingest(run.steps(range(4)), expires=BRIEF)
+        lake.extend(run.request([0]), "9d")
+    eventually(lambda: not lake.status()["unsealed_bytes"])
+    whole = {"type": "boundingbox", "points": [[-90, 0], [90, 360]]}
+    gateway = cluster.config.sites["kestrel"].gateways[0]
+    connection = http.client.HTTPConnection(gateway.host, gateway.port)
+    body = json.dumps({"request": read.request(days, feature=whole)})
+    connection.request("POST", "/v1/extract", body, {"Authorization": f"Bearer {cluster.token}"})
+    response = connection.getresponse()
+    cluster.expire_brief_steps()
+    eventually(lambda: expired_steps(lake) == 3 * len(runs))
+    time.sleep(3)  # long enough for their stripes to be built again
+    lake.ingest(Simulation("0200").steps([0]))
+    eventually(lambda: not lake.status()["unsealed_bytes"], timeout=60)
+    read.check(assemble(response), days)
+    for run in runs:
+        run.check_readable(lake, [0])
+
+
 def test_half_steps_are_reclaimed(make_cluster):
     cluster, run = make_cluster(settings={"abandon_after": 2}), Simulation(nside=256)
     lake = cluster.connect()

@@ -42,7 +42,11 @@ class Round:
     def assign(self, family: int, units: list[Unit], *, is_small: bool = False) -> None:
         """Adds a job to the backlog's, if it can start now. A family runs one small job at most."""
         volumes, jobs = sorted(n for unit in units for n in unit.volumes), self._backlog.jobs
-        are_busy = len(jobs) >= JOBS_A_NODE * len(self.health.disks)
+        # One that will wait for readers counts those that do, since each holds a second stripe.
+        will_wait = any(unit.number in self._backlog.dead_since for unit in units)
+        are_busy = sum(will_wait or not job.is_built for job in jobs) >= JOBS_A_NODE * len(
+            self.health.disks
+        )
         is_too_large = _bytes_of(units) >= self.refused_bytes
         waits = is_small and any(job.is_small and job.family == family for job in jobs)
         if are_busy or waits or is_too_large or not (job := self._job_for(family, units)):
@@ -85,7 +89,7 @@ class Round:
         held, promised = self._held(units), room.promised_to(jobs)
         roomy = room.builders(self.health, scratch_bytes(size, by_copying=by_copying), promised)
         nodes = self._nodes.answering([disk for disk in roomy if disk in held] or roomy)
-        loads = Counter(job.builder for job in jobs)
+        loads = Counter(job.builder for job in jobs if not job.is_built)
         idle = [disk for disk, node in nodes.items() if loads[node] < JOBS_A_NODE]
         if nodes and not idle:
             return None

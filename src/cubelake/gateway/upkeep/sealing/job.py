@@ -33,6 +33,7 @@ class SealJob:
     cubes: bool = False
     by_copying: bool = False  # the layers of stripes of cubes
     stripe: int = 0  # once the catalog has numbered it
+    is_built: bool = False  # It may then wait for readers, and leaves its node to other jobs.
 
 
 def scratch_bytes(size: int, *, by_copying: bool) -> int:
@@ -65,6 +66,7 @@ async def run(
     else:
         call.same_as = _stripe_of_just(members, catalog.view.volumes, locator, job.cubes)
     info = await job.builder.control.ask(call)
+    job.is_built = True
     if has_expired:  # An older request may still read what the stripe leaves out.
         await requests.outlast(taken_at)
     volumes = catalog.view.volumes
