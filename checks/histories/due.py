@@ -13,7 +13,9 @@ from checks.histories.model import Run
 def surely_missing(run: Run) -> set[Key]:
     readable = run.readable()
     series = Counter(key[:2] for key in readable)  # One date may be that of a constant field.
-    days = [key.day for key in readable if series[key[:2]] > 1 or key in run.declared] or [0]
+    days = [
+        key.day for key in readable if series[key[:2]] > 1 or run.declared.get(key) == "daily"
+    ] or [0]
     missing = set()
     for member, param in {key[:2] for key in readable}:
         own = [Key(member, param, day) for day in DAYS]

@@ -44,21 +44,55 @@ def _was_uploaded_to_two_sites(scene: Scene) -> bool:
     )
 
 
-def _expired_at_two_sites(scene: Scene) -> bool:
-    gone = [
-        one for one in scene.after.held if one.key in scene.found.keys and one.state == "expired"
-    ]
-    return len({one.site for one in gone}) > 1 and len({one.version for one in gone}) > 1
+def _expired_and_saved_elsewhere(scene: Scene) -> bool:
+    held = [one for one in scene.after.held if one.key in scene.found.keys]
+    return any(
+        old.state == "expired" and old.key == new.key and old.site != new.site
+        for at, old in enumerate(held)
+        for new in held[at + 1 :]
+        if new.version != old.version
+    )
+
+
+def _supersede_only_extends_variables(scene: Scene) -> bool:
+    last, readable = scene.history[-1], scene.before.readable()
+    new = [key for key in last.keys if key not in readable]
+    unchanged = last.again or len(new) == len(last.keys)
+    follow = not any(old[:2] == key[:2] and old > key for key in new for old in readable)
+    return last.supersede and last.attempt is None and unchanged and follow
+
+
+def _supersede_repeats_a_silent_site(scene: Scene) -> bool:
+    last, run = scene.history[-1], scene.before
+    repeats = run.silent and any(one.key in last.keys for one in run.live(run.silent))
+    return bool(repeats) and last.supersede and last.again and last.attempt is None
 
 
 def _gaps_were_superseded(scene: Scene) -> bool:
     hidden = {one.key for one in scene.after.held if one.state in ("superseded", "expired")}
-    return scene.found.keys <= hidden and "superseded" in scene.found.detail
+    variables = {key[:2] for key in hidden & scene.found.keys}
+    return (
+        all(key[:2] in variables for key in scene.found.keys) and "superseded" in scene.found.detail
+    )
 
 
 def _days_were_at_several_sites(scene: Scene) -> bool:
     days = {key.day for key in scene.found.keys}
     return len({one.site for one in scene.after.held if one.key.day in days}) > 1
+
+
+def _job_restarts_without_a_number(scene: Scene) -> bool:
+    *earlier, last = scene.history
+    has_written = last.job and any(call.job == last.job for call in earlier)
+    return bool(has_written) and last.supersede and last.attempt is None
+
+
+def _gaps_are_at_the_ends(scene: Scene) -> bool:
+    readable = scene.after.readable()
+    return all(
+        len({key.day < gap.day for key in readable if key[:2] == gap[:2]}) == 1
+        for gap in scene.found.keys
+    )
 
 
 CASES = [
@@ -75,9 +109,9 @@ CASES = [
         "ingest params=165 site=orca; ingest site=lynx again; withdraw days=3 site=orca",
     ),
     Case(
-        "a field that was saved again at another site is not announced once it has expired",
-        "subscriber: a field is never announced",
-        _expired_at_two_sites,
+        "a field that expired and was saved again at another site is announced wrongly",
+        ("subscriber: a field is never", "subscriber: a withdrawal is", "subscriber: an event rep"),
+        _expired_and_saved_elsewhere,
         "ingest days=1 site=lynx attempt=1 expires=1; wait;"
         "ingest days=1 site=kestrel attempt=4 expires=2; wait",
     ),
@@ -95,6 +129,33 @@ CASES = [
         _days_were_at_several_sites,
         "ingest params=167 days=2 site=lynx expires=1; wait;"
         "ingest params=165 days=1/2 site=kestrel; ingest days=2 site=kestrel attempt=2",
+    ),
+    Case(
+        "supersede without a number lets a replaced job write on",
+        ("ingest gets no refusal, not Conflict", "step gets no refusal, not Conflict"),
+        _job_restarts_without_a_number,
+        "ingest site=orca; ingest days=3 site=orca job=1 supersede;"
+        "ingest days=2/3 site=orca job=2 supersede; ingest days=2 site=orca job=1 supersede",
+    ),
+    Case(
+        "a partial answer leaves out gaps of a variable that begins later than another",
+        "`all` lists only some gaps",
+        _gaps_are_at_the_ends,
+        "ingest members=1 days=1 site=lynx; withdraw members=1 params=167 days=1;"
+        "ingest days=3/4 site=orca; ingest params=167 days=3/4 site=lynx again",
+    ),
+    Case(
+        "supersede opens no attempt for steps that are not there, before another variable's",
+        ("a field is readable that should not be", "a receipt names another attempt"),
+        _supersede_only_extends_variables,
+        "ingest params=165 days=3 site=orca; ingest params=167 days=2 site=orca supersede",
+    ),
+    Case(
+        "supersede takes a repeat of a silent site's fields for a restart",
+        ("a field is not readable", "a receipt names another attempt"),
+        _supersede_repeats_a_silent_site,
+        "ingest site=orca; ingest days=4 site=lynx attempt=1; cut site=orca;"
+        "ingest params=167 days=3/4 site=lynx supersede again",
     ),
 ]
 

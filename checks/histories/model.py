@@ -48,6 +48,7 @@ class Job:
     named: int | None = None
     opened: int | None = None
     sent: set[tuple[Key, int]] = field(default_factory=set)
+    earlier: set[tuple[Key, int]] = field(default_factory=set)  # than its attempt
     last_day: int = 0
 
 

@@ -34,9 +34,11 @@ def _save(run: Run, call: Call, versions: Versions, job: Job) -> None:
     steps = sorted({(key.member, key.day) for key in versions})
     _mind_the_silent_site(run, call, versions, changed)
 
-    claim = call.attempt
+    claim, first = call.attempt, 0
     if claim is None and call.supersede:
         claim = _restart(run, call, versions, changed, job)
+        if claim != job.opened and not changed and _only_goes_further(run, call):
+            first = min(key.day for key in versions if key not in readable)
     own = {member: _attempt_of(run, job, member) if claim is None else claim for member, _ in steps}
     overtaken = [step for step in steps if run.attempts.get(step, 0) > own[step[0]]]
     if overtaken:  # 2 and 5
@@ -46,6 +48,7 @@ def _save(run: Run, call: Call, versions: Versions, job: Job) -> None:
         if not (repeats and run.either()):
             raise Refused("Conflict")
     taken = [step for step in steps if claim is not None and run.attempts.get(step, 0) < claim]
+    taken = [step for step in taken if step[1] >= first]
     if not call.replace and any(_step(key) not in taken for key in changed):
         raise Refused("Conflict")
     if call.kind == "step":
@@ -53,7 +56,7 @@ def _save(run: Run, call: Call, versions: Versions, job: Job) -> None:
 
     if claim is not None:
         if call.supersede:  # 3
-            first = _first_day(run, call, versions)
+            first = first or _first_day(run, call, versions)
             later = [(member, day) for member in own for day in DAYS if day >= first]
             taken += [step for step in later if run.attempts.get(step, 0) < claim]
         for step in set(taken):
@@ -61,6 +64,10 @@ def _save(run: Run, call: Call, versions: Versions, job: Job) -> None:
     for step in steps:  # 4
         if not _has_fields(run, step):
             run.attempts[step] = max(run.attempts.get(step, 0), own[step[0]])
+    if call.attempt is None and claim is not None and claim != job.opened:
+        job.earlier, job.sent, job.opened = job.earlier | job.sent, set(), claim
+        for one in run.held:
+            one.sent_by.discard(call.job or 0)
     _store(run, call, versions)
 
     run.attempt = max(run.attempts.get(step, 0) for step in steps)
@@ -68,8 +75,6 @@ def _save(run: Run, call: Call, versions: Versions, job: Job) -> None:
         job.attempts[member] = max(attempt, job.attempts.get(member, 0))
     if call.attempt is not None:
         job.named = max(call.attempt, job.named or 0)
-    elif claim is not None:
-        job.opened = claim
     job.sent |= set(versions.items())
     job.last_day = max(call.days)
 
@@ -115,8 +120,8 @@ def _restart(run: Run, call: Call, versions: Versions, changed: set[Key], job: J
             anew = call.days[0] < job.last_day or (call.days[0] == job.last_day and run.either())
         else:
             anew = any((key, readable[key]) in job.sent for key in changed)
-            resent = any(key in versions and versions[key] != version for key, version in job.sent)
-            anew = anew or (resent and run.either())  # a field of the job that is hidden by now
+            resent = any(versions.get(key, old) != old for key, old in job.sent | job.earlier)
+            anew = anew or (resent and run.either())  # a field that is hidden, or from before
         if not anew:
             return joined
     if not changed:
@@ -124,15 +129,24 @@ def _restart(run: Run, call: Call, versions: Versions, changed: set[Key], job: J
         steps, days = {_step(key) for key in readable}, {key.day for key in readable}
         hidden = {one.key for one in run.held}
         may_add = call.kind == "ingest" or not new  # `lake.step` may take it for a restart.
+        ends = [max((k for k in readable if k[:2] == key[:2]), default=key) for key in new]
+        may_add &= all(end <= key or end in versions for key, end in zip(new, ends, strict=True))
         if may_add and all(_step(key) in steps and key not in hidden for key in new):
             return None
+        if not any(key.member in call.members for key in readable) and run.either():
+            return None  # These members begin, as a run does.
         days |= {one.key.day for one in run.held if one.state == "withdrawn"}
         if all(key.day in days for key in new) and run.either():
             return None  # Is another member, or a withdrawn field, a variable that is added?
-    if not run.held and run.reads("a run that begins with supersede is attempt 0"):
-        return 0
     current = _current(run, [*call.members], "the next attempt is that of the whole run")
     return max(current, joined or 0) + 1
+
+
+def _only_goes_further(run: Run, call: Call) -> bool:
+    readable = run.readable()
+    last = max((key.day for key in readable if key.member in call.members), default=0)
+    new = [key.day for key in call.keys if key not in readable]
+    return 0 < last < min(new, default=0)
 
 
 def _first_day(run: Run, call: Call, versions: Versions) -> int:
@@ -186,7 +200,7 @@ def _store(run: Run, call: Call, versions: Versions) -> None:
         if mine is None:
             mine = Held(call.site, key, version, run.attempts[_step(key)], 0, 0, run.calls)
             run.held.append(mine)
-        if call.supersede and call.job:
+        if call.supersede and call.job and not run.jobs[call.job].opened:
             mine.sent_by.add(call.job)
         mine.most = max([mine.most, *(one.most for one in old)])
         run.keep(mine, max([call.expires, *(one.least for one in old)]))
@@ -238,8 +252,8 @@ def _add_part(run: Run, call: Call, versions: Versions) -> None:
     """Rule 8, and "Parts" in docs/ingest.md."""
     assert call.attempt is not None
     attempts = [run.attempts.get(_step(key), 0) for key in versions]
-    if max(attempts) > call.attempt:
-        raise Refused("Conflict")
+    if max(attempts) > call.attempt and (_is_written_here(run, call) or run.either()):
+        raise Refused("Conflict")  # Otherwise it is refused with the last part.
     sent = [
         *versions,
         *(key for part in run.parts for key in part.versions if key.day in call.days),
@@ -270,6 +284,12 @@ def _add_part(run: Run, call: Call, versions: Versions) -> None:
     expires = max(call.expires, mate.call.expires)
     whole = Call("part", days=call.days, site=call.site, attempt=call.attempt, expires=expires)
     _save(run, whole, mate.versions | versions, Job())
+
+
+def _is_written_here(run: Run, call: Call) -> bool:
+    steps = {_step(key) for key in call.keys}
+    here = run.live(call.site)
+    return any(_step(one.key) in steps and one.attempt > (call.attempt or 0) for one in here)
 
 
 def _have_in_common(one: Call, other: Call) -> bool:

@@ -13,6 +13,13 @@ field that became readable, with `expired` if it missed it.
 python -m checks.histories --real --strict --calls 'ingest days=1 site=lynx attempt=1 expires=1; wait; ingest days=1 site=kestrel attempt=4 expires=2; wait'
 ```
 
+In the simulator, a late subscriber has also got the expired version's event after the withdrawal of
+the newer one, and so two steps in a row for one field:
+
+```sh
+python -m checks.histories --strict --seeds 1174:1175
+```
+
 **Cause.** Not traced.
 
 **Fix.** None yet. Announce the second version as expired.
