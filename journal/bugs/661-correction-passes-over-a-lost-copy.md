@@ -1,6 +1,6 @@
 # A correction passes over a copy that another site has lost
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the storage core.
 
@@ -14,8 +14,12 @@ at every site, and lasts as long as their copies (M8).
 no node can give. `Committer._rivals` goes only by digests, so that site gets no order, and its
 expiry is not inherited.
 
-**Fix.** None yet. With `replace`, count a key that has a place at another site and no digest as a
-rival, as `sort_out` does for a lost field at the writer's own site.
+**Fix.** A correction counts a key that another site has, with no digest, as a rival
+(`Committer._recognize_lost`). So it is hidden, and its expiry is inherited. It is left alone if its
+step's checksum shows the same bytes.
 
-**Tests.** `test_a_correction_hides_and_outlasts_a_copy_that_is_lost` in
-`tests/cluster/failures/test_lost_copies.py` is expected to fail.
+**Cost.** One more call to each site that has lost such fields. Where the checksum cannot tell,
+`replace` hides a lost copy even of the same bytes. The field that was sent then lasts as long as
+that copy.
+
+**Tests.** The two tests of corrections in `tests/cluster/failures/test_lost_copies.py`.

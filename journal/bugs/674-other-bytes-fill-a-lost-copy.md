@@ -1,6 +1,6 @@
 # Other bytes take the place of one lost field of a copied step
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the storage core.
 
@@ -15,7 +15,12 @@ other bytes for a saved key get `Conflict`, and a snapshot never changes (S11, M
 if another site has any digest for its key, even one that differs. `Replacer.decide` refuses rivals
 only among new and differing fields, and this one counts as replayed.
 
-**Fix.** None yet. Count a lost field as differing if its key has a rival.
+**Fix.** A lost field that its step's checksum cannot vouch for counts as differing if another site
+has other bytes for its key (`Sorting.doubt`). It then needs `replace`, and is a new version. An
+upload to another site passed over a lost field too, and now gets `Conflict` if the checksum shows
+other bytes.
 
-**Tests.** `test_other_bytes_do_not_restore_one_lost_field_of_a_copied_step` in
-`tests/cluster/failures/test_lost_copies.py` is expected to fail.
+**Cost.** One more call to a site that has lost any of an upload's keys. Where the checksum cannot
+tell, that upload is saved, as it is while that site is silent.
+
+**Tests.** The two tests of other bytes in `tests/cluster/failures/test_lost_copies.py`.

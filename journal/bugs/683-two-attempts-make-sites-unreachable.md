@@ -1,6 +1,6 @@
 # Two attempts that go on at two sites make reads call a site unreachable
 
-**Status.** Open.
+**Status.** Partly fixed.
 
 **Found by.** A model testing the storage core.
 
@@ -15,8 +15,15 @@ urgent, whatever its member and time. An answer then needs both sites to have he
 facts. `gateway/coordinator/answer.py` gives them `CATCH_UPS` rounds, in which the jobs make new
 ones, and then leaves a site out.
 
-**Fix.** None yet. Count as contested only claims for the same members, and compare only the facts
-that reach the request's times.
+**Fix.** A claim is contested only by claims for its own members, or as its attempt begins a member.
+So members that go on at different sites under different attempts hold up no read. Two attempts that
+go on at two sites for one member still do, even for other times. Comparing only the facts that
+reach a request's times was not built: a claim's stamp moves as it grows, so a snapshot that was
+given could later be refused.
 
-**Tests.** `test_a_saved_step_is_whole_while_two_attempts_go_on_at_two_sites` in
+**Cost.** None.
+
+**Tests.** `test_answers_wait_for_a_claim_only_if_another_attempt_may_be_at_its_member` in
+`tests/simulations/test_between_sites.py`.
+`test_a_saved_step_is_whole_while_two_attempts_go_on_at_two_sites` in
 `tests/cluster/simulations/test_changes_to_saved_steps.py` is expected to fail.

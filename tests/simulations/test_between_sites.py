@@ -171,6 +171,21 @@ def test_a_restart_opens_an_attempt_though_the_runs_site_answers_only_in_part():
     )
 
 
+def test_answers_wait_for_a_claim_only_if_another_attempt_may_be_at_its_member():
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    days = iter(range(1, 10))
+
+    def is_urgent(site, member):
+        site.hear(orca if site is lynx else lynx)
+        before, day = site.record.urgent, next(days)
+        site.save(day, day, members=[member], attempt=1 + sites.index(site), sees_others=True)
+        return site.record.urgent != before
+
+    assert is_urgent(orca, 0) and is_urgent(lynx, 1)  # Both attempts are new.
+    assert not is_urgent(orca, 0) and not is_urgent(lynx, 1)
+    assert is_urgent(lynx, 0) and is_urgent(orca, 0)
+
+
 @pytest.mark.parametrize("version", [2, 4])
 def test_a_site_hears_of_all_restarts_of_one_that_has_not_been_upgraded(version):
     lynx = Site("lynx")

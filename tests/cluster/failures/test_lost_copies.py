@@ -1,6 +1,5 @@
 """What writers' calls do when one of two sites has lost a field."""
 
-import contextlib
 import time
 
 import pytest
@@ -46,12 +45,27 @@ def test_a_repeated_copy_restores_a_field_that_is_damaged_at_its_target(cluster)
     assert missing_at_lynx(lake, run) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lost copy is passed over")
 def test_a_correction_hides_and_outlasts_a_copy_that_is_lost(cluster):
     lake = copy_and_lose(cluster, Simulation("l002"), delete)
     receipt = lake.ingest(Simulation("l002", seed=1).field(0), replace=True)
     assert {one.site for one in receipt.hidden} == {"orca", "lynx"}
     assert receipt.steps[0].expires > time.time() + 360 * DAY
+
+
+def test_a_correction_with_the_same_bytes_leaves_a_lost_copy_alone(cluster):
+    lake = copy_and_lose(cluster, run := Simulation("l008"), delete)
+    assert lake.ingest(run.field(0), replace=True).hidden == []
+
+
+def test_other_bytes_are_refused_for_a_step_that_only_another_site_had(cluster):
+    lake, run = cluster.connect("orca"), Simulation("l009")
+    lake.ingest(run.field(0), "lynx")
+    lose(cluster, run, delete)
+    eventually(lambda: missing_at_lynx(lake, run) == ["lost"])
+    with pytest.raises(cubelake.Conflict, match="lynx holds different bytes"):
+        lake.ingest(Simulation("l009", seed=1).field(0), "orca")
+    lake.ingest(run.field(0), "orca")
+    run.check_readable(lake, [0], ["2t"])
 
 
 def test_a_moved_field_can_be_reinstated_once_its_copy_is_lost(cluster):
@@ -83,15 +97,16 @@ def test_a_field_is_not_reinstated_if_a_later_version_of_it_is_lost(cluster):
     assert lake.reinstate({"expver": old.expver}).steps == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they are saved in the lost place")
 def test_other_bytes_do_not_restore_one_lost_field_of_a_copied_step(cluster):
     lake, run = cluster.connect("orca"), Simulation("l004")
     lake.ingest(run.steps([0]))
     lake.copy({"expver": run.expver}, "lynx")
     lose(cluster, run, delete)
-    with contextlib.suppress(cubelake.Conflict):
+    with pytest.raises(cubelake.Conflict):
         lake.ingest(Simulation("l004", seed=1).field(0), "lynx")
     assert missing_at_lynx(lake, run) == ["lost"]
+    lake.ingest(Simulation("l004", seed=1).field(0), replace=True)
+    Simulation("l004", seed=1).check_readable(lake, [0], ["2t"])
 
 
 def test_a_waiting_part_that_was_lost_can_be_sent_again(cluster):

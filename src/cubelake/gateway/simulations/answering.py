@@ -90,16 +90,17 @@ class Answerer:
             compared.sent = view.sent_by(call.job)
             if call.ahead:
                 compared.heads = heads_by_member(view, run)
-            which, addresses = np.frombuffer(call.which, "<i8").tolist(), {}
+            which, held = np.frombuffer(call.which, "<i8").tolist(), {}
             fields = [*zip(which, Moments.unpack(call.moments).pairs(), strict=True)]
             for at, (variable, moment) in enumerate(fields):
                 number = numbers[variable] if latest[variable] else None
                 if number is not None and (saved := view.locate(number, moment)):
-                    addresses[at] = saved.address
-                    if call.places or compared.sent:
-                        compared.places[at] = Place(saved.stream.name, saved.sequence, number)
-                        compared.expiries[at] = saved.stream.expiry(saved.sequence)
-            digests = await self._reader.digests(list(addresses.values()))
+                    held[at] = saved, number, saved.stream.expiry(saved.sequence)
+            digests = await self._reader.digests([saved.address for saved, *_ in held.values()])
+            for (at, (saved, number, expiry)), digest in zip(held.items(), digests, strict=True):
+                if call.places or compared.sent or not digest:
+                    compared.places[at] = Place(saved.stream.name, saved.sequence, number)
+                    compared.expiries[at] = expiry
             if view.format >= 4:
                 keys = {
                     (n, when): at
@@ -107,7 +108,7 @@ class Answerer:
                     if (n := numbers[v]) is not None
                 }
                 compared.withdrawn = await self._withdrawn(view, call.span, keys)
-        compared.digests = {at: own for at, own in zip(addresses, digests, strict=True) if own}
+        compared.digests = {at: own for at, own in zip(held, digests, strict=True) if own}
         return compared
 
     async def _withdrawn(

@@ -93,7 +93,7 @@ class Compared(msgspec.Struct):
     digests: dict[int, bytes]  # by place among the fields asked, of those that the site can read
     latest: list[Moment | None]  # each variable's last readable field, from the span's first on
     seen: Versions | None = None  # of the site's record. None before format 3
-    places: dict[int, Place] = {}  # as `digests`, if asked for
+    places: dict[int, Place] = {}  # of its lost fields, and of the others if asked for
     mark: str = ""
     in_doubt: bool = False  # Just one of the two sites knows the project, so their records differ.
     expiries: dict[int, float] = {}  # as `places`

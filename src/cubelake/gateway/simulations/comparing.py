@@ -15,6 +15,7 @@ from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.simulations import lost_fields
 from cubelake.gateway.simulations.answering import Answerer
 from cubelake.gateway.simulations.calls import (
     Compare,
@@ -69,7 +70,7 @@ class Elsewhere:
     latest: dict[tuple[Run, int], Moment] = field(default_factory=dict)  # of each variable
     # Each site's `heads`, as in Compared. An older site gives none.
     member_heads: dict[Run, list[dict[int, Moment] | None]] = field(default_factory=dict)
-    # Only if asked for: where each site has each key and until when, and its catalog's mark.
+    # If asked for, or lost: where each site has each key and until when. And its catalog's mark.
     places: dict[tuple[Key, str], Place] = field(default_factory=dict)
     expiries: dict[tuple[Key, str], float] = field(default_factory=dict)
     marks: dict[str, str] = field(default_factory=dict)
@@ -147,6 +148,9 @@ class Comparer:
         calls = {site: Preview(facts, (*spared.get(site, ()),)) for site in (self._here, *sites)}
         here = {self._here: await self._answerer.preview(calls[self._here], memoryview(b""))}
         return here | await answers_from(sites, lambda site: self._asker.ask(site, calls[site]))
+
+    async def are_same(self, site: str, digests: dict[Place, bytes]) -> dict[Place, bool]:
+        return await lost_fields.are_same(self._asker, site, digests)
 
     async def note_sent(self, site: str, notes: list[NoteSent]) -> None:
         await self._asker.ask(site, Tell(sent=notes))

@@ -13,6 +13,8 @@ from cubelake.gateway.writing.checksums import compare_lost
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
+LOST = b"lost"  # in place of a digest
+
 
 class CompareLost(Call[list[tuple[Place, bool]]]):
     """Asks whether the site's lost fields had these digests. It answers for those that it can."""

@@ -29,7 +29,7 @@ from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.answering import has_run
 from cubelake.gateway.simulations.calls import Place, Run
-from cubelake.gateway.simulations.lost_fields import are_same
+from cubelake.gateway.simulations.lost_fields import LOST, are_same
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.simulations.spreading import relay
 from cubelake.grib.naming.streams import simulation_name
@@ -41,7 +41,6 @@ from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
 READABLE = math.inf
-LOST = b"lost"  # in place of a digest
 Found = tuple[Moment, float, str, bytes, Place]  # as in Version
 
 

@@ -1,7 +1,7 @@
 """An upload's fields against what the site has: new, sent before, or in conflict."""
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
 from cubelake.catalog.log.replica import Replica
@@ -76,6 +76,12 @@ class Sorting:
     lost: list[tuple[Address, Saved]] = field(default_factory=list)  # a copy that was sent again
     # The saved fields among all those that are lost, and may have had other bytes.
     unknown: dict[tuple[int, Moment], Saved] = field(default_factory=dict)
+
+    def doubt(self, rivalled: Collection[tuple[int, Moment]]) -> None:
+        """Counts the `unknown` fields as differing where another site has other bytes."""
+        if doubted := self.unknown.keys() & rivalled:
+            self.differing += [one for one, _ in self.replayed if one.key in doubted]
+            self.replayed = [pair for pair in self.replayed if pair[0].key not in doubted]
 
     def save_again(self, keys: set[tuple[int, Moment]]) -> None:
         """Counts these keys as new, even with unchanged bytes, since the saved ones give way."""

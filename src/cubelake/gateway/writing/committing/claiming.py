@@ -48,11 +48,17 @@ class RunUpload:
     def is_contested(self, attempt: Attempt, site: str, since: float) -> bool:
         """Whether another attempt has claimed steps at another site since that time.
 
-        It may then be saving one of these steps at this very instant, unseen.
+        It may then be saving one of these steps at this very instant, unseen. Claims for other
+        members count only as this attempt begins a member, which the other may be beginning too.
         """
         claims = self._claims
         others = (claims["site"] != attempts.code_of(site)) & (claims["rank"] != attempt.rank)
-        return bool((others & (claims["stamp"] > since)).any())
+        others &= claims["stamp"] > since
+        own = claims["rank"] == attempt.rank
+        members = (attempts.is_for(claims, member) for member in self._steps)
+        return bool(others.any()) and any(
+            (others & alike).any() or not (own & alike).any() for alike in members
+        )
 
     def refuse_if_lower(self, attempt: Attempt) -> None:
         for one in self.fields:

@@ -14,6 +14,7 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.answering import known_writers
 from cubelake.gateway.simulations.calls import Key, Place, not_upgraded
 from cubelake.gateway.simulations.comparing import Comparer, Elsewhere
+from cubelake.gateway.simulations.lost_fields import LOST
 from cubelake.gateway.simulations.outlasting import Outlaster
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.simulations.spreading import Spreader
@@ -187,7 +188,9 @@ class Committer:
         order.owners.check(view)
         confirmed = not order.originals or still_stand(view, runs, order.originals, others)
         sorting = await sort_out(catalog, self._reader, order.fields, terms)
+        await self._recognize_lost(order, others)
         rivals, outdated = await self._other_versions(order.fields, others)
+        sorting.doubt(rivals)
         site, now = self._nodes.site, self._nodes.now()
         replacer = Replacer(catalog.view, terms, sorting, others, rivals, site, now, outdated)
         replacement = replacer.decide(runs if catalog.format >= 3 else {})
@@ -224,6 +227,32 @@ class Committer:
             if not ends:
                 return
             await asyncio.sleep(max(ends) - now)
+
+    async def _recognize_lost(self, order: Order, others: Elsewhere) -> None:
+        """Gives digests to the fields that other sites have lost, by their steps' checksums.
+
+        One that cannot be recognized gives way to a correction, since its disk may return.
+        """
+        lost = {
+            (key, site): place
+            for (key, site), place in others.places.items()
+            if site not in others.digests.get(key, ())
+        }
+        if not (keys := {key for key, _ in lost}):
+            return
+        fields = [one for one in order.fields if one.key in keys]
+        digests = zip(fields, await digests_of(self._reader, fields), strict=True)
+        sent = {one.key: digest for one, digest in digests if digest}
+        for site in sorted({site for _, site in lost}):
+            there = {key: lost[key, site] for key in sent if (key, site) in lost}
+            try:
+                known = await self._comparer.are_same(site, {there[k]: sent[k] for k in there})
+            except Unavailable:  # A site that has fallen silent holds up no upload.
+                known = {}
+            for key, place in there.items():
+                if place in known or order.terms.replace:
+                    digest = sent[key] if known.get(place) else LOST
+                    others.digests.setdefault(key, {})[site] = digest
 
     async def _other_versions(
         self, fields: list[UploadedField], others: Elsewhere
