@@ -3,11 +3,13 @@
 import http.client
 import json
 import sqlite3
+import time
 from contextlib import closing
 
 import pytest
 
 from cubelake.catalog.entries import decode_entry
+from cubelake.catalog.log.stalls import LONGEST_GAP
 from cubelake.catalog.records import NoteEdition
 from cubelake.config import save_config
 from cubelake.errors import BadRequest, Forbidden, Unauthorized
@@ -166,6 +168,22 @@ def test_a_paused_gateway_refuses_a_token_that_was_revoked_meanwhile(cluster, as
     finally:
         cluster.resume(SECOND)
     assert {connection.getresponse().status for connection in connections} <= {401, 503}
+    cluster.wait_ready(SECOND)
+
+
+def test_calls_that_waited_at_a_paused_gateway_wait_until_it_has_caught_up(cluster):
+    connections = [kept_connection(cluster, SECOND) for _ in range(4)]
+    cluster.pause(SECOND)
+    try:
+        time.sleep(LONGEST_GAP + 0.5)  # so that it doubts its catalog
+        for connection in connections:
+            wish = json.dumps({"subject": "patient", "role": "read"})
+            token = {"Authorization": f"Bearer {cluster.token}"}
+            connection.request("POST", "/v1/admin/tokens", wish, token)
+    finally:
+        cluster.resume(SECOND)
+    answers = [connection.getresponse() for connection in connections]
+    assert [one.read() for one in answers if one.status != 200] == []
     cluster.wait_ready(SECOND)
 
 

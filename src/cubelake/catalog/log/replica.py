@@ -145,6 +145,11 @@ class Replica:
         if not self.ready:
             raise self._unavailable()
 
+    def require_in_reach(self) -> None:
+        """As `require_ready`, but a store that is being compared again is worth waiting for."""
+        if self._is_failing or self._believed is not self.state:
+            self.require_ready()
+
     def require_working(self) -> None:
         """Raises Unavailable if a read would fail, as far as that is known without trying one."""
         if self._is_failing or not self.ready:

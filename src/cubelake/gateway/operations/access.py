@@ -127,7 +127,7 @@ class Access:
 
     async def catch_up(self) -> None:
         """Learns of every revocation that the site has acknowledged."""
-        self._catalog.require_ready()
+        self._catalog.require_in_reach()
         await self._catalog.current()
         self._gateways.editions.require_latest()
 
