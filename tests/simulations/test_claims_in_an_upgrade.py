@@ -9,6 +9,7 @@ from cubelake.catalog.records import Upgrade
 from cubelake.errors import Unavailable
 from cubelake.gateway.simulations.calls import Held, Run, Surveyed
 from cubelake.gateway.simulations.comparing import Comparer
+from cubelake.gateway.simulations.reconciling import Reconciler
 from cubelake.model.moments import DAY
 from tests.simulations.paper import NAME, Site
 from tests.simulations.test_between_sites import UNHEARD, Catalog
@@ -69,4 +70,21 @@ def test_a_site_counts_as_older_from_this_ones_upgrade_until_it_answers_in_the_n
     orca.apply(Upgrade(4))
     assert look_from_a_new_gateway(orca, [])(1) == (["lynx"], {"lynx"})
     look_from_a_new_gateway(orca, [Surveyed([Held(False, False, None)], [], 4)])(1)
+    assert look_from_a_new_gateway(orca, [])(1) == (["lynx"], set())
+
+
+def test_an_idle_site_learns_that_another_has_been_upgraded():
+    (orca := Site("orca", version=3)).save(0, 1, attempt=2)
+    orca.apply(Upgrade(4))
+    formats = [3, 3, 4]
+
+    async def ask(site, call, work=0.0):
+        return Surveyed([Held(False, False, None)] * len(call.spans), [], formats.pop(0))
+
+    catalog, gateways = Catalog(orca), SimpleNamespace(site="orca", leads=lambda: True)
+    catalog.format, catalog.ready = 4, True
+    comparer = Comparer(catalog, gateways, SimpleNamespace(others=["lynx"], ask=ask), 0, 0, UNHEARD)
+    reconciler = Reconciler(catalog, gateways, SimpleNamespace(here="orca"), 0, comparer)
+    for _ in range(5):
+        asyncio.run(reconciler.look_for_rivals())
     assert look_from_a_new_gateway(orca, [])(1) == (["lynx"], set())

@@ -46,6 +46,9 @@ class Reconciler:
         for name in self._others():
             with contextlib.suppress(Unavailable):
                 await self._compare_new_steps(name)
+                # Its upgrade must be known before it falls silent, even if no upload asks it.
+                if self._catalog.view.format_of(name) < 4 <= self._catalog.format:
+                    await self._comparer.survey(name, [])
 
     async def recheck_rivals(self) -> None:
         """Clears the rivalries in which either side is withdrawn, superseded or expired."""
