@@ -8,7 +8,7 @@ import asyncio
 import dataclasses
 import itertools
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 
 import numpy as np
 
@@ -33,7 +33,7 @@ from cubelake.gateway.writing.committing.staged import (
 from cubelake.gateway.writing.committing.steps import is_there, was_saved
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run, sort_out
 from cubelake.membership.nodes import Nodes
-from cubelake.model.moments import Moments, time_key
+from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.model.slices import VOLUME, Address
 from cubelake.node.table import digest
 from cubelake.protocol.api import Receipt, StepReceipt
@@ -60,6 +60,7 @@ class Parts:
         self._committer, self._order, self._terms = committer, order, order.terms
         self._waiting = defaultdict[str, list[UploadedField]](list)  # by step, until settled
         self._restorer, self._find_owners = restorer, find_owners
+        self._differing = set[UploadedField]()  # from the saved fields with their keys
         size = sum(one.size for one in order.fields)
         self._receipt = Receipt(nodes.site, fields=len(order.fields), bytes=size)
 
@@ -69,7 +70,7 @@ class Parts:
         self._name_steps(sorted(order.fields, key=lambda one: one.moment))
         sorting = await sort_out(self._catalog, self._reader, order.fields, self._terms)
         order.owners.charge(self._catalog.view, self._nodes.site, sorting.new)
-        order.is_proposed = True
+        order.is_proposed, self._differing = True, set(sorting.differing)
         unsure = {one.address for one in sorting.unknown.values()}
         for sent, lost in sorting.lost:  # A part that waits may have left them out, as saved.
             if lost.address not in unsure:
@@ -129,11 +130,8 @@ class Parts:
     async def _stand_for_itself(self, samples: list[UploadedField]) -> None:
         """Lets a part with nothing new complete the steps to which other parts add variables."""
         terms, places = self._terms, {(one.stream, one.moment) for one in samples}
-        assert terms.part is not None and terms.of is not None
-        numbers = terms.attempt or 0, terms.part, terms.of
-        for stream in sorted({stream for stream, _ in places}):
-            moments = Moments.of(sorted(moment for name, moment in places if name == stream)).pack()
-            await self._catalog.propose(NoteRepeat(stream, *numbers, moments, self._nodes.now()))
+        assert terms.part is not None
+        await self._note_repeats((terms.part, *place) for place in places)
         projects = set(map(self._order.owners.project_of, samples))
         view, steps = self._catalog.view, dict[str, Whole]()
         gatherer = Gatherer(view, self._nodes.now())
@@ -146,10 +144,21 @@ class Parts:
         for _, alike in itertools.groupby(steps.items(), lambda pair: _supersedes(pair[1])):
             await self._complete(dict(alike))
 
+    async def _note_repeats(self, parts: Iterable[tuple[int, str, Moment]]) -> None:
+        """Lets these parts count as present for a while, each in its stream and at its moment."""
+        attempt, of, alike = self._terms.attempt or 0, self._terms.of, defaultdict(list)
+        assert of is not None
+        for part, stream, moment in sorted(set(parts)):
+            alike[part, stream].append(moment)
+        for (part, stream), own in alike.items():
+            moments, now = Moments.of(own).pack(), self._nodes.now()
+            await self._catalog.propose(NoteRepeat(stream, attempt, part, of, moments, now))
+
     def _is_saved(self, fields: list[UploadedField]) -> bool:
         """Whether the step is saved, and not by an attempt that this part is to replace.
 
-        Files may add variables to a saved step, and those then wait for each other.
+        Files may add variables to a saved step, and those then wait for each other. A part with
+        other bytes does not wait, or another writer would get its Conflict.
         """
         view, terms = self._catalog.view, self._terms
         if view.is_terminated(fields[0].stream):
@@ -157,7 +166,8 @@ class Parts:
         if not is_there(view, fields[0].stream, fields[0].moment, fields):
             return False
         is_repeat = all if view.format >= 4 else any  # Before that, no repeat could be noted.
-        if not (terms.running or is_repeat(was_saved(view, one) for one in fields)):
+        is_late = terms.running or not self._differing.isdisjoint(fields)
+        if not (is_late or is_repeat(was_saved(view, one) for one in fields)):
             return False
         return terms.attempt is None or all(
             upload.rank_of(one) == upload.numbered(terms.attempt).rank
@@ -253,6 +263,14 @@ class Parts:
         )
 
     async def _complete(self, steps: dict[str, Whole]) -> Receipt | None:
+        # A repeat may be of an earlier job. The real part must then still find these ones.
+        await self._note_repeats(
+            (part, *place_of(step))
+            for step, whole in steps.items()
+            if len(parts := [part for one in whole.values() for part in one.parts])
+            != self._terms.of
+            for part in parts
+        )
         staged = {name: one for whole in steps.values() for name, one in whole.items()}
         fields = [
             one for name, own in staged.items() for one in fields_of(name, own.parts.values())

@@ -1,0 +1,25 @@
+# An earlier repeat completes one part alone, and the other is never saved
+
+**Status.** Fixed, but for the case under Still open. The fix of
+[652](652-part-with-a-saved-field-stands-alone.md) caused it.
+
+**Found by.** A model testing the fixes of attempts and parts.
+
+**How it showed.** Part 1 of a saved step was sent twice. Within the hour the job was run again, and
+both parts added a variable. Part 0 was saved at once. Part 1 stayed `pending`, and would have been
+given up after an hour. The last release saved both. The promise: a step appears once all its parts
+are saved (S6).
+
+**Cause.** The earlier repeat counted as part 1, and so completed part 0. The real part 1 then found
+neither a waiting part 0 nor a repeat of it.
+
+**Fix.** Parts that are completed by repeats are noted as repeats themselves, before their commit.
+So a later part that adds to the step still finds them.
+
+**Cost.** One more catalog entry for each such part.
+
+**Still open.** The two variables then appear one after the other, as in the last release. For one
+job, the lake cannot tell an earlier repeat from the part that it awaits. But a repeat also counts
+for another ensemble member's job, since its note names no members or variables.
+
+**Tests.** `tests/cluster/simulations/test_repeated_parts.py`. Its last test shows the open case.
