@@ -138,7 +138,7 @@ class Reader:
                 all(one.most <= run.now for one in held if one.key == key) for key in old.fields
             ):
                 raise Disagreement("a snapshot gives a field that has expired", detail)
-        elif all(one.least > run.now for one in held):
+        elif all(min(one.least, one.least_before) > run.now for one in held):
             what = "other fields" if answer.fields != old.fields else "other gaps"
             raise Disagreement(
                 f"a snapshot gives {what}", detail, old.missing.keys() ^ answer.missing.keys()

@@ -37,6 +37,10 @@ def _save(run: Run, call: Call, versions: Versions, job: Job) -> None:
     claim, first = call.attempt, 0
     if claim is None and call.supersede:
         claim = _restart(run, call, versions, changed, job)
+        starts_over = any((key, readable[key]) in job.sent for key in changed)
+        if starts_over and any(call.job in one.sent_by for one in run.live()) and run.either():
+            for one in run.held:  # A job that changes its own field may replace its own files.
+                one.sent_by.discard(call.job or 0)
         if claim != job.opened and not changed and _only_goes_further(run, call):
             first = min(key.day for key in versions if key not in readable)
     own = {member: _attempt_of(run, job, member) if claim is None else claim for member, _ in steps}
@@ -87,7 +91,10 @@ def _has_fields(run: Run, step: Step) -> bool:
     there = [
         one for one in run.held if _step(one.key) == step and one.state in ("live", "withdrawn")
     ]
-    if there and all(one.state != "live" and one.least <= run.now for one in there):
+    unsure = (
+        one.site == run.silent or (one.state != "live" and one.least <= run.now) for one in there
+    )
+    if there and all(unsure):
         return run.either()
     return bool(there)
 
@@ -179,6 +186,7 @@ def _take(run: Run, call: Call, step: Step, attempt: int, versions: Versions) ->
             run.retaken.add(one.key)
             one.attempt, one.doubtful = attempt, unchanged and one.site != call.site
             if unchanged and one.site == call.site:
+                one.least_before = min(one.least_before, one.least)
                 one.least = min(one.least, call.expires)  # It may be saved anew.
         else:
             one.state = "superseded"
@@ -210,11 +218,13 @@ def _store(run: Run, call: Call, versions: Versions) -> None:
 
 def _keep_the_rest(run: Run, correction: Held, expires: int) -> None:
     """After `replace` with a later expiry, whole steps last until then, at one site or another."""
+    for one in run.held:
+        if one.key.day == correction.key.day and one.state != "expired":
+            one.most = max(one.most, correction.most)
     step = [one for one in run.live() if _step(one.key) == _step(correction.key)]
     for one in step:
-        one.most = max(one.most, correction.most)
-        if sum(other.key == one.key for other in step) == 1 and expires == correction.least:
-            run.keep(one, expires) if one.site == correction.site else None
+        if one.site == correction.site and sum(other.key == one.key for other in step) == 1:
+            run.keep(one, expires)
 
 
 def _refuse_additions(run: Run, call: Call, keys: list[Key]) -> None:
