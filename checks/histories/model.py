@@ -5,7 +5,7 @@ each. The player keeps those that fit what the lake shows, and the lake is wrong
 """
 
 import pickle
-from collections.abc import LONG, Callable, Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 from checks.histories.calls import LONG, Call, Key
