@@ -87,14 +87,6 @@ def _job_restarts_without_a_number(scene: Scene) -> bool:
     return bool(has_written) and last.supersede and last.attempt is None
 
 
-def _gaps_are_at_the_ends(scene: Scene) -> bool:
-    readable = scene.after.readable()
-    return all(
-        len({key.day < gap.day for key in readable if key[:2] == gap[:2]}) == 1
-        for gap in scene.found.keys
-    )
-
-
 CASES = [
     Case(
         "a variable that is added or copied at another site keeps its own expiry",
@@ -136,13 +128,6 @@ CASES = [
         _job_restarts_without_a_number,
         "ingest site=orca; ingest days=3 site=orca job=1 supersede;"
         "ingest days=2/3 site=orca job=2 supersede; ingest days=2 site=orca job=1 supersede",
-    ),
-    Case(
-        "a partial answer leaves out gaps of a variable that begins later than another",
-        "`all` lists only some gaps",
-        _gaps_are_at_the_ends,
-        "ingest members=1 days=1 site=lynx; withdraw members=1 params=167 days=1;"
-        "ingest days=3/4 site=orca; ingest params=167 days=3/4 site=lynx again",
     ),
     Case(
         "supersede opens no attempt for steps that are not there, before another variable's",

@@ -1,6 +1,6 @@
 # A partial answer leaves out the gaps of a variable that begins later than another
 
-**Status.** Open.
+**Status.** Fixed where that parameter is asked for too.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
@@ -13,9 +13,10 @@ for and not delivered is listed, and a parameter is due as early as the run's ot
 python -m checks.histories --real --strict --calls 'ingest members=1 days=1 site=lynx; withdraw members=1 params=167 days=1; ingest days=3/4 site=orca; ingest params=167 days=3/4 site=lynx again'
 ```
 
-**Cause.** Not traced.
+**Cause.** A site leaves a variable with one live step out of its run's span, since it may be orography. It cannot see that the variable goes on at another site.
 
-**Fix.** None yet. Give the variables of a run the same span, whichever sites hold them.
+**Fix.** The judge adds such a step to the span if another site has other steps of that variable. It sees only the variables that were asked for. For the others, every answer would have to list all the run's variables.
 
-**Tests.** Its case in `checks/histories/known.py` has an example, which
-`tests/simulations/test_model_histories.py` expects to fail.
+**Cost.** None.
+
+**Tests.** `tests/query/test_one_judge.py`, with what is left as an expected failure.

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from cubelake.model.dating import dating_of
 from cubelake.model.field import SOFT_KEYS, Variable
-from cubelake.model.moments import Moment
+from cubelake.model.moments import Moment, ends_of
 from cubelake.protocol.answer import SiteResult
 from cubelake.query.joins import joined
 from cubelake.query.match.table import Column, SeriesTable, encode
@@ -91,8 +91,26 @@ def live_spans(table: SeriesTable, results: list[SiteResult]) -> Column[tuple[Li
     shared: defaultdict[int, set[LiveSpan]] = defaultdict(set)
     for row in np.unique(runs, return_index=True)[1].tolist():
         shared[int(ensembles[row])].update(known[_run_of(table.variables[row])])
+    for row, step in _alone_only_at_a_site(table):
+        shared[int(ensembles[row])].add(
+            LiveSpan(digest(dating_of(table.variables[row])), step, step)
+        )
     codes, values = encode(tuple(sorted(shared[number])) for number in range(len(shared)))
     return Column(codes[ensembles], values)
+
+
+def _alone_only_at_a_site(table: SeriesTable) -> list[tuple[int, Moment]]:
+    """Rows with one live step, which their site took for a constant, though others have more."""
+    codes, stocks = table.stocks
+    ends = encode(ends_of(stock.ends) if stock.ends else None for stock in stocks)
+    of_row, spans = ends.codes[codes], ends.values
+    is_alone = np.array([bool(own and own[0] == own[1]) for own in spans])[of_row]
+    if len(spans) < 2 or not is_alone.any():
+        return []
+    variables, is_live = table.alike(table.names), np.array(list(map(bool, spans)))[of_row]
+    kinds = np.unique(np.stack([variables, of_row])[:, is_live], axis=1)[0]
+    rows = np.flatnonzero(is_alone & (np.bincount(kinds, minlength=table.size)[variables] > 1))
+    return [(row, span[0]) for row in rows.tolist() if (span := spans[of_row[row]])]
 
 
 @lru_cache(4096)
