@@ -44,16 +44,6 @@ def _was_uploaded_to_two_sites(scene: Scene) -> bool:
     )
 
 
-def _expired_and_saved_elsewhere(scene: Scene) -> bool:
-    held = [one for one in scene.after.held if one.key in scene.found.keys]
-    return any(
-        old.state == "expired" and old.key == new.key and old.site != new.site
-        for at, old in enumerate(held)
-        for new in held[at + 1 :]
-        if new.version != old.version
-    )
-
-
 def _supersede_only_extends_variables(scene: Scene) -> bool:
     last, readable = scene.history[-1], scene.before.readable()
     new = [key for key in last.keys if key not in readable]
@@ -76,9 +66,10 @@ def _gaps_were_superseded(scene: Scene) -> bool:
     )
 
 
-def _days_were_at_several_sites(scene: Scene) -> bool:
+def _days_were_superseded_at_several_sites(scene: Scene) -> bool:
     days = {key.day for key in scene.found.keys}
-    return len({one.site for one in scene.after.held if one.key.day in days}) > 1
+    held = (one for one in scene.after.held if one.key.day in days and one.state == "superseded")
+    return len({one.site for one in held}) > 1
 
 
 def _job_restarts_without_a_number(scene: Scene) -> bool:
@@ -101,13 +92,6 @@ CASES = [
         "ingest params=165 site=orca; ingest site=lynx again; withdraw days=3 site=orca",
     ),
     Case(
-        "a field that expired and was saved again at another site is announced wrongly",
-        ("subscriber: a field is never", "subscriber: a withdrawal is", "subscriber: an event rep"),
-        _expired_and_saved_elsewhere,
-        "ingest days=1 site=lynx attempt=1 expires=1; wait;"
-        "ingest days=1 site=kestrel attempt=4 expires=2; wait",
-    ),
-    Case(
         "a snapshot loses the gap of a superseded field once that variable changes",
         "a snapshot gives other gaps",
         _gaps_were_superseded,
@@ -116,11 +100,20 @@ CASES = [
         "ingest members=2 params=167 days=1/2/3 site=lynx replace",
     ),
     Case(
-        "the steps of one call come out of order if another site has had one of them",
-        "subscriber: steps come out of order",
-        _days_were_at_several_sites,
-        "ingest params=167 days=2 site=lynx expires=1; wait;"
-        "ingest params=165 days=1/2 site=kestrel; ingest days=2 site=kestrel attempt=2",
+        "a late subscriber hears twice of a field whose step was replaced at several sites",
+        "subscriber: an event repeats",
+        _days_were_superseded_at_several_sites,
+        "ingest members=2 params=165 days=2/4 site=orca expires=1;"
+        "step members=1 days=1 site=lynx expires=1;"
+        "ingest members=2 params=167 days=3 site=lynx attempt=2 job=2 again;"
+        "ingest members=2 params=165 days=1/3 site=lynx attempt=2 job=2 expires=1 again;"
+        "withdraw members=1 params=165 days=4 site=lynx;"
+        "wait;"
+        "reinstate days=4;"
+        "ingest days=2 site=lynx job=2;"
+        "copy members=2 params=165 days=1/2/3 site=kestrel expires=3;"
+        "wait;"
+        "ingest members=2 params=165 days=2 site=lynx attempt=2 replace",
     ),
     Case(
         "supersede without a number lets a replaced job write on",

@@ -1,6 +1,6 @@
 # A field that was saved again at another site expires unheard of
 
-**Status.** Open.
+**Status.** Fixed. The repeat of seed 1174 is [another bug](703-field-twice-after-rival-restarts.md), and open.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
@@ -20,9 +20,12 @@ the newer one, and so two steps in a row for one field:
 python -m checks.histories --strict --seeds 1174:1175
 ```
 
-**Cause.** Not traced.
+**Cause.** An expired original was passed over if any other log had told its field, even if that had
+expired too. It took the two for the same bytes.
 
-**Fix.** None yet. Announce the second version as expired.
+**Fix.** It is passed over only for a field that another site still holds. The same bytes at a second
+site are [marked as such](678-field-at-two-sites-announced-wrongly.md).
 
-**Tests.** Its case in `checks/histories/known.py` has an example, which
-`tests/simulations/test_model_histories.py` expects to fail.
+**Cost.** Where that mark is lacking, as in format 3, and both have expired, the field comes twice as expired.
+
+**Tests.** `tests/simulations/test_model_histories.py` plays the first history above.

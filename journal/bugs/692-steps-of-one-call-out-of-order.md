@@ -1,6 +1,6 @@
 # The steps of one call come out of order if another site has had one of them
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
@@ -13,10 +13,12 @@ also bring the later day first. The promise: a subscriber gets each step in orde
 python -m checks.histories --real --strict --calls 'ingest params=167 days=2 site=lynx expires=1; wait; ingest params=165 days=1/2 site=kestrel; ingest days=2 site=kestrel attempt=2'
 ```
 
-**Cause.** Not traced. The step seems to take the place of the other site's earlier step of that
-time.
+**Cause.** One log's change waited for another's of the same step, which was then brought forward
+past the earlier steps of its own log.
 
-**Fix.** None yet. Keep each site's own order when sites are merged.
+**Fix.** Those earlier steps go first, unless they wait for something themselves. The `reinstate`
+case had no history of its own, and was not tried.
 
-**Tests.** Its case in `checks/histories/known.py` has an example, which
-`tests/simulations/test_model_histories.py` expects to fail.
+**Cost.** One history in 300, with the same bytes sent to a second site behind a cut, is now out of order and was not before.
+
+**Tests.** `tests/simulations/test_model_histories.py` plays the history above.

@@ -67,6 +67,16 @@ def test_one_analyst_never_has_every_thread_even_after_leaving():
     asyncio.run(scenario())
 
 
+def test_a_pause_during_a_turn_does_not_shut_the_turnstile_for_as_long_again(monkeypatch):
+    async def scenario():
+        turnstile, loop = Turnstile(), asyncio.get_running_loop()
+        await turnstile.enter()
+        monkeypatch.setattr(loop, "time", lambda clock=loop.time: clock() + 3600)
+        await asyncio.wait_for(turnstile.enter(), 30)
+
+    asyncio.run(scenario())
+
+
 def test_a_crowd_passes_a_turnstile_one_in_each_turn_of_the_loop():
     async def scenario():
         turnstile, passed, seen = Turnstile(), [], [0]

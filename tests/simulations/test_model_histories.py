@@ -28,6 +28,18 @@ def test_seeded_histories_agree_with_the_model():
     assert done.returncode == 0
 
 
+def test_subscribers_hear_in_order_of_steps_that_expired_and_came_again_elsewhere():
+    histories = (
+        "ingest days=1 site=lynx attempt=1 expires=1; wait;"
+        "ingest days=1 site=kestrel attempt=4 expires=2; wait",
+        "ingest params=167 days=2 site=lynx expires=1; wait;"
+        "ingest params=165 days=1/2 site=kestrel; ingest days=2 site=kestrel attempt=2",
+    )
+    calls = [f"--calls={history}" for history in histories]
+    done = python("-m", "checks.histories", "--strict", "--shrink", "0", *calls)
+    assert done.stdout.endswith("0 of 2 histories disagree\n"), done.stdout + done.stderr
+
+
 def test_a_history_on_real_processes_agrees_with_the_model(make_cluster):
     history = parse(
         "ingest site=orca attempt=1; copy days=1/2 site=lynx; ingest days=3 site=orca attempt=2;"

@@ -4,6 +4,8 @@ import asyncio
 
 from cubelake.flow.fair_queue import FairQueue
 
+LONGEST_REST = 1.0  # A longer turn is likely one in which the process was paused.
+
 
 class Turnstile:
     def __init__(self) -> None:
@@ -17,6 +19,8 @@ class Turnstile:
         finally:
             if turn.started:
                 began = loop.time()
-                loop.call_soon(lambda: loop.call_later(loop.time() - began, turn.end))
+                loop.call_soon(
+                    lambda: loop.call_later(min(loop.time() - began, LONGEST_REST), turn.end)
+                )
             else:
                 turn.end()

@@ -172,11 +172,21 @@ def _next_log(logs: list[Log], told: Told | None) -> Log | None:
         if other in passed:
             log = max([log, *passed[passed.index(other) :]], key=lambda k: _haste(k.entries[0]))
             break
+        if _has_earlier_step(other, log.entries[0]) and not told.in_the_way_of(other):
+            log = other
+            break
         if not ((moment := log.entries[0].moment) and other.bring_forward(moment)):
             return None
         passed.append(log)
         log = other
     return None if any(one.is_short for one in logs) else log
+
+
+def _has_earlier_step(log: Log, than: Entry) -> bool:
+    """Whether a change that was brought forward in this log would overtake an earlier step."""
+    if not (log.entries and (own := log.entries[0]).moment and than.moment):
+        return False
+    return own.kind != "withdrawn" and own.moment < than.moment
 
 
 def _haste(entry: Entry) -> tuple[bool, bool, bool]:

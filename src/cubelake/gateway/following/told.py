@@ -200,7 +200,7 @@ class Told:
         else:
             new = own - self._covered(log, moment, deed)
             if entry.expired and not self._readers(log, entry, new):
-                new -= self.held(moment) - log.standing[moment]
+                new = new.difference(*(other.holding(moment) for other in self._others(log)))
             if not new and own <= self._of_new_version(moment, deed):
                 own = self._pass_over(log, moment, deed._replace(variables=own))
         log.standing[moment] |= own
