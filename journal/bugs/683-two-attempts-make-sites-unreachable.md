@@ -16,14 +16,15 @@ facts. `gateway/coordinator/answer.py` gives them `CATCH_UPS` rounds, in which t
 ones, and then leaves a site out.
 
 **Fix.** A claim is contested only by claims for its own members, or as its attempt begins a member.
-So members that go on at different sites under different attempts hold up no read. Two attempts that
-go on at two sites for one member still do, even for other times. Comparing only the facts that
-reach a request's times was not built: a claim's stamp moves as it grows, so a snapshot that was
-given could later be refused.
+Likewise, another site's steps make it urgent only if they are of those members. So members that go
+on at different sites under different attempts hold up no read. Two attempts that go on at two sites
+for one member still do, even for other times. Comparing only the facts that reach a request's times
+was not built: a claim's stamp moves as it grows, so a snapshot that was given could later be
+refused.
 
 **Cost.** None.
 
-**Tests.** `test_answers_wait_for_a_claim_only_if_another_attempt_may_be_at_its_member` in
+**Tests.** The two tests of when answers wait for a claim in
 `tests/simulations/test_between_sites.py`.
 `test_a_saved_step_is_whole_while_two_attempts_go_on_at_two_sites` in
 `tests/cluster/simulations/test_changes_to_saved_steps.py` is expected to fail.

@@ -29,10 +29,12 @@ from cubelake.gateway.writing.committing.claiming import RunUpload
 from cubelake.gateway.writing.committing.commit import Committer, Order
 from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.committing.parts import Parts
-from cubelake.gateway.writing.fields import Terms, UploadedField
+from cubelake.gateway.writing.committing.replacing import Replacer
+from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField
 from cubelake.model.moments import DAY, Moments
 from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.query import parse_request
+from cubelake.simulations.attempts import member_of
 from tests.simulations.paper import NAME, RUN, VARIABLES, Site, date
 
 UNHEARD = SimpleNamespace(last_known=lambda *_: asyncio.sleep(0, []))  # as a site's summaries
@@ -184,6 +186,16 @@ def test_answers_wait_for_a_claim_only_if_another_attempt_may_be_at_its_member()
     assert is_urgent(orca, 0) and is_urgent(lynx, 1)  # Both attempts are new.
     assert not is_urgent(orca, 0) and not is_urgent(lynx, 1)
     assert is_urgent(lynx, 0) and is_urgent(orca, 0)
+
+
+@pytest.mark.parametrize("theirs", [0, 1])
+def test_answers_wait_for_a_claim_only_if_another_site_has_that_members_steps(theirs):
+    (orca := Site("orca")).save(1, 1, members=[0], attempt=1)
+    run, field = Run(NAME, None), UploadedField(0, NAME, (2 * DAY, 0), None, 1, None)
+    steps = {member_of(VARIABLES[theirs]): Moments.of([field.moment]).pack()}
+    others = Elsewhere(overlapping={run}, steps={run: [steps]})
+    replacer = Replacer(orca.view, Terms(attempt=1), Sorting(), others, {}, "orca", 2)
+    assert [one.urgent for one in replacer.decide({run: [field]}).facts] == [theirs == 0]
 
 
 @pytest.mark.parametrize("version", [2, 4])

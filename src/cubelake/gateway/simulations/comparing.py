@@ -2,7 +2,7 @@
 
 import asyncio
 import itertools
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -83,6 +83,12 @@ class Elsewhere:
 
     def is_ahead(self, run: Run, moment: Moment) -> bool:
         return moment < self.heads.get(run, moment)
+
+    def overlaps(self, run: Run, members: Collection[int]) -> bool:
+        """Whether any site may have steps of these members among the upload's."""
+        told = self.steps.get(run, ())
+        by_site = (not isinstance(one, dict) or one.keys() & members for one in told)
+        return run in self.overlapping and (not told or any(by_site))
 
     def has_fields(self, run: Run, member: int, moments: Moments) -> Flags:
         """Whether any site may have a field of each step, even a withdrawn one."""

@@ -35,6 +35,10 @@ class RunUpload:
         self._steps = {member: Moments.of(sorted(steps[member])) for member in sorted(steps)}
         self._ranks = self._ranks_by(self._claims)
 
+    @property
+    def members(self) -> list[int]:
+        return [*self._steps]
+
     def rank_of(self, one: UploadedField) -> complex:
         """Returns the rank of the attempt that the field's step belongs to so far."""
         return self._ranks[self._member[one.variable], one.moment]

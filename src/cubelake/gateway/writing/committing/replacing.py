@@ -195,7 +195,8 @@ class Replacer:
         if upload.is_contested(attempt, self._site, self._now - STILL_RUNNING):
             return True
         takes_steps = any(upload.rank_of(one) != attempt.rank for one in upload.fields)
-        return takes_steps and (bool(self._others.silent) or upload.run in self._others.overlapping)
+        overlaps = self._others.overlaps(upload.run, upload.members)
+        return takes_steps and (bool(self._others.silent) or overlaps)
 
     def _spared(
         self, upload: RunUpload, claimed: set[Key], reopens: bool
