@@ -58,14 +58,6 @@ def _supersede_repeats_a_silent_site(scene: Scene) -> bool:
     return bool(repeats) and last.supersede and last.again and last.attempt is None
 
 
-def _gaps_were_superseded(scene: Scene) -> bool:
-    hidden = {one.key for one in scene.after.held if one.state in ("superseded", "expired")}
-    variables = {key[:2] for key in hidden & scene.found.keys}
-    return (
-        all(key[:2] in variables for key in scene.found.keys) and "superseded" in scene.found.detail
-    )
-
-
 def _days_were_superseded_at_several_sites(scene: Scene) -> bool:
     days = {key.day for key in scene.found.keys}
     held = (one for one in scene.after.held if one.key.day in days and one.state == "superseded")
@@ -90,14 +82,6 @@ CASES = [
         "subscriber",
         _was_uploaded_to_two_sites,
         "ingest params=165 site=orca; ingest site=lynx again; withdraw days=3 site=orca",
-    ),
-    Case(
-        "a snapshot loses the gap of a superseded field once that variable changes",
-        "a snapshot gives other gaps",
-        _gaps_were_superseded,
-        "ingest members=2 params=167 days=2/3 site=lynx;"
-        "step members=2 params=165 days=2 site=lynx attempt=4;"
-        "ingest members=2 params=167 days=1/2/3 site=lynx replace",
     ),
     Case(
         "a late subscriber hears twice of a field whose step was replaced at several sites",

@@ -1,6 +1,6 @@
 # A snapshot forgets that a superseded field was missing
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the storage core.
 
@@ -14,7 +14,13 @@ same answer as before (M16, B5).
 If it has changed since the snapshot, `View._narrow_group` has it worked out again by `from_steps`
 in `catalog/rules/scheduling.py`, which never counts them.
 
-**Fix.** None yet. Have `as_it_was` count the superseded steps that the recorded schedule counted.
+**Fix.** From format 4 on, the catalog keeps a variable's schedule when that changes, if any of its
+streams has hidden a field (`Tables.rescheduled`). A snapshot is judged by the one that held then.
+Counting the superseded steps again would not do, since the steps do not show which restart took
+them all.
+
+**Cost.** A row for each such change. Only the last 4,096 are kept. A snapshot from before those, or
+from before format 4, is judged as it was before this fix.
 
 **Tests.** `test_a_snapshot_still_lacks_a_superseded_field_once_its_variable_has_gone_on` in
-`tests/cluster/simulations/test_changes_to_saved_steps.py` is expected to fail.
+`tests/cluster/simulations/test_changes_to_saved_steps.py`.

@@ -1,6 +1,6 @@
 # A snapshot loses the gap of a superseded field
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
@@ -13,9 +13,9 @@ gives the same answer as before, and none is silently incomplete.
 python -m checks.histories --real --strict --calls 'ingest members=2 params=167 days=2/3 site=lynx; step members=2 params=165 days=2 site=lynx attempt=4; ingest members=2 params=167 days=1/2/3 site=lynx replace'
 ```
 
-**Cause.** Not traced. What is due of that variable seems to be judged by its later state.
+**Cause.** That of [684](684-snapshot-forgets-a-superseded-gap.md): the variable's schedule was
+worked out again without its superseded steps.
 
-**Fix.** None yet. Judge a snapshot only by what the catalog held then.
+**Fix** and **Cost.** See that page.
 
-**Tests.** Its case in `checks/histories/known.py` has an example, which
-`tests/simulations/test_model_histories.py` expects to fail.
+**Tests.** `tests/simulations/test_model_histories.py` no longer excuses it.

@@ -556,7 +556,10 @@ class View(StorageView):
         # Only a schedule that has changed since then must be worked out again.
         as_now = [m._replace(streams=streams) for m in group if m.known.rescheduled <= self.as_of]
         changed = [match for match in group if match.known.rescheduled > self.as_of]
-        return as_now + (_held_by(streams, changed, sees_all) if changed else [])
+        if not changed:
+            return as_now
+        then = scheduling.recorded_at(self.as_of, self._tables.rescheduled)
+        return as_now + _held_by(streams, changed, sees_all, then)
 
 
 def is_asked(request: Request, stream: Stream) -> bool:
@@ -572,12 +575,14 @@ def asked_of(request: Request, streams: Streams) -> Streams:
     return Streams(stream for stream in streams if is_asked(request, stream))
 
 
-def _held_by(streams: Streams, matches: list[Match], sees_all: bool) -> list[Match]:
+def _held_by(
+    streams: Streams, matches: list[Match], sees_all: bool, kept: dict[int, bytes] | None = None
+) -> list[Match]:
     """Returns the matches that these streams have fields of, with the schedules that those give."""
     numbers = [match.number for match in matches]
     held = {n for s in streams for own in s.alike(numbers) if _has_any(s, own) for n in own}
     recorded = {number: known.cadence for number, known, _ in matches if number in held}
-    cadences = scheduling.as_it_was(recorded, streams, sees_all)
+    cadences = scheduling.as_it_was(recorded, streams, sees_all) | (kept or {})
     return [
         Match(number, replace(known, cadence=cadences[number]), streams)
         for number, known, _ in matches

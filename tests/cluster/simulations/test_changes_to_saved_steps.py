@@ -76,7 +76,6 @@ def test_a_late_subscriber_hears_once_of_a_step_that_was_corrected_at_its_copy(l
     assert kinds == ["step", "withdrawn", "backfill"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the snapshot is called whole")
 def test_a_snapshot_still_lacks_a_superseded_field_once_its_variable_has_gone_on(lake):
     run = Simulation("s004")
     lake.ingest([run.steps(range(12), ["2t"]), run.field(0, "msl")])

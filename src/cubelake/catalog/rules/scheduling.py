@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import ALL_TIME, SUPERSEDED
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import Known, Redeclared
+from cubelake.catalog.state.tables import Known, Redeclared, Rescheduled
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints, without
 from cubelake.model.moments import Moment
@@ -22,13 +22,14 @@ from cubelake.simulations.record import RunName
 from cubelake.simulations.schedules import Order, orders_in
 
 MOST_REDECLARED = 4096  # An older snapshot is judged by the earliest declarations that are left.
+MOST_RESCHEDULED = 4096  # An older snapshot's schedules are worked out from its steps.
 
 
 def note_steps(state: State, stream: Stream, variables: Iterable[int], sequences: Ints) -> None:
     """These variables have been saved in each of these ascending steps of the stream."""
     knowns, moments = state.tables.variables, stream.moments(sequences)
     new, latest = Schedule.of(moments), stream.moment(int(sequences[-1]))
-    changed = []
+    changed, ended = [], {}
 
     @functools.cache  # Most variables of a step have the same record.
     def with_steps(packed: bytes, previous: Moment | None) -> tuple[bytes, bool, bool]:
@@ -47,6 +48,9 @@ def note_steps(state: State, stream: Stream, variables: Iterable[int], sequences
         entry = known.rescheduled if goes_on else _entry(state)
         knowns[number] = Known(known.variable, max(known.latest or latest, latest), packed, entry)
         changed += [number] * has_changed
+        if not goes_on:
+            ended[number] = known
+    _note_rescheduled(state, ended)
     if changed:
         state.note_reshaped(changed)
 
@@ -140,10 +144,42 @@ def note_restart(state: State, variables: list[int], first: Moment, last_base: f
     whole = [number for number in variables if is_whole(knowns[number].cadence)]
     groups = {state.streams_of[number] for number in whole if state.tables.format >= 4}
     left = {one.name: one for own in groups for one in own.reaching(*ALL_TIME, SUPERSEDED)}
+    ended = {}
     for number, shown in from_steps(whole, [left[n] for n in sorted(left)], in_turn=True).items():
         if (packed := restarted(knowns[number].cadence, shown)) != knowns[number].cadence:
+            ended[number] = knowns[number]
             knowns[number] = replace(knowns[number], cadence=packed, rescheduled=_entry(state))
+    _note_rescheduled(state, ended)
     state.note_reshaped(variables)
+
+
+def _note_rescheduled(state: State, ended: dict[int, Known]) -> None:
+    """Keeps the schedules that may count superseded steps, since `as_it_was` counts none."""
+    if state.tables.format < 4 or not ended:
+        return
+    has_hidden = functools.cache(lambda streams: streams.any_amended)
+    alike: defaultdict[tuple[int, bytes], list[int]] = defaultdict(list)
+    for number, known in ended.items():
+        is_past = known.latest and known.rescheduled < state.index
+        if is_past and has_hidden(state.streams_of[number]):
+            alike[known.rescheduled, known.cadence].append(number)
+    kept = state.tables.rescheduled
+    kept += [
+        Rescheduled(since, state.index, pack_set(np.array(own)), cadence)
+        for (since, cadence), own in alike.items()
+    ]
+    del kept[:-MOST_RESCHEDULED]
+
+
+def recorded_at(entry: int, rescheduled: list[Rescheduled]) -> dict[int, bytes]:
+    """The schedules that variables had at an entry, where those were kept."""
+    later = itertools.takewhile(lambda one: one.until > entry, reversed(rescheduled))
+    return {
+        number: one.cadence
+        for one in later
+        if one.since <= entry
+        for number in unpack_set(one.variables).tolist()
+    }
 
 
 def migrate(state: State) -> None:

@@ -21,6 +21,7 @@ FEW = 8  # streams, which are quicker to go through one by one
 # How much of a stream is hidden. A buried one is hidden whole, and a later such stream has the
 # same steps, so reads need not look at it even to say why a field is missing.
 HIDDEN, BURIED, SUPERSEDED, TERMINATED = 1, 2, 4, 8
+AMENDED = 16  # Any of its fields was ever hidden.
 
 
 _COLUMNS = "begins", "ends", "flags", "kinds", "shapes", "changed", "live_bytes"
@@ -50,6 +51,7 @@ class Spans:
     def note(self, stream: Stream) -> None:
         """Takes up a change of the stream."""
         slot, flags = self.slot_of(stream), TERMINATED * stream.terminated
+        flags |= AMENDED * bool(stream.hidings)
         self.begins[slot], self.ends[slot] = complex(*stream.begins), complex(*stream.ends)
         self.kinds[slot] = kind = hash(stream.schema.variables.tobytes())
         shape = kind if len(stream.tracks) == 1 else ~slot
@@ -141,6 +143,12 @@ class Streams(Sequence[Stream]):
         if self._spans is None or len(self) <= FEW:
             return any(stream.terminated for stream in self._streams)
         return bool((self._spans.flags[self._slots] & TERMINATED).any())
+
+    @property
+    def any_amended(self) -> bool:
+        if self._spans is None or len(self) <= FEW:
+            return any(stream.hidings for stream in self._streams)
+        return bool((self._spans.flags[self._slots] & AMENDED).any())
 
     @property
     def last_changed(self) -> int:

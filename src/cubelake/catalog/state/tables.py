@@ -74,6 +74,15 @@ class Redeclared(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
     before: bytes  # packed Declarations
 
 
+class Rescheduled(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """The schedule that some variables had between two entries, which snapshots still need."""
+
+    since: int
+    until: int
+    variables: bytes  # a packed set
+    cadence: bytes
+
+
 class Staged(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     begun: float
     parts: dict[int, StagePart]
@@ -181,6 +190,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     repeats: list[NoteRepeat] = []  # the latest
     formats: dict[str, int] = {}  # of other sites, as in NoteFormat
     format_before: int = 0  # in which it had runs before format 4. Other sites may still be in it.
+    rescheduled: list[Rescheduled] = []  # the latest, oldest first
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""
