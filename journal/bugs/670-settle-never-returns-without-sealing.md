@@ -8,8 +8,8 @@
 
 **Cause.** Only the sealer gives a stripe more parity. Status prints the line about older stripes only while sealing is on.
 
-**Fix.** `settle` and status say that stripes gain parity only while `sealing` is on, and so does the manual. The copies really are missing, so `settle` goes on waiting. Sealing against the setting was rejected, since an operator may have turned it off to stop just that work.
+**Fix.** `settle` and status say that stripes gain parity only while `sealing` is on, and so does the manual. The copies really are missing, so `settle` fails, and does so at once. Sealing against the setting was rejected, since an operator may have turned it off to stop just that work.
 
 **Cost.** None.
 
-**Tests.** `test_settle_ends_or_says_why_if_only_sealing_could_add_the_copies` in `tests/operations/test_missed_deploys.py`.
+**Tests.** `test_settle_ends_and_says_why_if_only_sealing_could_add_the_copies` in `tests/operations/test_missed_deploys.py`.

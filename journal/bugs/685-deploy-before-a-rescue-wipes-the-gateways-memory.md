@@ -10,6 +10,6 @@
 
 **Fix.** A gateway that reads such a config answers 503, and starts again only once the nodes could rebuild all that it holds, or the new store has it, as after a rescue. It takes up the config's nodes and sign-in meanwhile, but not its revision, which would let it claim the nodes for the old store.
 
-**Cost.** A move begins up to a heartbeat later. A restart by hand still loses what only the gateway held.
+**Cost.** A move first asks the nodes once more. A restart by hand still loses what only the gateway held.
 
 **Tests.** `test_a_gateway_keeps_the_catalog_for_a_rescue_into_another_store` in `tests/cluster/failures/test_after_a_rescue.py`.

@@ -90,7 +90,7 @@ def test_a_gateway_that_missed_new_nodes_calls_nothing_lost(make_cluster, ask):
     assert not soon(lambda: b"lost (kestrel)" in download(ask, cluster, SECOND, [0]).content)
 
 
-def test_settle_ends_or_says_why_if_only_sealing_could_add_the_copies(make_cluster, run_cli):
+def test_settle_ends_and_says_why_if_only_sealing_could_add_the_copies(make_cluster, run_cli):
     cluster = make_cluster(copies=2)
     lake = cluster.connect()
     lake.ingest(RUN.steps(range(3)))
@@ -101,5 +101,5 @@ def test_settle_ends_or_says_why_if_only_sealing_could_add_the_copies(make_clust
     config.sites["kestrel"].copies, config.settings.sealing = 3, False
     install(cluster, config)
     cluster.start(FIRST)
-    settled = run_cli("settle", cluster, "--timeout", 6, check=False)
-    assert settled.returncode == 0 or "sealing" in settled.stderr
+    settled = run_cli("settle", cluster, "--timeout", 60, check=False)
+    assert settled.returncode and "cannot settle" in settled.stderr and "sealing" in settled.stderr

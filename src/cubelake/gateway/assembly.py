@@ -235,6 +235,7 @@ class Gateway:
             self.gateways.configure(config)
         else:  # Its revision must not be claimed for the old store.
             self._moved, self.gateways.editions.next_store = config, site.store
+            self.background.spawn(self._restart_if_moved())
         return config.fingerprint()
 
     async def _restart_if_moved(self) -> None:

@@ -257,3 +257,17 @@ def test_a_variable_that_is_added_at_another_site_expires_with_its_step(lake):
     name = lake.ingest(run.steps([0], ["2t"]), expires="1d").steps[0].stream
     lake.ingest(run.steps([0], ["msl"]), "lynx", expires="9d")
     assert days_left(lake, name) == {"orca": 9, "lynx": 9}
+
+
+def test_a_published_forecast_does_not_open_the_next(shared_cluster, lake):
+    def forecast(date):
+        handle = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib1")
+        keys = {"class": "od", "type": "fc", "expver": "m077", "dataDate": date}
+        eccodes.codes_set_key_vals(handle, keys)
+        message = eccodes.codes_get_message(handle)
+        eccodes.codes_release(handle)
+        return message
+
+    lake.publish(lake.ingest(forecast(20240101), project="p1").steps[0].stream)
+    (access,) = lake.ingest(forecast(20240102), project="p1").access.values()
+    assert not access.open

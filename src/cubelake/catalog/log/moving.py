@@ -13,8 +13,9 @@ async def may_forget(catalog: Replica, successor: LogStore) -> bool:
     """Whether the nodes or the next store have all of it. Otherwise a rescue needs this copy."""
     if not catalog.state.generation:
         return True
+    index = catalog.state.index
     await catalog.log_replicas.refresh()
-    index, standings = catalog.state.index, await catalog.log_replicas.hear()
+    standings = await catalog.log_replicas.hear()
     is_logged = any(one.logged >= index for one in standings)
     if is_logged and not catalog.log_replicas.doubt_rebuild(standings, catalog.state):
         return True

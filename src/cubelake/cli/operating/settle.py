@@ -10,7 +10,7 @@ import cubelake
 from cubelake.cli.access import access_options, open_lake
 from cubelake.cli.display import counted, printable
 from cubelake.cli.operating.status import why_copies_stay_missing
-from cubelake.errors import Unavailable
+from cubelake.errors import Conflict, Unavailable
 from cubelake.protocol.status import SiteStatus
 
 LOOK_EVERY = 0.5
@@ -60,8 +60,9 @@ def _trouble_at(lake: "cubelake.Lake", site: str, waited: float) -> str | None:
     if seen.lost_fields:
         return f"lost, until sent again: {counted(seen.lost_fields, 'field')}"
     if seen.missing_copies:
-        why = why_copies_stay_missing(seen)
-        return f"{seen.missing_copies:,} copies are missing" + (f": {why}" if why else "")
+        if why := why_copies_stay_missing(seen):
+            raise Conflict(f"{site} cannot settle: {why}")
+        return f"{seen.missing_copies:,} copies are missing"
     to_move = sum(node.volumes if node.draining else node.damaged_volumes for node in seen.nodes)
     waiting = max(to_move, seen.repairs_waiting - seen.repairs_sweeping)
     return f"{counted(waiting, 'volume')} to check or copy" if waiting else None

@@ -163,8 +163,8 @@ def _space_lines(seen: SiteStatus) -> Iterator[str]:
 
 
 def why_copies_stay_missing(seen: SiteStatus) -> str | None:
-    if seen.missing_copies and not seen.code and seen.least_parity is not None:
-        return "stripes gain parity only while the setting `sealing` is on, and it is off"
+    if not seen.code and seen.least_parity is not None and seen.least_parity < seen.copies - 1:
+        return f"stripes lack the parity for {seen.copies} copies until `sealing` is turned on"
     return None
 
 
