@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from cubelake.catalog.records import Learn, Open, Restart, Upgrade
+from cubelake.catalog.records import Learn, NoteRivals, Open, Restart, Upgrade
 from cubelake.catalog.rules.migration import records_of
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, Unavailable
@@ -21,8 +21,17 @@ from cubelake.gateway.following.logs import Logs
 from cubelake.gateway.following.lookout import Lookout
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.reading.calls import ResultHistory, RunHistory
-from cubelake.gateway.simulations.calls import Compare, Held, ListRestarts, Run, Surveyed
+from cubelake.gateway.simulations.calls import (
+    Compare,
+    Compared,
+    Held,
+    ListRestarts,
+    Place,
+    Run,
+    Surveyed,
+)
 from cubelake.gateway.simulations.comparing import Comparer, Elsewhere
+from cubelake.gateway.simulations.reconciling import Reconciler
 from cubelake.gateway.simulations.reinstating import VersionChooser
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.writing.committing.claiming import RunUpload
@@ -335,3 +344,22 @@ def test_a_sequence_gives_the_gap_that_a_second_site_filled_or_is_refused():
         orca.save(day, day)
     with pytest.raises(BadRequest, match="resume with the `position`"):
         asyncio.run(follower_of(Routes(sites)).poll(39, None, 0.0))
+
+
+@pytest.mark.parametrize(
+    ("ours", "theirs", "stays"), [(b"a", None, True), (None, b"b", True), (b"a", b"a", False)]
+)
+def test_a_rivalry_stays_while_either_field_is_lost(ours, theirs, stays):
+    (orca := Site("orca")).save(1, 1, members=[0])
+    orca.apply(NoteRivals(NAME, "lynx", Moments.of([(DAY, 0)]).pack()))
+
+    async def compare(*_):
+        if theirs:
+            return Compared({0: theirs}, [(DAY, 0)])
+        return Compared({}, [(DAY, 0)], places={0: Place(NAME, 1, 0)})
+
+    catalog, gateways = Catalog(orca), SimpleNamespace(leads=lambda: True)
+    catalog.ready, comparer = True, SimpleNamespace(others=["lynx"], compare=compare)
+    reader = SimpleNamespace(digests=lambda addresses: asyncio.sleep(0, [ours] * len(addresses)))
+    asyncio.run(Reconciler(catalog, gateways, None, reader, comparer).recheck_rivals())
+    assert bool(orca.view.rivals) == stays

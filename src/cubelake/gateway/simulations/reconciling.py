@@ -91,26 +91,29 @@ class Reconciler:
         ):
             steps = stream.steps_between(span.first, span.last)
             if len(steps := steps[np.isin(stream.moments(steps).sortable(), noted.sortable())]):
-                still |= await self._differing(name, span, stream, steps)
+                still |= await self._differing(name, span, stream, steps, or_lost=True)
         if gone := [moment for moment in moments if moment not in still]:
             settled = NoteRivals(default_name, name, b"", Moments.of(gone).pack())
             await self._catalog.propose(settled)
 
-    async def _differing(self, name: str, span: Span, stream: Stream, steps: Ints) -> set[Moment]:
+    async def _differing(
+        self, name: str, span: Span, stream: Stream, steps: Ints, *, or_lost: bool = False
+    ) -> set[Moment]:
+        """With `or_lost`, a field that either site has lost counts, since its disk may return."""
         found = set[Moment]()
         numbers = stream.schema.variables.tolist()
         latest = (await self._comparer.compare(name, span, numbers, [])).latest
         shared = [number for number, last in zip(numbers, latest, strict=True) if last]
         for keys in _in_batches(shared, stream.moments(steps).pairs()):
-            theirs = (await self._comparer.compare(name, span, shared, keys)).digests
+            compared = await self._comparer.compare(name, span, shared, keys)
+            theirs = dict.fromkeys(compared.places, b"") | compared.digests
             with self._catalog.pinned():
                 view = await self._catalog.sync()
                 own = {place: saved for place in theirs if (saved := view.locate(*keys[place]))}
                 digests = await self._reader.digests([saved.address for saved in own.values()])
-            pairs = zip(own, digests, strict=True)
-            found |= {
-                keys[place][1] for place, digest in pairs if digest not in (None, theirs[place])
-            }
+            for place, digest in zip(own, digests, strict=True):
+                if digest != theirs[place] if digest and theirs[place] else or_lost:
+                    found.add(keys[place][1])
             await asyncio.sleep(REST)
         return found
 
