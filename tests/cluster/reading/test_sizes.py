@@ -89,7 +89,8 @@ def test_a_tangle_on_a_grid_file_is_tried_by_a_child(make_cluster, tmp_path):
     (lake := cluster.connect()).ingest(field(1), grid=icon_file(tmp_path, 1))
     gateway = psutil.Process(cluster.pid("kestrel-gateway-1"))
     before = set(gateway.children())
-    tangle = {"type": "polygon", "shape": (np.array(TANGLE[:400]) * 20 + [45, 0]).tolist()}
+    turn = np.linspace(0.1, 6.3, 400)  # It crosses itself once, but might do so everywhere.
+    tangle = {"type": "polygon", "shape": np.c_[45 + np.sin(2 * turn), np.sin(turn)].tolist()}
     assert lake.extract({"param": "all"}, feature=tangle, reduce=FRACTIONS).series()
     assert set(gateway.children()) - before
 
