@@ -46,6 +46,10 @@ class RunUpload:
     def numbered(self, number: int) -> Attempt:
         return attempts.numbered(self._claims, self.run.base, number)
 
+    def is_open_to(self, attempt: Attempt) -> bool:
+        """Whether no higher attempt has taken any of its steps."""
+        return not any(_is_lower(attempt.rank, rank) for rank in self._ranks.values())
+
     def is_new(self, attempt: Attempt) -> bool:
         return not (self._claims["rank"] == attempt.rank).any()
 
@@ -107,7 +111,7 @@ class RunUpload:
 
     def refuse_if_replaced(self, attempt: Attempt, unchanged: Set[Key]) -> None:
         """Keeps a job's new fields out of the steps that a later job has taken."""
-        if not any(_is_lower(attempt.rank, rank) for rank in self._ranks.values()):
+        if self.is_open_to(attempt):
             return
         ranks = self._ranks_by(attempts.replacing(self._claims))
         for one in (one for one in self.fields if one.key not in unchanged):
@@ -190,13 +194,20 @@ class RunUpload:
         """
         news = [one for one in self.fields if one.key not in unchanged]
         if own and self._goes_on(own, terms, changed, news, others):
-            return own
+            is_restart = terms.running or self._has_restarted(own)
+            return (
+                own if is_restart or not self._only_adds(news, changed, unchanged, others) else None
+            )
         if self._only_adds(news, changed, unchanged, others):
             return None
         return self.next_attempt(terms.job, now)
 
     def next_attempt(self, job: int, now: float) -> Attempt:
         return attempts.following(self._claims, self.run.base, now, job)
+
+    def _has_restarted(self, own: Attempt) -> bool:
+        """Whether the job has done more in its attempt than go `past_the_end`."""
+        return bool(((self._claims["rank"] == own.rank) & (self._claims["job"] == own.job)).any())
 
     def past_the_end(self, unchanged: Set[Key], others: Elsewhere) -> "RunUpload | None":
         """Returns the steps from its first new field on, if they follow all that its members have.
@@ -243,7 +254,7 @@ class RunUpload:
         claimed = self._is_of(list(self._steps)) & (self._claims["rank"] == own.rank)
         if not claimed.any():
             return True
-        replaced = any(_is_lower(own.rank, self.rank_of(one)) for one in self.fields)
+        replaced = not self.is_open_to(own)
         if not terms.running:
             redone = (one for one in news if one.key in changed and self.rank_of(one) == own.rank)
             return not (replaced or any(redone))
@@ -342,8 +353,9 @@ class RunUpload:
         return own & attempts.is_in_forecast(self._claims, self.run.base)
 
     def _opened_by(self, job: int, among: np.ndarray) -> Attempt | None:
-        own = among & (self._claims["job"] == job)
-        return attempts.highest(self._claims, own) if job and own.any() else None
+        codes = self._claims["job"]
+        own = among & ((codes == job) | (codes == going_further(job)))
+        return attempts.highest(self._claims, own)._replace(job=job) if job and own.any() else None
 
     def _code_of(self, member: int) -> str:
         """Leaves out the project, since one that was in doubt changes."""
@@ -357,6 +369,11 @@ class RunUpload:
     def _head(self, others: Elsewhere) -> Moment | None:
         heads = head_of(self._view, self.run), others.heads.get(self.run)
         return max(filter(None, heads), default=None)
+
+
+def going_further(job: int) -> int:
+    """Stands for the job in claims that hide nothing, so that its additions stay additions."""
+    return job and attempts.code_of(f"{job} goes further")
 
 
 def _is_lower(rank: complex, other: complex) -> bool:

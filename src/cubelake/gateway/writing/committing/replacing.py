@@ -17,7 +17,7 @@ from cubelake.gateway.simulations.calls import Key, Place, Run
 from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.simulations.outlasting import REPLACED
 from cubelake.gateway.simulations.selecting import selections_of
-from cubelake.gateway.writing.committing.claiming import RunUpload
+from cubelake.gateway.writing.committing.claiming import RunUpload, going_further
 from cubelake.gateway.writing.committing.correcting import by_moments
 from cubelake.gateway.writing.committing.steps import Step
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, key_of
@@ -168,7 +168,10 @@ class Replacer:
         seen = self._changed, self._unchanged, self._others, self._now
         attempt = upload.superseding_attempt(earlier, self._terms, *seen)
         if not attempt and (later := upload.past_the_end(self._unchanged, self._others)):
-            return Chosen(later, later.next_attempt(self._terms.job, self._now), earlier)
+            job = self._terms.job if self._terms.running else going_further(self._terms.job)
+            if earlier and later.is_open_to(earlier):
+                return Chosen(later, earlier._replace(job=job))
+            return Chosen(later, later.next_attempt(job, self._now), earlier)
         return Chosen(upload, attempt, earlier)
 
     def _continue(self, upload: RunUpload) -> list[Claims]:
