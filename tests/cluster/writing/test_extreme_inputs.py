@@ -127,12 +127,11 @@ def read(lake, run):
         answered_or_refused(lake.simulations, name=simulation.name)
 
 
-def change(draw, lake, patient, run):
-    """A copy gets 503 if a step expires under it, and the `patient` client then calls again."""
+def change(draw, lake, run):
     calls = [
         lambda: lake.extend(run, draw.choice(EXPIRIES)),
         lambda: lake.declare(run, draw.choice(SCHEDULES)),
-        lambda: patient.copy(run, "lynx"),
+        lambda: lake.copy(run, "lynx"),
         lambda: lake.withdraw(run | draw.choice([{}, {"step": "1s"}, {"date": "20200102"}]), "odd"),
         lambda: lake.reinstate(run),
     ]
@@ -156,7 +155,7 @@ def test_extreme_messages_keys_and_expiries_harm_no_other_run(cluster, seed):
         terms = {"set": keys | some(draw, SET, 1), "expires": expires} | some(draw, TERMS, 1)
         answered_or_refused(lake.ingest, odd, **terms)
     read(lake, run)
-    change(draw, lake, cluster.connect(), run)
+    change(draw, lake, run)
     read(lake, run)
     check_the_rest_is_unharmed(cluster)
 

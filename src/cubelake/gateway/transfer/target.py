@@ -22,6 +22,7 @@ from cubelake.gateway.transfer.calls import ListSteps, Offer
 from cubelake.gateway.transfer.grid_files import GridFileComparer
 from cubelake.gateway.transfer.link import Link
 from cubelake.gateway.transfer.rounds import Round
+from cubelake.gateway.writing.committing.originals import OriginalGone
 from cubelake.gateway.writing.fields import Terms
 from cubelake.gateway.writing.ingest import Ingest
 from cubelake.grib.grids.gridfields import FOR_GOOD, stream_of
@@ -31,7 +32,7 @@ from cubelake.query import Schedule
 from cubelake.simulations.record import RunName
 
 ROUNDS_AT_ONCE = 2  # Each holds up to a gigabyte.
-PAUSES = 0.1, 0.3, 1.0  # seconds before each further try at a round that met other bytes
+PAUSES = 0.1, 0.3, 1.0  # seconds before each further try at a round that was overtaken
 
 
 class Copier:
@@ -61,7 +62,7 @@ class Copier:
             try:
                 async with self._turns.turn(analyst):
                     await self._round(offers, terms, analyst, done)
-            except Conflict:  # A correction or a restart may have overtaken the offers.
+            except (Conflict, NotFound, OriginalGone):  # A change has overtaken the offers.
                 if not pauses:
                     raise
                 done.arrived = 0

@@ -16,6 +16,10 @@ from cubelake.gateway.writing.fields import UploadedField, key_of
 from cubelake.simulations.record import is_behind
 
 
+class OriginalGone(Unavailable):
+    """It has expired or been hidden since it was read, so the copy must be planned again."""
+
+
 class Original(NamedTuple):
     site: str
     place: Place
@@ -35,7 +39,7 @@ def still_stand(
                 raise Unavailable(f"{site} cannot be reached")
             digest = others.digests.get(one.key, {}).get(site)
             if not digest or others.places.get((one.key, site)) != place:
-                raise Unavailable(f"{key_of(view, one)} went from {site} during the copy")
+                raise OriginalGone(f"{key_of(view, one)} went from {site} during the copy")
             if digest != one.digest:
                 raise Conflict(
                     f"{site} holds other bytes for {key_of(view, one)} than this site: withdraw"
