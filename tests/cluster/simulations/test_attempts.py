@@ -344,7 +344,6 @@ def test_an_upload_that_names_no_project_never_joins_an_outsiders_run_by_mistake
     of_p2, far_outsider = writer("lynx", "p2"), writer("kestrel")
     runs = here, far, in_doubt = [Simulation(expver) for expver in ("0001", "0002", "0003")]
     member.ingest((own := Simulation("0004")).steps([0]), project="-")
-    member.ingest(own.steps([0]))  # Once it has had to ask, the sites agree that the keys are open.
     owner.ingest(Simulation("0005").steps([0]), project="p1")
     for other in "kestrel", "lynx":
         cluster.links.cut("orca", other)

@@ -184,6 +184,7 @@ def _terms(request: web.Request, query: IngestQuery, writer: tokens.Identity) ->
         query.replace,
         query.dry_run,
         _remembered(request),
+        is_open and writer.sees != (),
     )
 
 

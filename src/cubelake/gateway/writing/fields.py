@@ -40,6 +40,7 @@ class Terms:
     dry_run: bool = False
     # The attempts that the job is in, by the codes that its receipts gave. See claiming.py.
     remembered: Mapping[str, Attempt] = field(default_factory=dict)
+    waives_projects: bool = False  # The writer is in some, and has said that it means none.
 
     @property
     def may_replace(self) -> bool:

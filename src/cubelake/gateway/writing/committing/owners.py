@@ -148,7 +148,7 @@ async def _ask_and_choose(
                 f"{name!r} would be open to all, for good, and {why}. Nothing was saved:"
                 f" name the `project`, or give {NO_PROJECT!r} for none"
             )
-    if holders.silent or terms.dry_run or terms.projects == ():
+    if holders.silent or terms.dry_run or (terms.projects == () and not terms.waives_projects):
         return owners
     free = (one for one in asked if not (owners.by_keys[one] or any(holders.projects_of(one))))
     if await registry.reserve([*map(RunName, free)]):
