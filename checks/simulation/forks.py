@@ -49,6 +49,7 @@ def in_forks(simulate: Simulate, seeds: range, jobs: int, keep: Path | None) -> 
             if waiting and len(running) < jobs:
                 seed = waiting.pop()
                 folder = place / f"cubelake-{os.getpid():08}-{seed:010}"  # always as long
+                shutil.rmtree(folder, ignore_errors=True)  # of a killed process with this id
                 folder.mkdir(mode=0o700)
                 running[os.fork() or _be_child(simulate, seed, folder)] = seed, folder
                 continue

@@ -73,6 +73,7 @@ def test_a_gateway_that_missed_a_new_site_answers_nothing_without_it(make_cluste
     cluster.configure(sites=["orca"], nodes=1, gateways=1)
     cluster.start(*cluster.names("orca"), wait=False)
     eventually(lambda: b"the site orca" in ask(cluster, FIRST, "GET", "/v1/health").content)
+    assert ask(cluster, FIRST, "GET", "/v1/health").status == 503
     order = {"selector": {"expver": RUN.expver}, "reason": "wrong"}
     for refused in (
         download(ask, cluster, FIRST, [0]),
@@ -201,7 +202,7 @@ def test_an_upload_that_ends_after_its_token_was_revoked_saves_nothing(cluster, 
         assert ask(cluster, FIRST, "POST", "/v1/admin/revocations", {"subject": "model"}).json()
 
     assert ask(cluster, FIRST, "POST", "/v1/ingest", body(), token=token).status == 401
-    assert cluster.connect().download(RUN.request([0]), partial=True).missing
+    assert not cluster.connect().download(RUN.request([0]), partial=True).messages()
 
 
 def test_a_sites_admin_is_told_of_a_token_that_it_cannot_revoke(cluster):

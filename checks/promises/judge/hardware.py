@@ -5,13 +5,12 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from checks.promises.judge.findings import Finding, Promise
-from checks.promises.judge.history import History
+from checks.promises.judge.history import REPAIR_WITHIN, History
 from checks.promises.judge.progress import is_served, only_site, time_outside
 from checks.promises.judge.refusals import BAD_DISKS
 from checks.promises.record import DISK_DEADLINE, Call, Fault, Inspection, Look, Read, Write
 
 LOSSES = ("empty-two-disks", "spoil-shards", "foreign-disk")  # which may strike two disks
-REPAIR_WITHIN = 20.0
 MARKED_WITHIN = 10.0  # seconds from when a disk hangs
 AT_ONCE = 2.0  # seconds, of which the client may pause for one before it tries again
 

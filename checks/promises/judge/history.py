@@ -12,6 +12,7 @@ from checks.promises.record import Key, Stream, digest
 
 E = TypeVar("E", bound=record.Entry)
 CLOCK_TOLERANCE = 1.0  # between the workload's clock and a site's right ones
+REPAIR_WITHIN = 20.0
 AFTERSHOCK = 20.0  # seconds after a fault in which a request may still have to start over
 
 
@@ -212,7 +213,7 @@ class History:
     def may_hide_fields(self, fault: record.Fault, site: str) -> bool:
         """By taking all copies: two of a step that only two nodes saved, or the last of three.
 
-        A disk that was destroyed in an outage may have held one of two.
+        A disk that was destroyed in an outage may have held one of two, until it is repaired.
         """
         earlier = [
             one
@@ -221,7 +222,8 @@ class History:
         ]
         last = max(earlier, key=lambda one: one.start, default=fault)
         struck = len(fault.nodes | last.nodes)
-        is_enough = len(fault.nodes) > 1 or struck >= (2 if last.outage else 3)
+        is_unrepaired = last.outage and fault.start < last.end + REPAIR_WITHIN
+        is_enough = len(fault.nodes) > 1 or struck >= (2 if is_unrepaired else 3)
         return fault.may_be_inside(site) and is_enough and not fault.leaves_calls
 
     def _version_cut(self, read: record.Read, key: Key, found: int) -> Key:

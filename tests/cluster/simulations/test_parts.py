@@ -25,9 +25,12 @@ def acting(lake, role, site=None, *projects):
     return lake.with_token(lake.issue_token("ana", role, site, projects=projects)["token"])
 
 
-def test_a_part_that_names_no_attempt_is_refused(lake):
+@pytest.mark.parametrize("terms", [{}, {"supersede": True}])
+def test_a_part_that_names_no_attempt_is_refused(lake, terms):
     with pytest.raises(cubelake.BadRequest, match="must name its `attempt`"):
-        send(lake, Simulation("p001"), 0, part=0, of=2)
+        lake.ingest(Simulation("p001").steps([0]), part=0, of=2, **terms)
+    with pytest.raises(cubelake.BadRequest, match="must name its `attempt`"):
+        send(lake, Simulation("p001"), 0, part=0, of=2, **terms)
 
 
 @pytest.mark.parametrize(("expver", "attempt"), [("p002", 0), ("p003", 1)])
