@@ -4,7 +4,7 @@ A file for each design decision: the problem, the options with their measurement
 Figures here date from the decision. Current ones are in [docs](../README.md#documentation).
 Where a later decision replaced all or part of one, its row says so in bold.
 
-[`bugs/`](bugs) has a file for each bug that testers have found: how it showed, its cause, its fix, what that cost, and its tests.
+[`bugs/`](bugs) has a file for each bug that testers have found: how it showed, its cause, its fix, what that cost, and its tests. Many came from [the reference model](../checks/histories/README.md).
 The files named `limit-` argue why something has no fix. [What the fixes cost](cost-of-the-fixes.md) times them together.
 
 | Decision | In a line |

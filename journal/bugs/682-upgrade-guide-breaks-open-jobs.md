@@ -1,6 +1,6 @@
 # The upgrade's first step stops a member's open jobs
 
-**Status.** Open.
+**Status.** Fixed in the upgrade guide.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `-` is new in this release, and the client sends it to any gateway.
 
-**Fix.** None yet. Have the changelog say to give such jobs a token that is in no project. Or have the client repeat the upload without `-` when an older gateway refuses it.
+**Fix.** The changelog says to give such jobs a token that is in no project, which both releases take. Having the client repeat the upload without `-` was rejected, since an old gateway could then save open data into a private run.
 
-**Tests.** `test_a_members_open_job_can_be_changed_before_the_upgrade` in `tests/compatibility/test_changed_jobs.py`, which is expected to fail.
+**Cost.** Such a job needs another token for the upgrade.
+
+**Tests.** `test_a_members_open_job_can_be_changed_before_the_upgrade` in `tests/compatibility/test_changed_jobs.py`.

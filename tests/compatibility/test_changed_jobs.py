@@ -28,9 +28,6 @@ def format_3_gateways(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(tmp_path / "src"))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the last release refuses the project `-`"
-)
 def test_a_members_open_job_can_be_changed_before_the_upgrade(format_3_gateways, make_cluster):
     lake = make_cluster(nodes=1).connect()
     job = lake.with_token(
