@@ -9,6 +9,8 @@ The fix of [210](210-half-a-step-expires.md) left this.
 
 **Cause.** A site lengthened its part of a step only if it had one of the corrected fields.
 
-**Fix.** The sites first say which steps had a field corrected. Then each lengthens its part of those. That costs one more round trip for a correction that names an expiry.
+**Fix.** The sites first say which steps had a field corrected. Then each lengthens its part of those.
+
+**Cost.** One more round trip for a correction that names an expiry.
 
 **Tests.** `tests/cluster/simulations/test_amending.py`.

@@ -11,4 +11,6 @@ The fix of [617](617-copy-takes-targets-grid-file.md) left this.
 
 **Fix.** It fetches the file whenever it has none that can be read.
 
+**Cost.** None.
+
 **Tests.** `tests/client/test_grid_file_versions.py`.

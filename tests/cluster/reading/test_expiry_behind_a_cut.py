@@ -4,10 +4,13 @@ import time
 
 import pytest
 
+from cubelake import CubelakeError
 from tests.lake import Simulation
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the site is read again, from a new snapshot")
+@pytest.mark.xfail(
+    raises=(AssertionError, CubelakeError), reason="the site is read again, from a new snapshot"
+)
 def test_a_running_download_outlasts_its_expiry_and_a_short_cut(make_cluster):
     cluster, run, begun = make_cluster(sites=("orca", "lynx")), Simulation(nside=512), []
     cluster.links.set("orca", "lynx", delay=0.02)

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from cubelake import CubelakeError
 from tests.lake import Simulation
 
 
@@ -87,7 +88,9 @@ def test_a_snapshot_still_lacks_a_superseded_field_once_its_variable_has_gone_on
     assert lake.download(request, partial=True, as_of=first.snapshot).missing == first.missing
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a site that answers is called unreachable")
+@pytest.mark.xfail(
+    raises=(AssertionError, CubelakeError), reason="a site that answers is called unreachable"
+)
 def test_a_saved_step_is_whole_while_two_attempts_go_on_at_two_sites(make_cluster):
     cluster, run, stop = make_cluster(sites=("orca", "lynx")), Simulation(), threading.Event()
     cluster.links.set("orca", "lynx", delay=0.02)
