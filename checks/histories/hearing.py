@@ -99,8 +99,7 @@ class Listener:
         for other in self.keys:
             news = chronicle.news[other]
             due = _next_due(news, max(self._places(other)))
-            overtaken = other.day < day and due is not None and news[due][:2] == (call, False)
-            if overtaken and event.kind == "step":
+            if other.day < day and due is not None and news[due][:2] == (call, False):
                 raise self._wrong(
                     "steps come out of order", f"{said} before {other}", [other, *told]
                 )

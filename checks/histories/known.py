@@ -70,6 +70,50 @@ def _job_restarts_without_a_number(scene: Scene) -> bool:
     return bool(has_written) and last.supersede and last.attempt is None
 
 
+def _outlived_their_first_upload(scene: Scene) -> bool:
+    """A new attempt took each field unchanged, and the expiry that it first had has passed."""
+    keys = {
+        one.key
+        for one in scene.after.held
+        if scene.history[one.batch - 1].expires <= scene.after.now < one.least
+        for call in scene.history[one.batch :]
+        if call.again and call.site == one.site and one.key in call.keys
+        if call.supersede or (call.attempt or 0) > (scene.history[one.batch - 1].attempt or 0)
+    }
+    return bool(scene.found.keys) and scene.found.keys <= keys
+
+
+def _times_were_corrected_for_longer(scene: Scene) -> bool:
+    days = {
+        day
+        for call in scene.history
+        if call.replace and call.expires > scene.after.now
+        for day in call.days
+    }
+    return {key.day for key in scene.found.keys} <= days
+
+
+def _joins_a_step_of_a_silent_site(scene: Scene) -> bool:
+    last, run = scene.history[-1], scene.before
+    sites: dict[tuple[int, int], set[str]] = {}
+    for one in run.held:
+        if one.state in ("live", "withdrawn"):
+            sites.setdefault(one.key[::2], set()).add(one.site)
+    alone = any(sites.get(key[::2]) == {run.silent} for key in last.keys)
+    return alone and last.kind in UPLOADS and last.attempt is None and not last.supersede
+
+
+def _job_loses_its_own_files(scene: Scene) -> bool:
+    last = scene.history[-1]
+    own = {one.key for one in scene.before.live() if last.job in one.sent_by}
+    changes = not last.again and not own.isdisjoint(last.keys)
+    return last.supersede and last.attempt is None and changes and scene.found.keys <= own
+
+
+def _backfills_replace_other_sites(scene: Scene) -> bool:
+    return ": backfill [" in scene.found.detail and _days_were_superseded_at_several_sites(scene)
+
+
 CASES = [
     Case(
         "a variable that is added or copied at another site keeps its own expiry",
@@ -118,6 +162,45 @@ CASES = [
         _supersede_repeats_a_silent_site,
         "ingest site=orca; ingest days=4 site=lynx attempt=1; cut site=orca;"
         "ingest params=167 days=3/4 site=lynx supersede again",
+    ),
+    Case(
+        "a snapshot loses fields that a new attempt took unchanged and keeps longer",
+        "a snapshot gives other fields",
+        _outlived_their_first_upload,
+        "ingest site=orca expires=1; ingest site=orca attempt=2 again; wait",
+    ),
+    Case(
+        "a snapshot gives fields past their expiry after a correction of their time",
+        "a snapshot gives a field that has expired",
+        _times_were_corrected_for_longer,
+        "ingest members=1 days=2 site=orca expires=1; ingest members=2 days=2 site=lynx expires=1;"
+        "ingest members=1 params=165 days=2 site=lynx replace; wait",
+    ),
+    Case(
+        "an upload with no number raises the attempt of a step that only a silent site has",
+        "a receipt names another attempt",
+        _joins_a_step_of_a_silent_site,
+        "ingest days=1 site=orca; ingest days=2 site=lynx attempt=2; cut site=orca;"
+        "ingest days=1 site=lynx again",
+    ),
+    Case(
+        "a job that changes its own field with supersede loses the files that it had sent",
+        "a field is not readable",
+        _job_loses_its_own_files,
+        "ingest site=orca; ingest days=1/2 site=orca job=1 supersede again;"
+        "ingest params=165 days=1 site=orca job=1 supersede",
+    ),
+    Case(
+        "backfills of one upload come out of order if it replaces steps at several sites",
+        "subscriber: steps come out of order",
+        _backfills_replace_other_sites,
+        "ingest members=1 days=1/4 site=orca;"
+        "part params=167 days=2 site=kestrel attempt=2 part=1;"
+        "ingest members=2 params=165 days=4 site=lynx;"
+        "part params=165 days=2 site=kestrel attempt=2 part=0;"
+        "ingest members=1 site=lynx replace again;"
+        "ingest members=2 days=1/2/4 site=orca supersede;"
+        "ingest members=1 params=165 days=1 site=lynx supersede",
     ),
 ]
 

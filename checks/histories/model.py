@@ -8,7 +8,7 @@ import pickle
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
-from checks.histories.calls import LONG, Call, Key
+from checks.histories.calls import Call, Key
 
 Shown = dict[tuple[str, Key], int]  # the readable version of each field at each site
 
@@ -37,7 +37,6 @@ class Held:
     most: int
     batch: int  # the call that saved it here
     state: str = "live"  # or withdrawn, superseded (for good) or expired
-    least_before: int = LONG  # a new attempt took it unchanged. Older snapshots may end then.
     before_free: tuple[int, int] | None = None  # `least` and `most`
     doubtful: bool = False  # whether it is in that state, or hidden for good
     sent_by: set[int] = field(default_factory=set)  # the jobs, with `supersede`

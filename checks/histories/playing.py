@@ -215,7 +215,8 @@ def _check_shown(run: Run, seen: Shown) -> None:
     run.settle(seen)
     due = {place: version for place, version in run.shown().items() if place[0] != run.silent}
     if lost := sorted(due.items() - seen.items()):
-        raise Disagreement("a field is not readable", f"site, key and version: {lost}")
+        keys = [key for (_, key), _ in lost]
+        raise Disagreement("a field is not readable", f"site, key and version: {lost}", keys)
     if extra := sorted(seen.items() - due.items()):
         raise Disagreement(
             "a field is readable that should not be", f"site, key and version: {extra}"

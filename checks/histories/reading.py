@@ -134,11 +134,9 @@ class Reader:
         held = [run.held[at] for at in places if at < len(run.held)]
         detail = f"{request}: {answer}, not {old}"
         if (answer.fields, answer.missing.keys()) == (old.fields, old.missing.keys()):
-            if any(
-                all(one.most <= run.now for one in held if one.key == key) for key in old.fields
-            ):
-                raise Disagreement("a snapshot gives a field that has expired", detail)
-        elif all(min(one.least, one.least_before) > run.now for one in held):
+            if gone := old.fields.keys() - {one.key for one in held if one.most > run.now}:
+                raise Disagreement("a snapshot gives a field that has expired", detail, gone)
+        elif all(one.least > run.now for one in held):
             what = "other fields" if answer.fields != old.fields else "other gaps"
             raise Disagreement(
                 f"a snapshot gives {what}", detail, old.missing.keys() ^ answer.missing.keys()

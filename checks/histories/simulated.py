@@ -8,11 +8,10 @@ import random
 import tempfile
 import time
 from collections.abc import Iterator
-from itertools import combinations
 from pathlib import Path
 from typing import Any
 
-from checks.histories.calls import SITES, Call, parse
+from checks.histories.calls import Call, parse
 from checks.histories.findings import Disagreement, Verdict
 from checks.histories.playing import play
 from checks.histories.stage import Stage
@@ -39,7 +38,6 @@ class SimulatedStage(Stage):
 
     def wait(self, waits: int) -> None:
         """Every process sleeps through most of it, since idle heartbeats would take long."""
-        time.sleep(1)  # for the last call to end at the servers too
         world.now = world.now + self._end_of(waits) - time.time()
         time.sleep(12)
         self.heal("orca")
@@ -77,8 +75,6 @@ def _play(seed: int, history: list[Call], folder: Path) -> Verdict:
         shape = SimulatedStage.shape()
         shape["settings"]["sealing"] = False
         cluster.configure(**shape, nodes=1, copies=1)
-        for one, other in combinations(SITES, 2):  # Waiting costs heartbeats, so most are near.
-            cluster.links.set(one, other, delay=0.004 if seed % 4 else 0.06, loss=0.0)
         cluster.start(*cluster.names())
         verdicts.append(play(SimulatedStage(cluster), history, seed))
         for name in cluster.names():

@@ -37,10 +37,6 @@ def _save(run: Run, call: Call, versions: Versions, job: Job) -> None:
     claim, first = call.attempt, 0
     if claim is None and call.supersede:
         claim = _restart(run, call, versions, changed, job)
-        starts_over = any((key, readable[key]) in job.sent for key in changed)
-        if starts_over and any(call.job in one.sent_by for one in run.live()) and run.either():
-            for one in run.held:  # A job that changes its own field may replace its own files.
-                one.sent_by.discard(call.job or 0)
         if claim != job.opened and not changed and _only_goes_further(run, call):
             first = min(key.day for key in versions if key not in readable)
     own = {member: _attempt_of(run, job, member) if claim is None else claim for member, _ in steps}
@@ -91,10 +87,7 @@ def _has_fields(run: Run, step: Step) -> bool:
     there = [
         one for one in run.held if _step(one.key) == step and one.state in ("live", "withdrawn")
     ]
-    unsure = (
-        one.site == run.silent or (one.state != "live" and one.least <= run.now) for one in there
-    )
-    if there and all(unsure):
+    if there and all(one.state != "live" and one.least <= run.now for one in there):
         return run.either()
     return bool(there)
 
@@ -186,7 +179,6 @@ def _take(run: Run, call: Call, step: Step, attempt: int, versions: Versions) ->
             run.retaken.add(one.key)
             one.attempt, one.doubtful = attempt, unchanged and one.site != call.site
             if unchanged and one.site == call.site:
-                one.least_before = min(one.least_before, one.least)
                 one.least = min(one.least, call.expires)  # It may be saved anew.
         else:
             one.state = "superseded"
@@ -218,11 +210,9 @@ def _store(run: Run, call: Call, versions: Versions) -> None:
 
 def _keep_the_rest(run: Run, correction: Held, expires: int) -> None:
     """After `replace` with a later expiry, whole steps last until then, at one site or another."""
-    for one in run.held:
-        if one.key.day == correction.key.day and one.state != "expired":
-            one.most = max(one.most, correction.most)
     step = [one for one in run.live() if _step(one.key) == _step(correction.key)]
     for one in step:
+        one.most = max(one.most, correction.most)
         if one.site == correction.site and sum(other.key == one.key for other in step) == 1:
             run.keep(one, expires)
 
@@ -262,8 +252,8 @@ def _add_part(run: Run, call: Call, versions: Versions) -> None:
     """Rule 8, and "Parts" in docs/ingest.md."""
     assert call.attempt is not None
     attempts = [run.attempts.get(_step(key), 0) for key in versions]
-    if max(attempts) > call.attempt and (_is_written_here(run, call) or run.either()):
-        raise Refused("Conflict")  # Otherwise it is refused with the last part.
+    if max(attempts) > call.attempt:
+        raise Refused("Conflict")
     sent = [
         *versions,
         *(key for part in run.parts for key in part.versions if key.day in call.days),
@@ -294,12 +284,6 @@ def _add_part(run: Run, call: Call, versions: Versions) -> None:
     expires = max(call.expires, mate.call.expires)
     whole = Call("part", days=call.days, site=call.site, attempt=call.attempt, expires=expires)
     _save(run, whole, mate.versions | versions, Job())
-
-
-def _is_written_here(run: Run, call: Call) -> bool:
-    steps = {_step(key) for key in call.keys}
-    here = run.live(call.site)
-    return any(_step(one.key) in steps and one.attempt > (call.attempt or 0) for one in here)
 
 
 def _have_in_common(one: Call, other: Call) -> bool:
