@@ -1,0 +1,14 @@
+# A deploy that moves the catalog and adds nodes stops a sound site
+
+**Status.** Open. No data is lost.
+
+**Found by.** A model testing the fixes for disks and deploys.
+
+**How it showed.** The manual says that a SQLite site moves to etcd by a deploy, and pauses for about 15 s. A site of three nodes got three more, and three `catalog` hosts, in one deploy. With no fault, it then answered 503 and named `cubelake rescue`, in four runs of five. `reload` succeeded. Restarting the gateway did not help, but deploying `catalog: []` again did. The last release kept serving after that deploy.
+
+**Cause.** The new nodes have no record of the log, so `doubt_rebuild` counts them as nodes that may have lost entries. Only a checkpoint cures that. By the code, a gateway with a `next_store` is outdated, so it does not lead and takes none, and `may_forget` waits for ever.
+Before the fix for [a deploy before a rescue](685-deploy-before-a-rescue-wipes-the-gateways-memory.md) the site stopped too, and going back did not help. So the restart that came with the fix for [two catalogs](102-two-catalogs.md) seems to have caused it.
+
+**Fix.** None yet. Have `_restart_if_moved` take a checkpoint while the old store works and a node is blank.
+
+**Tests.** None yet.
