@@ -1,6 +1,6 @@
 # A deploy that moves the catalog and adds nodes stops a sound site
 
-**Status.** Open. No data is lost.
+**Status.** Partly fixed. No data is lost.
 
 **Found by.** A model testing the fixes for disks and deploys.
 
@@ -9,6 +9,9 @@
 **Cause.** The new nodes have no record of the log, so `doubt_rebuild` counts them as nodes that may have lost entries. Only a checkpoint cures that. By the code, a gateway with a `next_store` is outdated, so it does not lead and takes none, and `may_forget` waits for ever.
 Before the fix for [a deploy before a rescue](685-deploy-before-a-rescue-wipes-the-gateways-memory.md) the site stopped too, and going back did not help. So the restart that came with the fix for [two catalogs](102-two-catalogs.md) seems to have caused it.
 
-**Fix.** None yet. Have `_restart_if_moved` take a checkpoint while the old store works and a node is blank.
+**Fix.** While its old store works and a node is blank, a gateway that waits to move takes the checkpoint itself. It still starts again only once the nodes or the next store have the whole catalog.
+If no gateway runs during that deploy, none takes the checkpoint, and the site stops as before. So does the last release. Deploying the old `catalog` again brings it back.
 
-**Tests.** None yet.
+**Cost.** A move with new nodes takes one more checkpoint.
+
+**Tests.** In `tests/operations/test_missed_deploys.py`: `test_one_deploy_can_move_the_catalog_and_add_nodes`, and for what is left `test_a_gateway_that_was_down_takes_up_a_move_with_new_nodes`, which is expected to fail.

@@ -3,6 +3,8 @@
 import contextlib
 import time
 
+import pytest
+
 from cubelake.config import MemberConfig, save_config
 from cubelake.security.federation.changes import revisions_after
 from tests.lake import Simulation, eventually, is_mended
@@ -71,6 +73,37 @@ def test_a_gateway_takes_up_the_config_that_undoes_a_failed_move(make_cluster, a
     install(cluster, before)
     ask(cluster, FIRST, "POST", "/v1/admin/reload", {})
     assert soon(lambda: download(ask, cluster, FIRST, [0]).status == 200, 20)
+
+
+def move_and_add_nodes(cluster):
+    moved = cluster.configure(nodes=6).config
+    moved.sites["kestrel"].sqlite += ".moved"
+    install(cluster, moved)
+    cluster.start(*cluster.names(role="node")[3:])
+
+
+def test_one_deploy_can_move_the_catalog_and_add_nodes(make_cluster, ask):
+    cluster = make_cluster(nodes=3)
+    cluster.connect().ingest(RUN.steps([0]))
+    move_and_add_nodes(cluster)
+    ask(cluster, FIRST, "POST", "/v1/admin/reload", {})
+    eventually(lambda: cluster.processes.log(FIRST).read_text().count("listening at") == 2)
+    cluster.wait_ready(FIRST)
+    cluster.connect().ingest(RUN.steps([1]))
+    RUN.check_readable(cluster.connect(), range(2))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it waits for records that the new nodes never had"
+)
+def test_a_gateway_that_was_down_takes_up_a_move_with_new_nodes(make_cluster, ask):
+    cluster = make_cluster(nodes=3)
+    cluster.connect().ingest(RUN.steps([0]))
+    cluster.stop(FIRST)
+    move_and_add_nodes(cluster)
+    cluster.start(FIRST, wait=False)
+    eventually(lambda: soon(lambda: ask(cluster, FIRST, "GET", "/v1/health")))
+    assert soon(lambda: ask(cluster, FIRST, "GET", "/v1/health").status == 200)
 
 
 def test_a_gateway_that_missed_new_nodes_calls_nothing_lost(make_cluster, ask):

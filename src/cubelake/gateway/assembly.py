@@ -11,7 +11,7 @@ from cubelake.catalog.log.siblings import STORE_READ_EVERY, Siblings
 from cubelake.catalog.log.tenure import Tenure
 from cubelake.catalog.stores import open_store
 from cubelake.config import LakeConfig, load_config
-from cubelake.errors import BadRequest, Unavailable
+from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.flow.threads import Threads
 from cubelake.flow.workshop import Workshop
 from cubelake.gateway.coordinator.admission import Admission
@@ -240,6 +240,10 @@ class Gateway:
 
     async def _restart_if_moved(self) -> None:
         if config := self._moved:
+            # New nodes cannot vouch for the log before a checkpoint, and no janitor leads now.
+            if self.catalog.ready and self.nodes.blank():
+                with contextlib.suppress(Unavailable, Conflict):  # The next store may have it all.
+                    await self.catalog.checkpoint()
             store = open_store(config, self.site_name, self.gateways.name)
             try:
                 if await may_forget(self.catalog, store) and self._moved is config:
