@@ -163,7 +163,9 @@ def test_only_the_combinations_of_keys_that_have_fields_are_visited(tmp_path, mo
     assert len(cdo("showname", saved).split()) == 12
 
 
-@pytest.mark.parametrize("kind", ["generalverticallayer", "pv", "sigma", "depthbelowlandlayer"])
+@pytest.mark.parametrize(
+    "kind", ["generalverticallayer", "pv", "sigma", "depthbelowlandlayer", "hhl", "hpl", "fl"]
+)
 def test_cdo_selects_a_level_of_a_less_usual_kind_from_a_compliant_file(tmp_path, kind):
     held = [(variable(levtype=kind, levelist=str(n)), days(0), [[n, 10 * n]]) for n in (1, 2)]
     path = result_of(held).save(tmp_path / "out.nc")

@@ -50,9 +50,9 @@ _LEVELS = {  # standard name, units, and the way that they grow
 _OTHER_LEVELS = {  # They keep their stored numbers, whose units may differ by edition.
     "down": "generalvertical generalverticallayer hybridlayer hybridpressure sigma sigmalayer eta"
     " isobaricinpa isobariclayer depthbelowland depthbelowlandlayer depthbelowsealayer soil"
-    " soillayer snow snowlayer seaicelayer oceanmodel oceanmodellayer",
+    " soillayer snow snowlayer seaicelayer oceanmodel oceanmodellayer hpl",
     "up": "pv potentialvorticity thetalayer hybridheight heightabovesealayer"
-    " heightabovegroundlayer pressurefromgroundlayer",
+    " heightabovegroundlayer pressurefromgroundlayer hhl fl flightlevel",
 }
 _LEVELS |= {kind: ("", "1", way) for way, own in _OTHER_LEVELS.items() for kind in own.split()}
 
