@@ -192,3 +192,15 @@ def test_totals_of_different_lengths_have_names_of_their_own(cluster, http):
         "tp_3h": [3, None, 3, None],
         "tp_6h": [None, 6, None, 6],
     }
+
+
+def test_totals_of_one_length_share_a_name_with_their_step_0(cluster, http):
+    keys = {"expver": "0031", "paramId": 228228, "productDefinitionTemplateNumber": 8}
+    cluster.connect().ingest(
+        gribs.message(keys | {"stepRange": f"{start}-{end}"}, values=[end - start] * 496)
+        for start, end in [(0, 0), (0, 6), (6, 12), (12, 18)]
+    )
+    [collection] = collections(http, "0031")
+    got = http.get(f"/edr/collections/{collection}/position?coords=POINT(10 50)").json()
+    [coverage] = got["coverages"]
+    assert {name: own["values"] for name, own in coverage["ranges"].items()} == {"tp": [0, 6, 6, 6]}

@@ -13,6 +13,8 @@ from cubelake.client.result import Result
 from cubelake.client.results.ordering import natural
 from cubelake.client.results.series import BLOCK_VALUES, Series
 from cubelake.model.arrays import Flags, Floats, Ints
+from cubelake.model.field import FROM_START
+from cubelake.query.parse.spelling import timespan_text
 
 GEOGRAPHIC = {"type": "GeographicCRS", "id": "http://www.opengis.net/def/crs/OGC/1.3/CRS84"}
 OWN_AXES = ("number", "levelist", "gridspec")
@@ -150,9 +152,20 @@ class Arrangement:
         return variables
 
     def _tells_apart(self, key: str, own: list[Series]) -> bool:
-        if key in self.NAMED_IF_OVERLAPPING:
+        if key in self.NAMED_IF_OVERLAPPING or (key == "timespan" and len(_periods(own)) < 2):
             return self._cube.overlap(own, key)
         return key not in OWN_AXES
+
+
+def _periods(variable: list[Series]) -> set[str | None]:
+    """The lengths of its fields' periods. Step 0 of a total from the start of a run has none."""
+    lengths = set[str | None]()
+    for each in variable:
+        if (timespan := each.key.get("timespan")) == FROM_START:
+            lengths.update(map(timespan_text, set(each.moments.lead.tolist()) - {0}))
+        else:
+            lengths.add(timespan)
+    return lengths
 
 
 def _layer(series: Series) -> GridLevel:
