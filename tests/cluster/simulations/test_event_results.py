@@ -120,3 +120,19 @@ def test_a_step_that_has_gone_does_not_wait_for_a_site_that_was_left_out(make_cl
             ("step", False, True),
             ("withdrawn", True, False),
         ]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the subscription raises BadRequest")
+@pytest.mark.parametrize(
+    ("expver", "reduce", "param", "keys"),
+    [("r310", "wind-speed", "10u", {}), ("r311", "ensemble-mean", "2t", {"type": "cf"})],
+)
+def test_a_subscriber_outlasts_a_step_with_too_few_fields_to_combine(
+    lake, expver, reduce, param, keys
+):
+    lake.ingest(field(expver, when(0), param), set=keys)
+    try:
+        events = list(lake.subscribe({"expver": expver}, timeout=0, feature=POINT, reduce=reduce))
+    except cubelake.BadRequest as error:
+        raise AssertionError(error) from None
+    assert len(events) == 1
