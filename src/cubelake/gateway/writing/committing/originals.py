@@ -37,10 +37,10 @@ def still_stand(
             site, place = originals[one]
             if site in others.silent:
                 raise Unavailable(f"{site} cannot be reached")
-            digest = others.digests.get(one.key, {}).get(site)
-            if not digest or others.places.get((one.key, site)) != place:
+            if others.places.get((one.key, site)) != place:
                 raise OriginalGone(f"{key_of(view, one)} went from {site} during the copy")
-            if digest != one.digest:
+            digest = others.digests.get(one.key, {}).get(site)
+            if digest and digest != one.digest:  # A field that is lost there has none.
                 raise Conflict(
                     f"{site} holds other bytes for {key_of(view, one)} than this site: withdraw"
                     " one of the two, with `site`"
