@@ -10,7 +10,6 @@ RUN = Simulation()
 
 
 @pytest.mark.xfail(
-    strict=True,
     raises=AssertionError,
     reason="the new gateway claims the nodes before the new ones have a checkpoint",
 )

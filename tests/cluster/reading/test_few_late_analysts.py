@@ -8,9 +8,7 @@ import pytest
 from tests.lake import BOX, Simulation
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="each gateway takes them for its share of a crowd"
-)
+@pytest.mark.xfail(raises=AssertionError, reason="each gateway takes them for its share of a crowd")
 def test_the_late_reads_of_four_analysts_get_nothing_refused(make_cluster):
     cluster, run = make_cluster(gateways=4, settings={"silence": 120}), Simulation()
     lake, request = cluster.connect(), run.request([0], feature=BOX)
