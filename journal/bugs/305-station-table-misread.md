@@ -13,6 +13,6 @@ A last row is a total only if its numbers agree with its name.
 
 Two slips cannot be seen: swapped columns whose values all stay within 90, and decimal commas between commas that leave a row exactly as wide as its header. Each is also a sound table of other places.
 
-**Cost.** Some tables that were read rightly by luck are now refused, such as one with `y`, `x`, `lat_error` and `lon_error`.
+**Cost.** Some tables that were read rightly by luck are now refused, such as one with `y`, `x`, `lat_nearest` and `lon_nearest`.
 
 **Tests.** `tests/client/test_features.py` and `test_portfolios.py`.

@@ -61,6 +61,8 @@ _PLAIN = _words("wgs epsg geo gps in is for of") | _DEGREES | _MINUTES | _OTHER_
 _PLAIN |= _SIDES | _NEGATIVE | _POSITIVE
 _FILLING = _words("and are as if means ve the to with und y e et value values coord coordinate")
 _FILLING |= _words("nad etrs gda itrf sirgas datum greenwich equator")
+_OF_A_PLACE = {word for word in _SIDES if len(word) > 1} | {"gps"}  # a box's edge, or a device
+_PRECISION = _words("error err accuracy acc precision uncertainty sd std stdev sigma fehler")
 _HEMISPHERE = _words("ns ew hem hemi hemisphere") | LATITUDE.words | LONGITUDE.words
 _MOST_OTHER_WORDS = 3
 _SECONDS = re.compile(r"(?i)(?<![a-z])(m|mm|min)\W+ss?(?![a-z])")
@@ -120,16 +122,25 @@ def coordinate_columns(titles: list[str], units: list[str], rows: Body) -> tuple
 
 def _likeliest(coordinate: Coordinate, titles: list[str]) -> list[int]:
     """The titles that can mean nothing else, the barest first, or else all that may mean it."""
-    bare, plain, possible = list[int](), list[int](), list[int]()
+    bare, plain, possible, of_places = list[int](), list[int](), list[int](), list[int]()
     for at, words in enumerate(map(words_of, titles)):
         named = coordinate.words.intersection(words)
         others = set(words) - named - _PLAIN
         is_short = len(others) <= _MOST_OTHER_WORDS and "name" not in others
         if named and not others and (named - _EVERYDAY or named == {"long"} or len(words) > 1):
             (plain if len(words) > 1 else bare).append(at)
-        elif (named and is_short) or words == [coordinate.letter]:
+        elif (named and is_short and not others & _PRECISION) or words == [coordinate.letter]:
             possible.append(at)
+            of_places += [at] * bool(named - _EVERYDAY)
+    if plain and all(_may_be_of_another_place(titles[at]) for at in plain):
+        plain = sorted(plain + of_places)
     return bare or plain or possible
+
+
+def _may_be_of_another_place(title: str) -> bool:
+    """`lat_south` may be the edge of a box, and so has no better claim than `site_lat`."""
+    words = set(words_of(title.partition("(")[0]))
+    return bool(words & _OF_A_PLACE) and not words & (_DEGREES | _NEGATIVE | _POSITIVE)
 
 
 def _pairs(longitude: str, latitude: str) -> bool:
