@@ -2,11 +2,12 @@
 
 import subprocess
 import sys
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
-from checks.histories.calls import draw, parse, spell
+from checks.histories.calls import LONG, SITES, draw, parse, spell
 from checks.histories.findings import Verdict
 from checks.histories.known import CASES
 from checks.histories.playing import play
@@ -40,15 +41,27 @@ def test_subscribers_hear_in_order_of_steps_that_expired_and_came_again_elsewher
     assert done.stdout.endswith("0 of 2 histories disagree\n"), done.stdout + done.stderr
 
 
-def test_a_history_on_real_processes_agrees_with_the_model(make_cluster):
+@pytest.fixture(scope="module")
+def stage(make_module_cluster):
+    return Stage(make_module_cluster(sites=SITES))
+
+
+def test_a_history_on_real_processes_agrees_with_the_model(stage):
     history = parse(
         "ingest site=orca attempt=1; copy days=1/2 site=lynx; ingest days=3 site=orca attempt=2;"
         "withdraw params=165 days=2; reinstate; ingest members=1 days=4 site=orca replace"
     )
-    patient = {"silence": 10, "site_deadline": 30}
-    cluster = make_cluster(sites=Stage.shape()["sites"], settings=patient)
-    verdict = play(Stage(cluster), history, seed=1)
+    verdict = play(stage, history, seed=1)
     assert (verdict.rule, verdict.history) == (None, history), verdict.detail
+
+
+@pytest.mark.parametrize("seed", range(1, 9))
+def test_seeded_histories_on_real_processes_agree_with_the_model(stage, seed):
+    """Waits and cuts take a minute each here, and are left to the simulator."""
+    calls = (call for call in draw(seed) if call.kind not in ("wait", "cut", "heal"))
+    verdict = play(stage, [replace(call, expires=LONG) for call in calls], seed)
+    assert verdict.history
+    assert verdict.rule is None, verdict.detail
 
 
 @pytest.fixture(scope="module")
