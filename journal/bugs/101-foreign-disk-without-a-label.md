@@ -16,4 +16,4 @@ At first a site with `copies: 1` took any disk that held every live address of a
 
 **Cost.** A site's own unlabelled disk is refused while the other holders of its volumes are down, if all its fields have expired, or if it is a backup from version 0.1 of the only copy. The message says what to do.
 
-**Tests.** `test_a_disk_without_a_label_is_held_to_what_was_sealed_meanwhile` and the test after it in `tests/cluster/failures/test_disk_identity.py`, and `test_once_the_site_has_labels_a_disk_without_one_needs_proof` in `tests/membership/test_belonging.py`.
+**Tests.** `test_a_disk_without_a_label_is_held_to_what_was_sealed_meanwhile` and the test after it in `tests/cluster/failures/test_disk_identity.py`, and `test_once_the_site_has_labels_a_disk_without_one_needs_proof` in `tests/membership/test_belonging.py`. What cannot be fixed has an expected failure in `test_belonging.py`, which gives the judge such evidence.

@@ -19,4 +19,4 @@ For seed 1303210, the first try let a disk that replaces a lost one fill its res
 
 **Cost.** A disk with deep stripes keeps up to twice the reserve: up to 240 GB by default, or 23% of a disk under 1 TB. A full site frees thinned stripes one at a time.
 
-**Tests.** `tests/gateway/sealing/test_stripes_in_parts.py`, and `test_only_the_disk_that_replaces_a_full_one_may_repair_into_its_room_for_sealing` in `test_decisions.py`. The larger reserve made [a site of three full too soon](636-a-site-of-three-was-full-too-soon.md).
+**Tests.** `tests/gateway/sealing/test_stripes_in_parts.py`, and `test_only_the_disk_that_replaces_a_full_one_may_repair_into_its_room_for_sealing` in `test_decisions.py`. The larger reserve made [a site of three full too soon](636-a-site-of-three-was-full-too-soon.md). A site without its reserves has an expected failure in `test_stripes_in_parts.py`.

@@ -16,4 +16,4 @@ A copy that never ran in format 4 left no era on its disks. So a disk that notes
 
 **Cost.** One rename and sync on each node when a gateway begins an era, and two numbers in each append.
 
-**Tests.** `test_a_disk_of_a_copy_of_the_lake_is_refused` in `tests/cluster/failures/test_disk_identity.py`.
+**Tests.** `test_a_disk_of_a_copy_of_the_lake_is_refused` in `tests/cluster/failures/test_disk_identity.py`. The test after it, with one copy, is expected to fail.

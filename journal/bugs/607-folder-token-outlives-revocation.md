@@ -21,4 +21,4 @@ date the revocation after it.
 **Cost.** One comparison for each call.
 
 **Tests.** `test_the_folder_s_token_is_revoked_whatever_the_operator_s_clock` in
-`tests/operations/test_doubted_clocks.py`.
+`tests/operations/test_doubted_clocks.py`. The test after it, of a token that no gateway sees in time, is expected to fail.

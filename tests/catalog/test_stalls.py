@@ -27,3 +27,17 @@ def test_a_short_gap_counts_only_if_no_node_has_kept_running(monkeypatch, gap, l
     assert stalls.may_have_restarted(100.0) == doubts
     assert Supervisors([], None, stalls).may_have_restarted(100.0) == doubts
     assert not stalls.may_have_restarted(now)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="none of its own clocks leaps")
+def test_a_gateway_that_is_restored_with_its_memory_and_clocks_doubts_its_catalog(monkeypatch):
+    """Its own node is restored with it, and keeps its connection. The other two are gone."""
+    now, connected = 100.0, {1, 2, 3}
+    with asyncio.Runner() as runner:
+        runner.get_loop()
+        monkeypatch.setattr(Runtime, "monotonic", lambda _: now)
+        monkeypatch.setattr(Runtime, "wall_time", lambda _: now)
+        stalls = Stalls(lambda: connected)
+        runner.run(stalls.watch())
+    now, connected = now + 0.25, {1}
+    assert stalls.may_have_restarted(100.0)

@@ -71,6 +71,12 @@ def test_the_first_of_these_disks_is_judged_by_its_contents(owner, disks, agrees
     assert bool(judge_contents("n0", named, compared, owner)) == refused
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the site's own disk shows the same")
+def test_another_lake_s_disk_of_version_0_1_is_refused_with_nothing_to_compare():
+    foreign = DiskEvidence(volumes=frozenset([2]))
+    assert judge_contents("n0", {"n0": foreign, "n1": TRIMMED}, {}, RUNNING)
+
+
 @pytest.mark.parametrize(
     ("disk", "agrees", "catalog", "refused"),
     [

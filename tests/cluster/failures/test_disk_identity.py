@@ -1,6 +1,7 @@
 """Disks that turn up where they should not: moved, renamed, copied, or another lake's."""
 
 import asyncio
+import contextlib
 import re
 import shutil
 
@@ -218,6 +219,25 @@ def test_a_disk_of_a_copy_of_the_lake_is_refused(make_cluster):
     assert "another history" in eventually(lambda: nodes_of(lake)[THREE]["refused"], timeout=20)
     RUNS[1].check_readable(lake, range(3))
     assert contents(ours.data(THREE), ("journal", "stamp")) == before
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a backup of our own")
+def test_with_one_copy_a_disk_of_a_copy_that_ran_an_earlier_release_is_refused(make_cluster):
+    shape = {"nodes": 1, "copies": 1, "gateways": 1, "settings": COPIES}
+    ours, copy = make_cluster(**shape), make_cluster(**shape, start=False)
+    ours.down()
+    shutil.copytree(ours.folder / "data", copy.folder / "data", dirs_exist_ok=True)
+    for cluster, run in (copy, Simulation(RUNS[1].expver, seed=9)), (ours, RUNS[1]):
+        with cluster.up().connect() as lake:
+            lake.ingest(run.steps(range(3)))
+        cluster.down()
+    put_in(ours, ONE, copy.data(ONE))
+    strip_journal(ours.data(ONE))
+    for era in ours.data(ONE).glob("v1/era.*"):
+        era.unlink()
+    ours.start(*ours.names(), wait=False)
+    with contextlib.suppress(cubelake.CubelakeError):
+        RUNS[1].check_readable(ours.connect(), range(3))
 
 
 def test_another_lake_s_catalog_is_refused_and_deletes_nothing(make_cluster, other_lake):

@@ -88,6 +88,14 @@ def test_a_full_site_ends_one_before_it_borrows_for_the_next():
     assert site.used.total() == 0.75 * full
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="new shards come before the old go")
+def test_a_site_whose_reserves_an_earlier_release_used_up_frees_what_has_expired():
+    site = FullSite(stripes=8)
+    site.size = site.used["n0"]
+    site.look()
+    assert site.backlog.jobs
+
+
 def test_sealing_and_ingest_leave_a_new_disk_the_room_that_repair_has_yet_to_fill():
     site = FullSite(stripes=2)
     site.look()
