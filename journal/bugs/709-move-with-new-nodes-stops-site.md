@@ -1,6 +1,6 @@
 # A deploy that moves the catalog and adds nodes stops a sound site
 
-**Status.** Partly fixed. No data is lost.
+**Status.** Fixed. No data was lost.
 
 **Found by.** A model testing the fixes for disks and deploys.
 
@@ -10,8 +10,8 @@
 Before the fix for [a deploy before a rescue](685-deploy-before-a-rescue-wipes-the-gateways-memory.md) the site stopped too, and going back did not help. So the restart that came with the fix for [two catalogs](102-two-catalogs.md) seems to have caused it.
 
 **Fix.** While its old store works and a node is blank, a gateway that waits to move takes the checkpoint itself. It still starts again only once the nodes or the next store have the whole catalog.
-If no gateway runs during that deploy, none takes the checkpoint, and the site stops as before. So does the last release. Deploying the old `catalog` again brings it back.
+That did not help if no gateway ran during the deploy. Now a rebuild [needs no records from new nodes](719-move-with-new-nodes-and-gateway-stops-site.md), and the checkpoint serves only for emptied ones and in older formats.
 
 **Cost.** A move with new nodes takes one more checkpoint.
 
-**Tests.** In `tests/operations/test_missed_deploys.py`: `test_one_deploy_can_move_the_catalog_and_add_nodes`, and for what is left `test_a_gateway_that_was_down_takes_up_a_move_with_new_nodes`, which is expected to fail.
+**Tests.** In `tests/operations/test_missed_deploys.py`: `test_one_deploy_can_move_the_catalog_and_add_nodes` and `test_a_gateway_that_was_down_takes_up_a_move_with_new_nodes`.

@@ -1,14 +1,18 @@
 # A deploy that moves the catalog, and adds nodes and a gateway, stops a sound site
 
-**Status.** Open. No data is lost. The fix of [a move with new nodes](709-move-with-new-nodes-stops-site.md) left it.
+**Status.** Fixed. No data was lost.
 
 **Found by.** A model testing the fixes for disks and deploys.
 
-**How it showed.** The manual says to move a SQLite catalog in order to have gateways on several machines, and that the site pauses for about 15 s. A site of one gateway and three nodes got a second gateway, three more nodes and three `catalog` hosts in one deploy. The old gateway ran throughout. With no fault, both gateways then answered 503, and the new one named `cubelake rescue`. The old one said to deploy again, which did not help, nor did restarting it. Deploying `catalog: []` with the one gateway did.
-The site served if the nodes came first in a deploy of their own, or if only the gateway or only the nodes came with the move. On the last release the new gateway did not come up either, but the old one served on from SQLite.
+**How it showed.** The manual says to move a SQLite catalog in order to have gateways on several machines, and that the site pauses for about 15 s. A site of one gateway and three nodes got a second gateway, three more nodes and three `catalog` hosts in one deploy. With no fault, both gateways then answered 503, and the new one named `cubelake rescue`.
 
-**Cause.** `deploy` starts the new gateway before it has the old one reload. `Tenure.secure` claims the nodes for the new store at once, although `doubt_rebuild` then refuses the rebuild, since the new nodes have no records. The old gateway has lost the nodes by then, so it cannot take the checkpoint that would cure that. The claim came with the fix for [two catalogs](102-two-catalogs.md).
+**Cause.** A rebuild could not tell new nodes from emptied ones, which may have held the only copies of the last entries. It waited for a checkpoint. But the new gateway had claimed the nodes, so the old one could take none, and [the first fix](709-move-with-new-nodes-stops-site.md) did not help.
 
-**Fix.** None yet. `federation init` could refuse a config that both moves a site's catalog and adds nodes to it, which would also end what is left of the earlier bug. Or a gateway could claim the nodes only once their heartbeats show that it could rebuild from them.
+**Fix.** Every entry is now synced on at least one node whose disk the catalog has enrolled. So if all nodes answer, and all that the rebuilt catalog knows have their own disks and records, no entry can be missing, however many others are blank. A rebuild relies on this only from format 4 on.
+Refusing such a config in `federation init` would have been simpler, but the manual allows it. Claiming the nodes later would not have helped a site whose gateway was down.
 
-**Tests.** `tests/operations/test_growing_a_small_site.py`, which is expected to fail.
+A node that returns empty under a name that the site once had is not new. If such a node comes with the move, together with other blank ones, the site still needs the old gateway's checkpoint.
+
+**Cost.** A site takes no changes while only nodes that it has never enrolled answer. It has no field within reach then. Each commit makes a set of the enrolled nodes' names.
+
+**Tests.** `tests/operations/test_growing_a_small_site.py`, and the last two in `tests/catalog/test_log_replicas.py`.

@@ -130,3 +130,55 @@ def test_a_retired_node_is_awaited_if_disks_have_changed_places(serial):
     standings.append(ReplicaStanding("a1", "a", True, logged=9, serial=serial))
     standings.append(ReplicaStanding("d1", "d", False))
     assert (log_replicas.doubt(standings, state) is None) == (serial == "own")
+
+
+def enrol(state, names):
+    state.tables.disks = {name: Enrolled(name, name, 1) for name in names.split()}
+    state.tables.format = 4
+
+
+@pytest.mark.parametrize(
+    ("down", "outcome"),
+    [("", "a1 b1 c1 d1"), ("d1", "a1 b1 c1 e1"), ("d1 e1", "waits for d1, e1")],
+)
+def test_an_entry_needs_a_node_that_the_catalog_knows(monkeypatch, down, outcome):
+    asked = []
+
+    async def call(peer, *_):
+        asked.append(peer.name)
+
+    monkeypatch.setattr(Peer, "call", call)
+    log_replicas, state = site_of("a1 b1 c1 d1 e1", down)
+    enrol(state, "d1 e1")
+    saving = log_replicas.save_entry(1, Mark(0, 0), b"entry")
+    if outcome.startswith("waits"):
+        with pytest.raises(Unavailable, match=outcome):
+            asyncio.run(saving)
+    else:
+        asyncio.run(saving)
+        assert asked == outcome.split()
+
+
+@pytest.mark.parametrize(
+    ("known", "format", "first", "is_doubted"),
+    [
+        ("a1 b1", 4, {}, False),
+        ("a1 b1", 3, {}, True),
+        ("", 4, {}, True),
+        ("a1 b1 c1", 4, {}, True),
+        ("a1 b1", 4, {"up": False}, True),
+        ("a1 b1", 4, {"blank": True}, True),
+        ("a1 b1", 4, {"restored": True}, True),
+        ("a1 b1", 4, {"serial": "another"}, True),
+    ],
+)
+def test_a_rebuild_needs_no_records_from_new_nodes(known, format, first, is_doubted):
+    log_replicas, state = site_of(names := "a1 b1 c1 d1")
+    enrol(state, known)
+    state.tables.format = format
+    standings = [
+        ReplicaStanding(name, name[0], True, blank=name > "b1", serial=name)
+        for name in names.split()
+    ]
+    standings[0] = standings[0]._replace(**first)
+    assert bool(log_replicas.doubt_rebuild(standings, state)) == is_doubted

@@ -1,7 +1,5 @@
 """A site of one gateway gets another, further nodes and another catalog store in one deploy."""
 
-import pytest
-
 from tests.lake import Simulation, eventually
 from tests.operations.test_missed_deploys import install, soon
 from tests.operations.test_out_of_step import FIRST, SECOND, download, restart_with_own_config
@@ -9,10 +7,6 @@ from tests.operations.test_out_of_step import FIRST, SECOND, download, restart_w
 RUN = Simulation()
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    reason="the new gateway claims the nodes before the new ones have a checkpoint",
-)
 def test_one_deploy_can_move_the_catalog_and_add_nodes_and_a_gateway(make_cluster, ask):
     cluster = make_cluster(nodes=3)
     cluster.connect().ingest(RUN.steps([0]))
@@ -28,3 +22,4 @@ def test_one_deploy_can_move_the_catalog_and_add_nodes_and_a_gateway(make_cluste
     own_file.write_bytes(cluster.config_path.read_bytes())
     soon(lambda: ask(cluster, FIRST, "POST", "/v1/admin/reload", {}))
     assert soon(lambda: download(ask, cluster, SECOND, [0]).status == 200, 15)
+    assert soon(lambda: download(ask, cluster, FIRST, [0]).status == 200, 30)

@@ -3,8 +3,6 @@
 import contextlib
 import time
 
-import pytest
-
 from cubelake.config import MemberConfig, save_config
 from cubelake.security.federation.changes import revisions_after
 from tests.lake import Simulation, eventually, is_mended
@@ -93,17 +91,15 @@ def test_one_deploy_can_move_the_catalog_and_add_nodes(make_cluster, ask):
     RUN.check_readable(cluster.connect(), range(2))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it waits for records that the new nodes never had"
-)
 def test_a_gateway_that_was_down_takes_up_a_move_with_new_nodes(make_cluster, ask):
     cluster = make_cluster(nodes=3)
     cluster.connect().ingest(RUN.steps([0]))
     cluster.stop(FIRST)
     move_and_add_nodes(cluster)
     cluster.start(FIRST, wait=False)
-    eventually(lambda: soon(lambda: ask(cluster, FIRST, "GET", "/v1/health")))
-    assert soon(lambda: ask(cluster, FIRST, "GET", "/v1/health").status == 200)
+    cluster.wait_ready(FIRST)
+    cluster.connect().ingest(RUN.steps([1]))
+    RUN.check_readable(cluster.connect(), range(2))
 
 
 def test_a_gateway_that_missed_new_nodes_calls_nothing_lost(make_cluster, ask):
@@ -134,5 +130,5 @@ def test_settle_ends_and_says_why_if_only_sealing_could_add_the_copies(make_clus
     config.sites["kestrel"].copies, config.settings.sealing = 3, False
     install(cluster, config)
     cluster.start(FIRST)
-    settled = run_cli("settle", cluster, "--timeout", 60, check=False)
+    settled = run_cli("settle", cluster, "--timeout", 6, check=False)
     assert settled.returncode and "cannot settle" in settled.stderr and "sealing" in settled.stderr
