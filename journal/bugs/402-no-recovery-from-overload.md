@@ -12,7 +12,7 @@ On one machine it takes many gateways. With two, the site refused and recovered.
 Each gateway also ran 48 large answers, and those that began first kept all the reading ahead, so later ones read one batch at a time.
 
 **Fix.** A gateway notes the calls to its site's nodes that are a second past their first hedge. While those of a crowd of analysts stay so, it refuses new requests for the site's fields.
-The crowd is 12 for small reads and 32 for bulk ones, divided among the site's gateways, and at least three. Bulk reads refuse only large answers. Reading ahead is shared equally.
+The crowd is 12 for small reads and 32 for bulk ones, [counted over the site's gateways](720-four-analysts-make-a-site-refuse-points.md). Bulk reads refuse only large answers. Reading ahead is shared equally.
 
 We did not refuse by the wait for a batch's turn, since a few long downloads would then shut out every basin. Routing still prices a rebuild as an ordinary read.
 

@@ -184,6 +184,24 @@ def test_only_a_crowds_work_that_stays_overdue_is_a_backlog(run, analysts, takes
     assert run(scenario()) == (is_behind, False)
 
 
+@pytest.mark.parametrize(
+    ("here", "elsewhere", "is_behind"),
+    [("a", "bc", True), ("ab", "abab", False), ("", "abc", False)],
+)
+def test_the_gateways_of_a_site_count_each_late_analyst_once(run, here, elsewhere, is_behind):
+    async def scenario():
+        backlog = Backlog()
+        with contextlib.ExitStack() as reads:
+            for analyst in here:
+                reads.enter_context(backlog.awaiting(analyst, 1.0))
+            for _ in range(30):
+                backlog.is_behind(3, elsewhere)
+                await asyncio.sleep(0.1)
+            return backlog.is_behind(3, elsewhere)
+
+    assert run(scenario()) == is_behind
+
+
 def test_answers_that_began_first_do_not_keep_all_the_reading_ahead():
     quota, held = Quota(72, 27), Counter()
     for analysts in range(1, 13):

@@ -6,7 +6,7 @@ journal/overload.md has the trials behind these rules.
 import contextlib
 import math
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from cubelake.runtime import runtime
 
@@ -73,9 +73,14 @@ class Backlog:
         finally:
             del self._due[piece]
 
-    def is_behind(self, crowd: float) -> bool:
+    def overdue(self) -> set[str]:
+        """The analysts whose work is."""
         now = runtime().monotonic()
-        if len({analyst for due, analyst in self._due.values() if due < now}) < crowd:
+        return {analyst for due, analyst in self._due.values() if due < now}
+
+    def is_behind(self, crowd: int, elsewhere: Iterable[str] = ()) -> bool:
+        """`elsewhere`: those whose work others see overdue. That counts only if some here is."""
+        if not (here := self.overdue()) or len(here.union(elsewhere)) < crowd:
             return False
         self._behind.note()
         return self._behind.lasts()

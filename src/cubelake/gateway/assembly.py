@@ -105,7 +105,7 @@ class Gateway:
             catalog.shortcut = siblings
         self.routes = routes = Routes(gateways)
         locator = Locator(catalog, nodes, gateways)
-        self.reader = reader = FieldReader(catalog, nodes, locator, self.metrics)
+        self.reader = reader = FieldReader(catalog, nodes, gateways, locator, self.metrics)
         self.summaries = summaries = Summaries(catalog, nodes, gateways, routes, settings)
 
         # Requests and subscriptions.
@@ -319,4 +319,5 @@ class Gateway:
             applied=(self.catalog.view.generation, self.catalog.view.index),
             losses=None if distant else self._janitor.losses,
             failures=self.background.failures.current(),
+            overdue=None if distant else self.reader.overdue(),
         )

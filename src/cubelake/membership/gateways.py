@@ -22,6 +22,13 @@ PARTNERS = 2
 DISTANT_LINES = 8
 
 
+class Overdue(msgspec.Struct):
+    """The analysts whose reads from the site's nodes are, or enough of them to show a crowd."""
+
+    small: list[str]
+    bulk: list[str]
+
+
 class Presence(msgspec.Struct):
     incarnation: int
     ready: bool
@@ -39,6 +46,7 @@ class Presence(msgspec.Struct):
     edition: Edition | None = None  # of its config
     trouble: str | None = None  # why it cannot serve users
     knows_no_project: bool = False
+    overdue: Overdue | None = None  # told only within its site
 
 
 class Greet(Call[Presence]):

@@ -79,7 +79,7 @@ class SiteReads:
         threads: Workshop,
     ) -> None:
         self._site_name, self._catalog, self._reader = site_name, catalog, reader
-        self._settings, self._gateways = settings, len(section.gateways)
+        self._settings = settings
         self._held: dict[str, Snapshot] = {}
         self._plans = Plans(site_name, settings.most_fields)
         self._batcher = Batcher(site_name, catalog, reader, settings, threads)
@@ -124,7 +124,7 @@ class SiteReads:
             if call.want == "cost" or not count:
                 return Reply(Opened(pack(plan.site_result), cost, 0, 0, batches.gaps, history))
             # An entry gateway cannot see this, if it is one of many and has few requests.
-            if self._reader.is_behind(self._gateways, bulk=count > 1 or bool(snapshot.reducer)):
+            if self._reader.is_behind(bulk=count > 1 or bool(snapshot.reducer)):
                 raise Overloaded(f"the nodes of {self._site_name} are too busy", retry_after=2.0)
             if len(batches.row_ranges) == 1 and not batches.held_cells:
                 batch = await self._read(snapshot, 0)

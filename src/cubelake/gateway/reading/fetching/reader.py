@@ -1,6 +1,7 @@
 """Reads stored fields by address, for requests, writers and upkeep alike."""
 
 import functools
+from collections.abc import Iterator
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.flow.overload import Backlog
@@ -8,6 +9,7 @@ from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.metrics import Metrics
 from cubelake.gateway.reading.fetching.fanout import Fanout, Fetched
 from cubelake.gateway.reading.fetching.spanning import read_across
+from cubelake.membership.gateways import Gateways, Overdue
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import COUNT, Address, cut, rows_of, slices_at
@@ -16,23 +18,33 @@ from cubelake.query.completeness.gaps import LOST
 
 # Analysts with overdue reads, by whether those are bulk, from which a site's nodes are behind.
 CROWDS = {False: 12, True: 32}
-LEAST_CROWD = 3  # at one gateway, which sees only its share of them
 DIGEST_BYTES = 16
 CHECKED_BYTES = 64 << 20  # of messages, in one read
 
 
 class FieldReader:
-    def __init__(self, catalog: Replica, nodes: Nodes, locator: Locator, metrics: Metrics) -> None:
+    def __init__(
+        self, catalog: Replica, nodes: Nodes, gateways: Gateways, locator: Locator, metrics: Metrics
+    ) -> None:
         self._catalog, self._nodes, self._locator = catalog, nodes, locator
-        self._metrics = metrics
+        self._gateways, self._metrics = gateways, metrics
         self._backlogs = {bulk: Backlog() for bulk in (False, True)}  # of calls to nodes
 
-    def is_behind(self, gateways: int, *, bulk: bool) -> bool:
+    def overdue(self) -> Overdue:
+        """For the site's other gateways, since each sees only some of the analysts."""
+        return Overdue(*(sorted(self._backlogs[k].overdue())[: CROWDS[k]] for k in (False, True)))
+
+    def is_behind(self, *, bulk: bool) -> bool:
         """Points are not refused for the sake of large answers."""
         return any(
-            self._backlogs[kind].is_behind(max(LEAST_CROWD, CROWDS[kind] / gateways))
+            self._backlogs[kind].is_behind(CROWDS[kind], self._overdue_elsewhere(bulk=kind))
             for kind in {False, bulk}
         )
+
+    def _overdue_elsewhere(self, *, bulk: bool) -> Iterator[str]:
+        for link in self._gateways.siblings:
+            if link.up and link.presence and (overdue := link.presence.overdue):
+                yield from overdue.bulk if bulk else overdue.small
 
     def seconds_a_read(self) -> float:
         return self._nodes.usual_disk.seconds_a_read
