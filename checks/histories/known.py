@@ -70,29 +70,6 @@ def _job_restarts_without_a_number(scene: Scene) -> bool:
     return bool(has_written) and last.supersede and last.attempt is None
 
 
-def _outlived_their_first_upload(scene: Scene) -> bool:
-    """A new attempt took each field unchanged, and the expiry that it first had has passed."""
-    keys = {
-        one.key
-        for one in scene.after.held
-        if scene.history[one.batch - 1].expires <= scene.after.now < one.least
-        for call in scene.history[one.batch :]
-        if call.again and call.site == one.site and one.key in call.keys
-        if call.supersede or (call.attempt or 0) > (scene.history[one.batch - 1].attempt or 0)
-    }
-    return bool(scene.found.keys) and scene.found.keys <= keys
-
-
-def _times_were_corrected_for_longer(scene: Scene) -> bool:
-    days = {
-        day
-        for call in scene.history
-        if call.replace and call.expires > scene.after.now
-        for day in call.days
-    }
-    return {key.day for key in scene.found.keys} <= days
-
-
 def _joins_a_step_of_a_silent_site(scene: Scene) -> bool:
     last, run = scene.history[-1], scene.before
     sites: dict[tuple[int, int], set[str]] = {}
@@ -162,19 +139,6 @@ CASES = [
         _supersede_repeats_a_silent_site,
         "ingest site=orca; ingest days=4 site=lynx attempt=1; cut site=orca;"
         "ingest params=167 days=3/4 site=lynx supersede again",
-    ),
-    Case(
-        "a snapshot loses fields that a new attempt took unchanged and keeps longer",
-        "a snapshot gives other fields",
-        _outlived_their_first_upload,
-        "ingest site=orca expires=1; ingest site=orca attempt=2 again; wait",
-    ),
-    Case(
-        "a snapshot gives fields past their expiry after a correction of their time",
-        "a snapshot gives a field that has expired",
-        _times_were_corrected_for_longer,
-        "ingest members=1 days=2 site=orca expires=1; ingest members=2 days=2 site=lynx expires=1;"
-        "ingest members=1 params=165 days=2 site=lynx replace; wait",
     ),
     Case(
         "an upload with no number raises the attempt of a step that only a silent site has",

@@ -1,6 +1,6 @@
 # 204. `reinstate` serves a bad older version, or a replaced attempt
 
-**Status:** fixed, but for one narrow case.
+**Status:** fixed.
 
 **Found by** models testing simulations and upgrades, and a review of the design.
 
@@ -17,9 +17,11 @@ In any format, the version that was withdrawn last is chosen for each key, and a
 
 A plain upload now also supersedes the other bytes that any answering site has withdrawn for its keys ([633](633-reinstate-at-one-site-revives-corrected-field.md)).
 
-**Still open.** A successor that was saved behind a cut, or before the upgrade, is known only by its site's stamps, of which 32 are kept for each run. If those are too coarse,
-or its stream is forgotten, the older version can come back. With `site` it also does once the successor has expired: its digest has gone with it, and it may have had the same bytes.
+A successor that was saved behind a cut, or before the upgrade, could not do that. It was known only by its site's last 32 stamps, and not at all with `site` once it had expired.
+A stream now notes which steps were saved unchecked, and by when. Such a version counts as saved as late as it can have been, even once it has expired or is lost, and its stream is not forgotten while another site has an earlier withdrawal.
+The upgrade supersedes a withdrawn field whose successor at the same site has expired.
 
 **Cost.** Format 4. Each hiding keeps its set of variables. An upload that goes back in time looks for withdrawn versions. Fields that format 3 wrongly brought back stay readable.
+Where the order cannot be told any more, a field stays withdrawn, and can be downloaded from a snapshot. Nothing is left of a successor whose stream an earlier release has forgotten.
 
-**Tests.** `tests/simulations/test_reinstating.py` has random histories beside a model, and upgrades of such histories. `tests/cluster/simulations/test_amending.py` has the successor at another site, and `tests/simulations/test_versions_behind_a_cut.py` the open case.
+**Tests.** `tests/simulations/test_reinstating.py` has random histories beside a model, and upgrades of such histories. `tests/cluster/simulations/test_amending.py` has the successor at another site, and `tests/simulations/test_versions_behind_a_cut.py` the one behind a cut.

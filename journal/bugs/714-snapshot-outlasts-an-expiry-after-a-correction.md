@@ -1,15 +1,15 @@
 # A snapshot gives fields past their expiry after a correction
 
-**Status.** Open.
+**Status.** Refuted.
 
 **Found by** random histories, once the allowances that had hidden it were taken out of [the reference model](../../checks/histories/README.md).
 
-**How it showed.** One member's field was corrected with a later expiry. A snapshot then gave another member's fields of that time after their own expiry. The manual may be read to allow this, since it does not say whether a step has all members. It was shown in the simulator only.
+**How it showed.** One field was corrected at another site, with a later expiry. A snapshot from before the correction still gave its old answer after the first expiry.
 
-**Cause.** Not traced.
+**Cause.** The field that the model called expired was no other member's, as was first thought, but the corrected field's old version. It shows with one member too. The correction had lengthened the whole step, as the manual says, and a hidden field expires with its step. The snapshot's answer was the right one. The model allowed this after every call but a correction at another site.
 
-**Fix.** None has been tried.
+**Fix.** None to the lake. An expiry for each hidden field would free no byte, and would only refuse a snapshot that can be answered. The manual now says that hidden bytes last as long as their step. The model allows that for fields which one call saved at one site for the corrected day.
 
-**Cost.** None yet.
+**Cost.** None.
 
-**Tests.** Its case in `checks/histories/known.py` has an example, which `tests/simulations/test_model_histories.py` expects to fail.
+**Tests.** The last history of `test_a_snapshot_lasts_as_long_as_its_fields` in `tests/simulations/test_model_histories.py`.

@@ -63,6 +63,7 @@ class Site:
         appends = appends_for(number_steps(view, fields, terms, found.keys), 1e9)
         commit = records.Commit(appends, [], {volume: len(fields)}, at=now, behind=behind)
         commit.facts, commit.records_seen = found.facts, [(RUN, view.record_changed(RUN))]
+        commit.unchecked = bool(silent) and view.format >= 4
         commit.ownership = owners.for_commit({(one.stream, 0): fields for one in appends}, {})
         assert self.apply(commit)
         self.apply(records.Close([volume]))

@@ -149,7 +149,7 @@ def test_a_part_that_is_sent_again_forms_no_step_alone_if_its_step_goes_meanwhil
 
     nodes, reader = SimpleNamespace(site="orca", now=lambda: 3.0), SimpleNamespace()
     reader.digests = lambda addresses, **_: asyncio.sleep(0, [b"same"] * len(addresses))
-    comparer = SimpleNamespace(look_elsewhere=look_elsewhere)
+    comparer = SimpleNamespace(look_elsewhere=look_elsewhere, others=[])
     comparer.preview = lambda *_: asyncio.sleep(0, {})
     field = UploadedField(0, NAME, (DAY, 0), (volume, 0, 0), 1, b"same")
     order = Order([field], Terms(running=True, part=0, of=2, attempt=0), Owners(), 1e9)

@@ -41,6 +41,19 @@ def test_subscribers_hear_in_order_of_steps_that_expired_and_came_again_elsewher
     assert done.stdout.endswith("0 of 2 histories disagree\n"), done.stdout + done.stderr
 
 
+def test_a_snapshot_lasts_as_long_as_its_fields():
+    restarted = "ingest site=orca expires=1; ingest site=orca attempt=2 again"
+    histories = (
+        f"{restarted}; wait",
+        f"{restarted} expires=1; extend expires=3; wait",
+        f"{restarted} expires=1; ingest site=orca attempt=3 again expires=2; wait; wait",
+        "ingest days=2 site=orca expires=1; ingest params=165 days=2 site=lynx replace; wait",
+    )
+    calls = [f"--calls={history}" for history in histories]
+    done = python("-m", "checks.histories", "--strict", "--shrink", "0", *calls)
+    assert done.stdout.endswith("0 of 4 histories disagree\n"), done.stdout + done.stderr
+
+
 @pytest.fixture(scope="module")
 def stage(make_module_cluster):
     return Stage(make_module_cluster(sites=SITES))

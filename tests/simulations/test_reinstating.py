@@ -144,6 +144,20 @@ def test_a_withdrawn_field_stays_hidden_once_its_successor_has_expired(version):
     assert not readable(site)
 
 
+@pytest.mark.parametrize("expired_version_is_later", [True, False])
+def test_an_upgrade_tells_whether_an_expired_version_came_later(expired_version_is_later):
+    site = Site("orca", variables=VARIABLES, version=3)
+    for now in 100, 102:
+        site.save(1, now)
+        if (now == 100) == expired_version_is_later:
+            site.apply(records.Lengthen(site.holds(1).stream.name, 1, 1, 3e9))
+        site.withdraw([1], now + 1)
+    site.apply(records.Expire(2e9))
+    take_up_format_4(site)
+    site.reinstate([1], 104)
+    assert bool(readable(site)) != expired_version_is_later
+
+
 def test_a_reinstated_field_lasts_as_long_as_its_step():
     site = Site("orca", variables=VARIABLES)
     site.save(1, 100, members=[0])

@@ -294,6 +294,13 @@ class NoteFormat(Record):
     format: int
 
 
+class Heir(NamedTuple):
+    """A new attempt has saved fields of the `old` step again, unchanged, in the `new` one."""
+
+    old: tuple[str, int]  # stream and sequence
+    new: tuple[str, int]
+
+
 class Commit(Record):
     appends: list[Append]
     lengthen: list[Lengthen]
@@ -312,6 +319,8 @@ class Commit(Record):
     given_up: tuple[FieldSelection, ...] = ()  # lost fields, whose keys it saves anew
     # The entry at which the proposer began to ask other sites about its steps. See elsewhere.py.
     asked: tuple[int, list[Reach]] | None = None
+    unchecked: bool = False  # whether a site could not be asked what it has withdrawn of its keys
+    heirs: list[Heir] = []
 
 
 class Withdraw(Record):

@@ -13,6 +13,7 @@ from cubelake.catalog.rules.forgetting import forgotten_steps
 from cubelake.catalog.simulations import (
     elsewhere,
     epochs,
+    heirs,
     hiding,
     numbering,
     projects,
@@ -50,6 +51,7 @@ def lengthen(state: State, *records: r.Lengthen) -> bool:
 
 
 def expire(state: State, now: float) -> None:
+    heirs.keep_due_steps(state, now)
     for _, name in state.live_streams.up_to(now):
         stream = state.tables.streams[name]
         state.note_shrunk(stream.expire(now))
@@ -81,6 +83,9 @@ def commit(state: State, record: r.Commit) -> bool:
         tables.streams[append.stream].note_copied(append.after + 1)
     for append in record.appends:
         tables.streams[append.stream].note_mirrored(append.mirrored)
+    for append in record.appends if record.unchecked else ():
+        tables.streams[append.stream].note_unchecked(append.after + 1, record.at)
+    heirs.note(state, record.heirs)
     _fill_volumes(state, record)
     if tables.format >= 2:  # A stored log may begin with entries of format 1.
         _add_to_simulations(state, record, parts, newcomers)

@@ -69,9 +69,10 @@ def due(state: State, live_elsewhere: Set[str] = frozenset()) -> list[str]:
     followed |= cursors.lagging(state.tables)
 
     def is_needed(stream: Stream) -> bool:
-        """It shows that other sites' steps are copies, or says what was withdrawn."""
+        """It shows that other sites' steps are copies or outdated, or says what was withdrawn."""
         is_shared = not live_elsewhere.isdisjoint((stream.source, *stream.default_names))
-        return is_shared or bool(stream.hidings and stream.source in followed)
+        tells = bool(stream.hidings and stream.source in followed)
+        return is_shared or tells or _may_outdate_others(state.tables, stream)
 
     expired = (streams[name] for _, name in state.by_change.above(-1) if not streams[name].expiries)
     oldest = [stream for stream in expired if not is_needed(stream)]
@@ -79,6 +80,20 @@ def due(state: State, live_elsewhere: Set[str] = frozenset()) -> list[str]:
         return []
     spent = (stream.name for stream in oldest[:-SPENT_KEPT] if is_spent(stream))
     return list(itertools.islice(spent, 4 * FORGOTTEN_AT_ONCE))
+
+
+def _may_outdate_others(tables: Tables, stream: Stream) -> bool:
+    """Whether it may have saved a key after another site had withdrawn that, unknown to it."""
+    names = stream.default_names if stream.unchecked else ()
+    records = (record for name in names for record in tables.runs.get(name, {}).values())
+    return any(
+        order.kind == "withdrawn"
+        and order.site != tables.site
+        and order.stamp < stream.unchecked[-1][2]
+        for record in records
+        for own in record.withdrawals.values()
+        for order in own
+    )
 
 
 def forget(state: State, names: list[str]) -> None:

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from cubelake.catalog.records import Restart
 from cubelake.catalog.rules import scheduling
 from cubelake.catalog.simulations import epochs, hiding, numbering, older_hiding
+from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import NO_STREAMS
 from cubelake.catalog.state.tables import Restarted, SimulationRow, Tables
@@ -45,9 +46,17 @@ def upgrade(state: State, newer: int) -> None:
         scheduling.migrate(state)
     if tables.format < 4 <= newer:
         _give_fields_their_states(state)
+        _mark_as_unchecked(tables)
         tables.format_before = tables.format if tables.runs else 0
     tables.format = max(tables.format, newer)
     _drop_unmoved_cursors(tables)
+
+
+def _mark_as_unchecked(tables: Tables) -> None:
+    """Before format 4, an upload left alone what other sites had withdrawn of its keys."""
+    for stream in tables.streams.values():
+        if stream.last and (simulation := tables.simulations.get(stream.source)):
+            stream.note_unchecked(1, Stamps(simulation.stamps).not_before(simulation.last))
 
 
 def _mark_for_rereading(tables: Tables) -> None:
@@ -92,6 +101,7 @@ def _number_changes(state: State) -> None:
 def _give_fields_their_states(state: State) -> None:
     older_hiding.migrate(state)
     hiding.supersede_all_saved_again(state)
+    hiding.supersede_all_outlived(state)
     runs = state.tables.runs
     for record in (runs[name][project] for name in sorted(runs) for project in sorted(runs[name])):
         for _, orders in sorted(record.withdrawals.items()):

@@ -92,6 +92,9 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     checksums: bytes = b""  # uint32 for each of its last steps, or 0. See Append.
     sizes: bytes = b""  # int64 bytes of GRIB for each of its last steps, or 0 if that is not known
     mirrored: Ranges = ()  # as in Append. Subscribers take them for copies.
+    # Steps that were saved as in `Commit.unchecked`: the first, the last, and when that was saved.
+    unchecked: tuple[tuple[int, int, float], ...] = ()
+    heirs: dict[int, tuple[tuple[str, int], ...]] = {}  # by sequence, the new steps of a Heir
 
     @property
     def source(self) -> str:
@@ -309,6 +312,17 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         """The steps from that sequence on are copies."""
         self.copied = _lengthened(self.copied, first, self.last)
 
+    def note_unchecked(self, first: int, at: float) -> None:
+        """The steps from that sequence on were saved by then."""
+        earlier = self.unchecked
+        if earlier and earlier[-1][1] + 1 == first:
+            first, earlier = earlier[-1][0], earlier[:-1]
+        self.unchecked = (*earlier, (first, self.last, at))
+
+    def unchecked_by(self, sequence: int) -> float | None:
+        """A time by which the step had been saved, if it is unchecked."""
+        return next((at for first, last, at in self.unchecked if first <= sequence <= last), None)
+
     def note_mirrored(self, sequences: list[int]) -> None:
         for sequence in sequences:
             self.mirrored = _lengthened(self.mirrored, sequence, sequence)
@@ -376,6 +390,8 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         self._set_expiries(expiries)
         if self.freed:
             self.freed = {step: at for step, at in self.freed.items() if self.expiry(step)}
+        if self.heirs:
+            self.heirs = {step: own for step, own in self.heirs.items() if self.expiry(step)}
         extents, tracks = self.extents_around(int(sequences[0]), int(sequences[-1]))
         counts = count_held(extents, sequences)
         left = self.live_fields - int(counts @ self.schema.sizes[tracks])

@@ -7,7 +7,8 @@ Each site applies this rule to its own fields.
 A site that is not reinstating offers no version, but one that it saved since still keeps the older
 one out. That matters only behind a cut, since an upload otherwise supersedes the older one itself.
 
-A lost version is taken for the best sound one, unless its step's checksum shows other bytes.
+A lost version is taken for the best sound one, unless its step's checksum shows other bytes, or it
+was saved after that one's withdrawal and could not be compared with it.
 """
 
 import math
@@ -63,7 +64,7 @@ class FindVersions(Call[list[Version]]):
     """Asks for the site's fields with these keys, unless they are superseded."""
 
     keys: list[Keys]
-    as_saved: bool = False  # whether withdrawn ones give when they were saved, and none has expired
+    as_saved: bool = False  # whether withdrawn ones give when they were saved
 
     def needs_format(self) -> int:
         return 4 if self.as_saved else 3
@@ -102,6 +103,8 @@ class VersionChooser:
         if not theirs:
             return fields
         own = await self._asker.ask(self._here, call, work)
+        if self._catalog.format >= 4:  # A successor at this site has superseded what it outdates.
+            own = [one for one in own if one.digest]
         versions = await self._with_lost_digests(sorted(own + theirs))
         winners = {one.key: one for one in versions}
         own = [one for one in versions if one.site == self._here]
@@ -142,10 +145,13 @@ class VersionChooser:
                 for at, number, stream in streams_with(view, keys, SUPERSEDED):
                     moments = Moments.unpack(keys.moments)
                     found = await self._versions_in(stream, number, moments)
-                    if call.as_saved:
-                        found = _as_saved(view, stream, found)
-                    else:
-                        found += self._expired_in(view, stream, number, moments)
+                    found = _as_saved(view, stream, found) if call.as_saved else found
+                    lost = [place.sequence for *_, digest, place in found if digest == LOST]
+                    gone = _gone_from(view, stream, number, moments, lost, call.as_saved)
+                    found += [
+                        (stream.moment(n), when, self._here, b"", Place(stream.name, n, number))
+                        for n, when in _saved_at(view, stream, gone).items()
+                    ]
                     differs = (view.owner_by_name(stream.name) or OPEN).project != keys.project
                     versions += [Version((which, at, one[0]), *one[1:], differs) for one in found]
         return versions
@@ -169,23 +175,38 @@ class VersionChooser:
             for step, at, digest in zip(steps.tolist(), times, digests, strict=True)
         ]
 
-    def _expired_in(
-        self, view: View, stream: Stream, variable: int, moments: Moments
-    ) -> list[Found]:
-        steps = stream.steps_of(variable, stream.steps_at(moments))
-        return [
-            (stream.moment(step), at, self._here, b"", Place(stream.name, step, variable))
-            for step, at in _saved_at(view, stream, steps[~stream.are_live(steps)]).items()
-        ]
+
+def _gone_from(
+    view: View, stream: Stream, variable: int, moments: Moments, lost: list[int], apart: bool
+) -> Ints:
+    """Returns the steps whose field has expired, or is lost and was never compared.
+
+    At a site that is `apart` from the reinstatement, neither counts if it was compared.
+    """
+    steps = stream.steps_of(variable, stream.steps_at(moments))
+    expired = ~stream.are_live(steps)
+    gone = expired | np.isin(steps, lost)
+    steps, expired = steps[gone], expired[gone]
+    unchecked = [view.format < 4 or stream.unchecked_by(n) is not None for n in steps.tolist()]
+    return steps[np.array(unchecked, bool) | (expired & (not apart))]
 
 
 def _saved_at(view: View, stream: Stream, steps: Ints) -> dict[int, float]:
-    """Returns a time at or after which each step was saved. A copy is no new version."""
+    """Returns when each step was saved. A copy is no new version.
+
+    A step that has lost its stamp counts as saved as late as it can have been, if it may be the
+    successor of a withdrawn field. Any other has superseded those, and counts as early.
+    """
     steps, simulation = without(steps, sequences_in(stream.copied)), view.simulation(stream.source)
     if not (len(steps) and simulation):
         return {}
     stamps, numbers = view.stamps(stream.source), numbers_of(simulation, stream.name, steps)
-    return dict(zip(steps.tolist(), map(stamps.not_before, numbers.tolist()), strict=True))
+    found = {}
+    for step, number in zip(steps.tolist(), numbers.tolist(), strict=True):
+        latest = stream.unchecked_by(step) if view.format >= 4 else math.inf
+        at = stamps.not_before(number) if latest is None else stamps.by(number) or 0.0
+        found[step] = min(at, latest or at)
+    return found
 
 
 def _as_saved(view: View, stream: Stream, found: list[Found]) -> list[Found]:

@@ -77,6 +77,7 @@ class Sorting:
     lost: list[tuple[Address, Saved]] = field(default_factory=list)  # a copy that was sent again
     # The saved fields among all those that are lost, and may have had other bytes.
     unknown: dict[tuple[int, Moment], Saved] = field(default_factory=dict)
+    repeated: list[tuple[UploadedField, Saved]] = field(default_factory=list)  # new, but unchanged
 
     def doubt(self, rivalled: Collection[tuple[int, Moment]]) -> None:
         """Counts the `unknown` fields as differing where another site has other bytes."""
@@ -86,7 +87,8 @@ class Sorting:
 
     def save_again(self, keys: set[tuple[int, Moment]]) -> None:
         """Counts these keys as new, even with unchanged bytes, since the saved ones give way."""
-        again = [*self.differing, *(one for one, _ in self.replayed if one.key in keys)]
+        self.repeated = [pair for pair in self.replayed if pair[0].key in keys]
+        again = [*self.differing, *(one for one, _ in self.repeated)]
         if not all(one.address for one in again):
             raise Conflict("a part without the `attempt` repeats a field that the attempt replaces")
         self.new, self.differing = self.new + again, []

@@ -27,6 +27,7 @@ from cubelake.gateway.writing.committing.steps import (
     Step,
     add_checksums_and_sizes,
     appends_for,
+    heirs_among,
     is_there,
     lengthenings,
     mark_mirrored,
@@ -395,6 +396,9 @@ class Committer:
         if view.format >= 4:
             add_checksums_and_sizes(record.appends, steps)
             mark_mirrored(record.appends, steps, decision.mirrored)
+            record.heirs = heirs_among(steps, decision.sorting)
+            older = (view.format_of(site) < 4 for site in self._comparer.others)
+            record.unchecked = bool(decision.others.silent) or any(older)
         lost = decision.replacement.given_up.items()
         record.given_up = selections_of(Place(s.stream.name, s.sequence, n) for (n, _), s in lost)
         return record

@@ -6,7 +6,7 @@ from collections.abc import Container, Iterable, Sequence
 
 import numpy as np
 
-from cubelake.catalog.records import Append, Lengthen
+from cubelake.catalog.records import Append, Heir, Lengthen
 from cubelake.catalog.simulations.changes import step_key
 from cubelake.catalog.simulations.numbering import has_step, numbers_of, side_stream_name
 from cubelake.catalog.state.extents import EXTENT, add_extent
@@ -146,6 +146,14 @@ def mark_mirrored(
         append.mirrored = [
             at for at in sequences if all(one.key in alike for one in steps[append.stream, at])
         ]
+
+
+def heirs_among(steps: dict[Step, list[UploadedField]], sorting: Sorting) -> list[Heir]:
+    sound = (pair for pair in sorting.repeated if pair[0].key not in sorting.unknown)
+    if not (olds := {one.key: (saved.stream.name, saved.sequence) for one, saved in sound}):
+        return []
+    pairs = ((olds.get(one.key), step) for step, own in steps.items() for one in own)
+    return sorted({Heir(old, new) for old, new in pairs if old})
 
 
 def lengthenings(view: View, replayed: Iterable[Step], expires: float) -> list[Lengthen]:
