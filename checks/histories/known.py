@@ -44,47 +44,16 @@ def _was_uploaded_to_two_sites(scene: Scene) -> bool:
     )
 
 
-def _supersede_only_extends_variables(scene: Scene) -> bool:
-    last, readable = scene.history[-1], scene.before.readable()
-    new = [key for key in last.keys if key not in readable]
-    unchanged = last.again or len(new) == len(last.keys)
-    follow = not any(old[:2] == key[:2] and old > key for key in new for old in readable)
-    return last.supersede and last.attempt is None and unchanged and follow
-
-
-def _supersede_repeats_a_silent_site(scene: Scene) -> bool:
+def _supersede_looks_like_a_job_that_moved(scene: Scene) -> bool:
     last, run = scene.history[-1], scene.before
-    repeats = run.silent and any(one.key in last.keys for one in run.live(run.silent))
-    return bool(repeats) and last.supersede and last.again and last.attempt is None
+    holders = {one.site for one in run.live() if one.key.day >= min(last.days)}
+    return holders == {run.silent} and last.supersede and last.attempt is None
 
 
 def _days_were_superseded_at_several_sites(scene: Scene) -> bool:
     days = {key.day for key in scene.found.keys}
     held = (one for one in scene.after.held if one.key.day in days and one.state == "superseded")
     return len({one.site for one in held}) > 1
-
-
-def _job_restarts_without_a_number(scene: Scene) -> bool:
-    *earlier, last = scene.history
-    has_written = last.job and any(call.job == last.job for call in earlier)
-    return bool(has_written) and last.supersede and last.attempt is None
-
-
-def _joins_a_step_of_a_silent_site(scene: Scene) -> bool:
-    last, run = scene.history[-1], scene.before
-    sites: dict[tuple[int, int], set[str]] = {}
-    for one in run.held:
-        if one.state in ("live", "withdrawn"):
-            sites.setdefault(one.key[::2], set()).add(one.site)
-    alone = any(sites.get(key[::2]) == {run.silent} for key in last.keys)
-    return alone and last.kind in UPLOADS and last.attempt is None and not last.supersede
-
-
-def _job_loses_its_own_files(scene: Scene) -> bool:
-    last = scene.history[-1]
-    own = {one.key for one in scene.before.live() if last.job in one.sent_by}
-    changes = not last.again and not own.isdisjoint(last.keys)
-    return last.supersede and last.attempt is None and changes and scene.found.keys <= own
 
 
 def _backfills_replace_other_sites(scene: Scene) -> bool:
@@ -121,38 +90,10 @@ CASES = [
         "ingest members=2 params=165 days=2 site=lynx attempt=2 replace",
     ),
     Case(
-        "supersede without a number lets a replaced job write on",
-        ("ingest gets no refusal, not Conflict", "step gets no refusal, not Conflict"),
-        _job_restarts_without_a_number,
-        "ingest site=orca; ingest days=3 site=orca job=1 supersede;"
-        "ingest days=2/3 site=orca job=2 supersede; ingest days=2 site=orca job=1 supersede",
-    ),
-    Case(
-        "supersede opens no attempt for steps that are not there, before another variable's",
-        ("a field is readable that should not be", "a receipt names another attempt"),
-        _supersede_only_extends_variables,
-        "ingest params=165 days=3 site=orca; ingest params=167 days=2 site=orca supersede",
-    ),
-    Case(
-        "supersede takes a repeat of a silent site's fields for a restart",
-        ("a field is not readable", "a receipt names another attempt"),
-        _supersede_repeats_a_silent_site,
-        "ingest site=orca; ingest days=4 site=lynx attempt=1; cut site=orca;"
-        "ingest params=167 days=3/4 site=lynx supersede again",
-    ),
-    Case(
-        "an upload with no number raises the attempt of a step that only a silent site has",
-        "a receipt names another attempt",
-        _joins_a_step_of_a_silent_site,
-        "ingest days=1 site=orca; ingest days=2 site=lynx attempt=2; cut site=orca;"
-        "ingest days=1 site=lynx again",
-    ),
-    Case(
-        "a job that changes its own field with supersede loses the files that it had sent",
-        "a field is not readable",
-        _job_loses_its_own_files,
-        "ingest site=orca; ingest days=1/2 site=orca job=1 supersede again;"
-        "ingest params=165 days=1 site=orca job=1 supersede",
+        "supersede takes steps that only a silent site has for a job that has moved",
+        ("a field is not readable", "a receipt names another attempt", "ingest gets", "step gets"),
+        _supersede_looks_like_a_job_that_moved,
+        "ingest site=orca; cut site=orca; ingest days=2 site=lynx supersede again",
     ),
     Case(
         "backfills of one upload come out of order if it replaces steps at several sites",

@@ -46,10 +46,9 @@ class Held:
 class Job:
     attempts: dict[int, int] = field(default_factory=dict)  # by member
     named: int | None = None
-    opened: int | None = None
-    sent: set[tuple[Key, int]] = field(default_factory=set)
-    earlier: set[tuple[Key, int]] = field(default_factory=set)  # than its attempt
-    last_day: int = 0
+    opened: dict[int, int] = field(default_factory=dict)  # with `supersede`, by member
+    restarts: set[int] = field(default_factory=set)  # those that did more than go further
+    last_days: dict[tuple[int, int], int] = field(default_factory=dict)  # by member and attempt
 
 
 @dataclass

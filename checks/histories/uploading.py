@@ -3,11 +3,21 @@
 The numbers are those of the rules under "Attempts" in docs/simulations.md.
 """
 
+from typing import NamedTuple
+
 from checks.histories.calls import DAYS, Call, Key
 from checks.histories.model import Held, Job, Part, Refused, Run, Unspecified
 
 Versions = dict[Key, int]
 Step = tuple[int, int]  # member and day
+
+
+class Claim(NamedTuple):
+    """An attempt that a call takes for a member."""
+
+    attempt: int
+    further_from: int = 0  # the first day, if it takes only steps that follow the member's last
+    gives_up: bool = False  # what its job had sent, since that starts again
 
 
 def upload(run: Run, call: Call, versions: Versions) -> None:
@@ -34,49 +44,56 @@ def _save(run: Run, call: Call, versions: Versions, job: Job) -> None:
     steps = sorted({(key.member, key.day) for key in versions})
     _mind_the_silent_site(run, call, versions, changed)
 
-    claim, first = call.attempt, 0
-    if claim is None and call.supersede:
-        claim = _restart(run, call, versions, changed, job)
-        if claim != job.opened and not changed and _only_goes_further(run, call):
-            first = min(key.day for key in versions if key not in readable)
-    own = {member: _attempt_of(run, job, member) if claim is None else claim for member, _ in steps}
-    overtaken = [step for step in steps if run.attempts.get(step, 0) > own[step[0]]]
+    members = sorted({member for member, _ in steps})
+    claims = dict.fromkeys(members, Claim(call.attempt)) if call.attempt is not None else {}
+    if call.attempt is None and call.supersede:
+        claims = _claims_without_a_number(run, call, versions, changed, job)
+    claimed = [s for s in steps if s[0] in claims and s[1] >= claims[s[0]].further_from]
+    own = {s: claims[s[0]].attempt if s in claimed else _attempt_of(run, job, s[0]) for s in steps}
+    overtaken = [step for step in steps if run.attempts.get(step, 0) > own[step]]
     if overtaken:  # 2 and 5
         repeats = all(
             readable.get(key) == versions[key] for key in versions if _step(key) in overtaken
         )
         if not (repeats and run.either()):
             raise Refused("Conflict")
-    taken = [step for step in steps if claim is not None and run.attempts.get(step, 0) < claim]
-    taken = [step for step in taken if step[1] >= first]
+    taken = [step for step in claimed if run.attempts.get(step, 0) < own[step]]
     if not call.replace and any(_step(key) not in taken for key in changed):
         raise Refused("Conflict")
     if call.kind == "step":
         _refuse_additions(run, call, [key for key in versions if _step(key) not in taken])
+    joining = [step for step in steps if step not in claimed and not _has_fields(run, step)]
+    _mind_earlier_attempts(run, {step: own[step] for step in joining})
 
-    if claim is not None:
-        if call.supersede:  # 3
-            first = first or _first_day(run, call, versions)
-            later = [(member, day) for member in own for day in DAYS if day >= first]
-            taken += [step for step in later if run.attempts.get(step, 0) < claim]
-        for step in set(taken):
-            _take(run, call, step, claim, versions)
-    for step in steps:  # 4
-        if not _has_fields(run, step):
-            run.attempts[step] = max(run.attempts.get(step, 0), own[step[0]])
-    if call.attempt is None and claim is not None and claim != job.opened:
-        job.earlier, job.sent, job.opened = job.earlier | job.sent, set(), claim
+    if claims and call.supersede:  # 3
+        first = _first_day(run, call, versions)
+        taken = [
+            (m, day) for m in claims for day in DAYS if day >= (claims[m].further_from or first)
+        ]
+    if any(claim.gives_up for claim in claims.values()):
         for one in run.held:
             one.sent_by.discard(call.job or 0)
+    for step in taken:
+        if run.attempts.get(step, 0) < claims[step[0]].attempt:
+            _take(run, call, step, claims[step[0]].attempt, versions)
+    for step in joining:  # 4
+        run.attempts[step] = max(run.attempts.get(step, 0), own[step])
     _store(run, call, versions)
+    for one in run.live(call.site) if call.supersede and call.attempt is None and call.job else ():
+        if one.key in versions:  # 8
+            one.sent_by.discard(call.job or 0)
+            one.sent_by.update([call.job or 0] * (_step(one.key) not in taken))
 
     run.attempt = max(run.attempts.get(step, 0) for step in steps)
-    for member, attempt in own.items():
+    for (member, _), attempt in own.items():
         job.attempts[member] = max(attempt, job.attempts.get(member, 0))
     if call.attempt is not None:
         job.named = max(call.attempt, job.named or 0)
-    job.sent |= set(versions.items())
-    job.last_day = max(call.days)
+    for member, claim in claims.items() if call.attempt is None else ():
+        job.opened[member], at = claim.attempt, (member, claim.attempt)
+        job.last_days[at] = max(*call.days, job.last_days.get(at, 0))
+        if not claim.further_from or call.kind == "step":
+            job.restarts.add(claim.attempt)
 
 
 def _step(key: Key) -> Step:
@@ -85,7 +102,9 @@ def _step(key: Key) -> Step:
 
 def _has_fields(run: Run, step: Step) -> bool:
     there = [
-        one for one in run.held if _step(one.key) == step and one.state in ("live", "withdrawn")
+        one
+        for one in run.held
+        if _step(one.key) == step and one.state in ("live", "withdrawn") and one.site != run.silent
     ]
     if there and all(one.state != "live" and one.least <= run.now for one in there):
         return run.either()
@@ -95,7 +114,7 @@ def _has_fields(run: Run, step: Step) -> bool:
 def _attempt_of(run: Run, job: Job, member: int) -> int:
     """Rule 5."""
     own = job.attempts.get(member)
-    highest = max(job.named or 0, job.opened or 0)
+    highest = max([job.named or 0, *job.opened.values()])
     if highest and highest != own and run.reads("a job's attempt holds for its other members"):
         return max(highest, own or 0)
     if own is not None:
@@ -109,44 +128,54 @@ def _current(run: Run, members: list[int], reading: str) -> int:
     return of_run if own != of_run and run.reads(reading) else own
 
 
-def _restart(run: Run, call: Call, versions: Versions, changed: set[Key], job: Job) -> int | None:
-    """The attempt that `supersede` without a number is in, if any: rules 6 and 7."""
-    readable = run.readable()
-    joined = job.opened
-    if (job.named or 0) > (joined or 0) and run.reads("supersede stays in a named attempt"):
-        joined = job.named
-    if joined is not None:
-        if call.kind == "step":
-            anew = call.days[0] < job.last_day or (call.days[0] == job.last_day and run.either())
-        else:
-            anew = any((key, readable[key]) in job.sent for key in changed)
-            resent = any(versions.get(key, old) != old for key, old in job.sent | job.earlier)
-            anew = anew or (resent and run.either())  # a field that is hidden, or from before
-        if not anew:
-            return joined
-    if not changed:
-        new = [key for key in versions if key not in readable]
-        steps, days = {_step(key) for key in readable}, {key.day for key in readable}
-        hidden = {one.key for one in run.held}
-        may_add = call.kind == "ingest" or not new  # `lake.step` may take it for a restart.
-        ends = [max((k for k in readable if k[:2] == key[:2]), default=key) for key in new]
-        may_add &= all(end <= key or end in versions for key, end in zip(new, ends, strict=True))
-        if may_add and all(_step(key) in steps and key not in hidden for key in new):
-            return None
-        if not any(key.member in call.members for key in readable) and run.either():
-            return None  # These members begin, as a run does.
-        days |= {one.key.day for one in run.held if one.state == "withdrawn"}
-        if all(key.day in days for key in new) and run.either():
-            return None  # Is another member, or a withdrawn field, a variable that is added?
-    current = _current(run, [*call.members], "the next attempt is that of the whole run")
-    return max(current, joined or 0) + 1
+def _claims_without_a_number(
+    run: Run, call: Call, versions: Versions, changed: set[Key], job: Job
+) -> dict[int, Claim]:
+    """Rules 6 to 8. Members are judged together if the job has opened the same for them."""
+    first, claims = _first_day(run, call, versions), dict[int, Claim]()
+    keys = [key for key in versions if key.day >= first]
+    for opened in sorted({job.opened.get(key.member, 0) for key in keys}):
+        own = {key: versions[key] for key in keys if job.opened.get(key.member, 0) == opened}
+        earlier = opened or max(job.opened.values(), default=0)
+        claims |= _judge(run, call, own, changed & own.keys(), job, earlier)
+    return claims
 
 
-def _only_goes_further(run: Run, call: Call) -> bool:
-    readable = run.readable()
-    last = max((key.day for key in readable if key.member in call.members), default=0)
-    new = [key.day for key in call.keys if key not in readable]
-    return 0 < last < min(new, default=0)
+def _judge(
+    run: Run, call: Call, versions: Versions, changed: set[Key], job: Job, earlier: int
+) -> dict[int, Claim]:
+    readable, members = run.readable(), sorted({key.member for key in versions})
+    new = [key for key in versions if readable.get(key) != versions[key]]
+    is_replaced = any(run.attempts.get(_step(key), 0) > earlier for key in versions)
+
+    def goes_back(keys: list[Key]) -> bool:
+        return any(old[:2] == key[:2] and old >= key for key in keys for old in readable)
+
+    anew = any(run.attempts[_step(key)] == earlier for key in changed)
+    last = max(job.last_days.get((member, earlier), 0) for member in members)
+    if call.kind == "step" and last:
+        anew |= call.days[0] < last or (
+            not is_replaced and (call.days[0] == last or goes_back(new))
+        )
+    joined = 0 if anew else earlier
+    attempt = joined or max(run.attempts.values(), default=0) + 1
+    sent = {one.key for one in run.live() if call.job in one.sent_by}
+    gives_up = bool(earlier and not joined) or not sent.isdisjoint(changed)
+    restart = dict.fromkeys(members, Claim(attempt, 0, gives_up))
+    if changed or (joined and (joined in job.restarts or is_replaced)):
+        return restart
+    new = [key for key in new if not joined or run.attempts.get(_step(key)) != joined]
+    absent = [key for key in new if _step(key) not in set(map(_step, readable))]
+    behind = [k for k in absent if any(k.member == r.member and k.day < r.day for r in readable)]
+    if goes_back(behind) or (absent and not readable):
+        return restart
+    if behind and not joined:
+        raise Refused("Conflict")
+    further = [key for key in absent if key not in behind]
+    return {
+        member: Claim(attempt, min(key.day for key in further if key.member == member), gives_up)
+        for member in sorted({key.member for key in further})
+    }
 
 
 def _first_day(run: Run, call: Call, versions: Versions) -> int:
@@ -174,9 +203,10 @@ def _take(run: Run, call: Call, step: Step, attempt: int, versions: Versions) ->
         if _step(one.key) != step or one.state not in ("live", "withdrawn"):
             continue
         unchanged = one.state == "live" and versions.get(one.key) == one.version
-        spared = call.attempt is None and call.job in one.sent_by  # 7
+        spared = call.attempt is None and call.job in one.sent_by  # 8
         if unchanged or (spared and one.state == "live" and one.key not in versions):
             run.retaken.add(one.key)
+            one.sent_by &= {call.job}
             one.attempt, one.doubtful = attempt, unchanged and one.site != call.site
             if unchanged and one.site == call.site:
                 one.least = min(one.least, call.expires)  # It may be saved anew.
@@ -200,8 +230,6 @@ def _store(run: Run, call: Call, versions: Versions) -> None:
         if mine is None:
             mine = Held(call.site, key, version, run.attempts[_step(key)], 0, 0, run.calls)
             run.held.append(mine)
-        if call.supersede and call.job and not run.jobs[call.job].opened:
-            mine.sent_by.add(call.job)
         mine.most = max([mine.most, *(one.most for one in old)])
         run.keep(mine, max([call.expires, *(one.least for one in old)]))
         if old:
@@ -254,8 +282,20 @@ def _mind_the_silent_site(run: Run, call: Call, versions: Versions, changed: set
             raise Unspecified("other bytes for a key that only a silent site has")
 
 
+def _mind_earlier_attempts(run: Run, joining: dict[Step, int]) -> None:
+    """Rule 4: while a site of the run is silent, no step joins an attempt that began after it."""
+    for (member, day), attempt in joining.items() if run.has_had_the_run(run.silent) else ():
+        if run.attempts.get((member, day), 0) < attempt:
+            days = [at for at in DAYS if run.attempts.get((member, at), 0) >= attempt]
+            began_later = day < min(days, default=0)
+            if began_later and any(_step(one.key) == (member, day) for one in run.live(run.silent)):
+                raise Refused("Unavailable")
+            if max(days, default=0) > day and run.either():
+                raise Refused("Unavailable")
+
+
 def _add_part(run: Run, call: Call, versions: Versions) -> None:
-    """Rule 8, and "Parts" in docs/ingest.md."""
+    """Rule 9, and "Parts" in docs/ingest.md."""
     assert call.attempt is not None
     attempts = [run.attempts.get(_step(key), 0) for key in versions]
     if max(attempts) > call.attempt:

@@ -39,6 +39,7 @@ from cubelake.gateway.writing.committing.commit import Committer, Order
 from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.committing.parts import Parts
 from cubelake.gateway.writing.committing.replacing import Replacer
+from cubelake.gateway.writing.committing.restarting import Likeness, Restarter
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField
 from cubelake.model.moments import DAY, Moments
 from cubelake.protocol.answer import SeriesRows, SiteResult
@@ -176,10 +177,8 @@ def test_a_restart_opens_an_attempt_though_the_runs_site_answers_only_in_part():
     run, field = Run(NAME, None, ""), UploadedField(0, NAME, (2 * DAY, 0), (1, 0, 0), 1, None)
     others = asyncio.run(comparer.look_elsewhere({run: [field.key]}, True, False))
     upload = RunUpload(lynx.view, run, [field])
-    assert (
-        upload.superseding_attempt(None, Terms(supersede=True), set(), set(), others, 9.0).number
-        == 2
-    )
+    restarter = Restarter(lynx.view, upload, Terms(supersede=True), others, Likeness({}, {}, {}))
+    assert [one.attempt.number for one in restarter.choose(None, 9.0)] == [2]
 
 
 def test_answers_wait_for_a_claim_only_if_another_attempt_may_be_at_its_member():

@@ -109,6 +109,26 @@ def test_other_bytes_do_not_restore_one_lost_field_of_a_copied_step(cluster):
     Simulation("l004", seed=1).check_readable(lake, [0], ["2t"])
 
 
+def test_one_lost_field_that_comes_again_with_supersede_hides_no_sound_step(cluster):
+    lake, run = cluster.connect("orca"), Simulation("l020")
+    lake.ingest(run.steps(range(2)))
+    lake.copy({"expver": run.expver}, "lynx")
+    lose(cluster, run, delete)
+    assert not lake.ingest(run.field(0), "lynx", supersede=True).hidden
+    assert missing_at_lynx(lake, run) == []
+    run.check_readable(lake, range(2))
+
+
+def test_supersede_needs_a_number_if_nobody_knows_what_a_lost_field_held(cluster):
+    lake, run = cluster.connect("lynx"), Simulation("l021")
+    lake.ingest(run.steps([0]))
+    lake.ingest(run.steps([1]), "orca")
+    lose(cluster, run, delete)
+    with pytest.raises(cubelake.Conflict, match=r"was lost.*add attempt=1"):
+        lake.ingest(run.field(0), supersede=True)
+    run.check_readable(lake, [1])
+
+
 def test_a_waiting_part_that_was_lost_can_be_sent_again(cluster):
     lake, run = cluster.connect("lynx"), Simulation("l005")
     lake.ingest(run.field(0), part=0, of=2, attempt=1)

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
@@ -10,7 +9,7 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteInquiry, NoteWriter, Reach, Record
 from cubelake.catalog.simulations.numbering import latest_step
-from cubelake.catalog.state.spans import HIDDEN, SUPERSEDED, Bound
+from cubelake.catalog.state.spans import HIDDEN, SUPERSEDED
 from cubelake.catalog.state.veils import WITHDRAWN
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
@@ -26,17 +25,19 @@ from cubelake.gateway.simulations.calls import (
     Preview,
     Run,
     Span,
+    Standing,
     Survey,
     Surveyed,
     Tell,
 )
 from cubelake.gateway.simulations.restarts import adopt, restarts_in
 from cubelake.gateway.simulations.selecting import summarize
+from cubelake.gateway.simulations.standing import all_of, pack_times, standing_at
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Changed
 from cubelake.runtime import runtime
 from cubelake.simulations import doubt
-from cubelake.simulations.attempts import end_of, member_of
+from cubelake.simulations.attempts import end_of
 from cubelake.transport.server import Handlers
 
 NOTE_WAIT = 1.0  # A site whose catalog takes no changes saves nothing, and must still answer.
@@ -81,17 +82,17 @@ class Answerer:
         with self._catalog.pinned():
             view, run = await self._catalog.current(), call.span.run
             if not has_run(view, run):
-                return Compared({}, [None] * len(call.variables), heads={})
+                return Compared({}, [None] * len(call.variables), standing=Standing())
             numbers = [view.numbers.get(variable.identity) for variable in call.variables]
             latest = view.last_of_series(call.variables, call.span.first, end_of(run.base))
             compared = Compared({}, latest, mark=str(view.mark()))
             compared.in_doubt = view.project_by_keys(run.name) != run.project
             compared.seen = view.record(run.of_record).seen if view.format >= 3 else None
             compared.sent = view.sent_by(call.job)
-            if call.ahead:
-                compared.heads = heads_by_member(view, run)
             which, held = np.frombuffer(call.which, "<i8").tolist(), {}
             fields = [*zip(which, Moments.unpack(call.moments).pairs(), strict=True)]
+            if call.ahead:
+                compared.standing = standing_at(view, call.span, call.variables, fields)
             for at, (variable, moment) in enumerate(fields):
                 number = numbers[variable] if latest[variable] else None
                 if number is not None and (saved := view.locate(number, moment)):
@@ -173,33 +174,13 @@ def has_run(view: View, run: Run) -> bool:
 
 
 def head_of(view: View, run: Run) -> Moment | None:
-    return latest_step(view.streams_by_default_name(run.name), *_all_of(run))
-
-
-def heads_by_member(view: View, run: Run) -> dict[int, Moment]:
-    """Returns each member's last step that has a readable field."""
-    bounds, found = _all_of(run), dict[int, Moment]()
-    for stream in view.streams_by_default_name(run.name).reaching(*bounds, HIDDEN):
-        steps = stream.steps_between(*bounds)
-        for alike in stream.alike(stream.schema.variables.tolist()):
-            if len(shown := stream.readable(alike[0], steps)):
-                last = stream.moment(int(shown[-1]))
-                members = {member_of(view.variable(number)) for number in alike}
-                found |= {member: max(last, found.get(member, last)) for member in members}
-    return found
-
-
-def _all_of(run: Run) -> tuple[Bound, Bound]:
-    return (-math.inf if run.base is None else run.base, -math.inf), end_of(run.base)
+    return latest_step(view.streams_by_default_name(run.name), *all_of(run))
 
 
 def _steps_in(view: View, span: Span) -> dict[int, bytes]:
     run, first, last = span
     steps = view.steps_with_fields(run.name, first, last) if has_run(view, run) else {}
-    return {
-        member: Moments(own.real.astype(np.int64), own.imag.astype(np.int64)).pack()
-        for member, own in steps.items()
-    }
+    return {member: pack_times(own) for member, own in steps.items()}
 
 
 def _held(view: View, span: Span) -> Held:

@@ -89,6 +89,14 @@ class Place(NamedTuple):
     variable: int
 
 
+class Standing(msgspec.Struct):
+    """What a site can read of a run, from a span's first step on."""
+
+    heads: dict[int, Moment] = {}  # each member's last step
+    steps: dict[int, bytes] = {}  # each member's steps within the span
+    on_other_grids: list[int] = []  # the fields asked that it has only so, by their places
+
+
 class Compared(msgspec.Struct):
     digests: dict[int, bytes]  # by place among the fields asked, of those that the site can read
     latest: list[Moment | None]  # each variable's last readable field, from the span's first on
@@ -100,7 +108,7 @@ class Compared(msgspec.Struct):
     sent: tuple[FieldSelection, ...] = ()  # by the job, as in NoteSent. `places` come with them.
     # From format 4 on: the withdrawn versions of the fields asked, each with its digest.
     withdrawn: list[tuple[int, Place, bytes]] = []
-    heads: dict[int, Moment] | None = None  # each member's last readable step, if asked for
+    standing: Standing | None = None  # if asked for
 
 
 class Compare(Call[Compared]):
@@ -110,7 +118,7 @@ class Compare(Call[Compared]):
     moments: bytes
     places: bool = False
     job: int = 0  # as in NoteSent
-    ahead: bool = False  # whether to find the `heads`. It goes with a job.
+    ahead: bool = False  # whether to find the `standing`. It goes with a job.
 
     def needs_format(self) -> int:
         return 4 if self.job else 3 if self.places else 2

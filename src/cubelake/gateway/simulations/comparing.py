@@ -26,6 +26,7 @@ from cubelake.gateway.simulations.calls import (
     Preview,
     Run,
     Span,
+    Standing,
     Survey,
     Surveyed,
     Tell,
@@ -40,6 +41,7 @@ from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Changed
 from cubelake.query import parse_request
 from cubelake.runtime import runtime
+from cubelake.simulations.attempts import member_of
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
 
 ABSENCE_HOLDS = 60.0  # seconds, unless the other site says sooner that it writes the simulation
@@ -63,13 +65,12 @@ class Elsewhere:
     overlapping: set[Run] = field(default_factory=set)  # those with steps among the upload's
     # Each site's steps that have fields, by member, and the head of any site that does not tell.
     steps: dict[Run, list[dict[int, bytes] | Moment]] = field(default_factory=dict)
-    # The silent sites that were last heard to have each run, but none of the upload's variables.
-    of_other_variables: dict[Run, set[str]] = field(default_factory=dict)
+    last_heard: dict[tuple[Run, str], list[Variable]] = field(default_factory=dict)  # if silent
     heads: dict[Run, Moment] = field(default_factory=dict)
     digests: dict[Key, dict[str, bytes]] = field(default_factory=dict)  # by site
     latest: dict[tuple[Run, int], Moment] = field(default_factory=dict)  # of each variable
-    # Each site's `heads`, as in Compared. An older site gives none.
-    member_heads: dict[Run, list[dict[int, Moment] | None]] = field(default_factory=dict)
+    standings: dict[Run, list[Standing]] = field(default_factory=dict)  # if asked `ahead`
+    on_other_grids: set[Key] = field(default_factory=set)  # as in those
     # If asked for, or lost: where each site has each key and until when. And its catalog's mark.
     places: dict[tuple[Key, str], Place] = field(default_factory=dict)
     expiries: dict[tuple[Key, str], float] = field(default_factory=dict)
@@ -143,8 +144,7 @@ class Comparer:
             looks = [self._look_at(name, keys, ahead, places, found) for name in self.others]
             await asyncio.gather(*looks)
         for name, (run, own) in itertools.product(found.silent if ahead else (), keys.items()):
-            if await self._had_only_others(name, run, {number for number, _ in own}):
-                found.of_other_variables.setdefault(run, set()).add(name)
+            found.last_heard[run, name] = await self._last_heard(name, run, own[0][0])
         return found
 
     async def preview(
@@ -207,7 +207,8 @@ class Comparer:
                 if held.in_span or steps:
                     found.overlapping.add(span.run)
                 if held.in_span or steps or (ahead and held.head and held.head >= span.first):
-                    await self._compare_keys(name, span, keys[span.run], ahead, places, found)
+                    own = keys[span.run]
+                    await self._compare_keys(name, span, own, held.head, ahead, places, found)
                 # Only now: a head without its variables would make a restart pass for an addition.
                 if held.head:
                     found.heads[span.run] = max(held.head, found.heads.get(span.run, held.head))
@@ -219,13 +220,11 @@ class Comparer:
             formats.append(self._catalog.view.format_of(name))
             found.perhaps_older.update([name] * any(one < 4 for one in formats))
 
-    async def _had_only_others(self, name: str, run: Run, numbers: set[int]) -> bool:
-        """Whether the site was last heard to have the run, but none of these variables."""
-        own = [self._catalog.view.variable(number) for number in sorted(numbers)]
-        request = parse_request(simulation_keys(own[0]))
+    async def _last_heard(self, name: str, run: Run, sample: int) -> list[Variable]:
+        """Returns the variables that the site was last heard to have of the run."""
+        request = parse_request(simulation_keys(self._catalog.view.variable(sample)))
         known = await self._summaries.last_known(name, request, (run.project,))
-        theirs = [one.variable for one in known if simulation_name(one.variable) == run.name]
-        return bool(theirs) and set(map(_on_any_grid, own)).isdisjoint(map(_on_any_grid, theirs))
+        return [one.variable for one in known if simulation_name(one.variable) == run.name]
 
     async def _holdings(
         self, name: str, spans: list[Span], afresh: bool, found: Elsewhere
@@ -252,7 +251,14 @@ class Comparer:
         return pairs
 
     async def _compare_keys(
-        self, name: str, span: Span, keys: list[Key], ahead: bool, places: bool, found: Elsewhere
+        self,
+        name: str,
+        span: Span,
+        keys: list[Key],
+        head: Moment | None,
+        ahead: bool,
+        places: bool,
+        found: Elsewhere,
     ) -> None:
         numbers = sorted({number for number, _ in keys})
         job = found.jobs.get(span.run, 0) if found.jobs and self._asker.reads(name, 4) else 0
@@ -260,7 +266,10 @@ class Comparer:
         compared = await self.compare(*asked)
         if await self._agree_on(span.run.of_record, name, compared.seen):
             compared = await self.compare(*asked)
-        found.member_heads.setdefault(span.run, []).append(compared.heads)
+        if ahead:
+            standing = compared.standing or self._standing_of_older(numbers, keys, compared, head)
+            found.standings.setdefault(span.run, []).append(standing)
+            found.on_other_grids.update(keys[at] for at in standing.on_other_grids)
         if compared.sent:
             found.sent[job, name] = compared.sent
         for at, place, digest in compared.withdrawn:
@@ -274,6 +283,23 @@ class Comparer:
         for number, last in zip(numbers, compared.latest, strict=True):
             if last and last >= found.latest.get((span.run, number), last):
                 found.latest[span.run, number] = last
+
+    def _standing_of_older(
+        self, numbers: list[int], keys: list[Key], compared: Compared, head: Moment | None
+    ) -> Standing:
+        """A site without format 4 tells less, so the upload is judged as that site would judge it.
+
+        All steps up to its last are there, and a new field before its variable's last restarts.
+        """
+        if head is None:
+            return Standing()
+        members = {member_of(self._catalog.view.variable(number)) for number in numbers}
+        steps = Moments.of(sorted({moment for _, moment in keys if moment <= head})).pack()
+        latest = dict(zip(numbers, compared.latest, strict=True))
+        behind = [
+            at for at, (n, moment) in enumerate(keys) if (last := latest[n]) and moment <= last
+        ]
+        return Standing(dict.fromkeys(members, head), dict.fromkeys(members, steps), behind)
 
     async def _agree_on(self, run: RunName, site: str, seen: Versions | None) -> bool:
         """Gives the two sites the same record, since each may have claimed the other's steps.
@@ -302,5 +328,5 @@ class Comparer:
         return outages == outages_then and not written and runtime().monotonic() < until
 
 
-def _on_any_grid(variable: Variable) -> frozenset[tuple[str, str]]:
+def on_any_grid(variable: Variable) -> frozenset[tuple[str, str]]:
     return frozenset((variable.key | {"gridspec": ""}).items())

@@ -122,7 +122,7 @@ async def sort_out(
 ) -> Sorting:
     """Compares the fields with those saved."""
     view, sorting = catalog.view, Sorting()
-    may_correct = terms.supersede or terms.replace
+    may_correct = terms.replace or (terms.supersede and terms.attempt is not None)
     pairs = _pair_up(view, fields, terms.upload, sorting)
     sides = [(_source(one), _source(other)) for one, other in pairs]
     addresses = sorted({side for pair in sides for side in pair if isinstance(side, tuple)})

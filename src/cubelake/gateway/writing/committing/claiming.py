@@ -9,7 +9,7 @@ import numpy as np
 
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
-from cubelake.gateway.simulations.answering import head_of, heads_by_member
+from cubelake.gateway.simulations.answering import head_of
 from cubelake.gateway.simulations.calls import Key, Run
 from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.writing.fields import Terms, UploadedField, key_of
@@ -38,6 +38,9 @@ class RunUpload:
     @property
     def members(self) -> list[int]:
         return [*self._steps]
+
+    def member_of(self, one: UploadedField) -> int:
+        return self._member[one.variable]
 
     def rank_of(self, one: UploadedField) -> complex:
         """Returns the rank of the attempt that the field's step belongs to so far."""
@@ -135,6 +138,7 @@ class RunUpload:
                 own = np.array([self._ranks[member, at] for at in moments.pairs()])
                 taken = np.isin(moments.sortable(), here.get(member, ()))
                 taken |= others.has_fields(self.run, member, moments) | (own >= attempt.rank)
+                self._refuse_if_before(attempt, member, moments[~taken], others)
                 rows.append(attempts.claim_steps(attempt, member, moments[~taken]))
                 ranks.update(own[taken].tolist())
         claims, numbers = attempts.joined(rows), [self._ranked(rank).number for rank in ranks]
@@ -149,6 +153,20 @@ class RunUpload:
         claims = attempts.continuing(claims) if self._view.format >= 4 else claims
         return claims, max([attempt.number, *numbers])
 
+    def _refuse_if_before(
+        self, attempt: Attempt, member: int, steps: Moments, others: Elsewhere
+    ) -> None:
+        """A job goes on alone from where its attempt began. Earlier steps may be elsewhere."""
+        if not (len(steps) and (silent := self.silent_writers(others))):
+            return
+        own = self._is_of([member]) & (self._claims["rank"] == attempt.rank)
+        if own.any() and steps.sortable()[0] < self._claims["first"][own].min():
+            raise Unavailable(
+                f"{min(silent)} has steps of this run, and cannot be asked whether these are of an"
+                f" attempt before {attempt.number}. Nothing was saved: try again later, or name the"
+                " `attempt` that they belong to"
+            )
+
     # An upload with `supersede`
 
     def without_constants(self, unchanged: Set[Key], others: Elsewhere) -> "RunUpload | None":
@@ -156,7 +174,7 @@ class RunUpload:
 
         A restart writes its orography again, under the date on which the run began.
         """
-        end = max(self._head(others) or self.first, *(one.moment for one in self.fields))
+        end = max(self.head(others) or self.first, *(one.moment for one in self.fields))
         times: defaultdict[int, set[Moment]] = defaultdict(set)
         for one in self.fields:
             times[one.variable].add(one.moment)
@@ -172,146 +190,23 @@ class RunUpload:
         latest = self._opened_by(job, attempts.is_in_forecast(self._claims, self.run.base))
 
         def opened(member: int) -> tuple[Attempt | None, bool]:
-            if own := self._opened_by(job, self._is_of([member])):
-                return own, True
-            current = attempts.highest(self._claims, self._is_of([member]))
-            return (latest if latest and _is_lower(current.rank, latest.rank) else None), False
+            own = self._opened_by(job, self._is_of([member]))
+            return own or latest, own is None
 
         return [(own, upload) for (own, _), upload in self._parted_by(opened)]
-
-    def superseding_attempt(
-        self,
-        own: Attempt | None,
-        terms: Terms,
-        changed: Set[Key],
-        unchanged: Set[Key],
-        others: Elsewhere,
-        now: float,
-    ) -> Attempt | None:
-        """Returns the job's `own` attempt, a new one, or None if it only adds to what is there.
-
-        The lake has the keys `changed` with other bytes, and those `unchanged` with the same.
-        """
-        news = [one for one in self.fields if one.key not in unchanged]
-        if own and self._goes_on(own, terms, changed, news, others):
-            is_restart = terms.running or self._has_restarted(own)
-            return (
-                own if is_restart or not self._only_adds(news, changed, unchanged, others) else None
-            )
-        if self._only_adds(news, changed, unchanged, others):
-            return None
-        return self.next_attempt(terms.job, now)
 
     def next_attempt(self, job: int, now: float) -> Attempt:
         return attempts.following(self._claims, self.run.base, now, job)
 
-    def _has_restarted(self, own: Attempt) -> bool:
-        """Whether the job has done more in its attempt than go `past_the_end`."""
+    def has_restarted(self, own: Attempt) -> bool:
+        """Whether the job has done more in its attempt than go further than the run had."""
         return bool(((self._claims["rank"] == own.rank) & (self._claims["job"] == own.job)).any())
 
-    def past_the_end(self, unchanged: Set[Key], others: Elsewhere) -> "RunUpload | None":
-        """Returns the steps from its first new field on, if they follow all that its members have.
-
-        Other members may be further, and it may first repeat some steps. An attempt that takes
-        only these steps hides nothing readable, and keeps the old job out.
-        """
-        news = [one.moment for one in self.fields if one.key not in unchanged]
-        theirs = others.member_heads.get(self.run, [])
-        if not news or None in theirs:
-            return None
-        first, heads = min(news), [heads_by_member(self._view, self.run), *filter(None, theirs)]
-        there = self._steps_there(others)
-        for member, moments in self._steps.items():
-            lasts = [own[member] for own in heads if member in own]
-            has_begun = lasts or any((member, at) in there for at in moments.pairs())
-            if not has_begun or any(last >= first for last in lasts):
-                return None
-        return RunUpload(self._view, self.run, [one for one in self.fields if one.moment >= first])
-
-    def _steps_there(self, others: Elsewhere) -> set[tuple[int, Moment]]:
-        """Returns the members' steps that have a field at any site, even a withdrawn one."""
-        last, found = max(one.moment for one in self.fields), set[tuple[int, Moment]]()
-        here = self._view.steps_with_fields(self.run.name, self.first, last)
-        for member, moments in self._steps.items():
-            taken = np.isin(moments.sortable(), here.get(member, ()))
-            taken |= others.has_fields(self.run, member, moments)
-            found.update((member, at) for at in moments[taken].pairs())
-        return found
-
-    def _goes_on(
-        self,
-        own: Attempt,
-        terms: Terms,
-        changed: Set[Key],
-        news: list[UploadedField],
-        others: Elsewhere,
-    ) -> bool:
-        """Whether a job that passes `supersede` again is still the attempt that it opened.
-
-        Files are, in any order, unless they change what that attempt saved. A running job is while
-        it goes forwards, even if it has been replaced meanwhile and so will be refused.
-        """
-        claimed = self._is_of(list(self._steps)) & (self._claims["rank"] == own.rank)
-        if not claimed.any():
-            return True
-        replaced = not self.is_open_to(own)
-        if not terms.running:
-            redone = (one for one in news if one.key in changed and self.rank_of(one) == own.rank)
-            return not (replaced or any(redone))
-        steps = claimed & ~attempts.is_open_ended(self._claims)
-        goes_forwards = bool((self._claims["last"][steps] < complex(*self.first)).all())
-        return goes_forwards and (replaced or not self._goes_back(news, others))
-
-    def _only_adds(
-        self, news: list[UploadedField], changed: Set[Key], unchanged: Set[Key], others: Elsewhere
-    ) -> bool:
-        """Whether the upload only repeats steps, or adds variables to the run as it stands.
-
-        So a file for each variable makes one attempt, and any file can be sent twice.
-        """
-        if self._goes_back(news, others):
-            is_changed = any(one.key in changed for one in news)
-            if is_changed or not self._only_fills_in(news, unchanged, others):
-                return False
-        head, silent = self._head(others), others.of_other_variables.get(self.run, set())
-        if is_there := head is not None and self.first <= head:
-            silent = self._writers(others).intersection(others.silent) | silent
-        if news and silent:
-            raise Unavailable(
-                f"{min(silent)} has steps of this run, and cannot be asked whether this upload"
-                " restarts it. Nothing was saved: name the `attempt` if it does, or leave out"
-                " `supersede` if it only adds variables"
-            )
-        return is_there
-
-    def _goes_back(self, news: list[UploadedField], others: Elsewhere) -> bool:
-        """Whether any site has one of these variables at the time of its new field, or later."""
-        return bool(self._behind(news, others))
-
-    def _only_fills_in(
-        self, news: list[UploadedField], unchanged: Set[Key], others: Elsewhere
-    ) -> bool:
-        """Whether it goes back only to steps that are there, and repeats those variables' ends."""
-        there = self._steps_there(others)
-        return all(
-            (one.variable, latest) in unchanged
-            and (self._member[one.variable], one.moment) in there
-            for one, latest in self._behind(news, others).items()
-        )
-
-    def _behind(self, news: list[UploadedField], others: Elsewhere) -> dict[UploadedField, Moment]:
-        """Returns those that do not follow their variable's last field, with that one's time."""
-        numbers = sorted({one.variable for one in news})
-        variables = [self._view.variable(number) for number in numbers]
-        lasts = self._view.last_of_series(variables, self.first, attempts.end_of(self.run.base))
-        here = dict(zip(numbers, lasts, strict=True))
-        known = ((n, [*filter(None, (here[n], others.latest.get((self.run, n))))]) for n in numbers)
-        latest = {number: max(own) for number, own in known if own}
-        return {
-            one: latest[one.variable]
-            for one in news
-            if one.variable in latest and one.moment <= latest[one.variable]
-        }
+    def last_step_of(self, own: Attempt) -> Moment | None:
+        """Returns how far the attempt is known to have come with these members."""
+        claimed = self._is_of(self.members) & (self._claims["rank"] == own.rank)
+        lasts = self._claims["last"][claimed & ~attempts.is_open_ended(self._claims)]
+        return (int(lasts.max().real), int(lasts.max().imag)) if len(lasts) else None
 
     def _has_other_times(self, one: UploadedField, others: Elsewhere) -> bool:
         variables, (base, lead) = [self._view.variable(one.variable)], one.moment
@@ -361,12 +256,18 @@ class RunUpload:
         """Leaves out the project, since one that was in doubt changes."""
         return f"{attempts.code_of(f'{self.run.name} {self.run.base} {member}') >> 16:x}"
 
-    def _writers(self, others: Elsewhere) -> set[str]:
-        """Returns the sites that are known to have written the run."""
-        told = {site for site in others.silent if self._view.is_written_at(self.run.name, site)}
-        return told | self._view.record(self.run.of_record).sites
+    def silent_writers(self, others: Elsewhere) -> set[str]:
+        """Returns the silent sites that are known to have written the run."""
+        known = self._view.record(self.run.of_record).sites | others.writers
+        return {
+            site
+            for site in others.silent
+            if site in known
+            or self._view.is_written_at(self.run.name, site)
+            or others.last_heard.get((self.run, site))
+        }
 
-    def _head(self, others: Elsewhere) -> Moment | None:
+    def head(self, others: Elsewhere) -> Moment | None:
         heads = head_of(self._view, self.run), others.heads.get(self.run)
         return max(filter(None, heads), default=None)
 

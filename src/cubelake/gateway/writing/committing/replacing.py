@@ -4,7 +4,6 @@ import dataclasses
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from typing import NamedTuple
 
 from cubelake.catalog.records import AddFacts, NoteSent
 from cubelake.catalog.simulations.hiding import SAVED_AGAIN
@@ -17,8 +16,9 @@ from cubelake.gateway.simulations.calls import Key, Place, Run
 from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.simulations.outlasting import REPLACED
 from cubelake.gateway.simulations.selecting import selections_of
-from cubelake.gateway.writing.committing.claiming import RunUpload, going_further
+from cubelake.gateway.writing.committing.claiming import RunUpload
 from cubelake.gateway.writing.committing.correcting import by_moments
+from cubelake.gateway.writing.committing.restarting import Chosen, Likeness, Restarter
 from cubelake.gateway.writing.committing.steps import Step
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, key_of
 from cubelake.simulations import attempts
@@ -70,14 +70,6 @@ class Replacement:
         return {step: max(expiry, least) for step, expiry in latest if expiry}
 
 
-class Chosen(NamedTuple):
-    """Some members' fields, and the attempt that the upload names or opens for them, if any."""
-
-    upload: RunUpload
-    attempt: Attempt | None
-    earlier: Attempt | None = None  # that the same job had opened
-
-
 class Replacer:
     """Decides one upload, against one state of the catalog."""
 
@@ -127,15 +119,14 @@ class Replacer:
         terms, found = self._terms, self._found
         rows, claimed, reaches_others, reopens = [], set[Key](), False, False
         for own, attempt, earlier in self._attempts_of(upload):
-            if attempt:
-                own.refuse_if_lower(attempt)
-                rows.append(own.claims_for(attempt, onwards=terms.supersede))
-                found.keys |= {one.key for one in own.fields if own.rank_of(one) != attempt.rank}
-                found.attempt = max(found.attempt, attempt.number)
-                found.to_remember |= own.to_remember(attempt)
-                claimed.update(one.key for one in own.fields)
-                reaches_others |= self._may_hide_elsewhere(own, attempt, rows[-1])
-                reopens |= earlier not in (None, attempt)
+            own.refuse_if_lower(attempt)
+            rows.append(own.claims_for(attempt, onwards=terms.supersede))
+            found.keys |= {one.key for one in own.fields if own.rank_of(one) != attempt.rank}
+            found.attempt = max(found.attempt, attempt.number)
+            found.to_remember |= own.to_remember(attempt)
+            claimed.update(one.key for one in own.fields)
+            reaches_others |= self._may_hide_elsewhere(own, attempt, rows[-1])
+            reopens |= earlier not in (None, attempt)
         if rest := [one for one in upload.fields if one.key not in claimed]:
             rows += self._continue(RunUpload(self._view, upload.run, rest) if claimed else upload)
         is_known = terms.attempt is not None or (terms.job and not terms.running)
@@ -162,22 +153,20 @@ class Replacer:
             return [Chosen(own, own.numbered(terms.attempt))]
         if not (own and terms.supersede):
             return []
-        return [self._restart_of(*pair) for pair in own.by_attempt_opened(terms.job)]
-
-    def _restart_of(self, earlier: Attempt | None, upload: RunUpload) -> Chosen:
-        seen = self._changed, self._unchanged, self._others, self._now
-        attempt = upload.superseding_attempt(earlier, self._terms, *seen)
-        if not attempt and (later := upload.past_the_end(self._unchanged, self._others)):
-            job = self._terms.job if self._terms.running else going_further(self._terms.job)
-            if earlier and later.is_open_to(earlier):
-                return Chosen(later, earlier._replace(job=job))
-            return Chosen(later, later.next_attempt(job, self._now), earlier)
-        return Chosen(upload, attempt, earlier)
+        unknown = self._sorting.unknown.keys() - self._others.digests.keys() - self._changed
+        keys = Likeness(self._changed, self._unchanged, unknown)
+        return [
+            chosen
+            for earlier, some in own.by_attempt_opened(terms.job)
+            for chosen in Restarter(self._view, some, terms, self._others, keys).choose(
+                earlier, self._now
+            )
+        ]
 
     def _continue(self, upload: RunUpload) -> list[Claims]:
         """What an upload that may restart has left over is for whatever attempt is there."""
         terms, found, rows = self._terms, self._found, []
-        if terms.supersede or terms.attempt is not None:
+        if terms.attempt is not None:
             terms = dataclasses.replace(terms, remembered={})
         # Without `replace`, other bytes are refused anyway, and for a plainer reason.
         passed = self._unchanged if terms.replace else self._unchanged | self._changed
