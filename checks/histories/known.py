@@ -50,16 +50,6 @@ def _supersede_looks_like_a_job_that_moved(scene: Scene) -> bool:
     return holders == {run.silent} and last.supersede and last.attempt is None
 
 
-def _days_were_superseded_at_several_sites(scene: Scene) -> bool:
-    days = {key.day for key in scene.found.keys}
-    held = (one for one in scene.after.held if one.key.day in days and one.state == "superseded")
-    return len({one.site for one in held}) > 1
-
-
-def _backfills_replace_other_sites(scene: Scene) -> bool:
-    return ": backfill [" in scene.found.detail and _days_were_superseded_at_several_sites(scene)
-
-
 CASES = [
     Case(
         "a variable that is added or copied at another site keeps its own expiry",
@@ -74,38 +64,10 @@ CASES = [
         "ingest params=165 site=orca; ingest site=lynx again; withdraw days=3 site=orca",
     ),
     Case(
-        "a late subscriber hears twice of a field whose step was replaced at several sites",
-        "subscriber: an event repeats",
-        _days_were_superseded_at_several_sites,
-        "ingest members=2 params=165 days=2/4 site=orca expires=1;"
-        "step members=1 days=1 site=lynx expires=1;"
-        "ingest members=2 params=167 days=3 site=lynx attempt=2 job=2 again;"
-        "ingest members=2 params=165 days=1/3 site=lynx attempt=2 job=2 expires=1 again;"
-        "withdraw members=1 params=165 days=4 site=lynx;"
-        "wait;"
-        "reinstate days=4;"
-        "ingest days=2 site=lynx job=2;"
-        "copy members=2 params=165 days=1/2/3 site=kestrel expires=3;"
-        "wait;"
-        "ingest members=2 params=165 days=2 site=lynx attempt=2 replace",
-    ),
-    Case(
         "supersede takes steps that only a silent site has for a job that has moved",
         ("a field is not readable", "a receipt names another attempt", "ingest gets", "step gets"),
         _supersede_looks_like_a_job_that_moved,
         "ingest site=orca; cut site=orca; ingest days=2 site=lynx supersede again",
-    ),
-    Case(
-        "backfills of one upload come out of order if it replaces steps at several sites",
-        "subscriber: steps come out of order",
-        _backfills_replace_other_sites,
-        "ingest members=1 days=1/4 site=orca;"
-        "part params=167 days=2 site=kestrel attempt=2 part=1;"
-        "ingest members=2 params=165 days=4 site=lynx;"
-        "part params=165 days=2 site=kestrel attempt=2 part=0;"
-        "ingest members=1 site=lynx replace again;"
-        "ingest members=2 days=1/2/4 site=orca supersede;"
-        "ingest members=1 params=165 days=1 site=lynx supersede",
     ),
 ]
 

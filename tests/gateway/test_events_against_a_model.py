@@ -212,6 +212,11 @@ def test_several_orders_in_one_entry_are_told_in_turn(seed, version):
     assert subscriber.catch_up(dice)[1].keys() == withdrawals.keys()
 
 
+def test_a_late_subscriber_hears_once_of_a_field_that_several_sites_corrected(monkeypatch):
+    monkeypatch.setattr(stamps, "STAMPS_KEPT", 2)
+    follow(6092, ACTS)
+
+
 def test_each_of_many_withdrawals_of_parts_of_one_step_is_told():
     dice, lake = random.Random(0), Lake()
     site, live, late = lake.sites[0], Subscriber(lake, None), Subscriber(lake, None)
@@ -223,11 +228,3 @@ def test_each_of_many_withdrawals_of_parts_of_one_step_is_told():
         lake.shown[site] = {(n, 1): 100 for n in range(len(KEYS)) if site.holds(1, n)}
         assert live.catch_up(dice)[1 - turn % 2] == {(0, 1): 1}
     assert late.catch_up(dice)[1] and (0, 1) not in late.mirror
-
-
-@pytest.mark.xfail(
-    raises=AssertionError, reason="with no times, one of several sites' versions is told twice"
-)
-def test_a_late_subscriber_hears_once_of_a_field_that_several_sites_corrected(monkeypatch):
-    monkeypatch.setattr(stamps, "STAMPS_KEPT", 2)
-    follow(6092, ACTS)

@@ -2,13 +2,14 @@
 
 import contextlib
 import itertools
+import math
 import random
 from dataclasses import dataclass
 
 import pytest
 from msgspec.structs import replace
 
-from cubelake.catalog.records import Expire
+from cubelake.catalog.records import Expire, NoteRivals
 from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.errors import BadRequest, Conflict, TooLarge
 from cubelake.gateway.following.calls import Entry, Followed, SiteSource
@@ -16,7 +17,7 @@ from cubelake.gateway.following.merging import Silence, merge
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.following.site_log import Log
 from cubelake.gateway.following.sources import SourceReader
-from cubelake.model.moments import DAY
+from cubelake.model.moments import DAY, Moments
 from cubelake.simulations.attempts import claims_in
 from cubelake.simulations.record import news_since
 from tests.simulations import paper
@@ -540,6 +541,59 @@ def test_a_copy_that_lands_just_after_its_original_was_withdrawn_is_never_told()
     lynx.withdraw([1], 4)
     for events in *heard_in_each_order(*sites), live.catch_up(sites):
         assert [kind for kind, *_ in events] == ["step", "withdrawn"]
+
+
+def test_a_rival_that_remains_comes_after_the_withdrawal_of_the_other():
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    orca.save(1, 1)
+    lynx.save(1, 2)
+    (live := Subscriber()).catch_up(sites)
+    orca.apply(NoteRivals(NAME, "lynx", Moments.of([(DAY, 0)]).pack()))
+    orca.withdraw([1], 3)
+    orca.hear(lynx), lynx.hear(orca)
+    assert live.catch_up(sites)[1:] == [
+        ("withdrawn", date(1), "orca"),
+        ("backfill", date(1), "lynx"),
+    ]
+
+
+def test_a_move_is_no_news_though_its_step_was_once_noted_as_rivalled():
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    orca.save(1, 1, attempt=1)
+    orca.save(1, 2, attempt=2)
+    lynx.hear(orca)
+    lynx.save(1, 3, attempt=2)
+    lynx.view.stream(NAME).note_copied(1)
+    (live := Subscriber()).catch_up([orca])
+    orca.apply(NoteRivals(NAME, "lynx", Moments.of([(DAY, 0)]).pack()))
+    orca.withdraw([1], 4)
+    for events in *heard_in_each_order(*sites), live.catch_up(sites):
+        assert [kind for kind, *_ in events] == ["step", "withdrawn", "step"]
+
+
+def test_a_reinstatement_at_two_sites_comes_in_the_order_of_its_steps():
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    for day in range(1, 5):
+        sites[day % 2].save(day, day)
+    for site in sites:
+        site.withdraw(range(1, 5), 5)
+    orca.reinstate(range(1, 5), 6)
+    lynx.reinstate(range(1, 5), math.nextafter(6, 7))
+    for events in heard_in_each_order(orca, lynx):
+        assert [event[:2] for event in events[-4:]] == [("step", date(d)) for d in range(1, 5)]
+
+
+@pytest.mark.parametrize(
+    ("version", "shared", "kept"), [(3, True, 32), (4, False, 32), (4, True, 40)]
+)
+def test_only_a_run_at_several_sites_keeps_the_time_of_every_change(version, shared, kept):
+    orca, lynx = Site("orca", version=version), Site("lynx", version=version)
+    lynx.save(0, 1)
+    if shared:
+        orca.hear(lynx)
+    for day in range(1, 41):
+        orca.save(day, day)
+    assert sum(bool(orca.view.stamps(NAME).of(number)[0]) for number in range(1, 41)) == kept
 
 
 @pytest.mark.parametrize(

@@ -1,18 +1,30 @@
-"""What a late subscriber hears of a run that two sites have written."""
-
-import pytest
+"""What late and resumed subscribers hear of a run that several sites have written."""
 
 from tests.simulations.test_model_histories import python
 
+HISTORIES = (
+    # A version is withdrawn before another site saves the next.
+    "ingest members=1 params=167 days=1/3 site=orca expires=1; wait;"
+    "step params=165 days=1 site=orca; withdraw params=165 days=1;"
+    "ingest members=2 days=1 site=lynx; ingest members=1 days=3/4 site=lynx expires=2",
+    # A version has expired between two that were superseded, at other sites.
+    "ingest members=2 params=165 days=2/4 site=orca expires=1;"
+    "step members=1 days=1 site=lynx expires=1;"
+    "ingest members=2 params=167 days=3 site=lynx attempt=2 job=2 again;"
+    "ingest members=2 params=165 days=1/3 site=lynx attempt=2 job=2 expires=1 again;"
+    "withdraw members=1 params=165 days=4 site=lynx;"
+    "wait;"
+    "reinstate days=4;"
+    "ingest days=2 site=lynx job=2;"
+    "copy members=2 params=165 days=1/2/3 site=kestrel expires=3;"
+    "wait;"
+    "ingest members=2 params=165 days=2 site=lynx attempt=2 replace",
+)
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new version comes before the old")
-def test_a_withdrawal_comes_before_the_version_that_another_site_saved_later():
-    history = (
-        "ingest members=1 params=167 days=1/3 site=orca expires=1; wait;"
-        "step params=165 days=1 site=orca; withdraw params=165 days=1;"
-        "ingest members=2 days=1 site=lynx; ingest members=1 days=3/4 site=lynx expires=2"
+
+def test_each_version_of_a_field_comes_and_goes_in_its_turn():
+    calls = [f"--calls={history}" for history in HISTORIES]
+    done = python("-m", "checks.histories", "--strict", "--shrink", "0", *calls)
+    assert done.stdout.endswith(f"0 of {len(calls)} histories disagree\n"), (
+        done.stdout + done.stderr
     )
-    done = python("-m", "checks.histories", "--strict", "--shrink", "0", f"--calls={history}")
-    if not done.stdout.endswith("histories disagree\n"):
-        raise RuntimeError(done.stdout + done.stderr)
-    assert done.returncode == 0, done.stdout

@@ -42,16 +42,17 @@ def test_a_subscriber_ends_with_the_values_that_were_first_sent_behind_a_cut(clu
     lynx.ingest(wrong.field(1, "msl"))  # The run goes on, and the subscriber with it.
     eventually(lambda: listen() or events[-1].key["date"].endswith("02"))
     assert lynx.ingest(right.field(0), replace=True).hidden
-    right.check_readable(lynx, [0], ["2t"])
+    eventually(lambda: listen() or any(one.kind == "withdrawn" for one in events))
+    listen()
+    assert [(one.kind, one.key["param"], one.site) for one in events[2:]] == [
+        ("withdrawn", "167", "orca"),
+        ("backfill", "167", "lynx"),
+    ]
+    assert not any(one.expired for one in events if one.kind != "withdrawn")
+    fields = [f for one in events if one.result for f in one.result.fields()]
     (corrected,) = lynx.extract(right.request([0], ["2t"], feature=BOX)).fields()
-
-    def ends_corrected():
-        listen()
-        fields = [field for one in events if one.result for field in one.result.fields()]
-        return [[*f.values] for f in fields if f.key["param"] == "167"][-1] == [*corrected.values]
-
-    eventually(ends_corrected)
-    assert ends_corrected() and not any(one.expired for one in events)
+    right.check_readable(lynx, [0], ["2t"])
+    assert [f.values.tolist() for f in fields if f.key["param"] == "167"][-1] == [*corrected.values]
 
 
 def test_a_restart_keeps_what_it_had_sent_to_a_site_that_is_now_cut_off(cluster):

@@ -1,20 +1,27 @@
-"""When a simulation's first and latest changes were saved, to order them among other sites'."""
+"""When a simulation's changes were saved, to order them among other sites'.
+
+A run that only this site has keeps the times of its first and latest changes. The others come
+before all that a second site does with it. From then on, in format 4, every time is kept.
+"""
 
 import bisect
-import struct
 
+import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from cubelake.catalog.state.indexed import State
+from cubelake.model.arrays import Ints
 
 # The first and last changes of one entry, the site's time, and whether it was behind another site.
-STAMP = struct.Struct("<iid?")
+STAMP = np.dtype([("first", "<i4"), ("last", "<i4"), ("at", "<f8"), ("behind", "?")])
 STAMPS_KEPT = 32
 
 
 class Stamps:
     def __init__(self, packed: bytes) -> None:
-        self._stamps = list(STAMP.iter_unpack(packed))
+        self._rows = np.frombuffer(packed, STAMP)
+        self._firsts = self._rows["first"]
 
     @property
     def first(self) -> float:
@@ -23,28 +30,51 @@ class Stamps:
 
     def of(self, number: int) -> tuple[float | None, bool]:
         """When a change was saved, if that is known, and whether it was behind."""
-        if place := bisect.bisect_left(self._stamps, (number + 1,)):
-            _, last, at, behind = self._stamps[place - 1]
+        if place := self._begun_by(number):
+            _, last, at, behind = self._rows.item(place - 1)
             if number <= last:
-                return at, behind
+                return at, bool(behind)
         return None, False
 
     def not_before(self, number: int) -> float:
         """A time at or after which a change was saved: that of the last stamp up to it, or 0."""
-        place = bisect.bisect_left(self._stamps, (number + 1,))
-        return self._stamps[place - 1][2] if place else 0.0
+        place = self._begun_by(number)
+        return self._rows.item(place - 1)[2] if place else 0.0
 
     def by(self, number: int) -> float | None:
         """A time by which a change had been saved: that of the next one with a stamp."""
-        place = bisect.bisect_left(self._stamps, (number,))
-        return self._stamps[place][2] if place < len(self._stamps) else None
+        place = self._begun_by(number - 1)
+        return self._rows.item(place)[2] if place < len(self._rows) else None
+
+    def nearest(self, numbers: Ints, *, early: bool) -> NDArray[np.float64]:
+        """Each change's time. With no stamp, it is the one before if `early`, or else the next."""
+        places = np.searchsorted(self._rows["first"], numbers, "right")
+        if not early:
+            places = np.minimum(np.searchsorted(self._rows["last"], numbers) + 1, len(self._rows))
+        return np.append(0.0, self._rows["at"])[places]
+
+    def after(self, number: int) -> bytes:
+        """Returns the stamps that say anything of later changes."""
+        return self._rows[max(self._begun_by(number) - 1, 0) :].tobytes()
+
+    def _begun_by(self, number: int) -> int:
+        return bisect.bisect_right(self._firsts, number)
 
 
 def stamp(state: State, name: str, after: int, at: float, *, behind: bool = False) -> None:
     """Notes that the simulation's changes after that number were saved at this time."""
-    simulation = state.tables.simulations[name]
+    simulation, size = state.tables.simulations[name], STAMP.itemsize
     if at and simulation.last > after:
-        packed = simulation.stamps + STAMP.pack(after + 1, simulation.last, at, behind)
-        if len(packed) > STAMPS_KEPT * STAMP.size:
-            packed = packed[: STAMP.size] + packed[2 * STAMP.size :]
+        row = np.array((after + 1, simulation.last, at, behind), STAMP)
+        packed = simulation.stamps + row.tobytes()
+        if len(packed) > STAMPS_KEPT * size and not _keeps_all(state, name):
+            packed = packed[:size] + packed[2 * size :]
         state.put_simulation(name, replace(simulation, stamps=packed))
+
+
+def _keeps_all(state: State, name: str) -> bool:
+    tables = state.tables
+    streams = state.by_simulation[name].of_each_kind() if tables.format >= 4 else ()
+    defaults = {default for stream in streams for default in stream.default_names}
+    records = (record for default in defaults for record in tables.runs.get(default, {}).values())
+    return any(record.sites - {tables.site} for record in records)

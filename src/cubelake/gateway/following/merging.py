@@ -23,6 +23,8 @@ from cubelake.model.moments import Moment
 from cubelake.protocol.api import Event, EventKind
 from cubelake.simulations.record import RunName, Versions
 
+AT_ONCE = 1e-3  # seconds between the stamps of one call's orders to several sites, at most
+
 
 @dataclass(frozen=True)
 class Silence:
@@ -166,27 +168,37 @@ def _next_log(logs: list[Log], told: Told | None) -> Log | None:
     if not (unread and all(log.entries for log in unread)):
         return None
     log = _next_of(unread)
-    # Jobs side by side can each replace a step of the other before their sites hear of it.
-    passed: list[Log] = []
-    while told and (other := told.in_the_way_of(log)):
-        if other in passed:
-            log = max([log, *passed[passed.index(other) :]], key=lambda k: _haste(k.entries[0]))
-            break
-        if _has_earlier_step(other, log.entries[0]) and not told.in_the_way_of(other):
-            log = other
-            break
-        if not ((moment := log.entries[0].moment) and other.bring_forward(moment)):
+    if not (first := _first_for(told, log) if told else (log, log.entries[0])):
+        return None
+    log, entry = first
+    log.bring_forward(entry)
+    return log
+
+
+def _first_for(told: Told, log: Log) -> tuple[Log, Entry] | None:
+    """Follows what the log's next change waits for, to a change that waits for nothing.
+
+    On the way, it lets no change overtake an earlier step, unless that step waits for it.
+    """
+    path, tried = [(log, log.entries[0])], set[tuple[Log, Moment]]()
+    detour = 0  # the place in the path of the last earlier step that was taken
+    while other := told.in_the_way_of(*path[-1]):
+        moment = path[-1][1].moment
+        if not (entry := moment and other.next_of(moment)):
             return None
-        passed.append(log)
-        log = other
-    return None if any(one.is_short for one in logs) else log
-
-
-def _has_earlier_step(log: Log, than: Entry) -> bool:
-    """Whether a change that was brought forward in this log would overtake an earlier step."""
-    if not (log.entries and (own := log.entries[0]).moment and than.moment):
-        return False
-    return own.kind != "withdrawn" and own.moment < than.moment
+        if (earlier := other.earlier_step(entry)) and (other, earlier) not in tried:
+            tried.add((other, earlier))
+            if not (entry := other.next_of(earlier)):
+                return None
+            detour = len(path)
+        if (other, entry) not in path:
+            path.append((other, entry))
+        elif (start := path.index((other, entry))) < detour:
+            del path[detour:]
+            detour = 0
+        else:  # Jobs side by side can each replace fields of the other before they hear of it.
+            return max(path[start:], key=lambda change: _haste(change[1]))
+    return path[-1]
 
 
 def _haste(entry: Entry) -> tuple[bool, bool, bool]:
@@ -204,7 +216,9 @@ def _next_of(unread: list[Log]) -> Log:
         if not (log.entries[0].selected and log.entries[0].moment):
             return log
     if all(log.entries[0].saved_at for log in free):
-        oldest = min(free, key=lambda log: log.entries[0].saved_at or 0.0)
+        first = min(log.entries[0].saved_at or 0.0 for log in free)
+        at_once = (log for log in free if (log.entries[0].saved_at or 0.0) < first + AT_ONCE)
+        oldest = min(at_once, key=lambda log: log.entries[0].moment or (0, 0))
         if not _is_plain_step(oldest.entries[0]):
             return oldest
         free = [log for log in free if _is_plain_step(log.entries[0])]

@@ -1,11 +1,13 @@
 """One site's log of a simulation, as far as a subscriber has heard it. No I/O."""
 
+import itertools
 from collections import Counter, defaultdict, deque
 from collections.abc import Collection, Iterator
 from typing import NamedTuple
 
 import numpy as np
 
+from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.simulations.whole_log import Act
 from cubelake.gateway.following.calls import Entry, SiteSource
 from cubelake.gateway.following.naming import Key, unpack_keys
@@ -23,6 +25,7 @@ class Deed(NamedTuple):
     number: int
     act: Act
     variables: Variables
+    at: float = 0.0  # by its site's clock, or as near to that as is known
 
 
 class Log:
@@ -57,14 +60,11 @@ class Log:
     def _sent(self) -> dict[int, Entry]:
         return {entry.number: entry for entry in self.source.entries}
 
-    def entry_of(self, deed: Deed) -> Entry | None:
-        """Returns None, and asks for more, if the site has not sent it."""
-        self.is_short |= deed.number not in self._sent
-        return self._sent.get(deed.number)
-
-    def time_of(self, deed: Deed) -> float:
-        """0 if that is no longer known, or the site has not sent the change."""
-        return entry.made_at if (entry := self._sent.get(deed.number)) else 0.0
+    def next_of(self, moment: Moment) -> Entry | None:
+        """The step's next change. It returns None, and asks for more, if that has not been sent."""
+        number = next(self.coming(moment)).number
+        self.is_short |= number not in self._sent
+        return self._sent.get(number)
 
     def unpack(self, wanted: Collection[Moment]) -> None:
         """Takes in these steps, and the latest other one that stands. The source is `in_full`."""
@@ -80,15 +80,21 @@ class Log:
                 self._live[moment] |= self.variables[name]
         if source.history is None:
             return self._unpack_older(times)
-        found = defaultdict[Moment, dict[int, Deed]](dict)
+        found, stamps = (
+            defaultdict[Moment, dict[tuple[int, Act], Deed]](dict),
+            Stamps(source.stamps),
+        )
         for acts in source.history:
             moments, variables = Moments.unpack(acts.moments), self.variables[acts.variables]
             taken = np.isin(moments.sortable(), times)
-            numbers = Moments.unpack(acts.numbers).base[taken].tolist()
-            for number, moment in zip(numbers, moments[taken].pairs(), strict=True):
-                part = found[moment].get(number)
+            numbers = Moments.unpack(acts.numbers).base[taken]
+            made = stamps.nearest(numbers, early=acts.act in (Act.SAVE, Act.SUPERSEDE)).tolist()
+            for number, moment, at in zip(
+                numbers.tolist(), moments[taken].pairs(), made, strict=True
+            ):
+                part = found[moment].get((number, acts.act))
                 own = variables | part.variables if part else variables
-                found[moment][number] = Deed(number, acts.act, own)
+                found[moment][number, acts.act] = Deed(number, acts.act, own, at)
         self.deeds.update((moment, sorted(own.values())) for moment, own in found.items())
 
     def _unpack_older(self, times: np.ndarray) -> None:
@@ -104,7 +110,7 @@ class Log:
             act, own = Act.COPY if entry.copied else Act.SAVE, self.variables[entry.stream]
             if entry.kind == "withdrawn":
                 act, own = Act.WITHDRAW, self.variables.get(entry.lost, every)
-            known[entry.number] = entry.moment, Deed(entry.number, act, own)
+            known[entry.number] = entry.moment, Deed(entry.number, act, own, entry.saved_by or 0.0)
             if end := entry.undone_by:
                 known.setdefault(end, (entry.moment, Deed(end, Act.WITHDRAW, every)))
         for _, (moment, deed) in sorted(known.items()):
@@ -130,14 +136,10 @@ class Log:
         deeds = self.next_deeds(moment, variables, after)
         return NONE.union(*(one.variables for one in deeds if one.act in HIDES))
 
-    def will(self, act: Act, moment: Moment) -> Variables:
-        """The fields to which an unheard change does that."""
-        return NONE.union(*(one.variables for one in self.coming(moment) if one.act == act))
-
     def copies(self, moment: Moment) -> Variables:
         """The fields that were last heard to be saved as copies."""
         copies = NONE
-        for number, act, own in self.deeds.get(moment, ()):
+        for number, act, own, _ in self.deeds.get(moment, ()):
             if act in (Act.SAVE, Act.COPY) and self.heard.has(number):
                 copies = copies | own if act == Act.COPY else copies - own
         return copies
@@ -157,12 +159,15 @@ class Log:
         is_known = source.history is not None or (source.seen and source.written_at[1:])
         return leaving | (staying & self.readable(moment) if is_known else staying)
 
-    def bring_forward(self, moment: Moment) -> bool:
-        """Puts the next change of that step first. Returns False if the site has not sent it."""
-        if change := self.entry_of(next(self.coming(moment))):
-            self.entries.remove(change)
-            self.entries.appendleft(change)
-        return change is not None
+    def earlier_step(self, than: Entry) -> Moment | None:
+        """The first earlier step that the change would overtake, if it were brought forward."""
+        before = itertools.takewhile(lambda entry: entry is not than, self.entries)
+        steps = (one.moment for one in before if one.selected and one.kind != "withdrawn")
+        return next((at for at in steps if at and than.moment and at < than.moment), None)
+
+    def bring_forward(self, entry: Entry) -> None:
+        self.entries.remove(entry)
+        self.entries.appendleft(entry)
 
     def hear(self, number: int) -> None:
         self.heard = self.heard.adding(number)

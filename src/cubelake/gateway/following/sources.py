@@ -157,6 +157,7 @@ class _SourceWriter:
         ]
         followed = filter(None, map(self._selection.among, self._kinds))
         source.keys = [variable_set(self._view, own).packed_keys for own in followed]
+        source.stamps = self._stamps.after(source.heard.after)
         source.copied = int((log["act"] == Act.COPY).sum())
         source.live = self._packed((own, log.moments(at)) for own, at in log.readable())
         self._add_for_older_gateways(log, ~heard)

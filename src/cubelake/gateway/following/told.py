@@ -1,19 +1,16 @@
 """Which fields a subscriber has been told of, and which changes are therefore news. No I/O.
 
-A field is told when its first holder appears, and withdrawn when its last holder goes. So a
-withdrawal must be heard before the original that replaces it, and after the copy that outlasts it.
-The catalogs do not say which version a copy is of. In doubt, a field is told again.
+A field is told when its first holder appears, and withdrawn when its last holder goes. The order of
+its changes is in versions.py. In doubt, a field is told again.
 """
 
-import math
-from collections import Counter
 from collections.abc import Iterator
-from itertools import chain
 from typing import NamedTuple
 
 from cubelake.catalog.simulations.whole_log import Act
 from cubelake.gateway.following.calls import Entry
 from cubelake.gateway.following.site_log import HIDES, NONE, Deed, Log, Variables
+from cubelake.gateway.following.versions import versions_of
 from cubelake.model.moments import Moment
 from cubelake.protocol.api import EventKind
 
@@ -53,114 +50,20 @@ class Told:
         deeds = (deed for log in self._logs for deed in log.deeds.get(moment, ()))
         return self.held(moment).union(*(deed.variables for deed in deeds))
 
-    def in_the_way_of(self, log: Log) -> Log | None:
-        """Returns a log with a change of the same step that must be told before this one's next."""
-        entry = log.entries[0]
-        if len(self._logs) < 2 or not (moment := entry.moment) or not entry.selected:
+    def in_the_way_of(self, log: Log, entry: Entry) -> Log | None:
+        """Returns a log that must go first. The change is the next of its step in its own."""
+        if not ((moment := entry.moment) and entry.selected):
             return None
-        deed = _deed_of(log, entry, moment)
-        if deed.act in HIDES:
-            return next(self._taking_over(log, entry, moment, deed), None)
-        fleeting = log.hidden_next(moment, deed.variables, deed.number)
-        if deed.act == Act.COPY:
-            gone = deed.variables if entry.expired else fleeting
-            sources = self._with_original(log, moment, deed, gone)
-            return min(sources, key=lambda k: k.time_of(next(k.coming(moment))), default=None)
-        if earlier := next(self._ending_sooner(log, moment, deed), None):
-            return earlier
-        if self._is_in_passing(log, moment, deed):
-            return None
-        new = self._of_new_version(moment, deed)
-        for other in self._others(log):
-            ends = other.next_deeds(moment, new & other.holding(moment))
-            leaving = [one for one in ends if one.act in HIDES]
-            end = other.entry_of(leaving[0]) if leaving and entry.expired else None
-            if end and self._had_lapsed(log, moment, deed, end):
-                continue
-            if leaving or other.will(Act.SUPERSEDE, moment) & (new - fleeting):
-                return other
-        return self._outlasting(log, moment, deed) if entry.expired else None
-
-    def _with_original(
-        self, log: Log, moment: Moment, copy: Deed, gone: Variables
-    ) -> Iterator[Log]:
-        """Yields the logs in which the original of a copy may still be unheard.
-
-        Fields that have gone again pass for copies of any version, and others of the last.
-        """
-        due = copy.variables - (gone & self.held(moment))
-        replaced = _superseded_next(log, moment, copy)
-        for other in self._others(log):
-            hidden = other.will(Act.WITHDRAW, moment) | other.will(Act.SUPERSEDE, moment)
-            if other.will(Act.SAVE, moment) & due - (replaced - hidden):
-                yield other
-
-    def _ending_sooner(self, log: Log, moment: Moment, deed: Deed) -> Iterator[Log]:
-        """Yields the logs with an unheard version that was superseded before this one was hidden.
-
-        The time of an order is kept for good, and that of a save only for a while.
-        """
-        ends = log.next_deeds(moment, deed.variables, deed.number) if deed.act == Act.SAVE else ()
-        for end in (one for one in ends if one.act in HIDES):
-            for other in self._others(log):
-                for rival_end in _ends_of_originals(other, moment, end.variables):
-                    ours, theirs = log.entry_of(end), other.entry_of(rival_end)
-                    if ours and theirs and 0 < theirs.made_at < ours.made_at:
-                        yield other
+        coming = (deed.variables for other in self._others(log) for deed in other.coming(moment))
+        own = NONE.union(*(deed.variables for deed in _deeds_of(log, entry, moment)))
+        shared = versions_of(self._logs, moment, own & NONE.union(*coming))
+        return next(filter(None, (versions.ahead_of(log) for _, versions in shared)), None)
 
     def _of_new_version(self, moment: Moment, deed: Deed) -> Variables:
         """The fields of an original, or those of a reinstatement that others may hold otherwise."""
         if deed.act == Act.REINSTATE and self._was_copied(moment):
             return deed.variables & self._in_several_versions(moment)
         return deed.variables
-
-    def _is_in_passing(self, log: Log, moment: Moment, deed: Deed) -> bool:
-        """Whether the fields go again together, so that they can be passed over as a lost rival."""
-        if log.standing[moment] or self._was_copied(moment):
-            return False
-        ends = [one for one in log.coming(moment) if one.number > deed.number][:1]
-        return any(one.act in HIDES and one.variables >= deed.variables for one in ends)
-
-    def _outlasting(self, log: Log, moment: Moment, deed: Deed) -> Log | None:
-        """Returns a log that saves the fields of an expired original, to be told in its place."""
-        lapsed = deed.variables - log.hidden_next(moment, deed.variables, deed.number)
-        for other in self._others(log) if not self._was_copied(moment) else ():
-            if any(deed.act == one.act == Act.SAVE for one in other.next_deeds(moment, lapsed)):
-                return other
-        return None
-
-    def _taking_over(self, log: Log, entry: Entry, moment: Moment, deed: Deed) -> Iterator[Log]:
-        """Yields the logs that came to hold the fields of a withdrawal before it was made."""
-        held = (other.holding(moment) for other in self._others(log))
-        lost = (deed.variables & log.standing[moment]).difference(*held)
-        rewritten = NONE.union(*(k.will(Act.SAVE, moment) for k in self._logs)) if lost else NONE
-        for other in self._others(log):
-            for rise in other.next_deeds(moment, lost):
-                own = rise.variables
-                if rise.act == Act.COPY:
-                    ends = other.next_deeds(moment, own, rise.number)
-                    alike = [one for one in ends if one.act in (Act.SUPERSEDE, deed.act)]
-                    is_first = bool(own - rewritten or alike)
-                    returns = log.next_deeds(moment, own, deed.number)
-                    if any(one.act == Act.REINSTATE for one in returns):
-                        is_first &= other.time_of(rise) <= entry.made_at
-                elif rise.act == Act.REINSTATE and own - self._in_several_versions(moment):
-                    is_first = (
-                        bool(other.entry_of(rise)) and 0 < other.time_of(rise) < entry.made_at
-                    )
-                else:
-                    is_first = self._had_lapsed(other, moment, rise, entry)
-                if is_first:
-                    yield other
-
-    def _had_lapsed(self, log: Log, moment: Moment, deed: Deed, before: Entry) -> bool:
-        """Whether it saved fields before that change which have expired, unhidden and uncopied."""
-        if deed.act != Act.SAVE or log.hidden_next(moment, deed.variables, deed.number):
-            return False
-        entry = None if self._was_copied(moment) else log.entry_of(deed)
-        if not (entry and entry.expired):
-            return False
-        return entry.epoch < before.epoch or (entry.saved_by or math.inf) < before.made_at
 
     def _was_copied(self, moment: Moment) -> bool:
         return any(one.act == Act.COPY for k in self._logs for one in k.deeds.get(moment, ()))
@@ -178,18 +81,34 @@ class Told:
             once, twice = once | standing, twice | (once & standing)
         return twice
 
-    def _saved_once(self, moment: Moment) -> Variables:
-        """The fields that have had one original, so that every site has the same bytes."""
+    def _with_rivals(self, moment: Moment, variables: Variables) -> Variables:
+        """Those of the fields for which several sites have saved originals that may still stand."""
         if any(log.source.history is None for log in self._logs):
-            return NONE
-        saves = (d.variables for k in self._logs for d in k.deeds[moment] if d.act == Act.SAVE)
-        return frozenset(one for one, count in Counter(chain(*saves)).items() if count == 1)
+            return variables
+        once = twice = NONE
+        for log in self._logs:
+            own = NONE
+            for deed in log.deeds.get(moment, ()):
+                if deed.act == Act.SAVE:
+                    own |= deed.variables
+                elif deed.act == Act.SUPERSEDE and log.heard.has(deed.number):
+                    own -= deed.variables
+            once, twice = once | own, twice | (once & own)
+        return variables & twice
 
     def take(self, log: Log, entry: Entry, moment: Moment) -> list[News]:
         """Notes a change. Returns what the subscriber must be told of it."""
-        deed = _deed_of(log, entry, moment)
-        if deed.act in HIDES:
-            return self._withdraw(log, entry, moment, deed)
+        deeds = _deeds_of(log, entry, moment)
+        if deeds[0].act in HIDES:
+            return self._withdraw(log, entry, moment, deeds[0])
+        if not (new := NONE.union(*(self._hold(log, entry, moment, deed) for deed in deeds))):
+            return []
+        is_latest = self._head is None or moment > self._head
+        self._head = moment if is_latest else self._head
+        return [News("step" if is_latest else "backfill", new, self._readers(log, entry, new))]
+
+    def _hold(self, log: Log, entry: Entry, moment: Moment, deed: Deed) -> Variables:
+        """Notes that the log has come to hold some fields. Returns those that are news."""
         later = (one for one in log.deeds[moment] if one.number > deed.number)
         passed = (one.variables for one in later if log.heard.has(one.number))
         own = deed.variables.difference(*passed)  # Their withdrawal was heard ahead.
@@ -204,11 +123,7 @@ class Told:
             if not new and own <= self._of_new_version(moment, deed):
                 own = self._pass_over(log, moment, deed._replace(variables=own))
         log.standing[moment] |= own
-        if not new:
-            return []
-        is_latest = self._head is None or moment > self._head
-        self._head = moment if is_latest else self._head
-        return [News("step" if is_latest else "backfill", new, self._readers(log, entry, new))]
+        return new
 
     def _told_by(self, log: Log, moment: Moment) -> Variables:
         """The fields that stand in a log, but for expired ones that another has withdrawn."""
@@ -221,7 +136,7 @@ class Told:
 
         A copy covers no original, since it may have been heard too early.
         """
-        new = NONE if self._is_in_passing(log, moment, deed) else self._of_new_version(moment, deed)
+        new = self._of_new_version(moment, deed)
         doubted = deed.variables if deed.act == Act.SAVE else NONE
         held = ((k, k.holding(moment) - (doubted & k.copies(moment))) for k in self._others(log))
         return NONE.union(*(own - other.hidden_next(moment, own & new) for other, own in held))
@@ -252,33 +167,23 @@ class Told:
         if moment == self._head and not self.held(moment):
             self._head = self._latest()
         holding = {other: other.holding(moment) & gone for other in self._others(log)}
-        news = [News("withdrawn", gone.difference(*holding.values()), {})]
+        staying: Readers = {}
         if entry.rivalled:  # The subscriber may have read the bytes that have now gone.
-            alike = self._saved_once(moment)
-            staying = {k: own - alike - k.hidden_next(moment, own) for k, own in holding.items()}
-            news.append(News("backfill", NONE.union(*staying.values()), staying))
-        return [one for one in news if one.variables]
+            rivals = self._with_rivals(moment, gone)
+            staying = {k: own & rivals - k.hidden_next(moment, own) for k, own in holding.items()}
+        replaced = NONE.union(*staying.values())
+        news = [News("withdrawn", gone.difference(*holding.values()) | replaced, {})]
+        return [one for one in (*news, News("backfill", replaced, staying)) if one.variables]
 
     def _readers(self, log: Log, entry: Entry, variables: Variables) -> Readers:
-        """Another site's field counts unless it may be a later version, which is told in turn."""
+        """A later version of a field does not count, since that is told in its turn."""
         moment, shown = entry.moment, log.variables.get(entry.shown, variables)
         assert moment
         readers = {log: NONE if entry.expired or entry.hidden else variables & shown}
-        lacking = variables - readers[log]
-        if lacking:
-            lacking -= log.will(Act.SUPERSEDE, moment)
-            lacking = lacking.difference(*self._saved_later(log, entry, moment))
-        for other in self._logs:
-            readers[other] = readers.get(other, NONE) | (lacking & other.readable(moment))
-            lacking -= readers[other]
+        for own, versions in versions_of(self._logs, moment, variables - readers[log]):
+            for other in versions.readers(log)[:1]:
+                readers[other] = readers.get(other, NONE) | own
         return {one: own for one, own in readers.items() if own}
-
-    def _saved_later(self, log: Log, entry: Entry, moment: Moment) -> Iterator[Variables]:
-        """Yields the fields of the other unheard originals that are not superseded next."""
-        for other in self._logs:
-            for deed in other.coming(moment):
-                if deed.act == Act.SAVE and (other, deed.number) != (log, entry.number):
-                    yield deed.variables - _superseded_next(other, moment, deed)
 
     def _others(self, log: Log) -> Iterator[Log]:
         return (other for other in self._logs if other is not log)
@@ -287,21 +192,6 @@ class Told:
         return max((at for k in self._logs for at, own in k.standing.items() if own), default=None)
 
 
-def _deed_of(log: Log, entry: Entry, moment: Moment) -> Deed:
-    return next(one for one in log.deeds[moment] if one.number == entry.number)
-
-
-def _ends_of_originals(log: Log, moment: Moment, variables: Variables) -> Iterator[Deed]:
-    """Yields the changes that supersede any of these fields after an unheard save of it."""
-    saved = NONE
-    for deed in log.coming(moment):
-        if deed.act == Act.SAVE:
-            saved |= deed.variables & variables
-        elif deed.act == Act.SUPERSEDE and deed.variables & saved:
-            saved -= deed.variables
-            yield deed
-
-
-def _superseded_next(log: Log, moment: Moment, deed: Deed) -> Variables:
-    ends = log.next_deeds(moment, deed.variables, deed.number)
-    return NONE.union(*(one.variables for one in ends if one.act == Act.SUPERSEDE))
+def _deeds_of(log: Log, entry: Entry, moment: Moment) -> list[Deed]:
+    """An upload has two if only some of its fields are copies."""
+    return [one for one in log.deeds[moment] if one.number == entry.number]
