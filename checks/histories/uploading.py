@@ -89,6 +89,8 @@ def _save(run: Run, call: Call, versions: Versions, job: Job) -> None:
         job.attempts[member] = max(attempt, job.attempts.get(member, 0))
     if call.attempt is not None:
         job.named = max(call.attempt, job.named or 0)
+        if call.attempt in job.opened.values():
+            job.opened |= {m: max(call.attempt, job.opened.get(m, 0)) for m in members}
     for member, claim in claims.items() if call.attempt is None else ():
         job.opened[member], at = claim.attempt, (member, claim.attempt)
         job.last_days[at] = max(*call.days, job.last_days.get(at, 0))

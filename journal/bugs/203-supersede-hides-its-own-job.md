@@ -25,16 +25,20 @@ or changes a file that it sent elsewhere, that site is told before the claims ar
 **Cost.** One more catalog entry for a file with `supersede` that opens no attempt. Such a file with
 new variables is refused until the site has format 4.
 
-**Still open.** A site that is cut off, and has no summary of the run, takes `supersede` as a restart
-even if it only adds a variable. That site sees the same upload in three histories: a new run, a job
-that has moved, and a new variable. It could refuse all three, but then no job that passes
-`supersede` could begin while any site is down, and each site is promised to go on alone. To let the
-other site decide later, every claim would have to name its variables, and sites with different
-variables would disagree on whether the run was restarted. The receipt gives the attempt and names
-the site in `unasked`, and an earlier snapshot still reads the hidden fields.
+The guesses have since become [one rule](699-supersede-misjudges-a-silent-repeat.md). It also refuses
+a file that lacks any variable that a silent site was last heard to have.
+
+**Still open.** While a site is silent, `supersede` is taken for a job that has moved if the upload
+follows all steps at the other sites, and lacks no variable that was heard of. It may only repeat the
+silent site's steps, or add a variable to a run that began behind the cut. Its site sees the same
+upload in each case. It could refuse them all, but then no job that passes `supersede` could begin or
+move while a site is down, and each site is promised to go on alone. To let the other site decide
+later, every claim would have to name its variables, and sites with different variables would
+disagree on whether the run was restarted. The receipt gives the attempt and names the site in
+`unasked`, and an earlier snapshot still reads the hidden fields.
 
 **Tests.** `test_one_restart_is_one_attempt_for_all_its_members`,
 `test_a_restart_keeps_the_files_that_it_sent_before_it_changed_anything`,
 `test_a_constant_field_that_comes_again_moves_no_restart_back` and the test of a cut in
-`tests/cluster/simulations/test_jobs.py`, which also has restarts at two sites. The open case is in
-`tests/cluster/simulations/test_changes_behind_a_cut.py`.
+`tests/cluster/simulations/test_jobs.py`, which also has restarts at two sites. The open cases are in
+`tests/cluster/simulations/test_changes_behind_a_cut.py` and `checks/histories/known.py`.

@@ -19,7 +19,10 @@ python -m checks.histories --real --strict --calls 'ingest params=165 days=1/3 s
 variable's last field. Asking only for the step would miss a restart on another grid, or from a
 withdrawn step.
 
-**Cost.** The missing field alone, sent with `supersede`, is still a restart. The manual now says so.
+[One rule](699-supersede-misjudges-a-silent-repeat.md) has since replaced that exception, so the
+missing field alone is an addition too.
+
+**Cost.** None.
 
 **Tests.** `test_a_file_that_comes_again_with_a_gap_filled_hides_nothing` in
 `tests/cluster/simulations/test_jobs.py`.

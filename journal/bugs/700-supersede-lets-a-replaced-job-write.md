@@ -1,6 +1,6 @@
 # With `supersede` and no number, a replaced job writes on
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
@@ -14,9 +14,16 @@ none.
 python -m checks.histories --real --strict --calls 'ingest site=orca; ingest days=3 site=orca job=1 supersede; ingest days=2/3 site=orca job=2 supersede; ingest days=2 site=orca job=1 supersede'
 ```
 
-**Cause.** Not traced.
+**Cause.** A job whose steps had passed to a higher attempt was judged as if it had none, and so
+could open another. An upload with `supersede` that only added variables also ignored the attempt
+that its job remembered.
 
-**Fix.** None yet. Check the job's attempt before deciding whether the upload opens another.
+**Fix.** A job stays in its attempt, and is refused there, unless it changes a field that is still
+its attempt's, or its running model goes back before its last step. Additions heed the remembered
+attempt, as plain uploads do.
 
-**Tests.** Its case in `checks/histories/known.py` has an example, which
-`tests/simulations/test_model_histories.py` expects to fail.
+**Cost.** A `Lake` that was replaced, and is meant to restart from its restart's steps, must name an
+attempt or connect anew. The refusal gives the number.
+
+**Tests.** `test_a_replaced_job_is_kept_out_though_it_passes_supersede` and the test after it in
+`tests/cluster/simulations/test_restarts_without_a_number.py`.

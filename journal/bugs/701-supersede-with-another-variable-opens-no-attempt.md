@@ -1,6 +1,6 @@
 # `supersede` opens no attempt for steps that are not there, if they precede only other variables
 
-**Status.** Open.
+**Status.** Fixed, by a refusal.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
@@ -13,10 +13,16 @@ to steps that are there.
 python -m checks.histories --real --strict --calls 'ingest params=165 days=3 site=orca; ingest params=167 days=2 site=orca supersede'
 ```
 
-**Cause.** Not traced. Fields that follow their own variable's last seem to count as additions,
-whether or not their steps are there.
+**Cause.** A field that followed its own variable's last counted as an addition, whether or not its
+step was there.
 
-**Fix.** None yet. This errs towards hiding nothing, so the manual could state it instead.
+**Fix.** The upload is refused, and told to add the `attempt` or leave out `supersede`. The lake
+cannot tell a restart that begins with a new variable from an added variable that has other times,
+such as a 6-hourly one in a daily run. Opening the attempt, as the manual said, was weighed: the
+second kind would then hide the whole run for good, where the last release hid nothing. A job that
+has an attempt of its own is not refused, and such a file of its hides nothing.
 
-**Tests.** Its case in `checks/histories/known.py` has an example, which
-`tests/simulations/test_model_histories.py` expects to fail.
+**Cost.** A script that adds such a variable must leave out `supersede`.
+
+**Tests.** `test_a_new_step_before_only_other_variables_needs_a_number_or_no_supersede` in
+`tests/cluster/simulations/test_restarts_without_a_number.py`.

@@ -73,7 +73,7 @@ class Reader:
     def __init__(self, site):
         self._site = site
 
-    async def digests(self, addresses):
+    async def digests(self, addresses, verify=False):
         return [f"{self._site.name} {address}".encode() for address in addresses]
 
 
