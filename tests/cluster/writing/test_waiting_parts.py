@@ -1,0 +1,38 @@
+"""Parts that have been acknowledged, and wait for the rest of their steps."""
+
+import contextlib
+
+import pytest
+
+from cubelake import Conflict, OverQuota
+from tests.lake import Simulation
+
+
+@pytest.fixture(scope="module")
+def lake(make_module_cluster):
+    return make_module_cluster(sites=["kestrel", "lynx"], nodes=1, copies=1).connect("kestrel")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="waiting parts are not charged")
+def test_waiting_parts_count_towards_their_projects_quota(lake):
+    run, taken = Simulation("w001"), 0
+    lake.set_quota("small", 3 * len(run.field(0)))
+    with contextlib.suppress(OverQuota):
+        for day in range(10):
+            lake.ingest(run.field(day), project="small", part=0, of=2, attempt=1)
+            taken += 1
+    assert taken <= 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all the upload's steps are given up")
+def test_one_steps_conflict_with_another_site_leaves_the_parts_of_other_steps(lake):
+    def send(part, param, days):
+        receipt = lake.ingest(run.steps(days, [param]), part=part, of=2, attempt=1, project="-")
+        return [step.status for step in receipt.steps]
+
+    run = Simulation("w002")
+    lake.ingest(Simulation("w002", seed=1).field(2), site="lynx", attempt=1, project="-")
+    send(0, "msl", [0, 1, 2])
+    with pytest.raises(Conflict):
+        send(1, "2t", [0, 1, 2])
+    assert "pending" not in send(1, "2t", [0, 1])
