@@ -1,6 +1,6 @@
 # The 65th declaration drops the oldest, and short forecasts count as whole
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** a model testing the storage core.
 
@@ -10,6 +10,8 @@ The promise: a declaration is replaced only by a later one for its dates, and no
 
 **Cause.** `Declarations.merge` keeps the last `MOST_DECLARATIONS` of a variable. The oldest is most often the one for the whole run. `MOST_ORDERS` does the same to the run's record at 256.
 
-**Fix.** None yet. Join declarations that differ only in their dates, drop those whose dates have expired, and refuse one more rather than forget one.
+**Fix.** From format 4 on, a variable keeps every declaration but those whose days were saved and have all expired. `declare` refuses the 1,001st. A run's record, from which new variables and sites learn, still holds 256, and drops those that end first. Joining declarations that differ only in their dates was rejected, since a date also anchors an interval.
+
+**Cost.** A run that gives each day its own schedule keeps about 60 bytes a day for as long as it keeps the fields. A variable or site that is new to a run learns only its last 256 dated schedules.
 
 **Tests.** `tests/cluster/reading/test_declared_schedules.py`.

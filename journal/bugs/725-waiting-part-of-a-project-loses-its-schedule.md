@@ -1,6 +1,6 @@
 # A project's part loses its schedule if it begins a run and waits
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** a model testing the storage core.
 
@@ -11,6 +11,8 @@ The promise: a schedule that is given with an upload holds for the parameters th
 **Cause.** `declare` in `gateway/writing/committing/declaring.py` takes the project from `owner_by_name`, which knows no stream whose first step still waits. The order goes into the record of an open run with those keys, which the project's variables never adopt.
 The variable's schedule is then still unknown, so the next forecast does the same.
 
-**Fix.** None yet. Take the project from the upload's `Owners`.
+**Fix.** The order takes the project that the upload was given, if no stream knows it yet.
+
+**Cost.** None.
 
 **Tests.** `tests/cluster/reading/test_declared_schedules.py`.

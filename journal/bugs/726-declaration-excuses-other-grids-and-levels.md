@@ -1,6 +1,6 @@
 # One grid's, level's or member's schedule excuses the gaps of the others
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** a model testing the storage core.
 
@@ -11,6 +11,8 @@ The promise: a declaration holds only for what it names, and no answer is silent
 
 **Cause.** `_keys_of` in `gateway/simulations/schedules.py` drops `SOFT_KEYS` from the selector without a word, so by reading `timespan` is dropped too. `_keys_of` in `gateway/writing/committing/declaring.py` also drops `SIBLING_KEYS`.
 
-**Fix.** None yet. Keep the keys that a selector names. Let an upload's schedule reach other members and levels only where they have none of their own.
+**Fix.** `declare` keeps every key of its selector, and the command in a refusal names the grid that the request named. An upload's schedule holds for the members, levels and grids that it sends or lists. Only if the run has no others of those parameters, and no other site, does it also hold for those to come, as programs that give it once rely on.
+
+**Cost.** A job that gave one member's upload a new schedule for all members must list them in it, or call `declare`. An upload with a schedule that is new reads the run's variables once.
 
 **Tests.** `tests/cluster/reading/test_declared_schedules.py`.

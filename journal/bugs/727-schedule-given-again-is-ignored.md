@@ -1,6 +1,6 @@
 # A schedule that is given again does not replace an exception
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** a model testing the storage core.
 
@@ -9,6 +9,8 @@ The promise: a later declaration replaces an earlier one for the dates that it g
 
 **Cause.** `is_known` in `gateway/writing/committing/declaring.py` passes over a schedule that the variable has anywhere among its declarations, even if another is in force on the upload's own dates. That spares exceptions from a job that repeats its schedule with every step.
 
-**Fix.** None yet. Declare it for the upload's dates where another is in force there, or else say in the manual that a repeated schedule changes nothing.
+**Fix.** An upload's schedule counts as known only if it is the one in force on the upload's own days. Otherwise it is a later declaration, as the manual says.
+
+**Cost.** A job that writes on excepted days with its old schedule ends all of that run's exceptions, and their gaps are then listed again.
 
 **Tests.** `tests/cluster/reading/test_declared_schedules.py`.

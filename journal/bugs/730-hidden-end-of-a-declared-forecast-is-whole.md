@@ -1,6 +1,6 @@
 # A declared forecast whose end is superseded, withdrawn or expired counts as whole
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** a model testing the storage core.
 
@@ -10,6 +10,8 @@ The promise: a declared schedule counts on any dates that you give, and to the e
 
 **Cause.** `_declared_beyond_ends` in `query/completeness/coverage.py` leaves out what is in `series.expired`, which holds hidden steps too. `holes` covers only what lies between the run's first and last live step. So it shows at the ends of a run, which is where the newest forecast is.
 
-**Fix.** None yet. Leave out only what has expired before the first live step, and only if the request gives no dates.
+**Fix.** A declared step is due on given dates whether it was ever saved or not. Under `date=all`, only the steps before the run's first live one are spared, since a rolling window is whole.
+
+**Cost.** A request with a date and `step=all` is refused once that declared forecast's first steps have expired.
 
 **Tests.** `tests/cluster/reading/test_declared_schedules.py`.

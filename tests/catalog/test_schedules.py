@@ -1,5 +1,7 @@
 """The catalog records each variable's schedule as its steps are committed, and by migration."""
 
+import numpy as np
+import pandas as pd
 import pytest
 
 from cubelake.catalog import records
@@ -118,3 +120,20 @@ def test_a_variable_s_ends_are_found_wherever_they_lie_in_its_streams():
     assert lacking(state, "param=2, date=all") == [("2", 300 - 5)]
     assert lacking(state, "param=all, date=20000119") == [("2", 1)]
     assert lacking(state, "param=all, date=20000126") == [("2", 1)]
+
+
+@pytest.mark.parametrize(("format", "kept"), [(3, 64), (4, 81)])
+def test_declarations_are_kept_until_their_days_have_expired(format, kept):
+    state, days = site(format), pd.date_range("2000-01-01", periods=82)
+    write(state, [(variable(), every("2000-01-01", 82))])
+
+    def declare(text):
+        own = declarations_for(read_schedule(text), variable(), 0)
+        apply(state, records.Declare([0], own.pack()))
+        return len(Schedule.unpack(View(state).cadence(0)).declared.in_order)
+
+    declare("6h")
+    assert [declare(f"date={day:%Y%m%d}, every=1d") for day in days[:80]][-1] == kept
+    state.tables.streams["run"].lengthen(np.arange(79, 83), 200.0)
+    apply(state, records.Expire(100.0))
+    assert declare(f"date={days[80]:%Y%m%d}, every=1d") == (4 if format == 4 else 64)

@@ -446,6 +446,18 @@ def test_declared_schedules_merge_alike_in_any_order(seed):
     assert merge(merge(a, b), c) == merge(a, merge(b, c)) == merge(merge(c, a), merge(b, a))
 
 
+@pytest.mark.parametrize(("site_format", "first"), [(3, 1.0), (4, 0.0)])
+def test_a_record_with_too_many_schedules_keeps_the_one_for_the_whole_run(site_format, first):
+    years = range(1000, 1000 + schedules.MOST_ORDERS)
+    texts = ["6h", *(f"date={year}0101/to/{year}0131, irregular" for year in years)]
+    one, *others = (
+        schedules.Order(float(at), {}, read_schedule(text)) for at, text in enumerate(texts)
+    )
+    merged = schedules.merge(schedules.pack([one]), schedules.pack(others), site_format)
+    kept = schedules.orders_in(merged)
+    assert (len(kept), kept[0].issued) == (schedules.MOST_ORDERS, first)
+
+
 def test_a_step_costs_and_keeps_no_more_after_a_long_run(monkeypatch):
     unpacked, unpack = [], steps.unpack_set
     monkeypatch.setattr(steps, "unpack_set", lambda b: unpacked.append(len(v := unpack(b))) or v)

@@ -86,7 +86,7 @@ def is_behind(seen: Versions, others: Versions) -> bool:
     return any(seen.get(site, 0.0) < stamp for site, stamp in others.items())
 
 
-def merge(one: RunRecord, other: RunRecord) -> RunRecord:
+def merge(one: RunRecord, other: RunRecord, site_format: int = 4) -> RunRecord:
     """Returns all that either knows. It is commutative, associative and idempotent."""
     claims = one.claims
     if other.claims:
@@ -99,7 +99,7 @@ def merge(one: RunRecord, other: RunRecord) -> RunRecord:
         one.run,
         one.sites | other.sites,
         one.published | other.published,
-        schedules.merge(one.schedule, other.schedule),
+        schedules.merge(one.schedule, other.schedule, site_format),
         claims,
         withdrawals,
         _latest(one.seen, other.seen),
@@ -142,10 +142,10 @@ def news_since(record: RunRecord, seen: Versions, most: int | None = None) -> Ru
     return replace(record, claims=packed, withdrawals=withdrawals, seen=reached)
 
 
-def is_news(record: RunRecord, news: RunRecord) -> bool:
+def is_news(record: RunRecord, news: RunRecord, site_format: int = 4) -> bool:
     """Whether merging the news would change the record."""
     known, told = (replace(one, claims=b"", withdrawals={}) for one in (record, news))
-    return merge(known, told) != known
+    return merge(known, told, site_format) != known
 
 
 def stamped(

@@ -4,6 +4,7 @@ import msgspec
 
 from cubelake.model.field import Variable
 from cubelake.query.parse.schedules import SchedulePart, declarations_for, fits
+from cubelake.query.parse.spelling import LAST_DAY
 from cubelake.query.schedules.declared import Declarations, covers
 from cubelake.query.selection import KeyValues
 
@@ -22,6 +23,10 @@ class Order(msgspec.Struct, frozen=True, array_like=True):
         if not fits(self.keys, variable):
             return Declarations()
         return declarations_for(self.parts, variable, self.issued)
+
+    @property
+    def is_for_good(self) -> bool:
+        return any(part.output.meets(LAST_DAY, LAST_DAY) for part in self.parts)
 
     def replaces(self, earlier: "Order") -> bool:
         """Whether it speaks for all the variables and dates that the earlier one did."""
@@ -43,12 +48,16 @@ def next_issue(packed: bytes, now: float) -> float:
     return max([now, *(order.issued + TICK for order in orders_in(packed))])
 
 
-def merge(one: bytes, other: bytes) -> bytes:
-    """The orders of both, without those that later ones replace. Their order does not matter."""
+def merge(one: bytes, other: bytes, site_format: int = 4) -> bytes:
+    """The orders of both, without those that later ones replace. Their order does not matter.
+
+    If they are too many, the oldest go, but from format 4 on those that end come first.
+    """
     if one == other or not (one and other):
         return one or other
     distinct = {(order.issued, pack([order])): order for order in orders_in(one) + orders_in(other)}
     kept: list[Order] = []
     for _, order in sorted(distinct.items()):
         kept = [*(earlier for earlier in kept if not order.replaces(earlier)), order]
-    return pack(kept[-MOST_ORDERS:])
+    places = sorted(range(len(kept)), key=lambda at: site_format >= 4 and kept[at].is_for_good)
+    return pack([kept[at] for at in sorted(places[-MOST_ORDERS:])])

@@ -9,10 +9,6 @@ POINT = {"type": "position", "points": [[30, 10]]}
 TO_18 = "time=0, step=0/6/12/18"
 
 
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
 @pytest.fixture(scope="module")
 def lake(make_module_cluster):
     return make_module_cluster(nodes=1, copies=1).connect()
@@ -31,7 +27,6 @@ def missing(lake, name, **request):
     return [one.key[name] for one in lake.extract(request, partial=True, feature=POINT).missing]
 
 
-@open_bug("a variable keeps only its last 64 declarations")
 def test_a_runs_schedule_outlasts_many_exceptions_for_single_dates(lake):
     run = {"expver": "d001"}
     lake.ingest(forecast(100, [0, 6, 12]), set=run, schedule=TO_18)
@@ -40,7 +35,6 @@ def test_a_runs_schedule_outlasts_many_exceptions_for_single_dates(lake):
     assert missing(lake, "step", **run, date=date(100), step="all") == ["18"]
 
 
-@open_bug("the schedule of a project's waiting part is recorded for an open run")
 def test_a_part_that_begins_a_projects_run_keeps_its_schedule(lake):
     run, terms = {"expver": "d002"}, {"of": 2, "attempt": 1, "project": "p1", "schedule": TO_18}
     for part, param in enumerate([151, 167]):
@@ -48,7 +42,6 @@ def test_a_part_that_begins_a_projects_run_keeps_its_schedule(lake):
     assert missing(lake, "step", **run, param=151, date=date(0), step="all") == ["18"]
 
 
-@open_bug("`declare` leaves `gridspec` out of its selector")
 def test_a_schedule_for_one_grid_excuses_no_gap_on_another(lake):
     lake.ingest(Simulation("d003", nside=8).steps([0, 1, 2, 4], ["2t"]), schedule="1d")
     lake.ingest(Simulation("d003", nside=4).steps([0, 2, 4], ["2t"]))
@@ -56,7 +49,6 @@ def test_a_schedule_for_one_grid_excuses_no_gap_on_another(lake):
     assert missing(lake, "date", expver="d003", gridspec="h8-nested", date="all") == [date(3)]
 
 
-@open_bug("an upload's schedule holds for members and levels that it does not send")
 @pytest.mark.parametrize(("expver", "key"), [("d004", "number"), ("d005", "levelist")])
 def test_an_uploads_schedule_excuses_no_gap_of_another_jobs_series(lake, expver, key):
     lake.ingest(Simulation(expver).steps([0, 1, 2, 4], ["2t"]), set={key: 1}, schedule="1d")
@@ -64,7 +56,24 @@ def test_an_uploads_schedule_excuses_no_gap_of_another_jobs_series(lake, expver,
     assert missing(lake, "date", expver=expver, date="all", **{key: 1}) == [date(3)]
 
 
-@open_bug("a schedule that was once given counts as known, though another holds on those dates")
+def test_an_uploads_schedule_holds_for_members_that_it_lists_or_that_come_later(lake):
+    run, request = {"expver": "d007"}, {"date": date(0), "step": "all"}
+    lake.ingest(forecast(0, [0, 6, 12]), set=run | {"number": 1}, schedule=TO_18)
+    lake.ingest(forecast(0, [0, 6, 12]), set=run | {"number": 2})
+    assert missing(lake, "step", **run, number=2, **request) == ["18"]
+    listing = "time=0, step=0/6/12, number=1/2"
+    lake.ingest(forecast(1, [0, 6, 12]), set=run | {"number": 1}, schedule=listing)
+    assert missing(lake, "step", **run, number=2, **request) == []
+
+
+def test_a_job_that_repeats_its_schedule_keeps_exceptions_on_other_dates(lake):
+    run = Simulation("d008")
+    lake.ingest(run.steps([0, 1, 5], ["2t"]), schedule="1d")
+    lake.declare({"expver": "d008"}, f"date={date(2)}/to/{date(4)}, irregular")
+    lake.ingest(run.steps([6], ["2t"]), schedule="1d")
+    assert missing(lake, "date", expver="d008", date="all") == []
+
+
 def test_an_uploads_schedule_replaces_an_exception_on_the_dates_that_it_fills(lake):
     run = Simulation("d006")
     lake.ingest(run.steps([0, 1, 5, 6], ["2t"]), schedule="1d")
@@ -73,7 +82,6 @@ def test_an_uploads_schedule_replaces_an_exception_on_the_dates_that_it_fills(la
     assert missing(lake, "date", expver="d006", date="all") == [date(3)]
 
 
-@open_bug("declared steps past a run's last live one are due only if they were never saved")
 @pytest.mark.parametrize("how", ["withdrawn", "superseded"])
 def test_a_forecast_whose_declared_end_is_hidden_is_not_whole(lake, how):
     run = {"expver": how[:4]}

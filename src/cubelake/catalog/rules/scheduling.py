@@ -9,18 +9,19 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.spans import ALL_TIME, SUPERSEDED
+from cubelake.catalog.state.spans import ALL_TIME, SUPERSEDED, Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known, Redeclared, Rescheduled
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints, without
-from cubelake.model.moments import Moment
+from cubelake.model.moments import DAY, Moment
 from cubelake.query import Schedule
 from cubelake.query.schedules.declared import Declarations
 from cubelake.query.schedules.steps import pack_set, unpack_set
 from cubelake.simulations.record import RunName
 from cubelake.simulations.schedules import Order, orders_in
 
+FEW_DECLARATIONS = 64  # of a variable. Before format 4, it kept no more.
 MOST_REDECLARED = 4096  # An older snapshot is judged by the earliest declarations that are left.
 MOST_RESCHEDULED = 4096  # An older snapshot's schedules are worked out from its steps.
 
@@ -86,12 +87,18 @@ def _follow(state: State, variables: list[int], orders: list[Order]) -> None:
 
 def declare(state: State, variables: list[int], declarations: Declarations) -> None:
     knowns = state.tables.variables
-    declared = functools.cache(
-        lambda packed: Schedule.unpack(packed).declaring(declarations).pack()
-    )
+
+    @functools.cache
+    def declared(packed: bytes, streams: Streams) -> bytes:
+        schedule = Schedule.unpack(packed).declaring(declarations)
+        if len(schedule.declared.in_order) > FEW_DECLARATIONS:
+            schedule = replace(schedule, declared=_still_needed(state, schedule, streams))
+        return schedule.pack()
+
     changed: defaultdict[bytes, list[int]] = defaultdict(list)  # by their records until now
     for number in variables:
-        if (packed := declared(before := knowns[number].cadence)) != before:
+        before = knowns[number].cadence
+        if (packed := declared(before, state.streams_of[number])) != before:
             knowns[number] = replace(knowns[number], cadence=packed)
             changed[before].append(number)
     if state.tables.format >= 4:
@@ -99,6 +106,17 @@ def declare(state: State, variables: list[int], declarations: Declarations) -> N
     state.note_reshaped(variables)
     for stream in {s.name: s for n in variables for s in state.streams_of[n][-1:]}.values():
         state.note_change(stream)  # Other sites hear of a page only with a stream.
+
+
+def _still_needed(state: State, schedule: Schedule, streams: Streams) -> Declarations:
+    """A declaration is dropped only once its days have been saved, and have expired."""
+    if state.tables.format < 4:
+        return Declarations(schedule.declared.in_order[-FEW_DECLARATIONS:])
+    live = ((one, one.all_steps()[one.are_live(one.all_steps())]) for one in streams)
+    bases = [stream.moment(int(steps[0]))[0] for stream, steps in live if len(steps)]
+    if not bases:
+        return schedule.declared
+    return schedule.declared.without_those_ending(schedule.first // DAY, min(bases) // DAY - 1)
 
 
 def _note_redeclared(state: State, by_record: dict[bytes, list[int]]) -> None:

@@ -74,9 +74,9 @@ def add_facts(state: State, added: AddFacts) -> None:
 def learn(state: State, news: RunRecord, spared: Sequence[FieldSelection] = ()) -> None:
     """Merges news into the site's copy of a record. Every change of a record comes through here."""
     tables, run = state.tables, news.run
-    if not is_news(before := record_of(tables, run), news):
+    if not is_news(before := record_of(tables, run), news, tables.format):
         return
-    _store(state, after := merge(before, news))
+    _store(state, after := merge(before, news, tables.format))
     if after.schedule != before.schedule:
         scheduling.learn(state, run, after.schedule, before.schedule)
     known = claims_in(before.claims)
@@ -162,6 +162,7 @@ def _join(state: State, doubtful: RunRecord, record: RunRecord) -> None:
     here = state.tables.site
     facts = replace(doubtful, run=record.run, sites=frozenset([here]), withdrawals={})
     now = max(doubtful.seen.values(), default=0.0)
-    _store(state, joined := merge(record, stamped(record, facts, here, now, urgent=True)))
+    news = stamped(record, facts, here, now, urgent=True)
+    _store(state, joined := merge(record, news, state.tables.format))
     if joined.schedule:
         scheduling.learn(state, record.run, joined.schedule, b"")

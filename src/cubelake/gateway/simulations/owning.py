@@ -172,7 +172,8 @@ class Registry:
                 await self.settle(run)
 
     async def _learn(self, records: list[RunRecord]) -> None:
-        news = [one for one in records if is_news(self._catalog.view.record(one.run), one)]
+        view = self._catalog.view
+        news = [one for one in records if is_news(view.record(one.run), one, view.format)]
         await asyncio.gather(*[self._catalog.propose(Learn(one)) for one in news])
 
     async def _find_owners(self, call: FindOwners, body: memoryview) -> dict[str, Holder]:

@@ -16,10 +16,11 @@ from cubelake.gateway.simulations.selecting import is_foreign, select
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.grib.naming.streams import base_in_name, simulation_keys, simulation_name
 from cubelake.membership.nodes import Nodes
-from cubelake.model.field import SOFT_KEYS, Variable
+from cubelake.model.field import Variable
 from cubelake.model.moments import DAY
 from cubelake.protocol.api import Declared
 from cubelake.query import Schedule
+from cubelake.query.limits import check_limit
 from cubelake.query.parse.schedules import SchedulePart, read_schedule
 from cubelake.query.schedules.steps import unpack_set
 from cubelake.query.schedules.wording import describe
@@ -28,6 +29,8 @@ from cubelake.simulations import schedules
 from cubelake.simulations.record import RunName, RunRecord
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
+
+MOST_DECLARATIONS = 1000
 
 
 class Scheduled(msgspec.Struct, array_like=True):
@@ -69,6 +72,9 @@ class Declarer:
         }
         if not any(orders[run].for_variable(one.variable) for run in orders for one in by_run[run]):
             raise BadRequest("the schedule's `param` or `levtype` fits none of these fields")
+        afters = (_after(orders[run], one)[1] for run in orders for one in by_run[run])
+        most = max(len(Schedule.unpack(record).declared.in_order) for record in afters)
+        check_limit(most, MOST_DECLARATIONS, "schedules for different dates of one parameter")
         declared, untold = Declared([], []), set[str]()
         for run, order in orders.items():
             untold.update(
@@ -123,7 +129,7 @@ def _keys_of(steps: StepQuery) -> dict[str, KeyValues]:
         raise BadRequest("give the dates in the schedule, as date=A/to/B, and not in the selector")
     if request.sites:
         raise BadRequest("a simulation has the same schedule at every site: leave out `site`")
-    return {k: v for k, v in request.keys.items() if not v.every and k not in SOFT_KEYS}
+    return {k: v for k, v in request.keys.items() if not v.every}
 
 
 def _within_name(

@@ -113,7 +113,7 @@ class Spreader:
 
     async def _take(self, call: TakeNews, body: memoryview) -> list[Versions]:
         view = await self._current()
-        unknown = [news for news in call.news if is_news(view.record(news.run), news)]
+        unknown = [news for news in call.news if is_news(view.record(news.run), news, view.format)]
         await asyncio.gather(*[self._catalog.propose(Learn(news)) for news in unknown])
         return [self._catalog.view.record(news.run).seen for news in call.news]
 

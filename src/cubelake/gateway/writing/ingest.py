@@ -121,7 +121,7 @@ class Ingest:
                 await accept_grid_files(self._catalog, fields, terms)
             await self._catalog.until_visible()  # A replay proposes nothing.
             if declared:
-                await declare(self._catalog, self._nodes, declared, fields)
+                await declare(self._catalog, self._nodes, declared, fields, owners)
             receipt.schedules = schedules_of(self._catalog.view, fields)
             if terms.running:
                 receipt.lighter_gateway = self.intake.lighter(

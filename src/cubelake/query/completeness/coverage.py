@@ -161,16 +161,16 @@ class _Asked:
         return due[due.sortable() >= complex(*ends[0])] if ends else NOTHING
 
     def _declared_beyond_ends(self, axes: tuple[Axis, Axis, Axis]) -> Moments:
-        """What a writer declared and has yet to write, on the days asked or in a run begun."""
+        """What a writer declared and is not there, on the days asked or in a run begun."""
         series, schedule = self._series, self._series.schedule
-        if not schedule.declared:
+        if not (schedule.declared and (self._gives_dates or series.ends)):
             return NOTHING
         due = series.undelivered(self._masked(series.scheduled(*axes, declared=True)))
-        is_due = ~among(due, series.expired)
-        if not self._gives_dates:
-            first, last = (end[0] for end in series.ends or [(0, 0), (-1, 0)])
-            is_due &= (first <= due.base) & (due.base <= last)
-        return due[is_due]
+        if self._gives_dates or not series.ends:
+            return due
+        first, last = series.ends
+        is_due = (due.sortable() > complex(*first)) | ~among(due, series.expired)
+        return due[is_due & (first[0] <= due.base) & (due.base <= last[0])]
 
     def _axes(self) -> tuple[Axis, Axis, Axis]:
         """The dates, times and steps asked. Open dates are those of its run, and all it saved."""

@@ -260,7 +260,8 @@ class _PartJudge:
         sites = list(dict.fromkeys([*self._sighted(candidate), *self.silent]))
         for key, count in self._keys(candidate, rows):
             if declaration:
-                run = {k: v for k, v in key.items() if k not in SOFT_KEYS}
+                own = candidate.variable.key
+                run = {k: v for k, v in key.items() if k not in SOFT_KEYS or own.get(k) == v}
                 self.declarations.append((dict.fromkeys(self.request.join, ALL) | run, declaration))
             for box in coverage.expired:
                 self.missing.append(Missing(key | box.key, "expired", box.times(count)))

@@ -11,7 +11,6 @@ from cubelake.query.selection import Axis, joined_spans
 
 MEMBER_KEYS, LEVEL_KEY = ("number", "realization"), "levelist"
 SIBLING_KEYS = (*MEMBER_KEYS, LEVEL_KEY)
-MOST_DECLARATIONS = 64  # The dates of older ones go back to what was inferred.
 
 
 class Output(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -95,10 +94,19 @@ class Declarations(msgspec.Struct, frozen=True, array_like=True):
         """Their order does not matter, except that undated ones of `other` count as later."""
         if self == other or not (self and other):
             return self or other
-        kept: list[Declaration] = []
-        for declaration in sorted(self.in_order + other.in_order, key=_rank):
-            kept = [*(one for one in kept if not covers(declaration, one)), declaration]
-        return Declarations(tuple(kept[-MOST_DECLARATIONS:]))
+        ranked = sorted(self.in_order + other.in_order, key=_rank)
+        firsts, lasts = np.array([days_of(one).bounds for one in ranked]).T
+
+        def is_replaced(at: int) -> bool:
+            wider = (firsts[at + 1 :] <= firsts[at]) & (lasts[at] <= lasts[at + 1 :])
+            return any(covers(ranked[at + 1 + on], ranked[at]) for on in np.flatnonzero(wider))
+
+        return Declarations(tuple(one for at, one in enumerate(ranked) if not is_replaced(at)))
+
+    def without_those_ending(self, low: int, high: int) -> "Declarations":
+        """Leaves out those whose last day is one of these."""
+        kept = (one for one in self.in_order if not low <= days_of(one).bounds[1] <= high)
+        return Declarations(tuple(kept))
 
     def includes(self, other: "Declarations") -> bool:
         """Whether each of the other's is among these, whenever it was declared."""
@@ -106,11 +114,15 @@ class Declarations(msgspec.Struct, frozen=True, array_like=True):
         return all(_undated(declaration) in own for declaration in other.in_order)
 
     def already_hold(self, other: "Declarations", days: Ints) -> bool:
-        """Whether the other says, without dates, just what is in force on each of these days."""
-        wanted = list(map(_undated, other.in_order))
+        """Whether declaring the other would change nothing on these days."""
+        (wanted,) = other.in_order
+        held = self.in_force(days[days_of(wanted).contains(days)])
+        if not held:
+            return self.includes(other)
+        dateless = ([msgspec.structs.replace(one, date=None) for one in own] for own in held)
         return all(
-            [[msgspec.structs.replace(output, date=None) for output in _undated(own)]] == wanted
-            for own in self.in_force(days)
+            _undated(wanted) in (_undated(own), _undated(tuple(bare)))
+            for own, bare in zip(held, dateless, strict=True)
         )
 
     def edges(self) -> list[int]:

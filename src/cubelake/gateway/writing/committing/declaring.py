@@ -1,6 +1,7 @@
 """Records a writer's schedule for the variables of its upload."""
 
 from collections import defaultdict
+from collections.abc import Set
 from functools import cache
 
 import numpy as np
@@ -8,6 +9,7 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts, Declare
 from cubelake.catalog.view import View
+from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.fields import UploadedField
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.membership.nodes import Nodes
@@ -25,19 +27,22 @@ from cubelake.simulations.record import RunName, RunRecord
 
 
 async def declare(
-    catalog: Replica, nodes: Nodes, parts: list[SchedulePart], fields: list[UploadedField]
+    catalog: Replica,
+    nodes: Nodes,
+    parts: list[SchedulePart],
+    fields: list[UploadedField],
+    owners: Owners,
 ) -> None:
-    """A schedule that is on record changes nothing, since a job gives it with every step."""
+    """A schedule that holds on its days changes nothing, since a job gives it with every step."""
     view, days = catalog.view, np.unique([field.moment[0] // DAY for field in fields])
 
     @cache
     def is_known(packed: bytes, own: Declarations) -> bool:
-        declared = Schedule.unpack(packed).declared
-        return declared.includes(own) or declared.already_hold(own, days)
+        return not own or Schedule.unpack(packed).declared.already_hold(own, days)
 
     news: defaultdict[Declarations, list[int]] = defaultdict(list)
-    streams = {field.variable: field.stream for field in fields}
-    for number in sorted(streams):
+    samples = {field.variable: field for field in fields}
+    for number in sorted(samples):
         own = declarations_for(parts, view.variable(number), 0.0)
         if not is_known(view.cadence(number), own):
             news[own].append(number)
@@ -47,22 +52,42 @@ async def declare(
         return
     by_run: defaultdict[RunName, list[Variable]] = defaultdict(list)
     for number in (number for numbers in news.values() for number in numbers):
-        variable, owner = view.variable(number), view.owner_by_name(streams[number])
-        by_run[RunName(simulation_name(variable), owner.project if owner else "")].append(variable)
+        variable, owner = view.variable(number), view.owner_by_name(samples[number].stream)
+        project = owner.project if owner else owners.project_of(samples[number])  # A part waits.
+        by_run[RunName(simulation_name(variable), project)].append(variable)
+    listed = {name for part in parts for name, _ in part.output.values}
     for run, variables in by_run.items():
+        is_alone = _is_all_there_is(view, run, samples.keys(), nodes.site)
+        selectors = _selectors(variables, {*SIBLING_KEYS, *SOFT_KEYS} if is_alone else listed)
         issued = schedules.next_issue(view.record(run).schedule, nodes.now())
-        order = schedules.Order(issued, _keys_of(variables), parts)
-        facts = RunRecord(run, schedule=schedules.pack([order]))
+        orders = [schedules.Order(issued, keys, parts) for keys in selectors]
+        facts = RunRecord(run, schedule=schedules.pack(orders))
         await catalog.propose(AddFacts(facts, nodes.site, nodes.now(), False))
 
 
-def _keys_of(variables: list[Variable]) -> dict[str, KeyValues]:
-    """The keys that select these variables, with all their members and levels."""
-    shared = set(variables[0].key).intersection(*(variable.key for variable in variables))
-    return {
-        name: KeyValues(tuple(sorted({fold(name, variable.key[name]) for variable in variables})))
-        for name in sorted(shared.difference(SIBLING_KEYS, SOFT_KEYS))
-    }
+def _is_all_there_is(view: View, run: RunName, sent: Set[int], site: str) -> bool:
+    """Whether the run has no other member, level or grid of these parameters, at any site."""
+    if view.record(run).sites - {site}:
+        return False
+    streams = view.streams_by_default_name(run.name).of_each_kind()
+    stored = {number for stream in streams for number in stream.schema.variables.tolist()}
+    params = {view.variable(number).key["param"] for number in sent}
+    return params.isdisjoint(view.variable(number).key["param"] for number in stored - sent)
+
+
+def _selectors(variables: list[Variable], left_open: set[str]) -> list[dict[str, KeyValues]]:
+    """Keys that select these variables, with any value of those `left_open`."""
+    by_param: defaultdict[tuple[str, frozenset[str]], list[Variable]] = defaultdict(list)
+    for variable in variables:
+        by_param[variable.key["param"], frozenset(variable.key) - left_open].append(variable)
+    alike: defaultdict[tuple[tuple[str, KeyValues], ...], list[Variable]] = defaultdict(list)
+    for (_, names), own in by_param.items():
+        alike[tuple((name, _values(name, own)) for name in sorted(names - {"param"}))] += own
+    return [dict(keys) | {"param": _values("param", own)} for keys, own in alike.items()]
+
+
+def _values(name: str, variables: list[Variable]) -> KeyValues:
+    return KeyValues(tuple(sorted({fold(name, variable.key[name]) for variable in variables})))
 
 
 def schedules_of(view: View, fields: list[UploadedField]) -> list[RunSchedule]:
