@@ -1,6 +1,6 @@
 # 127. A lost field that is resent with other bytes takes its place
 
-**Status:** fixed. Other bytes are not always refused: see Cost.
+**Status:** fixed.
 
 **Found by** a model that reproduced the known issues.
 
@@ -10,15 +10,13 @@ Lost fields that were sent again with `replace` could be read, but status called
 **Cause.** A field's digest is lost with it, and the upload was written into its place unchecked. With `replace` the old field was hidden, but still counted as one to keep.
 
 **Fix.** From format 4 on, the catalog keeps a checksum of each step's digests. A lost field is restored in place only if that agrees, or another site has the same digest.
-Bytes that are known to differ get `Conflict` without `replace`. Where nothing can tell, the field is saved as a new version, and the lost one is given up:
+Bytes that are known to differ get `Conflict` without `replace`. So do bytes of which nothing can tell, with the advice to send all that the step has lost. With `replace`, or in a retry of the upload that saved it, the field is saved as a new version, and the lost one is given up:
 it is superseded, and upkeep treats its place like that of an expired field. A digest for every field would not fit in memory.
 
 The first try had no checksum, and made every such field a new version. The simulator showed that subscribers then heard steps twice which had only been sent again (seed 101).
+The second did so only where nothing could tell, but that still let a wrong file in without `replace`.
 
 **Cost.** Four bytes for each live step. Nothing can tell for a step from before format 4, or one whose lost fields come in several uploads.
-Even for the same bytes, subscribers then hear a withdrawal and the step again, and earlier snapshots stay incomplete.
+Even the same bytes then need `replace`. Subscribers hear a withdrawal and the step again, and earlier snapshots stay incomplete.
 
-So other bytes can be saved there without `replace`. The digests went with the disks, and one sum cannot vouch for half of its terms. Refusing whatever cannot be checked would also refuse
-the same bytes, with which the manual says to restore a field, for every step of the last release. No answer is wrong: no snapshot changes, and subscribers are told.
-
-**Tests.** `tests/cluster/failures/test_loss.py`. The last test in `tests/simulations/test_lasting.py` shows what is left.
+**Tests.** `tests/cluster/failures/test_loss.py`. `tests/simulations/test_lasting.py` has the retry.

@@ -10,6 +10,10 @@
 
 **Fix.** A rescue that may have lost entries leaves a mark in the catalog. From then on an admin, like a project's member, begins a run at that site only by naming a project, or `-` for none. The report and the manual name `--project` and `--expires`. A limit in time was weighed, but the files may be ingested at any later day. So was sparing sites without projects, but the first project may have begun in the lost entries.
 
-**Cost.** Admins of such a site name a project for each new run. The mark needs format 4. A token that is in no project can only mean open data, so it is not refused. The expiry cannot be known, and must be given.
+That left a token in no project, which opened the files to all, and the expiry. So the rescued catalog also keeps eight bytes of each saved field's digest. An upload that brings one back must name `expires`, and with any token it begins a run only by naming a project or `-`. Other uploads of such tokens need nothing new. While a site was silent, an admin's upload was saved in doubt, and became open once that site answered: it is now refused too.
 
-**Tests.** `test_a_private_run_that_a_rescue_finds_stays_private` in `tests/cluster/failures/test_after_a_rescue.py`.
+It was suspected that `project="-"` gets `Forbidden` at a rescued site. It does only for keys that are, or may be, a project's, and the message now says so.
+
+**Cost.** Admins of such a site name a project for each new run. The mark and the digests need format 4. Another site or lake does not know the files.
+
+**Tests.** `test_a_private_run_that_a_rescue_finds_stays_private` and the next test in `tests/cluster/failures/test_after_a_rescue.py`.

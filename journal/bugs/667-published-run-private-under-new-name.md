@@ -8,8 +8,8 @@
 
 **Cause.** `RunRecord.published` holds stream names, and `_Chooser._decide` in `gateway/writing/committing/owners.py` publishes a new stream only if its own name is among them.
 
-**Fix.** A new stream is published if all its runs are: under every name that they have at this site, or else under any name elsewhere. Operational forecasts are left out, since each start is a run that is published by itself.
+**Fix.** A new stream is published if all its runs are: under every name that they have at this site, or else under any name elsewhere. Each start of an operational forecast is a run, so it is judged by the streams that have its steps, and other sites are asked for theirs. A name that is open only for that reason takes no other start until it is published itself. And a start that has begun as private is no longer opened by a published name.
 
-**Cost.** None. Streams that an earlier release left private need another `publish`, as does a forecast that goes on under a new name.
+**Cost.** One more call to the other sites when a start is new to its stream, in a project that has published such forecasts. Streams that an earlier release left private need another `publish`.
 
-**Tests.** `test_a_published_run_stays_published_under_another_stream_name` in `tests/cluster/failures/test_after_a_rescue.py`.
+**Tests.** `test_a_published_run_stays_published_under_another_stream_name` in `tests/cluster/failures/test_after_a_rescue.py`, and `test_a_published_forecast_alone_stays_so_under_another_name` in `tests/cluster/simulations/test_amending.py`.

@@ -25,6 +25,7 @@ def test_a_forgotten_run_goes_on_in_its_project(projects, owner):
     registry = SimpleNamespace(
         is_alone=True,
         owners_elsewhere=lambda names: asyncio.sleep(0, Holders()),
+        starts_elsewhere=lambda starts: asyncio.sleep(0, {}),
         reserve=lambda runs: asyncio.sleep(0, True),
     )
     summaries = SimpleNamespace(owner_of=lambda name: None)

@@ -8,6 +8,7 @@ import pytest
 from cubelake.catalog import records
 from cubelake.catalog.rules import commits
 from cubelake.catalog.state.stream import Stream
+from cubelake.errors import Conflict
 from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.simulations.outlasting import Outlaster
@@ -19,7 +20,13 @@ from cubelake.gateway.writing.committing.steps import (
     appends_for,
     number_steps,
 )
-from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, sort_out
+from cubelake.gateway.writing.fields import (
+    Sorting,
+    Terms,
+    UploadedField,
+    refuse_unverified,
+    sort_out,
+)
 from cubelake.model.moments import DAY, Moments
 from cubelake.simulations.record import is_behind
 from tests.simulations.paper import NAME, VARIABLES, Site
@@ -111,14 +118,16 @@ def test_two_slow_attempts_that_save_one_step_at_once_are_never_read_together():
     assert is_behind(orca.record.seen, lynx.record.urgent)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="half a step has no checksum")
-def test_other_bytes_for_one_of_a_steps_lost_fields_are_found_to_differ():
+def test_half_of_what_a_step_has_lost_is_refused_unless_its_own_upload_is_retried():
     site = Site("orca")
     volume = site.apply(records.Open(["n"], "g", 0))
     fields = [UploadedField(n, NAME, (DAY, 0), (volume, n, 0), 1, b"lost") for n in (0, 1)]
     appends = appends_for(steps := number_steps(site.view, fields, Terms(), ()), 1e9)
     add_checksums_and_sizes(appends, steps)
-    site.apply(records.Commit(appends, [], {volume: 2}, at=1))
+    site.apply(records.Commit(appends, [], {volume: 2}, at=1, upload=7))
     reader = SimpleNamespace(digests=lambda own, **_: asyncio.sleep(0, [None] * len(own)))
     other = UploadedField(0, NAME, (DAY, 0), (volume, 0, 1), 1, b"else")
-    assert asyncio.run(sort_out(site, reader, [other], Terms())).differing
+    sorting = asyncio.run(sort_out(site, reader, [other], Terms()))
+    refuse_unverified(site.view, sorting, (), upload=7)
+    with pytest.raises(Conflict, match="nothing shows"):
+        refuse_unverified(site.view, sorting, (), upload=8)

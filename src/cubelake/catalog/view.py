@@ -384,6 +384,10 @@ class View(StorageView):
         return self._tables.may_lack_runs
 
     @property
+    def found_by_rescues(self) -> bytes:
+        return self._tables.found
+
+    @property
     def editions(self) -> Mapping[str, Edition]:
         return self._tables.editions
 

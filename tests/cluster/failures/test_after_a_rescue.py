@@ -55,12 +55,28 @@ def rescued(make_module_cluster, run_cli, tmp_path_factory):
 def test_a_private_run_that_a_rescue_finds_stays_private(rescued):
     lake, said, found = rescued
     files = [path for path in found.iterdir() if PRIVATE.field(0) in path.read_bytes()]
-    with pytest.raises(cubelake.BadRequest, match="rescue has lost"):
-        lake.ingest(files)
+    in_no_project = lake.with_token(lake.issue_token("bo", "write", "kestrel")["token"])
+    for writer in lake, in_no_project:
+        with pytest.raises(cubelake.BadRequest, match="rescue has lost"):
+            writer.ingest(files, expires="5y")
+    with pytest.raises(cubelake.BadRequest, match="lost its expiry"):
+        lake.ingest(files, project="p1")
+    in_no_project.ingest(Simulation("0006").steps([0]))
     assert "--project" in said and "--expires" in said
-    lake.ingest(files, project="p1")
+    lake.ingest(files, project="p1", expires="5y")
+    with pytest.raises(cubelake.Forbidden, match="cannot open"):
+        lake.ingest(files, project="-")
     PRIVATE.check_readable(lake, [0])
     assert not outsider(lake).download(PRIVATE.request([0]), partial=True)
+
+
+def test_an_admin_or_a_member_begins_an_open_run_after_a_rescue(rescued):
+    lake, _, _ = rescued
+    token = lake.issue_token("cy", "write", "kestrel", projects=["p1"])["token"]
+    for writer, run in (lake, Simulation("0007")), (lake.with_token(token), Simulation("0008")):
+        writer.ingest(run.steps([0]), project="-")
+        writer.ingest(run.steps([1]))
+        run.check_readable(outsider(lake), [0, 1])
 
 
 def test_a_rescue_warns_of_the_withdrawals_that_it_may_undo(rescued):

@@ -84,7 +84,9 @@ def test_lost_fields_are_restored_in_place_only_if_they_are_known_to_be_the_same
     assert not lake.ingest(lost.steps([1]), replace=True).hidden
     lake.ingest(other.steps([2]), replace=True)
     for param in "2t", "msl":  # Half a step has no checksum.
-        lake.ingest(other.field(3, param))
+        with pytest.raises(cubelake.Conflict, match="nothing shows"):
+            lake.ingest(other.field(3, param))
+        lake.ingest(other.field(3, param), replace=True)
     other.check_readable(lake, [2, 3])
     eventually(lambda: not any(map(lake.status().get, ["lost_fields", "missing_copies"])))
     then = lake.extract(lost.request(range(4), feature=BOX), as_of=snapshot, partial=True)

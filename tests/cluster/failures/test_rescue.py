@@ -94,7 +94,7 @@ def test_lost_steps_are_handed_over_and_their_numbers_are_not_used_again(
         next(events)
 
     eventually(lambda: len(volume_files(cluster, THREE)) == 1)
-    lake.ingest(found, project="-")
+    lake.ingest(found, project="-", expires="28d")
     assert len({path.name for path in volume_files(cluster, THREE)} - old_volumes) == 2
     eventually(lambda: is_mended(lake))
     cluster.kill(TWO, THREE)

@@ -225,7 +225,7 @@ def test_a_dry_run_at_a_site_does_not_make_corrections_wait_for_it(beside_silent
 
 
 def test_a_refused_upload_at_a_site_does_not_make_corrections_wait_for_it(beside_silent_lynx):
-    eventually(lambda: can_correct(beside_silent_lynx, "orca", "s002"), 20)
+    assert can_correct(beside_silent_lynx, "orca", "s002")
 
 
 def test_a_published_run_is_not_made_private_by_a_copy_beside_another_of_its_name(
@@ -237,9 +237,12 @@ def test_a_published_run_is_not_made_private_by_a_copy_beside_another_of_its_nam
     lake.publish({"expver": shown.expver})
     with pytest.raises(cubelake.Conflict, match="Publish the private run first"):
         lake.copy({"expver": shown.expver}, "lynx")
+    outsider = acting(shared_cluster, "read", "lynx")
+    shown.check_readable(outsider, [0])
+    assert not outsider.download(shown.request([0], site="lynx"), partial=True)
+    assert not outsider.download(private.request([0]), partial=True)
     lake.publish({"expver": private.expver})
     lake.copy({"expver": shown.expver}, "lynx")
-    outsider = acting(shared_cluster, "read", "lynx")
     assert not outsider.download(shown.request([0], site="lynx"), partial=True).partial
 
 
@@ -259,15 +262,38 @@ def test_a_variable_that_is_added_at_another_site_expires_with_its_step(lake):
     assert days_left(lake, name) == {"orca": 9, "lynx": 9}
 
 
-def test_a_published_forecast_does_not_open_the_next(shared_cluster, lake):
-    def forecast(date):
-        handle = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib1")
-        keys = {"class": "od", "type": "fc", "expver": "m077", "dataDate": date}
-        eccodes.codes_set_key_vals(handle, keys)
-        message = eccodes.codes_get_message(handle)
-        eccodes.codes_release(handle)
-        return message
+def forecast(expver, date, step=0):
+    handle = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib1")
+    keys = {"class": "od", "type": "fc", "expver": expver, "dataDate": date, "step": step}
+    eccodes.codes_set_key_vals(handle, keys)
+    message = eccodes.codes_get_message(handle)
+    eccodes.codes_release(handle)
+    return message
 
-    lake.publish(lake.ingest(forecast(20240101), project="p1").steps[0].stream)
-    (access,) = lake.ingest(forecast(20240102), project="p1").access.values()
-    assert not access.open
+
+def is_open(receipt):
+    (access,) = receipt.access.values()
+    return access.open
+
+
+def test_a_published_forecast_does_not_open_the_next(lake):
+    lake.publish(lake.ingest(forecast("m077", 20240101), project="p1").steps[0].stream)
+    assert not is_open(lake.ingest(forecast("m077", 20240102), project="p1"))
+
+
+@pytest.mark.parametrize(("expver", "site"), [("m078", "orca"), ("m079", "lynx")])
+def test_a_published_forecast_alone_stays_so_under_another_name(shared_cluster, lake, expver, site):
+    first, second = f"{expver}-first", f"{expver}-second"
+    lake.ingest(forecast(expver, 20240101), project="p1", stream=first)
+    lake.ingest(forecast(expver, 20240102), project="p1")
+    lake.publish(first)
+    assert is_open(lake.ingest(forecast(expver, 20240101, 6), site, stream=second))
+    with pytest.raises(cubelake.Conflict, match="would open this one too"):
+        lake.ingest(forecast(expver, 20240103), site, stream=second)
+    lake.publish(second)
+    assert is_open(lake.ingest(forecast(expver, 20240103), site, stream=second))
+    with pytest.raises(cubelake.Conflict, match="would open a private run"):
+        lake.ingest(forecast(expver, 20240102, 6), site, stream=second)
+    keys = acting(shared_cluster, "read", site).keys({"expver": expver}, partial=True)
+    seen = {(key["date"], key["step"]) for key in keys}
+    assert seen == {("20240101", "0"), ("20240101", "6"), ("20240103", "0")}

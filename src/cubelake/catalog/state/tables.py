@@ -142,6 +142,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     editions: dict[str, Edition] = {}  # of each gateway's config
     is_new: bool = False  # so that the lake may have projects of which it has not been told
     may_lack_runs: bool = False  # since a rescue, so that a run which looks new may be a project's
+    found: bytes = b""  # the fields that rescues have saved as files: see rescued.py
     clock: ClockNote | None = None
     anchored: int = 0  # the generation last anchored
     eras: list[Era] = []  # the latest

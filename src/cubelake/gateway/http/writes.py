@@ -185,6 +185,7 @@ def _terms(request: web.Request, query: IngestQuery, writer: tokens.Identity) ->
         query.dry_run,
         _remembered(request),
         is_open and writer.sees != (),
+        is_open,
     )
 
 

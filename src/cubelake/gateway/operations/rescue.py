@@ -21,6 +21,7 @@ from cubelake.catalog.log.log_replicas import longest_history
 from cubelake.catalog.log.rebuilding import new_generation, replay
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.rules import apply as rules
+from cubelake.catalog.state import rescued
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.veils import ranges_of
 from cubelake.catalog.stores import Checkpoint
@@ -67,6 +68,7 @@ class Findings:
     # By volume, then node: fields that the state does not name.
     unrecorded: dict[int, dict[NodeLink, Places]] = field(default_factory=dict)
     stripes: dict[int, FoundStripe] = field(default_factory=dict)  # that the state does not name
+    saved: list[bytes] = field(default_factory=list)  # the digests of the fields saved as files
 
     @property
     def view(self) -> View:
@@ -150,24 +152,23 @@ async def survey(config: LakeConfig, gateway: str, catalog: Replica, nodes: Node
 
 async def save_unrecorded(findings: Findings, folder: Path) -> int:
     """Saves the fields that upkeep will free, a GRIB file a volume. Returns how many."""
-    saved = 0
     folder.mkdir(parents=True, exist_ok=True)
     if any(folder.iterdir()):
         raise BadRequest(f"{folder} is not empty")
     for number, copies in sorted(findings.unrecorded.items()):
-        done: set[tuple[int, int]] = set()
+        done: dict[tuple[int, int], bytes] = {}
         holders = findings.stripes[number].holders if number in findings.stripes else b""
         with (folder / f"volume-{number}.grib").open("wb") as file:
             for node, places in copies.items():
                 done |= await _copy_fields(
-                    node, number, sorted(places.keys() - done), file, holders
+                    node, number, sorted(places.keys() - done.keys()), file, holders
                 )
             file.flush()
             runtime().fsync(file.fileno())
-        saved += len(done)
+        findings.saved += done.values()
     runtime().fsync(names := os.open(folder, os.O_RDONLY))
     os.close(names)
-    return saved
+    return len(findings.saved)
 
 
 async def install(store: LogStore, findings: Findings, now: float, spared_until: float) -> None:
@@ -183,6 +184,7 @@ async def install(store: LogStore, findings: Findings, now: float, spared_until:
     if not findings.whole:
         _allow_for_lost_entries(state, findings.held, findings.stripes)
         _spare_steps(findings, now, spared_until)
+        state.tables.found = rescued.with_digests(state.tables.found, findings.saved)
     if not await store.restore(0, Checkpoint(new_generation(), state.index, state.pack()), 0):
         raise Conflict("the catalog came back meanwhile, so it was left as it is")
 
@@ -286,18 +288,21 @@ async def _find_unrecorded(findings: Findings) -> None:
 
 async def _copy_fields(
     node: NodeLink, volume: int, places: list[tuple[int, int]], file: BinaryIO, holders: bytes
-) -> set[tuple[int, int]]:
-    """Writes the messages to the file. Returns the places of those that the node had intact."""
-    copied: set[tuple[int, int]] = set()
+) -> dict[tuple[int, int], bytes]:
+    """Writes the messages that the node has intact to the file. Returns their digests, by place."""
+    copied: dict[tuple[int, int], bytes] = {}
     at = 0
     while asked := places[at : at + FETCH_FIELDS]:
         slices = slices_at([(volume, *place) for place in asked])
         reply = await node.bulk.call(Fetch(slices.tobytes(), holders), timeout=CALL_WAIT)
         entries, offset = table_of(reply.value, ENTRY_WIDTH), 0
-        for length, size in zip(entries[:, LENGTH], table.sizes(entries), strict=True):
-            file.write(reply.body[offset : offset + length])
+        found = _places(entries)
+        for place, length, size in zip(
+            found, entries[:, LENGTH], table.sizes(entries), strict=True
+        ):
+            file.write(message := reply.body[offset : offset + length])
+            copied[place] = table.digest(message)
             offset += size
-        copied.update(found := _places(entries))
         at += asked.index(found[-1]) + 1 if found else len(asked)
     return copied
 

@@ -7,15 +7,17 @@ A site that is added later has not heard so, and knows nothing until it has reac
 """
 
 import asyncio
+import math
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import AddFacts, Commit, EndNewness, Learn
+from cubelake.catalog.records import OPEN, AddFacts, Commit, EndNewness, Learn
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.asking import Asker
+from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.membership.gateways import Gateways
 from cubelake.simulations import doubt
@@ -35,6 +37,15 @@ class FindOwners(Call[dict[str, Holder]]):
     names: list[str]
 
 
+class FindStarts(Call[list[tuple[Run, bool]]]):
+    """Asks which of these forecasts the site has, and whether it has published each."""
+
+    starts: list[Run]
+
+    def needs_format(self) -> int:
+        return 4
+
+
 class Reserve(Call[bool]):
     """Reserves keys for their owners. Replies whether no other project has any of them there."""
 
@@ -49,6 +60,7 @@ class Holders:
     found: dict[str, list[Holder]] = field(default_factory=dict)  # by default name
     silent: bool = False  # whether any site could not be asked
     unacquainted: bool = False  # whether this site cannot tell if the lake has projects
+    starts: dict[Run, bool] = field(default_factory=dict)  # whether any site has published each
 
     def projects_of(self, name: str) -> set[str]:
         return {one.project for one in self.found.get(name, ())}
@@ -58,6 +70,14 @@ class Holders:
         record = view.record(RunName(name))
         owners = {view.project_by_keys(name), *self.projects_of(name)}
         return "" in owners or bool(record.sites) or view.is_surely_open(name)
+
+
+def names_of_start(view: View, start: Run) -> set[str]:
+    """Returns the names under which the site has had steps of an operational forecast."""
+    assert start.base is not None
+    ends = (start.base, -math.inf), (start.base, math.inf)
+    streams = view.streams_by_default_name(start.name).reaching(*ends, 0)
+    return {one.source for one in streams if len(one.steps_between(*ends))}
 
 
 def may_begin(view: View, run: RunName) -> bool:
@@ -83,7 +103,11 @@ class Registry:
         self._catalog, self._gateways, self._here = catalog, gateways, gateways.site
         self._asker, self._spreader = asker, spreader
         self._without_projects: set[str] = set()  # the other sites that were heard to know none
-        self.handlers: Handlers = {FindOwners: self._find_owners, Reserve: self._reserve}
+        self.handlers: Handlers = {
+            FindOwners: self._find_owners,
+            FindStarts: self._find_starts,
+            Reserve: self._reserve,
+        }
 
     @property
     def is_alone(self) -> bool:
@@ -98,6 +122,12 @@ class Registry:
             for name, holder in answer.items():
                 holders.found.setdefault(name, []).append(holder)
         return holders
+
+    async def starts_elsewhere(self, starts: list[Run]) -> dict[Run, bool]:
+        """Returns those that other sites have, and whether any has published each."""
+        asked = [site for site in self._asker.others if starts and self._asker.reads(site, 4)]
+        answers = await answers_from(asked, lambda site: self._asker.ask(site, FindStarts(starts)))
+        return dict(sorted(pair for answer in answers.values() for pair in answer))
 
     async def reserve(self, runs: list[RunName]) -> bool:
         """Returns whether every site has agreed. Sites of format 2 keep no records, and pass.
@@ -184,6 +214,15 @@ class Registry:
                 sources = view.streams_by_default_name(name).sources if project else ()
                 found[name] = Holder(project, sorted(filter(view.narrowed(()).may_see, sources)))
         return found
+
+    async def _find_starts(self, call: FindStarts, body: memoryview) -> list[tuple[Run, bool]]:
+        view = await self._catalog.current()
+        own = (one for one in call.starts if view.project_by_keys(one.name) == one.project)
+        return [
+            (start, (view.owner_by_name(name) or OPEN).published)
+            for start in own
+            for name in sorted(names_of_start(view, start))
+        ]
 
     async def _reserve(self, call: Reserve, body: memoryview) -> bool:
         if (await self._catalog.current()).format >= 3:

@@ -41,6 +41,8 @@ class Terms:
     # The attempts that the job is in, by the codes that its receipts gave. See claiming.py.
     remembered: Mapping[str, Attempt] = field(default_factory=dict)
     waives_projects: bool = False  # The writer is in some, and has said that it means none.
+    means_open: bool = False  # It has said so, whether it is in any or not.
+    has_rescued: bool = False  # whether it brings back fields that a rescue saved as files
 
     @property
     def may_replace(self) -> bool:
@@ -149,6 +151,21 @@ async def sort_out(
             sorting.replayed.append((one, other))
     await _find_lost(reader, sorting, digests)
     return sorting
+
+
+def refuse_unverified(
+    view: View, sorting: Sorting, passed: Collection[tuple[int, Moment]], upload: int
+) -> None:
+    """Refuses bytes that nothing shows to be a lost field's, unless that upload had saved it."""
+    for one, _ in sorting.replayed if sorting.unknown else ():
+        if one.key in sorting.unknown and not (
+            one.key in passed or view.saved_by(upload, *one.key)
+        ):
+            raise Conflict(
+                f"{key_of(view, one)} is lost, and nothing shows whether these are its bytes. Send"
+                " all that its step has lost in one upload. If that is refused too, or to save"
+                " these bytes whatever they are, ingest them with `replace`"
+            )
 
 
 async def _find_lost(

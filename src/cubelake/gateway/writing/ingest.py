@@ -17,6 +17,7 @@ from cubelake.gateway.writing import deposits
 from cubelake.gateway.writing.balance import Intake
 from cubelake.gateway.writing.committing.commit import Committer, Order
 from cubelake.gateway.writing.committing.declaring import declare, schedules_of
+from cubelake.gateway.writing.committing.found_files import with_found_files
 from cubelake.gateway.writing.committing.grid_files import accept_grid_files, admit_grid_files
 from cubelake.gateway.writing.committing.originals import Original
 from cubelake.gateway.writing.committing.owners import find_owners, opened_by
@@ -102,6 +103,8 @@ class Ingest:
             fields = await receive(upload)
             if terms.running:
                 self._check_one_step(fields)
+            if not originals:
+                terms = with_found_files(self._catalog.view, fields, terms)
             if not terms.dry_run:
                 await admit_grid_files(self._catalog, fields, terms)
             terms = await with_project_that_waits(self._catalog, fields, terms)

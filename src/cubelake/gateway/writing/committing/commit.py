@@ -40,6 +40,7 @@ from cubelake.gateway.writing.fields import (
     Terms,
     UploadedField,
     digests_of,
+    refuse_unverified,
     sort_out,
 )
 from cubelake.membership.nodes import Nodes
@@ -199,6 +200,9 @@ class Committer:
             await catalog.require_format(4, "Adding variables with `supersede`")
         if replacement.unclaimed and terms.attempt is not None:
             await catalog.require_format(4, "Repeating a constant field in a restart")
+        if catalog.format >= 3:
+            vouched = replacement.keys | others.digests.keys()
+            refuse_unverified(catalog.view, sorting, vouched, terms.upload)
         if catalog.format >= 4:
             replacement.give_up(sorting.unknown, others)
         sorting.save_again(replacement.keys)

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field, replace
+from typing import Literal
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN, Owner, Ownership
@@ -9,16 +10,22 @@ from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, Conflict, Forbidden, OverQuota, Unavailable
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.simulations.calls import Run
-from cubelake.gateway.simulations.owning import Holders, Registry, check_may_begin
+from cubelake.gateway.simulations.owning import Holders, Registry, check_may_begin, names_of_start
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run
+from cubelake.grib.naming.streams import run_name
 from cubelake.model.field import GRID_FILE_KEY
 from cubelake.security.tokens import NO_PROJECT, Projects, is_member
 from cubelake.simulations import doubt
 from cubelake.simulations.record import RunName
 
 Defaults = dict[str, list[str]]  # the default names of the runs in each stream of an upload
+Forecasts = dict[str, set[Run]]  # the starts of operational forecasts in each stream of an upload
 # The same for any bytes, dates and project, so that it tells an outsider no more than it must.
 NOT_YOURS = "this token may not write under that name or those keys: choose others"
+NOT_OPEN = (
+    f"that name or those keys are a project's, or may be, so {NO_PROJECT!r} cannot open them. Name"
+    " that project, or choose others. Upload open runs apart from private ones"
+)
 UNSURE = (
     "is open here, but a site that cannot be asked may have these keys for one of your projects."
     " Nothing was saved: name the `project`, or wait for that site. To add to open data meanwhile,"
@@ -103,7 +110,7 @@ async def find_owners(
         await catalog.sync()
     if terms.project and not terms.dry_run:
         await _settle_doubts(catalog, registry, defaults, terms.project, terms.projects)
-    forecasts = {run.name for run in by_run(view, samples) if run.base is not None}
+    forecasts = _forecasts_in(view, fields)
     owners = await _ask_and_choose(catalog.view, registry, summaries, defaults, forecasts, terms)
     for run in owners.begins:
         await registry.prepare(run)
@@ -133,17 +140,21 @@ async def _ask_and_choose(
     registry: Registry,
     summaries: Summaries,
     defaults: Defaults,
-    forecasts: set[str],
+    forecasts: Forecasts,
     terms: Terms,
 ) -> Owners:
     """Keys that turn out to be open are reserved as such, so that the writer need not ask again."""
     pairs = ((name, one) for name, own in defaults.items() for one in own)
     asked = sorted({one for name, one in pairs if _must_ask(view, name, one, terms)})
     holders = await registry.owners_elsewhere(asked)
+    holders.starts = await registry.starts_elsewhere(_starts_to_ask_for(view, holders, forecasts))
     owners = _Chooser(view, terms, holders, summaries).choose(defaults, forecasts)
     why = _why_name_project(view, terms)
     for name, project in owners.by_keys.items() if why else ():
-        if not (project or holders.has_open(view, name)):
+        # A doubt ends by a guess, once no other site turns out to have the run.
+        is_guess = doubt.is_stand_in(project) and view.project_by_keys(name) is None
+        is_unowned = not project or (is_guess and _may_be_lost_run(view, terms))
+        if is_unowned and not holders.has_open(view, name):
             raise BadRequest(
                 f"{name!r} would be open to all, for good, and {why}. Nothing was saved:"
                 f" name the `project`, or give {NO_PROJECT!r} for none"
@@ -160,9 +171,14 @@ async def _ask_and_choose(
 
 def _why_name_project(view: View, terms: Terms) -> str | None:
     """Why this writer must say so to begin an open run, if it must."""
-    if terms.projects is None and view.may_lack_runs:
+    if _may_be_lost_run(view, terms):
         return "may be a project's run that this site's rescue has lost"
     return "this token is in a project" if terms.projects else None
+
+
+def _may_be_lost_run(view: View, terms: Terms) -> bool:
+    is_admins = terms.projects is None and view.may_lack_runs
+    return (is_admins or terms.has_rescued) and not terms.means_open
 
 
 def _default_names(view: View, samples: list[UploadedField]) -> Defaults:
@@ -172,6 +188,27 @@ def _default_names(view: View, samples: list[UploadedField]) -> Defaults:
         for stream in {one.stream for one in own}:
             found[stream].add(run.name)
     return {name: sorted(found[name]) for name in sorted({one.stream for one in samples})}
+
+
+def _forecasts_in(view: View, fields: list[UploadedField]) -> Forecasts:
+    found: defaultdict[str, set[Run]] = defaultdict(set)
+    samples = {(one.stream, one.variable, one.moment[0]): one for one in fields}
+    for run, own in by_run(view, [*samples.values()]).items():
+        for stream in {one.stream for one in own} if run.base is not None else ():
+            found[stream].add(run)
+    return dict(found)
+
+
+def _starts_to_ask_for(view: View, holders: Holders, forecasts: Forecasts) -> list[Run]:
+    """Those that are new to their stream, in each project that has published any such forecast."""
+    found = set[Run]()
+    for name, run in ((name, run) for name, own in forecasts.items() for run in own):
+        if name not in names_of_start(view, run):
+            projects = {one.project for one in holders.found.get(run.name, ()) if one.published}
+            known = (RunName(run.name, one) for one in view.recorded_owners(run.name))
+            projects.update(one.project for one in known if view.record(one).published)
+            found.update(run._replace(project=project) for project in projects)
+    return sorted(found)
 
 
 async def _settle_doubts(
@@ -221,16 +258,18 @@ class _Chooser:
         self._view, self._terms, self._holders, self._summaries = view, terms, holders, summaries
         self.owners = Owners()
 
-    def choose(self, defaults: Defaults, forecasts: set[str]) -> Owners:
-        """Each start under the default names `forecasts` is a run, and is published by itself."""
+    def choose(self, defaults: Defaults, forecasts: Forecasts) -> Owners:
         for name, own in defaults.items():
-            self._decide(name, own, self._summaries.owner_of(name), forecasts)
+            self._decide(name, own, self._summaries.owner_of(name), forecasts.get(name, set()))
         return self.owners
 
     def _decide(
-        self, name: str, defaults: list[str], heard: Owner | None, forecasts: set[str]
+        self, name: str, defaults: list[str], heard: Owner | None, starts: set[Run]
     ) -> None:
-        """`heard` is the owner of that name in another site's summary."""
+        """`heard` is the owner of that name in another site's summary.
+
+        Each of the `starts` of forecasts is a run, and is published by itself.
+        """
         named = self._view.owner_by_name(name)
         here = {
             one for one in (named and named.project, *map(self._here, defaults)) if one is not None
@@ -247,10 +286,20 @@ class _Chooser:
             project = doubt.stand_in(self._terms.projects)
         there = (one for default in defaults for one in self._holders.found.get(default, ()))
         shown = any(one.project == project and name in one.published for one in there)
-        if project and defaults and forecasts.isdisjoint(defaults):
-            shown = shown or all(self._is_published(one, project) for one in defaults)
+        states = {self._state_of(name, run._replace(project=project)) for run in starts if project}
+        if project and defaults and states <= {"published"}:
+            others = set(defaults) - {run.name for run in starts}
+            shown = shown or all(self._is_published(one, project) for one in others)
         owner = named or Owner(project, shown or heard == Owner(project, True))
-        if owner.published and any(self._is_private(name, one, project) for one in defaults):
+        if owner.published and "new" in states and not self._was_published(name, defaults, project):
+            if named:
+                raise Conflict(
+                    f"{name!r} is open only since a published forecast went on under it, and would"
+                    " open this one too. Use another name, or publish that name first"
+                )
+            owner = Owner(project, False)
+        private = (self._is_private(name, one, project) for one in defaults)
+        if owner.published and ("private" in states or any(private)):
             if named:
                 raise Conflict(
                     f"{name!r} is published at this site, and would open a private run of that"
@@ -268,6 +317,24 @@ class _Chooser:
             )
         self.owners.by_name[name] = owner
         self.owners.by_keys.update(dict.fromkeys(defaults, project))
+
+    def _state_of(self, name: str, start: Run) -> Literal["published", "private", "new"]:
+        """By all the names that the forecast has here, or else by any that it has elsewhere."""
+        view, published = self._view, self._view.record(start.of_record).published
+        if here := names_of_start(view, start):
+            owners = (view.owner_by_name(one) or OPEN for one in ([name] if name in here else here))
+            return "published" if all(one.published for one in owners) else "private"
+        there = self._holders.starts.get(start)
+        if there or (start.base is not None and run_name(start.name, start.base) in published):
+            return "published"
+        return "new" if there is None else "private"
+
+    def _was_published(self, name: str, defaults: list[str], project: str) -> bool:
+        """Whether a writer has published that very name, with whatever is yet to come under it."""
+        kinds = self._view.streams_in(name).of_each_kind()
+        names = {*defaults, *(default for one in kinds for default in one.default_names)}
+        recorded = (self._view.record(RunName(one, project)).published for one in names)
+        return self._view.format < 3 or any(name in own for own in recorded)
 
     def _is_published(self, default: str, project: str) -> bool:
         """Whether the run is, under all the names that it has here or else under any elsewhere."""
@@ -329,7 +396,7 @@ class _Chooser:
 def _choose(projects: set[str], terms: Terms, name: str) -> str:
     """The upload's project. `projects` already have its name or keys; "" is open data."""
     if not all(is_member(terms.projects, project) for project in projects):
-        raise Forbidden(NOT_YOURS)
+        raise Forbidden(NOT_OPEN if terms.waives_projects else NOT_YOURS)
     wanted = projects | ({terms.project} if terms.project else set())
     if len(wanted) > 1:
         whose = " and ".join(f"of {one}" if one else "open to all" for one in sorted(projects))
