@@ -159,6 +159,7 @@ class Append(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     checksums: list[int] = []  # of each step's fields. See gateway/writing/checksums.py.
     sizes: list[int] = []  # each step's bytes of GRIB
     mirrored: list[int] = []  # the sequences of steps whose very bytes another site served
+    parts: list[tuple[int, int]] = []  # a sequence, and the checksum of one writer's part of it
 
 
 class Lengthen(Record):

@@ -80,7 +80,11 @@ def test_lost_fields_are_restored_in_place_only_if_they_are_known_to_be_the_same
     eventually(lambda: lake.status()["lost_fields"] == 8)
     with pytest.raises(cubelake.Conflict, match="different bytes"):
         lake.ingest(other.steps([2]))
-    lake.ingest(lost.steps([0]))
+    for part, param in enumerate(["2t", "msl"]):
+        with pytest.raises(cubelake.Conflict), lake.step(part=part, of=2, attempt=0) as step:
+            step.put(other.field(0, param))
+        with lake.step(part=part, of=2, attempt=0) as step:
+            step.put(lost.field(0, param))
     assert not lake.ingest(lost.steps([1]), replace=True).hidden
     lake.ingest(other.steps([2]), replace=True)
     for param in "2t", "msl":  # Half a step has no checksum.

@@ -22,7 +22,7 @@ from cubelake.catalog.simulations import (
 )
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.stream import SAVING, UPLOAD, Stream
+from cubelake.catalog.state.stream import PART, SAVING, UPLOAD, Stream
 from cubelake.catalog.state.tables import Tables
 from cubelake.catalog.state.veils import sequences_in
 from cubelake.model.arrays import distinct
@@ -245,6 +245,8 @@ def _append(state: State, append: r.Append, owners: r.Ownership) -> list[int]:
             numbering.enter(state, new, forgotten_steps(state.tables, new.name, [project]))
     stream, moments = state.tables.streams[append.stream], Moments.unpack(append.moments)
     stream.add_steps(moments, append.expires, append.checksums, append.sizes)
+    if append.parts:
+        stream.parts += np.array(append.parts, PART).tobytes()
     state.note_new_steps()
     rows = np.frombuffer(append.extents, r.APPENDED_EXTENT)
     if newcomers := stream.add_extents(rows["variable"], rows["extent"]):

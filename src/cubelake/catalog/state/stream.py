@@ -44,6 +44,8 @@ SHORT_TRACK = 16 * EXTENT.size  # quicker to take whole than to search
 SAVING = np.dtype([("first", "<i8"), ("entry", "<i8")])  # the first sequence that an entry saved
 UPLOAD = np.dtype([("first", "<i4"), ("last", "<i4"), ("upload", "<u8")])  # the steps that it saved
 
+PART = np.dtype([("sequence", "<i4"), ("checksum", "<u4")])  # as in Append
+
 
 def timeline_rows(counts: Ints, stretches: NDArray[np.void], skipped: Ints | int = 0) -> Ints:
     """Rows in the form of `Moments.pack`: `counts` steps of each stretch, after `skipped`."""
@@ -95,6 +97,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     # Steps that were saved as in `Commit.unchecked`: the first, the last, and when that was saved.
     unchecked: tuple[tuple[int, int, float], ...] = ()
     heirs: dict[int, tuple[tuple[str, int], ...]] = {}  # by sequence, the new steps of a Heir
+    parts: bytes = b""  # PART rows, from the first that has `first_kept`
 
     @property
     def source(self) -> str:
@@ -112,6 +115,10 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     def checksum(self, sequence: int) -> int:
         at = len(self.checksums) - 4 * (self.last + 1 - sequence)
         return struct.unpack_from("<I", self.checksums, at)[0] if at >= 0 else 0
+
+    def has_part(self, sequence: int, checksum: int) -> bool:
+        rows = np.frombuffer(self.parts, PART)
+        return bool(checksum) and checksum in rows["checksum"][rows["sequence"] == sequence]
 
     def is_saved_by(self, upload: int, sequence: int) -> bool:
         rows = np.frombuffer(self.uploads, UPLOAD)
@@ -437,6 +444,9 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         self.savings = self.savings[max(passed - 1, 0) * SAVING.itemsize :]
         passed = int(np.frombuffer(self.uploads, UPLOAD)["last"].searchsorted(self.first_kept))
         self.uploads = self.uploads[passed * UPLOAD.itemsize :]
+        if self.parts:
+            passed = int(np.frombuffer(self.parts, PART)["sequence"].searchsorted(self.first_kept))
+            self.parts = self.parts[passed * PART.itemsize :]
         self.checksums = self.checksums[max(len(self.checksums) - len(self.expiries) // 2, 0) :]
         self.sizes = self.sizes[max(len(self.sizes) - len(self.expiries), 0) :]
         self.next_expiry = float(expiries[live].min(initial=math.inf))

@@ -1,6 +1,7 @@
 """Tells whether fields that are sent again are the lost ones, whose digests went with them.
 
-The catalog has no room for a digest of each field, and keeps one checksum for each step.
+The catalog has no room for a digest of each field, and keeps one checksum for each step, and one
+for each part of a step that several writers sent.
 """
 
 from collections.abc import Iterable, Mapping

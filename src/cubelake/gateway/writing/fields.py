@@ -11,7 +11,7 @@ from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import Run
-from cubelake.gateway.writing.checksums import compare_lost
+from cubelake.gateway.writing.checksums import checksum_of, compare_lost
 from cubelake.grib.naming.streams import is_operational_forecast, simulation_name
 from cubelake.model.field import GRID_FILE_KEY, key_text
 from cubelake.model.moments import Moment
@@ -136,6 +136,7 @@ async def sort_out(
     ]
     sent = {saved.address: one.digest for one, saved in lost}
     are_same = await compare_lost(reader, [saved for _, saved in lost], sent)
+    are_same |= dict.fromkeys(_in_known_parts(pairs) if lost else (), True)
     sorting.unknown = {one.key: saved for one, saved in lost if not are_same.get(saved.address)}
     for (one, other), pair in zip(pairs, sides, strict=True):
         mine, theirs = (digests[side] if isinstance(side, tuple) else side for side in pair)
@@ -151,6 +152,20 @@ async def sort_out(
             sorting.replayed.append((one, other))
     await _find_lost(reader, sorting, digests)
     return sorting
+
+
+def _in_known_parts(pairs: list[tuple[UploadedField, UploadedField | Saved]]) -> list[Address]:
+    """Returns the saved fields of those steps of which the upload repeats one writer's part."""
+    steps = defaultdict(list)
+    for one, saved in pairs:
+        if isinstance(saved, Saved):
+            steps[saved.stream.name, saved.sequence].append((one.digest, saved))
+    return [
+        saved.address
+        for (_, sequence), own in steps.items()
+        if own[0][1].stream.has_part(sequence, checksum_of(digest for digest, _ in own))
+        for _, saved in own
+    ]
 
 
 def refuse_unverified(

@@ -23,9 +23,11 @@ from cubelake.gateway.writing.committing.originals import Original, still_stand
 from cubelake.gateway.writing.committing.owners import Owners, refuse_if_taken
 from cubelake.gateway.writing.committing.replacing import Replacement, Replacer, saved_among
 from cubelake.gateway.writing.committing.restoring import Restorer
+from cubelake.gateway.writing.committing.staged import fields_of
 from cubelake.gateway.writing.committing.steps import (
     Step,
     add_checksums_and_sizes,
+    add_parts,
     appends_for,
     heirs_among,
     is_there,
@@ -70,6 +72,10 @@ class Order:
         """Of the steps that are there. A correction that names no expiry leaves theirs alone."""
         keeps = self.terms.replace and self.terms.expires is None and not self.completes
         return 0.0 if keeps else self.expires
+
+    def parts_in(self, view: View) -> list[list[UploadedField]]:
+        staged = ((step, view.staged[step]) for step, _ in self.completes)
+        return [fields_of(step, [part]) for step, own in staged for part in own.parts.values()]
 
     def still_applies(self, view: View, new: list[UploadedField]) -> bool:
         """Whether the steps that it completes still wait, or those that it is part of are saved."""
@@ -399,6 +405,7 @@ class Committer:
             record.asked = decision.asked
         if view.format >= 4:
             add_checksums_and_sizes(record.appends, steps)
+            add_parts(record.appends, steps, order.parts_in(view))
             mark_mirrored(record.appends, steps, decision.mirrored)
             record.heirs = heirs_among(steps, decision.sorting)
             older = (view.format_of(site) < 4 for site in self._comparer.others)

@@ -137,6 +137,19 @@ def add_checksums_and_sizes(appends: list[Append], steps: dict[Step, list[Upload
         append.sizes = [sum(one.size for one in fields) for fields in own]
 
 
+def add_parts(
+    appends: list[Append], steps: dict[Step, list[UploadedField]], parts: list[list[UploadedField]]
+) -> None:
+    """Gives each step the checksums of the parts that it was sent in."""
+    places = {one.key: place for place, part in enumerate(parts) for one in part}
+    for append in appends if places else ():
+        for sequence in range(append.after + 1, append.after + 1 + len(append.expires)):
+            digests = defaultdict(list)
+            for one in steps[append.stream, sequence]:
+                digests[places.get(one.key)].append(one.digest)
+            append.parts += [(sequence, checksum_of(own)) for own in digests.values()]
+
+
 def mark_mirrored(
     appends: list[Append], steps: dict[Step, list[UploadedField]], alike: Container[Key]
 ) -> None:
