@@ -1,6 +1,6 @@
 # 228. A correction outlives its neighbours
 
-**Status:** partly fixed.
+**Status:** fixed.
 
 **Found by** a model that reproduced the known issues.
 
@@ -9,11 +9,11 @@
 
 **Cause.** The default expiry applied to corrections too. `extend` added up each site's expired steps. A site infers an undeclared schedule from its own steps.
 
-**Fix.** A correction that names no expiry gives each step that of the fields it replaces, and lengthens nothing that it repeats. One in parts still gets the default.
+**Fix.** A correction that names no expiry gives each step that of the fields it replaces, and lengthens nothing that it repeats.
 `extend` counts a step as expired only if no site has it.
 
-The copy's schedule stays open. Giving it the original's spacing would refuse every copy that is meant to be thinner, such as the midnights of an hourly run.
+From format 4 on, a copy takes its original's spacing between its own first and last steps, so it is judged alone as it is beside the original.
 
-**Cost.** A correction no longer extends its step by itself.
+**Cost.** A correction no longer extends its step by itself. A copy that is meant to be thinner, such as the midnights of an hourly run, must be read by its own times or be declared. Copies from before format 4 keep their own spacing until `copy` is called again.
 
-**Tests.** `tests/cluster/simulations/test_amending.py`, which also shows the open case.
+**Tests.** `tests/cluster/simulations/test_amending.py`.

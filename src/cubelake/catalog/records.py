@@ -380,6 +380,13 @@ class Declare(Record):
     schedule: bytes
 
 
+class CopySpacing(Record):
+    """These variables have copies from a site whose steps showed this Schedule."""
+
+    variables: list[int]
+    original: bytes
+
+
 class Relabelling(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     """From each step of `firsts` on, a variable's fields belong to the one in `becomes`."""
 
@@ -479,6 +486,7 @@ AnyRecord = (
     | NoteWriter
     | NoteRivals
     | Declare
+    | CopySpacing
     | Relabel
     | Abandon
     | Expire

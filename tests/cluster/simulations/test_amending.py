@@ -7,7 +7,7 @@ import eccodes
 import pytest
 
 import cubelake
-from tests.lake import Simulation, eventually
+from tests.lake import BOX, Simulation, eventually
 
 DAY = 86400
 
@@ -246,12 +246,33 @@ def test_a_published_run_is_not_made_private_by_a_copy_beside_another_of_its_nam
     assert not outsider.download(shown.request([0], site="lynx"), partial=True).partial
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a copy infers its own schedule")
 def test_a_copy_of_every_other_day_keeps_the_runs_spacing(lake):
     run = Simulation("m015")
     lake.ingest(run.steps(range(5)))
     lake.copy(run.request([0, 2, 4]), "lynx")
-    assert lake.download(run.request([]) | {"date": "all", "site": "lynx"}, partial=True).partial
+    request = run.request([], feature=BOX) | {"date": "all", "site": "lynx"}
+    before = lake.extract(request, partial=True)
+    assert sum(one.count for one in before.missing) == 4
+    lake.declare({"expver": run.expver}, "2d")
+    run.check(lake.extract(request), [0, 2, 4])
+    assert lake.extract(request, as_of=before.snapshot, partial=True).missing == before.missing
+
+
+def test_a_copy_of_the_middle_of_a_run_is_whole(lake):
+    run = Simulation("m023")
+    lake.ingest(run.steps(range(6)))
+    for days in [2], [2, 3]:
+        lake.copy(run.request(days), "lynx")
+        request = run.request([], feature=BOX) | {"date": "all", "site": "lynx"}
+        run.check(lake.extract(request), days)
+
+
+def test_a_copy_of_a_forecasts_first_steps_is_whole_unless_it_skips_some(lake):
+    for expver, steps, missing in ("m080", "0/6/12", 0), ("m081", "0/12/24", 2):
+        lake.ingest([forecast(expver, 20240101, step) for step in range(0, 49, 6)])
+        lake.copy({"expver": expver, "step": steps}, "lynx")
+        answer = lake.download({"expver": expver, "step": "all", "site": "lynx"}, partial=True)
+        assert (len(answer.messages()), sum(one.count for one in answer.missing)) == (3, missing)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each site expires its own part")

@@ -17,6 +17,7 @@ from cubelake.catalog.simulations import cursors, elsewhere, hiding, projects, r
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Known
 from cubelake.errors import CubelakeError
+from cubelake.query import Schedule
 from cubelake.query.schedules.declared import Declarations
 
 
@@ -93,6 +94,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
             _define(state, record)
         case r.Declare():
             scheduling.declare(state, record.variables, Declarations.unpack(record.schedule))
+        case r.CopySpacing():
+            scheduling.copy_spacing(state, record.variables, Schedule.unpack(record.original))
         case r.Expire():
             commits.expire(state, record.now)
         case r.Forget():

@@ -143,6 +143,18 @@ def declared_by(
     return {number: packed(now[number], declared) for number, declared in then.items()}
 
 
+def copy_spacing(state: State, variables: list[int], original: Schedule) -> None:
+    """Makes the steps that a copy has left out between its own count as gaps."""
+    knowns, ended = state.tables.variables, {}
+    spaced = functools.cache(lambda packed: Schedule.unpack(packed).spaced_like(original).pack())
+    for number in variables:
+        if (known := knowns[number]).latest and spaced(known.cadence) != known.cadence:
+            ended[number] = known
+            knowns[number] = replace(known, cadence=spaced(known.cadence), rescheduled=state.index)
+    _note_rescheduled(state, ended)
+    state.note_reshaped(list(ended))
+
+
 def note_restart(state: State, variables: list[int], first: Moment, last_base: float) -> None:
     """The steps from `first` to that base are superseded. If that is all, inference restarts.
 
@@ -172,14 +184,14 @@ def note_restart(state: State, variables: list[int], first: Moment, last_base: f
 
 
 def _note_rescheduled(state: State, ended: dict[int, Known]) -> None:
-    """Keeps the schedules that may count superseded steps, since `as_it_was` counts none."""
+    """Keeps the schedules that may count superseded or uncopied steps, unlike `as_it_was`."""
     if state.tables.format < 4 or not ended:
         return
-    has_hidden = functools.cache(lambda streams: streams.any_amended)
+    may_differ = functools.cache(lambda own: own.any_amended or any(one.copied for one in own))
     alike: defaultdict[tuple[int, bytes], list[int]] = defaultdict(list)
     for number, known in ended.items():
         is_past = known.latest and known.rescheduled < state.index
-        if is_past and has_hidden(state.streams_of[number]):
+        if is_past and may_differ(state.streams_of[number]):
             alike[known.rescheduled, known.cadence].append(number)
     kept = state.tables.rescheduled
     kept += [

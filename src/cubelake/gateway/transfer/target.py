@@ -9,7 +9,7 @@ import contextlib
 from collections import defaultdict
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import Declare
+from cubelake.catalog.records import CopySpacing, Declare
 from cubelake.errors import Conflict, NotFound, Unavailable
 from cubelake.flow.fair_queue import FairQueue
 from cubelake.flow.tasks import all_of
@@ -70,6 +70,7 @@ class Copier:
                 continue
             pauses = list(PAUSES)
             await self._declare(offers)
+            await self._copy_spacing(offers)
         # Steps that were written here come with no offer, and are to be kept as long.
         lengthen = Amend(steps, self._ingest.expiry(expires))
         kept = await self._routes.ask(self._routes.here, lengthen, expected=2.0)
@@ -139,6 +140,16 @@ class Copier:
                 news[declared].append(number)
         for declared, numbers in news.items():
             await self._catalog.propose(Declare(numbers, declared.pack()))
+
+    async def _copy_spacing(self, offers: dict[str, Offer]) -> None:
+        view, alike = self._catalog.view, defaultdict(list)
+        for offer in offers.values() if view.format >= 4 else ():
+            for theirs, packed in offer.schedules.items():
+                if (number := view.numbers.get(offer.variables[theirs].identity)) is not None:
+                    alike[view.cadence(number), packed].append(number)
+        for (packed, original), numbers in alike.items():
+            if (own := Schedule.unpack(packed)) != own.spaced_like(Schedule.unpack(original)):
+                await self._catalog.propose(CopySpacing(numbers, original))
 
 
 def _terms(offers: dict[str, Offer], expires: str | None) -> Terms:

@@ -180,6 +180,28 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
             whole = replace(whole, first_days=tuple(sorted(days)[:FIRST_DAYS_KEPT]))
         return replace(whole, declared=self.declared, earlier=tuple(earlier[:MOST_EARLIER]))
 
+    def spaced_like(self, original: "Schedule") -> "Schedule":
+        """A copy is due as often as its original, but its forecasts may be shorter."""
+        if self.empty or original.empty:
+            return self
+        both = Schedule.merged(frozenset([self.pack(), self._cut_to_own_steps(original).pack()]))
+        own, theirs = (
+            [(until, part._demands) for until, part in (*one.earlier, (LATEST, one))]
+            for one in (self, both)
+        )
+        return self if own == theirs else both
+
+    def _cut_to_own_steps(self, other: "Schedule") -> "Schedule":
+        leads, (first, last) = unpack_set(other.packed_leads), self.lead_bounds
+        leads = leads[(first <= leads) & (leads <= last)]
+        return replace(
+            other,
+            packed_leads=pack_set(leads) if len(leads) else self.packed_leads,
+            declared=Declarations(),
+            longest_steps=self.longest_steps,
+            earlier=tuple((until, self._cut_to_own_steps(part)) for until, part in other.earlier),
+        )
+
     def beside(self, leads: Ints) -> "Schedule":
         """A run's parameters thin out together, so it is due at these leads of the others too."""
         own = inferred_steps(self.packed_leads, False)
