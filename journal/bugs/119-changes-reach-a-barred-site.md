@@ -1,6 +1,6 @@
 # 119. `declare` and `free` change a site that the token may not write
 
-**Status:** fixed for `declare` and `free`. Restarts and corrections are unchanged, since no check of rights can stop a stranger and let a job move.
+**Status:** fixed for `declare` and `free`. Open for restarts and corrections: a fix was tried on real processes and undone, since it stopped jobs from moving.
 
 **Found by** a model testing access and bad input.
 
@@ -20,8 +20,11 @@ A moved job and a stranger show the same thing: a token for the second site, and
 - Asking for the subject that first wrote the run would refuse a colleague's restart, and a token that was issued under another name. A site's admin can issue any subject, so it would prove little.
 - Letting the other site ignore the claim would leave two attempts readable for good.
 
+The first was built, for open runs only: the commit asked for the right at each site whose preview hid anything. The stranger got `Forbidden`. But so did a job that restarted at its new site, and a writer whose own run an admin had copied.
+With the other site stopped, the stranger still hid its steps. Asking for the right at silent sites too closed that, and refused the restart behind a cut that the manual describes.
+
 Behind a cut none of these can be checked. A project is what says whose a run is, and it keeps strangers out at every site.
 
 **Cost.** None.
 
-**Tests.** `tests/cluster/simulations/test_amending.py`. The open case is in `tests/cluster/simulations/test_reach_of_changes.py`.
+**Tests.** `tests/cluster/simulations/test_amending.py`. The open case is in `tests/cluster/simulations/test_reach_of_changes.py`. The test after it makes the same call for a job that moves, and must succeed.

@@ -30,6 +30,20 @@ def test_a_restart_hides_nothing_at_a_site_that_its_token_may_not_write(lake):
     assert not lake.download(run.request([1]), partial=True).partial
 
 
+def test_a_job_moves_and_corrects_its_copies_with_a_token_for_one_site(lake):
+    old, new, fixed = (Simulation("r003", seed=seed) for seed in range(3))
+    orca, lynx = (
+        lake.with_token(lake.issue_token(f"model-at-{site}", "write", site)["token"])
+        for site in ("orca", "lynx")
+    )
+    lynx.ingest(old.steps([0, 1]), "lynx")
+    orca.ingest(new.steps([0]), "orca", supersede=True)
+    assert not lake.download(old.request([1]), partial=True)
+    lynx.copy({"expver": old.expver}, "lynx")
+    orca.ingest(fixed.steps([0]), "orca", replace=True)
+    fixed.check_readable(lake, [0])
+
+
 def test_reinstating_at_one_site_brings_back_no_version_that_another_has_replaced(lake):
     bad, good = Simulation("r002"), Simulation("r002", seed=1)
     lake.ingest(bad.steps([0]), "orca")
