@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from cubelake.catalog import records
+from cubelake.errors import BadRequest
 from cubelake.gateway.simulations.owning import Holders
 from cubelake.gateway.writing.committing.owners import find_owners
 from cubelake.gateway.writing.fields import Terms, UploadedField
@@ -31,3 +32,18 @@ def test_a_forgotten_run_goes_on_in_its_project(projects, owner):
     summaries = SimpleNamespace(owner_of=lambda name: None)
     found = find_owners(Catalog(orca), registry, summaries, [field], Terms(projects=projects))
     assert asyncio.run(found).project_of(field) == owner
+
+
+@pytest.mark.parametrize("terms", [Terms(projects=None), Terms(has_rescued=True)])
+def test_a_run_that_a_rescue_may_have_lost_names_its_project_though_a_site_is_silent(terms):
+    orca = Site("orca")
+    orca.state.tables.may_lack_runs = True
+    registry = SimpleNamespace(
+        is_alone=False,
+        owners_elsewhere=lambda names: asyncio.sleep(0, Holders(silent=True, unacquainted=True)),
+        starts_elsewhere=lambda starts: asyncio.sleep(0, {}),
+    )
+    summaries = SimpleNamespace(owner_of=lambda name: None)
+    field = UploadedField(0, NAME, (0, 0), None, 1, None)
+    with pytest.raises(BadRequest, match="rescue has lost"):
+        asyncio.run(find_owners(Catalog(orca), registry, summaries, [field], terms))

@@ -25,3 +25,19 @@ def test_a_rival_that_returns_after_a_cut_is_noted(make_cluster):
     orca.reinstate(run.request([1], site="orca"))
     cluster.links.heal("orca", "lynx")
     eventually(lambda: has_noted("orca", run))
+
+
+def test_a_field_stays_withdrawn_once_its_successor_from_behind_a_cut_has_expired(make_cluster):
+    cluster = make_cluster(sites=["orca", "lynx"], nodes=1, copies=1)
+    orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
+    run, both = Simulation("gone"), Simulation("gone").request([0, 1])
+    orca.ingest(run.steps([0, 1]))
+    orca.withdraw(both, reason="wrong")
+    cluster.links.cut("orca", "lynx")
+    lynx.ingest(Simulation("gone", seed=1).steps([1]), expires="1s")
+    eventually(lambda: not list(lynx.keys(both | {"site": "lynx"}, partial=True)))
+    cluster.links.heal("orca", "lynx")
+    eventually(lambda: orca.reinstate(both, site="orca", dry_run=True).steps == 1)
+    assert orca.reinstate(both, site="orca").steps == 1
+    run.check_readable(orca, [0])
+    assert not orca.download(run.request([1]), partial=True)
