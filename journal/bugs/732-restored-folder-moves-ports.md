@@ -1,0 +1,13 @@
+# A deploy from a restored folder moves ports, and stops a sound site
+
+**Status.** Open. No data is lost, unless the error's advice is followed.
+
+**Found by.** A model testing the operator's tools.
+
+**How it showed.** The manual says that `deploy` keeps the ports, and to deploy once after restoring `federation` from a backup. After a backup, a site was added with one gateway, and later got a gateway on its other two machines. The backup was restored, and the same `hosts.yaml` deployed. Six running processes got other ports in the config, and the site served nothing, also after another deploy. Its error said to start the two sound nodes on empty folders if they are lost. Restarting all its processes brought it back, with two gateways at new URLs, and one member of etcd unable to join. With a current backup nothing changed.
+
+**Cause.** Ports are handed out in the order in which processes arrive, and only the folder's `lake.yaml` records them. `_Planner` in `security/federation/layout.py` gives those that the backup lacks the first free ports, gateways first. The gateways reload, and look for nodes and members where none listens. By reading, the folder of a renamed node and a catalog that was left to be chosen are forgotten in the same way. The fix for [a restored folder](641-restored-operator-folder-stops-site.md) covered only the revisions.
+
+**Fix.** None yet. The manual could say to back up after every deploy, and to take `lake.yaml` from a machine after a restore. Or each role could have its own range of ports.
+
+**Tests.** `test_a_restored_folder_gives_running_processes_the_ports_that_they_have` in `tests/security/test_redeploying.py`, which is expected to fail.

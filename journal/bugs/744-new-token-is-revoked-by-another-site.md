@@ -1,0 +1,13 @@
+# After clocks were ahead, another site can revoke a subject's new token
+
+**Status.** Open. The fix for [the folder's token](607-folder-token-outlives-revocation.md) caused it.
+
+**Found by.** A model testing the operator's tools.
+
+**How it showed.** `revoke --subject` ends only the tokens that were issued so far. A subject was revoked while Kestrel's clocks were 30 days ahead. With the clocks right again, Kestrel issued it a new token, which worked there. It was shown at Orca at once, and refused as revoked. From then on it was refused at Kestrel too, though nobody had revoked it. Without the jump it went on working. The window is about a second, or by reading as long as a cut between the sites lasts.
+
+**Cause.** The new token is dated just after the revocation, and so in the future. A site that has not yet heard of the issue takes it for a folder's token from a fast clock (`Access._is_postdated`), and `record_postdated` then revokes its id at every site.
+
+**Fix.** None yet. A token that a gateway has issued could say so, since its date is a place among the revocations and no clock's.
+
+**Tests.** `test_a_new_token_works_at_a_site_that_has_not_heard_of_it` in `tests/operations/test_tokens_across_sites.py`, which is expected to fail.

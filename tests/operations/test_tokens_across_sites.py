@@ -1,0 +1,73 @@
+"""What one site knows of the tokens that another has issued or revoked."""
+
+import time
+
+import pytest
+
+from checks.promises.faults.clocks import Clocks
+from tests.lake import eventually
+from tests.operations.test_missed_deploys import ORCA, install, soon
+from tests.operations.test_out_of_step import FIRST
+
+SITES = ["kestrel", "orca"]
+
+
+@pytest.fixture
+def after_a_jump(make_cluster, tmp_path):
+    """A lake with many revocations. That of ana was made while Kestrel's clocks were ahead."""
+    cluster, clocks = make_cluster(sites=SITES, nodes=1), Clocks(tmp_path / "clocks")
+    names = cluster.names("kestrel")
+    cluster.kill(*names)
+    cluster.start(*names, env=clocks.environment("kestrel"))
+    lake = cluster.connect("kestrel")
+
+    def shift(seconds):
+        clocks.shift("kestrel", seconds)
+        eventually(lambda: abs(lake.status()["clock_jump"] - seconds) < 600)
+
+    for number in range(60):
+        lake.revoke(subject=f"leaver-{number}")
+    shift(86400)
+    lake.revoke(subject="ana")
+    shift(0)
+    return cluster
+
+
+@pytest.mark.xfail(
+    raises=AssertionError,
+    reason="the sum by which sites compare revocations rounds the last one away",
+)
+def test_a_site_hears_of_a_second_revocation_when_its_link_returns(after_a_jump, ask):
+    cluster, lake = after_a_jump, after_a_jump.connect("kestrel")
+    token = lake.issue_token("ana", "read")["token"]
+    time.sleep(4)  # The sites come to agree. To ask Orca before that would end the token.
+    cluster.links.cut(*SITES)
+    assert lake.revoke(subject="ana")["unreached"] == ["orca"]
+    cluster.links.heal(*SITES)
+    assert soon(lambda: ask(cluster, ORCA, "GET", "/v1/sites", token=token).status == 401, 10)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it is taken for a token from a fast clock"
+)
+def test_a_new_token_works_at_a_site_that_has_not_heard_of_it(after_a_jump, ask):
+    after_a_jump.links.cut(*SITES)
+    token = after_a_jump.connect("kestrel").issue_token("ana", "read")["token"]
+    assert ask(after_a_jump, ORCA, "GET", "/v1/sites", token=token).status == 200
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the site that issued a token keeps its entry"
+)
+def test_a_token_of_a_removed_site_is_listed_while_it_works(make_cluster, ask):
+    cluster = make_cluster(sites=SITES, nodes=1)
+    before, after = cluster.config, cluster.config
+    token = cluster.connect("orca").issue_token("ana", "admin")["token"]
+    cluster.kill(*cluster.names("orca"))
+    del after.sites["orca"]
+    install(cluster, after)
+    ask(cluster, FIRST, "POST", "/v1/admin/reload", {})
+    listed = ask(cluster, FIRST, "GET", "/v1/admin/tokens").json()["tokens"]
+    works = ask(cluster, FIRST, "GET", "/v1/sites", token=token).status == 200
+    install(cluster, before)  # So that all of the cluster is found when it is stopped.
+    assert [one["subject"] for one in listed] == ["ana"] or not works
