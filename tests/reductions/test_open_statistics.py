@@ -1,0 +1,41 @@
+"""Statistics that are known to be wrong, or to be refused without need."""
+
+import pytest
+
+import cubelake
+from tests.client.test_grid_file_versions import outcome
+from tests.client.test_open_doubts import known_to_fail
+from tests.reductions.test_meanings import BOX, POINT, by_day, field
+
+
+@pytest.fixture(scope="module")
+def lake(make_module_cluster):
+    return make_module_cluster(sites=("kestrel",), nodes=1, copies=1).connect()
+
+
+@known_to_fail("where a join changes run, one run's total is subtracted from the other's")
+def test_a_joined_day_has_the_rain_of_one_run(lake):
+    for expver, an_hour, hours in (("0001", 1, 24), ("0002", 2, 72)):
+        keys = {"expver": expver, "paramId": 228228, "stepType": "accum"}
+        steps = range(6, hours + 1, 6)
+        lake.ingest([field(0, keys | {"stepRange": f"0-{at}"}, an_hour * at) for at in steps])
+    request = {"expver": "1/2", "join": "expver", "param": "tp", "step": "all", "feature": POINT}
+    days = outcome(lambda: by_day(lake, request, "daily-total"))
+    assert isinstance(days, cubelake.CubelakeError) or days == {1: 24, 2: 48, 3: 48}
+
+
+@known_to_fail("respiration is taken for a total that cannot fall, as rain is")
+def test_a_total_that_is_negative_by_convention_may_fall(lake):
+    keys = {"expver": "0003", "class": "mc", "paramId": 228082}
+    lake.ingest([field(0, keys | {"step": at}, -at, edition=1) for at in range(0, 49, 6)])
+    request = {"expver": "0003", "step": "all", "feature": POINT}
+    assert outcome(lambda: by_day(lake, request, "daily-total")) == {1: -24, 2: -24}
+
+
+@known_to_fail("a map shows the plain mean of directions")
+def test_winds_around_north_are_not_drawn_as_south(lake, tmp_path):
+    keys = {"expver": "0004", "paramId": 260260}
+    lake.ingest([field(0, keys | {"step": at}, way) for at, way in ((0, 350), (6, 10))])
+    result = lake.extract({"expver": "0004", "step": "all"}, feature=BOX)
+    has_180_on_its_scale = "<!-- 180 -->" in result.plot(tmp_path / "a.svg").read_text()
+    assert not has_180_on_its_scale
