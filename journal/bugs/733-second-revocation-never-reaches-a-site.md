@@ -1,6 +1,6 @@
 # After clocks were ahead, a subject's next revocation may never reach a site that was cut off
 
-**Status.** Open. It is a leak.
+**Status.** Fixed. It is a leak.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A revocation that follows one dated in the future gets the next float after it, so it differs by under a microsecond. Sites compare their revocations by `Access.fingerprint` in `gateway/operations/access.py`, which is their number and their sum. The sum rounds that step away, so both sites seem to agree, and `spread_revocations` sends nothing until some other entry changes.
 
-**Fix.** None yet. Compare a hash of the names and the exact times, or sum the times' bits as integers.
+**Fix.** Sites compare a hash of the names and exact times.
 
-**Tests.** `test_a_site_hears_of_a_second_revocation_when_its_link_returns` in `tests/operations/test_tokens_across_sites.py`. It is expected to fail, but passes by chance when the sum rounds upwards.
+**Cost.** During a rolling upgrade, sites of two releases never seem to agree, and send each other their revocations every second heartbeat.
+
+**Tests.** `test_a_site_hears_of_a_second_revocation_when_its_link_returns` in `tests/operations/test_tokens_across_sites.py`. Without the fix it passes by chance when the sum rounds upwards.

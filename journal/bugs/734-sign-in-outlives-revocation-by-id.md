@@ -1,6 +1,6 @@
 # A sign-in that is revoked by its id goes on working
 
-**Status.** Open. It is a leak.
+**Status.** Fixed. It is a leak.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The id is a hash of the one access token that a gateway saw last (`security/claims.py`). A client that gets 401 renews its token, and the new one has another id.
 
-**Fix.** None yet. Refuse `--id` for a sign-in, and name `--subject`. Or derive the id from the provider's session, where its tokens have a `sid`.
+**Fix.** A sign-in is listed as `sign-in:SUBJECT`. Revoking that id blocks the subject's sign-ins until `readmit`, and leaves its other tokens. Refusing `--id` was rejected, since the manual allows it.
 
-**Tests.** `test_a_sign_in_that_is_revoked_by_its_listed_id_ends` in `tests/security/test_sign_in_orders.py`, which is expected to fail.
+**Cost.** The listed id of a sign-in has another form. Gateways of an earlier release do not heed such a revocation.
+
+**Tests.** `test_a_sign_in_that_is_revoked_by_its_listed_id_ends` in `tests/security/test_sign_in_orders.py`.

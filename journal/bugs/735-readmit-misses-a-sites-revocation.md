@@ -1,6 +1,6 @@
 # `readmit` reports success, and the user stays blocked
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `readmit` in `gateway/http/operations.py` lifts only the revocation with the caller's own scope, and does not look whether another remains.
 
-**Fix.** None yet. Let the lake's admin lift every scope, and give a site's admin `Forbidden` if a wider revocation remains.
+**Fix.** The lake's admin lifts the revocations of every site. A site's admin gets `Forbidden` while one of the whole lake stands.
 
-**Tests.** `test_the_lakes_admin_readmits_a_user_whom_a_sites_admin_revoked` in `tests/security/test_sign_in_orders.py`, which is expected to fail.
+**Cost.** One entry for each site with each readmission.
+
+**Tests.** `test_the_lakes_admin_readmits_a_user_whom_a_sites_admin_revoked` in `tests/security/test_sign_in_orders.py`.

@@ -1,6 +1,6 @@
 # `token list` omits the working tokens that a removed site issued
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `Access.note_token` writes the entry only to the issuing site's catalog, while every site accepts the token.
 
-**Fix.** None yet. Spread the entries with the revocations. Or have the manual say to list the tokens before a site is removed.
+**Fix.** Each site keeps every token's entry. The others are told as it is issued, and all entries are sent again every five minutes.
 
-**Tests.** `test_a_token_of_a_removed_site_is_listed_while_it_works` in `tests/operations/test_tokens_across_sites.py`, which is expected to fail.
+**Cost.** `issue` waits for the other sites, as `revoke` does. A site that is emptied or removed within five minutes of its link's return can still take an entry with it.
+
+**Tests.** `test_a_token_of_a_removed_site_is_listed_while_it_works` in `tests/operations/test_tokens_across_sites.py`.

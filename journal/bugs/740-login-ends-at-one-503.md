@@ -1,6 +1,6 @@
 # `login` ends at one 503 from the provider's proxy
 
-**Status.** Open. The fix for [one timeout](415-login-ends-at-one-timeout.md) left it.
+**Status.** Fixed. The fix for [one timeout](415-login-ends-at-one-timeout.md) left it.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `_post` in `client/net/login.py` takes every HTTP error for a refusal.
 
-**Fix.** None yet. Treat 429 and statuses from 500 as no answer.
+**Fix.** 429 without a reason, and any status from 500, count as no answer. A renewal that meets one keeps its sign-in, as before.
 
-**Tests.** `test_the_wait_for_a_confirmation_outlasts_an_error_of_the_providers_proxy` in `tests/security/test_sign_in_orders.py`, which is expected to fail.
+**Cost.** None.
+
+**Tests.** `test_the_wait_for_a_confirmation_outlasts_an_error_of_the_providers_proxy` in `tests/security/test_sign_in_orders.py`.

@@ -1,6 +1,6 @@
 # After clocks were ahead, another site can revoke a subject's new token
 
-**Status.** Open. The fix for [the folder's token](607-folder-token-outlives-revocation.md) caused it.
+**Status.** Fixed. The fix for [the folder's token](607-folder-token-outlives-revocation.md) caused it.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** The new token is dated just after the revocation, and so in the future. A site that has not yet heard of the issue takes it for a folder's token from a fast clock (`Access._is_postdated`), and `record_postdated` then revokes its id at every site.
 
-**Fix.** None yet. A token that a gateway has issued could say so, since its date is a place among the revocations and no clock's.
+**Fix.** A token whose date is the very next after its subject's revocation was placed there by a gateway, and is not taken for one of a fast clock. Marking all tokens that gateways issue was rejected, since a later revocation at a site that knew of neither would then miss them.
 
-**Tests.** `test_a_new_token_works_at_a_site_that_has_not_heard_of_it` in `tests/operations/test_tokens_across_sites.py`, which is expected to fail.
+**Cost.** A site that has heard neither of the revocation nor of the token, and has an older revocation of that subject, still cannot know and refuses the token.
+
+**Tests.** `test_a_new_token_works_at_a_site_that_has_not_heard_of_it` in `tests/operations/test_tokens_across_sites.py`.

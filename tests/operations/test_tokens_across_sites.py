@@ -33,32 +33,22 @@ def after_a_jump(make_cluster, tmp_path):
     return cluster
 
 
-@pytest.mark.xfail(
-    raises=AssertionError,
-    reason="the sum by which sites compare revocations rounds the last one away",
-)
 def test_a_site_hears_of_a_second_revocation_when_its_link_returns(after_a_jump, ask):
     cluster, lake = after_a_jump, after_a_jump.connect("kestrel")
     token = lake.issue_token("ana", "read")["token"]
-    time.sleep(4)  # The sites come to agree. To ask Orca before that would end the token.
+    time.sleep(4)  # The sites come to agree.
     cluster.links.cut(*SITES)
     assert lake.revoke(subject="ana")["unreached"] == ["orca"]
     cluster.links.heal(*SITES)
     assert soon(lambda: ask(cluster, ORCA, "GET", "/v1/sites", token=token).status == 401, 10)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it is taken for a token from a fast clock"
-)
 def test_a_new_token_works_at_a_site_that_has_not_heard_of_it(after_a_jump, ask):
     after_a_jump.links.cut(*SITES)
     token = after_a_jump.connect("kestrel").issue_token("ana", "read")["token"]
     assert ask(after_a_jump, ORCA, "GET", "/v1/sites", token=token).status == 200
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the site that issued a token keeps its entry"
-)
 def test_a_token_of_a_removed_site_is_listed_while_it_works(make_cluster, ask):
     cluster = make_cluster(sites=SITES, nodes=1)
     before, after = cluster.config, cluster.config
@@ -70,4 +60,4 @@ def test_a_token_of_a_removed_site_is_listed_while_it_works(make_cluster, ask):
     listed = ask(cluster, FIRST, "GET", "/v1/admin/tokens").json()["tokens"]
     works = ask(cluster, FIRST, "GET", "/v1/sites", token=token).status == 200
     install(cluster, before)  # So that all of the cluster is found when it is stopped.
-    assert [one["subject"] for one in listed] == ["ana"] or not works
+    assert [one["subject"] for one in listed] == ["ana"] and works

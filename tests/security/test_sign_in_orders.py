@@ -43,19 +43,24 @@ def is_let_in(cluster, token=None):
     return True
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it ends one token, which the client then renews"
-)
 def test_a_sign_in_that_is_revoked_by_its_listed_id_ends(cluster, provider, run_cli):
     log_in(cluster, provider, "ana")
     [listed] = tokens_of(cluster, "ana")
-    said = run_cli("token", "revoke", cluster, "--id", listed["id"], check=False)
-    assert "--subject" in said.stderr or not is_let_in(cluster)
+    issued = (admin := cluster.connect()).issue_token("ana", "read")["token"]
+    assert not run_cli("token", "revoke", cluster, "--id", listed["id"]).stderr
+    assert not is_let_in(cluster) and is_let_in(cluster, issued)
+    admin.readmit("ana")
+    assert is_let_in(cluster, provider.token("ana"))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it lifts only revocations of the admin's own scope"
-)
+def test_a_sites_admin_cannot_readmit_whom_the_lakes_admin_revoked(cluster):
+    admin = cluster.connect()
+    local = admin.with_token(admin.issue_token("kim", "admin", "orca")["token"])
+    admin.revoke(subject="zoe")
+    with pytest.raises(cubelake.Forbidden, match="whole lake"):
+        local.readmit("zoe")
+
+
 def test_the_lakes_admin_readmits_a_user_whom_a_sites_admin_revoked(cluster, provider):
     admin = cluster.connect()
     local = admin.with_token(admin.issue_token("kim", "admin", "orca")["token"])
@@ -65,7 +70,6 @@ def test_the_lakes_admin_readmits_a_user_whom_a_sites_admin_revoked(cluster, pro
     assert is_let_in(cluster, provider.token("max"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a 503 counts as a refusal")
 def test_the_wait_for_a_confirmation_outlasts_an_error_of_the_providers_proxy():
     prompt = {"device_code": "d", "user_code": "u", "verification_uri": "", "expires_in": 9}
     answers = [(200, prompt | {"interval": 0}), (503, "busy"), (200, {"access_token": "t"})]

@@ -23,7 +23,7 @@ from cubelake.gateway.locator import Locator
 from cubelake.gateway.operations.access import Access
 from cubelake.gateway.operations.metrics import Metrics
 from cubelake.gateway.operations.status import Reporter
-from cubelake.gateway.operations.token_list import TokenLister
+from cubelake.gateway.operations.token_list import SPREAD_EVERY, TokenLister
 from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.other_sites.summaries import Summaries
@@ -213,6 +213,7 @@ class Gateway:
         repeat(lambda: record_edition(catalog, gateways), beat)
         repeat(self.access.spread_revocations, 2 * beat)
         repeat(self.access.record_postdated, 2 * beat)
+        repeat(self.token_lister.spread, SPREAD_EVERY)
 
     async def stop(self) -> None:
         self.background.cancel()

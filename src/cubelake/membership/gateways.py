@@ -33,7 +33,7 @@ class Presence(msgspec.Struct):
     incarnation: int
     ready: bool
     oldest_pin: int | None
-    revocations: tuple[int, float]  # their count, and the sum of their times
+    revocations: tuple[int, float]  # their count, and a hash of them
     repairs_waiting: int
     repairs_sweeping: int
     config: int  # its fingerprint

@@ -82,7 +82,7 @@ def issue(
 
 @token.command()
 @click.argument("lake")
-@click.option("--id", "token_id", help="One token, by the id that `issue` printed.")
+@click.option("--id", "token_id", help="One token or sign-in, by the id that `list` prints.")
 @click.option("--subject", help="Every token issued so far to this subject, and its sign-ins.")
 @click.option("--site", help="Enter by this site's gateways.")
 @access_options

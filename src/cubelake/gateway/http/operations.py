@@ -171,7 +171,7 @@ async def issue_token(request: web.Request) -> web.Response:
     )
     identity = tokens.verify(secret, token, 0.0)
     await confirm(request)  # The token's own entry may have come after the admin's revocation.
-    await gateway.access.note_token(identity)
+    await gateway.token_lister.add(identity)
     note(issued=identity.id, to=identity.subject, role=identity.role, site=identity.site)
     note(projects=identity.projects)
     return reply({"token": token, "id": identity.id, "expires": identity.expires})
@@ -185,9 +185,9 @@ async def list_tokens(request: web.Request) -> web.Response:
 @routes.post("/v1/admin/readmissions")
 async def readmit(request: web.Request) -> web.Response:
     admin = authorize(request, "admin")
-    name = revocation_name(admin.site, None, (await read_body(request, Readmission)).subject)
-    note(readmitted=name)
-    return reply({"unreached": await request.app[GATEWAY].access.readmit(name)})
+    subject = (await read_body(request, Readmission)).subject
+    note(readmitted=revocation_name(admin.site, None, subject))
+    return reply({"unreached": await request.app[GATEWAY].access.readmit(admin.site, subject)})
 
 
 @routes.post("/v1/admin/revocations")
@@ -196,8 +196,7 @@ async def revoke(request: web.Request) -> web.Response:
     order = await read_body(request, Revocation)
     if (order.id is None) == (order.subject is None):
         raise BadRequest("give either a token's `id` or a `subject`")
-    name = revocation_name(admin.site, order.id, order.subject)
-    note(revoked=name)
+    note(revoked=revocation_name(admin.site, order.id, order.subject))
     gateway = request.app[GATEWAY]
     await gateway.token_lister.require_revocable(admin, order.id, order.subject)
-    return reply({"unreached": await gateway.access.revoke(name, order.subject)})
+    return reply({"unreached": await gateway.access.revoke(admin.site, order.id, order.subject)})

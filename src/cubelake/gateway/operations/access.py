@@ -6,12 +6,14 @@ import math
 from collections.abc import Collection
 from pathlib import Path
 
+import msgspec
+import xxhash
 from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import NoteToken, Revoke
+from cubelake.catalog.records import Revoke
 from cubelake.config import LakeConfig
-from cubelake.errors import Unauthorized, Unavailable
+from cubelake.errors import Forbidden, Unauthorized, Unavailable
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.host.process import Background
@@ -24,6 +26,8 @@ from cubelake.security.tokens import KNOWN_TOKENS, Identity
 from cubelake.transport import Call, Credentials
 from cubelake.transport.server import Handlers
 
+SIGN_IN = "sign-in:"
+
 
 class MergeRevocations(Call[None]):
     tokens: dict[str, float]
@@ -33,6 +37,16 @@ def revocation_name(scope: str | None, token_id: str | None, subject: str | None
     """With a site as its scope, a revocation touches only tokens that are confined to that site."""
     name = f"subject:{subject}" if token_id is None else f"id:{token_id}"
     return name if scope is None else f"site:{scope}/{name}"
+
+
+def listed_id(identity: Identity) -> str:
+    """A sign-in has one id for all its tokens, since its client renews any that is refused."""
+    return SIGN_IN + identity.subject if identity.signed_in else identity.id
+
+
+def _blockers(scope: str | None, subject: str) -> list[str]:
+    """The revocations that keep a subject from signing in."""
+    return [revocation_name(scope, None, subject), revocation_name(scope, SIGN_IN + subject, None)]
 
 
 def last_issue_name(subject: str) -> str:
@@ -112,15 +126,17 @@ class Access:
         """As a folder's token is if the operator's clock was fast. Its date then proves nothing."""
         if identity.signed_in or identity.issued <= now + CLOCK_LEEWAY:
             return False
-        return identity.issued > self._catalog.view.revoked.get(
-            last_issue_name(identity.subject), 0
-        )
+        revoked = self._catalog.view.revoked
+        names = (revocation_name(scope, None, identity.subject) for scope in (None, identity.site))
+        # A gateway places a new token just after its subject's revocation, whatever that date is.
+        placed = max(math.nextafter(revoked.get(name, 0.0), math.inf) for name in names)
+        return identity.issued > max(placed, revoked.get(last_issue_name(identity.subject), 0))
 
     async def record_postdated(self) -> None:
         """Keeps such a token from outliving a revocation, earlier or later, when its date comes."""
         for token in list(self._postdated.values()):
             if self.is_revoked(replace(token, issued=0.0)):
-                await self._announce(revocation_name(None, token.id, None), self._nodes.now())
+                await self._announce({revocation_name(None, token.id, None): self._nodes.now()})
             else:
                 await self._catalog.propose(Revoke({last_issue_name(token.subject): token.issued}))
             del self._postdated[token.id]
@@ -155,14 +171,19 @@ class Access:
             since = revoked.get(name, -1.0)
             if identity.issued <= since or revocation_name(scope, identity.id, None) in revoked:
                 return True
-            # The provider goes on giving new tokens, so these are refused whenever it gave them.
-            if identity.signed_in and since > revoked.get(readmission_name(name), 0.0):
-                return True
-        return False
+        # The provider goes on giving new tokens, so these are refused whenever it gave them.
+        scopes = {None, identity.site} if identity.signed_in else ()
+        return any(self._blocks(scope, identity.subject) for scope in scopes)
+
+    def _blocks(self, scope: str | None, subject: str) -> bool:
+        revoked = self._catalog.view.revoked
+        readmitted = revoked.get(readmission_name(revocation_name(scope, None, subject)), 0.0)
+        return any(revoked.get(name, -1.0) > readmitted for name in _blockers(scope, subject))
 
     def fingerprint(self) -> tuple[int, float]:
         revoked = self._catalog.view.revoked
-        return len(revoked), math.fsum(revoked.values())
+        packed = msgspec.msgpack.encode(dict(revoked), order="deterministic")
+        return len(revoked), float(xxhash.xxh3_64_intdigest(packed) >> 12) if revoked else 0.0
 
     async def record_issue(self, subject: str, site: str | None) -> float:
         """Returns a new token's place among revocations: after those known here, and no others.
@@ -174,32 +195,36 @@ class Access:
         await self._catalog.propose(Revoke({last_issue_name(subject): when}))
         return when
 
-    async def note_token(self, identity: Identity) -> None:
-        """Keeps what a new token says, for `token list`."""
-        if self._catalog.format >= 3:
-            await self._catalog.propose(
-                NoteToken(identity, self._nodes.clock.surely_passed() or 0.0)
-            )
-
-    async def revoke(self, name: str, subject: str | None) -> list[str]:
+    async def revoke(
+        self, scope: str | None, token_id: str | None, subject: str | None
+    ) -> list[str]:
         """Returns the sites that could not be told yet. They are told when they return."""
-        nodes = self._nodes
+        nodes, name = self._nodes, revocation_name(scope, token_id, subject)
         # Never behind the site's clocks, each of which was read at most a round trip earlier.
         latest = nodes.now() + max((node.round_trip for node in nodes.up()), default=0.0)
         # The clocks may have been ahead when one of the subject's tokens was issued.
         earlier = [name] if subject is None else [name, last_issue_name(subject)]
-        earlier.append(readmission_name(name))
-        return await self._announce(name, await self._after_revocations(earlier, latest))
+        blocked = subject or (token_id or "").removeprefix(SIGN_IN)
+        earlier.append(readmission_name(revocation_name(scope, None, blocked)))
+        return await self._announce({name: await self._after_revocations(earlier, latest)})
 
-    async def readmit(self, name: str) -> list[str]:
+    async def readmit(self, scope: str | None, subject: str) -> list[str]:
         """Lets a revoked subject sign in again. Returns the sites that could not be told yet."""
-        when = await self._after_revocations([name], self._nodes.now())
-        return await self._announce(readmission_name(name), when)
+        await self._catalog.sync()
+        if scope and self._blocks(None, subject):
+            raise Forbidden(
+                f"{subject!r} was revoked for the whole lake: ask an admin of all of it"
+            )
+        scopes = [scope] if scope else [None, *self._routes.sites]
+        names = [name for own in scopes for name in _blockers(own, subject)]
+        when = await self._after_revocations(names, self._nodes.now())
+        lifted = (readmission_name(revocation_name(own, None, subject)) for own in scopes)
+        return await self._announce(dict.fromkeys(lifted, when))
 
-    async def _announce(self, name: str, when: float) -> list[str]:
-        await self._catalog.propose(Revoke({name: when}))
+    async def _announce(self, news: dict[str, float]) -> list[str]:
+        await self._catalog.propose(Revoke(news))
         sites = list(self._routes.sites)
-        told = await self._tell(sites, {name: when})
+        told = await self._tell(sites, news)
         return [site for site in sites if site not in told]
 
     async def spread_revocations(self) -> None:

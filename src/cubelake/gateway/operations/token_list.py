@@ -3,9 +3,10 @@
 import msgspec
 
 from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import NoteToken
 from cubelake.errors import Forbidden
 from cubelake.flow.tasks import answers_from
-from cubelake.gateway.operations.access import Access
+from cubelake.gateway.operations.access import Access, listed_id
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
@@ -15,6 +16,7 @@ from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
 SIBLING_WAIT = 1.0
+SPREAD_EVERY = 300.0  # seconds, for the sites that were silent when a token was issued
 
 
 class SiteTokens(msgspec.Struct):
@@ -30,6 +32,15 @@ class ListSignIns(Call[list[Identity]]):
     """Only a gateway's memory has these, so that a sign-in writes nothing to the catalog."""
 
 
+class NoteTokens(Call[None]):
+    """Every site keeps each token's entry, since the token outlives the site that issued it."""
+
+    tokens: list[Identity]
+
+    def needs_format(self) -> int:
+        return 4
+
+
 class TokenLister:
     def __init__(
         self, catalog: Replica, nodes: Nodes, gateways: Gateways, routes: Routes, access: Access
@@ -37,6 +48,26 @@ class TokenLister:
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
         self._routes, self._access = routes, access
         self.handlers: Handlers = {ListSiteTokens: self._of_site, ListSignIns: self._sign_ins}
+        self.handlers[NoteTokens] = lambda call, body: self._note(call.tokens)
+
+    async def add(self, token: Identity) -> None:
+        await self._note([token])
+        await self._tell([token])
+
+    async def spread(self) -> None:
+        if self._catalog.ready and self._gateways.leads():
+            await self._tell(self._catalog.view.issued_tokens)
+
+    async def _tell(self, tokens: list[Identity]) -> None:
+        others = [site for site in self._routes.sites if tokens and site != self._routes.here]
+        await answers_from(others, lambda s: self._routes.ask(s, NoteTokens(tokens), expected=1.0))
+
+    async def _note(self, tokens: list[Identity]) -> None:
+        known = {one.id for one in (await self._catalog.sync()).issued_tokens}
+        passed = self._nodes.clock.surely_passed() or 0.0
+        for token in tokens if self._catalog.format >= 3 else ():
+            if token.id not in known and token.expires > passed:
+                await self._catalog.propose(NoteToken(token, passed))
 
     async def list_for(self, admin: Identity) -> TokenList:
         """The unexpired tokens that this admin could revoke."""
@@ -51,7 +82,7 @@ class TokenLister:
     async def require_revocable(self, admin: Identity, id: str | None, subject: str | None) -> None:
         """Raises Forbidden if a site's admin names working tokens, and can revoke none of them."""
         known = (await self._unexpired())[0] if admin.site else []
-        named = [one for one in known if one.id == id or one.subject == subject]
+        named = [one for one in known if id in (one.id, listed_id(one)) or one.subject == subject]
         sites = {one.site for one in named if not self._access.is_revoked(one)}
         if sites and admin.site not in sites:
             raise Forbidden(
@@ -73,7 +104,7 @@ class TokenLister:
         projects = [name for name in token.projects if is_member(admin.sees, name)]
         return ListedToken(
             token.subject,
-            token.id,
+            listed_id(token),
             token.role,
             token.site,
             projects,
