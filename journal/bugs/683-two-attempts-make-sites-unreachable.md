@@ -1,6 +1,6 @@
 # Two attempts that go on at two sites make reads call a site unreachable
 
-**Status.** Partly fixed.
+**Status.** Fixed.
 
 **Found by.** A model testing the storage core.
 
@@ -16,15 +16,19 @@ facts. `gateway/coordinator/answer.py` gives them `CATCH_UPS` rounds, in which t
 ones, and then leaves a site out.
 
 **Fix.** A claim is contested only by claims for its own members, or as its attempt begins a member.
-Likewise, another site's steps make it urgent only if they are of those members. So members that go
-on at different sites under different attempts hold up no read. Two attempts that go on at two sites
-for one member still do, even for other times. Comparing only the facts that reach a request's times
-was not built: a claim's stamp moves as it grows, so a snapshot that was given could later be
-refused.
+Likewise, another site's steps make it urgent only if they are of those members.
 
-**Cost.** None.
+That left two attempts at one member. Now a site that still lags after one more read is told the
+news, and listed as it was at the entry by which it had heard it. Its result stands if no field that
+was asked for has gone by then, and it has gained none at a time that the answer lists as gone. A
+read of the answer's snapshot makes the same comparison at the same entries, so it passes too.
+Comparing only the claims that reach a request's times was not built: a claim's stamp moves as it
+grows, so a snapshot that was given could later be refused.
+
+**Cost.** Such a read, and each read of its snapshot, takes five more round trips. A site with a
+gateway of an earlier release is only read again, as before.
 
 **Tests.** The two tests of when answers wait for a claim in
-`tests/simulations/test_between_sites.py`.
+`tests/simulations/test_between_sites.py`, and
 `test_a_saved_step_is_whole_while_two_attempts_go_on_at_two_sites` in
-`tests/cluster/simulations/test_changes_to_saved_steps.py` is expected to fail.
+`tests/cluster/simulations/test_changes_to_saved_steps.py`.

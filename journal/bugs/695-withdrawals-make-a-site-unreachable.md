@@ -1,6 +1,6 @@
 # A series of withdrawals at two sites makes reads call a site unreachable
 
-**Status.** Open. The fix of 225 caused it.
+**Status.** Fixed. The fix of 225 had caused it.
 
 **Found by.** A model testing the fixes of moves.
 
@@ -13,8 +13,13 @@ called whole. The promise: a missing entry's reason is true (Q9).
 If both sites keep withdrawing, each round shows new ones at both. After `CATCH_UPS` rounds,
 `answer.py` leaves one site out.
 
-**Fix.** None yet. A withdrawal at every site is no move, but a stored hiding does not say which
-kind it was. Or keep a site's first result if the second shows that it has gained nothing.
+**Fix.** A result that is in question is no longer replaced. The site is asked for a listing, and the
+first result stands unless the site has since gained fields at times that the answer lists as gone.
+A listing's own withdrawals put nothing else in question, so only a real move leads to another round.
+See `gateway/coordinator/agreement.py`. A site is still left out if steps are moved both to it and
+from it in each of five rounds, or to it while another site's broken stream is read anew.
+
+**Cost.** None: the listing takes the place of a second read.
 
 **Tests.** `test_no_site_is_unreachable_while_days_are_withdrawn_at_two_sites` in
-`tests/cluster/simulations/test_reading_while_steps_go.py` is expected to fail.
+`tests/cluster/simulations/test_reading_while_steps_go.py`, and `tests/gateway/test_moves.py`.

@@ -202,7 +202,8 @@ def test_an_upload_that_ends_after_its_token_was_revoked_saves_nothing(cluster, 
         assert ask(cluster, FIRST, "POST", "/v1/admin/revocations", {"subject": "model"}).json()
 
     assert ask(cluster, FIRST, "POST", "/v1/ingest", body(), token=token).status == 401
-    assert not cluster.connect().download(RUN.request([0]), partial=True).messages()
+    answer = cluster.connect().download(RUN.request([0]), partial=True)
+    assert answer.missing and not answer.messages()
 
 
 def test_a_sites_admin_is_told_of_a_token_that_it_cannot_revoke(cluster):

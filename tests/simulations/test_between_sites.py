@@ -10,7 +10,7 @@ from cubelake.catalog.records import Learn, NoteRivals, Open, Restart, Upgrade
 from cubelake.catalog.rules.migration import records_of
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, Unavailable
-from cubelake.gateway.coordinator import answer
+from cubelake.gateway.coordinator import agreement, answer
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.histories import Lag
 from cubelake.gateway.coordinator.judging import Judge
@@ -92,6 +92,9 @@ class Routes:
 
     def check_site(self, name):
         return name
+
+    def all_read(self, site, format):
+        return True
 
     async def ask(self, site, call, expected=0.0):
         return await self._handlers[site][type(call)](call, memoryview(b""))
@@ -247,8 +250,8 @@ def test_a_site_that_dies_before_it_has_passed_on_its_news_is_the_one_left_out(m
         kept.extend(self._streams)
 
     monkeypatch.setattr(answer.SiteStream, "open", open_stream)
-    monkeypatch.setattr(answer, "relay", relay)
-    monkeypatch.setattr(answer, "lagging", lagging)
+    monkeypatch.setattr(agreement, "relay", relay)
+    monkeypatch.setattr(agreement, "lagging", lagging)
     monkeypatch.setattr(answer.Answer, "_settle", settle)
     kept, routes = [], Routes([Site("orca"), Site("lynx")])
     request, routes.here = parse_request({"expver": NAME}), "orca"
@@ -275,7 +278,7 @@ def test_two_attempts_are_rivals_only_once_their_sites_surely_share_one_record(
     routes = Routes([Site("orca"), Site("lynx")])
     routes.here, routes.ask = "orca", lambda site, *_, **__: asyncio.sleep(0, [site.encode()])
     order = SiteOrder(parse_request({"expver": NAME}), "messages", "ana", partial=True)
-    asked = answer.Answer(routes, None, None, Admission(), order)
+    asked = answer.Answer(routes, None, Judge(None, None), Admission(), order)
     history = ResultHistory(runs=[RunHistory(RUN._replace(project=project), {"orca": 1.0}, b"")])
     asked._streams = {"orca": SimpleNamespace(opened=SimpleNamespace(history=history))}
     series = SeriesRows(VARIABLES[0], NAME, 0, 0, 0, 0)

@@ -5,7 +5,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cubelake import CubelakeError
 from tests.lake import Simulation
 
 
@@ -88,9 +87,6 @@ def test_a_snapshot_still_lacks_a_superseded_field_once_its_variable_has_gone_on
     assert lake.download(request, partial=True, as_of=first.snapshot).missing == first.missing
 
 
-@pytest.mark.xfail(
-    raises=(AssertionError, CubelakeError), reason="a site that answers is called unreachable"
-)
 def test_a_saved_step_is_whole_while_two_attempts_go_on_at_two_sites(make_cluster):
     cluster, run, stop = make_cluster(sites=("orca", "lynx")), Simulation(), threading.Event()
     cluster.links.set("orca", "lynx", delay=0.02)
@@ -104,14 +100,21 @@ def test_a_saved_step_is_whole_while_two_attempts_go_on_at_two_sites(make_cluste
 
     lake.ingest(run.steps([0]), "orca")
     lake.ingest(run.steps([1]), "lynx")
+    everything = run.request([0], param="2t") | {"date": "all"}
     with ThreadPoolExecutor(4) as threads:
         jobs = [
             threads.submit(write, site, 1 + n % 2, 1000 * (n + 1))
             for n, site in enumerate(["orca", "lynx"] * 2)
         ]
         try:
-            answers = [lake.download(run.request([0, 1]), partial=True) for _ in range(30)]
+            answers = [lake.download(run.request([0, 1]), partial=True) for _ in range(10)]
+            growing = [lake.download(everything, partial=True) for _ in range(5)]
         finally:
             stop.set()
     assert [job.result() for job in jobs] == [None] * 4
     assert {one.reason for answer in answers for one in answer.missing} == set()
+    assert {one.reason for answer in growing for one in answer.missing} <= {"absent"}
+    lake.ingest(run.steps([0]), "lynx", attempt=3, supersede=True)
+    for answer in growing:
+        again = lake.download(everything, partial=True, as_of=answer.snapshot)
+        assert sorted(again.messages()) == sorted(answer.messages())

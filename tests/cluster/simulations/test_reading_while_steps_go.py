@@ -18,7 +18,6 @@ def cluster(make_module_cluster):
     return make_module_cluster(sites=["kestrel", "orca", "lynx"], settings=patient)
 
 
-@pytest.mark.xfail(raises=(AssertionError, CubelakeError), reason="neither site delivers the step")
 def test_a_step_that_is_copied_and_expires_between_two_sites_reads_is_delivered(cluster):
     kestrel, orca, lynx = map(cluster.connect, ["kestrel", "orca", "lynx"])
     run = Simulation("gone")
@@ -37,9 +36,6 @@ def test_a_step_that_is_copied_and_expires_between_two_sites_reads_is_delivered(
         assert len(answer.result().messages()) == 6
 
 
-@pytest.mark.xfail(
-    raises=(AssertionError, CubelakeError), reason="a site that answers is called unreachable"
-)
 def test_no_site_is_unreachable_while_days_are_withdrawn_at_two_sites(cluster):
     cluster.links.set("orca", "lynx", delay=0.02)
     lake, run, stop = cluster.connect("orca"), Simulation("thin", nside=2), threading.Event()

@@ -13,15 +13,9 @@ from cubelake.errors import BadRequest, Conflict, Missing, NodesSilent, PeerBug,
 from cubelake.flow.fair_queue import Turn
 from cubelake.flow.tasks import all_of
 from cubelake.flow.workshop import Workshop
-from cubelake.gateway.coordinator import moves
 from cubelake.gateway.coordinator.admission import Admission, Slots
-from cubelake.gateway.coordinator.histories import (
-    Lag,
-    lagging,
-    marks_of,
-    refuse_two_owners,
-    uncompared,
-)
+from cubelake.gateway.coordinator.agreement import Agreement
+from cubelake.gateway.coordinator.histories import marks_of, refuse_two_owners, uncompared
 from cubelake.gateway.coordinator.judging import Evidence, Judge, Ruling
 from cubelake.gateway.coordinator.site_stream import FetchedCells, Outlet, SiteOrder, SiteStream
 from cubelake.gateway.coordinator.strays import stray_places
@@ -43,7 +37,7 @@ from cubelake.query.parse.spelling import A_POINT
 from cubelake.simulations import doubt
 
 log = logging.getLogger(__name__)
-CATCH_UPS = 3  # rounds in which sites are told of attempts, since a running job goes on
+CATCH_UPS = 5  # rounds in which sites are read again, since a running job goes on
 RESTARTS = 2  # of one site's result
 
 
@@ -77,7 +71,9 @@ class Answer:
             then = [*map(routes.check_site, request.as_of)]
             self._names = [name for name in self._names if name in then]
         self._streams: dict[str, SiteStream] = {}
-        self._known_then: dict[str, moves.Known] = {}
+        self._agreement = Agreement(
+            routes, threads, judge.known, self._listing, is_fixed=bool(request.as_of)
+        )
         self._uncompared: list[Missing] = []
         self._ruling = Ruling()
         self._ruled_on: Evidence | None = None
@@ -96,12 +92,11 @@ class Answer:
             except BadRequest:
                 await self._refuse_if_ambiguous()
                 raise
-            for _ in range(CATCH_UPS):
-                behind, early = self._lagging(), set(self._read_too_early())
-                if not (behind or early):
+            for done in range(CATCH_UPS):
+                stale = await self._agreement.outdated(self._streams_in_order(), at_first=not done)
+                if not stale:
                     break
-                stale = await all_of([self._tell(name, own) for name, own in behind.items()])
-                await all_of([self._reopen(name) for name in sorted(early.union(*stale))])
+                await all_of(list(map(self._reopen, sorted(stale))))
             await self._settle()
         except BaseException:
             self.close()
@@ -170,18 +165,10 @@ class Answer:
             return
         tolerated = [LOST, UNCOVERED] + [UNREACHABLE] * last_try + [STRAYS] * self._order.partial
         eager = bool(self._place) and self._order.size == "small"
-        self._known_then[name] = dict(self._judge.withdrawals)
+        terms = self._routes, name, self._order, self._admission, tolerated, self._cells
         try:
-            self._streams[name] = await SiteStream.open(
-                self._routes,
-                name,
-                self._order,
-                self._admission,
-                tolerated,
-                self._cells,
-                eager=eager,
-            )
-            moves.learn(self._judge.withdrawals, name, self._streams[name].opened)
+            opening = functools.partial(SiteStream.open, *terms, eager=eager)
+            self._streams[name] = await self._agreement.reading(name, opening)
         except PeerBug:
             raise
         except NodesSilent as error:
@@ -192,30 +179,15 @@ class Answer:
         except Unavailable as error:
             log.warning("%s is left out of an answer: %s", name, error)
 
-    def _lagging(self) -> dict[str, list[Lag]]:
-        return lagging(self._opened())
-
-    def _read_too_early(self) -> dict[str, str]:
-        is_fixed = self._order.request.as_of
-        return {} if is_fixed else moves.read_too_early(self._opened(), self._known_then)
+    async def _listing(self, name: str, mark: str | None) -> SiteStream:
+        request = msgspec.structs.replace(self._order.request, as_of={name: mark} if mark else None)
+        order = replace(self._order, request=request, want="keys", guess=None)
+        return await SiteStream.open(
+            self._routes, name, order, self._admission, [], self._cells, eager=False
+        )
 
     def _opened(self) -> dict[str, Opened]:
         return {name: stream.opened for name, stream in self._streams_in_order().items()}
-
-    async def _tell(self, name: str, lags: list[Lag]) -> set[str]:
-        """Gives a site the news that it lacks. Returns the sites that must be read again."""
-        if self._order.request.as_of and not all(lag.in_doubt for lag in lags):
-            raise Conflict(
-                f"that snapshot was taken before {name} had heard of an attempt that"
-                f" {lags[0].ahead} knew of, and this request would mix the two"
-            )
-        ask = functools.partial(self._routes.ask, expected=1.0)
-        for lag in lags:
-            try:
-                await relay(ask, [lag.run], lag.ahead, name)
-            except Unavailable:
-                return {name, lag.ahead}  # That shows which of the two has fallen silent.
-        return {name}
 
     async def _reopen(self, name: str) -> None:
         self._withdraw(name)
@@ -280,12 +252,15 @@ class Answer:
     async def _settle(self) -> None:
         """Gets a ruling on the streams as they stand, and acts on it. Raises if it is a refusal."""
         while (evidence := self._evidence()) != self._ruled_on:
-            if behind := self._lagging():  # News came while results were being sent.
-                for name, lags in behind.items():
-                    self._withdraw(name, may_be_higher=any(lag.in_doubt for lag in lags))
+            streams = self._streams_in_order()
+            stale = await self._agreement.outdated(streams)  # News came as results were being sent.
+            if streams != self._streams:
                 continue
-            if early := self._read_too_early():  # The others' results may have been sent.
-                self._withdraw(min(early.values()))
+            if stale:
+                lags = self._agreement.lags(streams)
+                for name in sorted(stale.intersection(lags) or stale):
+                    in_doubt = any(lag.in_doubt for lag in lags.get(name, ()))
+                    self._withdraw(name, may_be_higher=in_doubt)
                 continue
             refuse_two_owners(self._opened(), self._order.request)
             ruling = await self._rule(evidence)

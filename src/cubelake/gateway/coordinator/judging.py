@@ -98,7 +98,7 @@ class Judge:
     def __init__(self, threads: Workshop, summaries: Summaries) -> None:
         self._threads = threads
         self._summaries = summaries
-        self.withdrawals: moves.Known = {}
+        self.known: moves.Known = {}
         self._whole: LRUCache[bytes, _Whole] = LRUCache(KEPT_BYTES, lambda whole: whole.size)
 
     def last_whole(self, request: query.Request, projects: Projects) -> bytes | None:

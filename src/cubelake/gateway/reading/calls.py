@@ -42,7 +42,7 @@ class ResultHistory(msgspec.Struct):
     lapsed: list[Missing] = []  # what may have expired since the snapshot that was asked for
     runs: list[RunHistory] = []
     stamp: float = math.inf  # of the last urgent fact that the site had stated, in any record
-    withdrawal: int = 0  # the last entry that withdrew any field which was asked for
+    last_gone: int = 0  # no later entry hid or expired any field which was asked for
 
 
 class Opened(msgspec.Struct):
@@ -130,6 +130,15 @@ class ReduceBatch(Call[int | ShortBatch]):
     ticket: str
     number: int
     inputs: ReductionInputs = msgspec.field(name="brief")
+
+
+class FirstHeeded(Call[str]):
+    """Asks for the first mark at which the site had applied these urgent facts. Empty if none."""
+
+    facts: list[tuple[RunName, Versions]]
+
+    def needs_format(self) -> int:
+        return 4
 
 
 class Digests(Call[list[bytes | None]]):

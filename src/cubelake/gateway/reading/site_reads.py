@@ -5,6 +5,7 @@ pinned while the asking gateway holds it, and is read only as fast as that asks.
 """
 
 import asyncio
+import bisect
 import contextlib
 from dataclasses import dataclass, field
 from functools import partial
@@ -24,6 +25,7 @@ from cubelake.flow.workshop import Workshop, analyst
 from cubelake.gateway.reading.batches import Batch, Batcher, Batches, RowRange
 from cubelake.gateway.reading.calls import (
     Digests,
+    FirstHeeded,
     HoldResult,
     Opened,
     OpenResult,
@@ -44,6 +46,7 @@ from cubelake.model.moments import Moments
 from cubelake.model.slices import cut
 from cubelake.protocol.answer import Cells, Messages, Values, frame_head
 from cubelake.runtime import runtime
+from cubelake.simulations.record import is_behind
 from cubelake.transport import Reply
 from cubelake.transport.server import Handlers
 
@@ -95,6 +98,7 @@ class SiteReads:
             ReadBatch: self._read_batch,
             ReduceBatch: self._reduce_batch,
             Digests: self._digests,
+            FirstHeeded: self._first_heeded,
         }
 
     async def _open(self, call: OpenResult, body: memoryview) -> Reply[Opened]:
@@ -225,6 +229,15 @@ class SiteReads:
                     body = kernel.readable_tile(body, snapshot.call.newest_tiles)
                 batch.frames += [frame_head(frame, len(body)), body]
                 at += tile.length
+
+    async def _first_heeded(self, call: FirstHeeded, body: memoryview) -> str:
+        view = await self._catalog.current()
+
+        def has_heeded(entry: int) -> bool:
+            return not any(is_behind(view.heeded(run, entry), own) for run, own in call.facts)
+
+        first = bisect.bisect_left(range(view.index + 1), True, key=has_heeded)
+        return str(view.mark(first)) if first <= view.index else ""
 
     async def _digests(self, call: Digests, body: memoryview) -> list[bytes | None]:
         with self._catalog.pinned():

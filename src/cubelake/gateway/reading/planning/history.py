@@ -35,14 +35,14 @@ class PlannedHistory:
     bounds: tuple[int, int] = (0, 0)  # of the bases that it asks for
     gone: list[Gone] = field(default_factory=list)
     lapsed: list[Missing] = field(default_factory=list)
-    withdrawal: int = 0
+    last_gone: int = 0
 
 
 def history_of(
     view: View, mark: Mark, request: Request, result: SiteResult, past: PlannedHistory
 ) -> ResultHistory:
     """`mark` is where the view stood when the result was planned."""
-    history = ResultHistory(str(mark), past.gone, lapsed=past.lapsed, withdrawal=past.withdrawal)
+    history = ResultHistory(str(mark), past.gone, lapsed=past.lapsed, last_gone=past.last_gone)
     for name in past.names:
         history.restarts += view.restarts_of(name, mark.entry)
         run = RunName(name, view.project_by_keys(name) or "")
@@ -105,6 +105,10 @@ class Historian:
                 key = {name: value for name, value in variable.key.items() if name not in SOFT_KEYS}
                 self._past.lapsed.append(Missing(key, "expired", note=SINCE_THE_SNAPSHOT))
 
+    def note_entry(self, entry: int) -> None:
+        """Notes one that hid or expired fields which are asked for."""
+        self._past.last_gone = max(self._past.last_gone, entry)
+
     def finish(self) -> PlannedHistory:
         if any(reason != "expired" for reason, _ in self._gone):
             self._past.gone = list(self._gone.values())
@@ -118,8 +122,7 @@ class Historian:
         for code in np.unique(codes).tolist():
             hiding = None if code % KINDS == SHOWN else stream.hidings[code // KINDS - 1]
             reasons[(hiding.kind, hiding.reason) if hiding else ("expired", "")].append(code)
-            if hiding and hiding.kind == "withdrawn":
-                self._past.withdrawal = max(self._past.withdrawal, hiding.entry)
+            self.note_entry(hiding.entry if hiding else stream.expired_at)
         if len(reasons) > MOST_NOTES:
             by_kind = defaultdict[tuple[str, str], list](list)
             for (kind, _), own in reasons.items():

@@ -150,6 +150,8 @@ class Planner:
                 if cut.expired and self._historian.is_needed:
                     gone = self._cutter.timelines[cut.expired]
                     self._historian.note_gone(len(result.series), variable, stream, gone)
+                elif cut.expired:
+                    self._historian.note_entry(stream.expired_at)
                 result.series.append(series)
                 self._fields += cut.rows
                 if cut.rows:
