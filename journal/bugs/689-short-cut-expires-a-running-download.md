@@ -1,6 +1,6 @@
 # A short cut makes a running request lose the steps that have since expired
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the storage core.
 
@@ -14,7 +14,11 @@ only time (S16, B8, C1).
 what came from that site, and opens it anew. The site then takes a new snapshot, in which the steps
 have expired.
 
-**Fix.** None yet. Have the site keep the first snapshot pinned for a while after its stream breaks,
-and reopen at that one.
+**Fix.** A site tells a lost connection from a cancelled call, and keeps the snapshot for 30 s after
+the former. The entry gateway takes hold of it again, and goes on with the next batch. If the site's
+gateway has died, or the cut lasts longer, the snapshot is gone and its bytes may have been freed.
+The site is then read anew, and the expired steps are listed.
 
-**Tests.** `tests/cluster/reading/test_expiry_behind_a_cut.py` is expected to fail.
+**Cost.** The bytes of a request whose entry gateway dies are freed up to 30 s later.
+
+**Tests.** `tests/cluster/reading/test_expiry_behind_a_cut.py`.

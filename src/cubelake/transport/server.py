@@ -22,6 +22,7 @@ from cubelake.transport.encrypted import behind
 from cubelake.transport.spreading import NAME_BYTES, PARTS, spread
 
 Handlers = dict[type, Handler]  # by the type of call
+CUT_OFF = "cut off"  # the message with which a handler is cancelled when its connection is lost
 
 
 class Server:
@@ -93,7 +94,7 @@ class Answering(Connection):
         self._server.named.pop(self._name, None)
         self._eviction.cancel()
         for task in self._running.values():
-            task.cancel()
+            task.cancel(CUT_OFF)
 
     def on_message(self, kind: int, call_id: int, head: memoryview, body: memoryview) -> None:
         if not self._grant:

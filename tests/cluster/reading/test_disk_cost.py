@@ -103,7 +103,7 @@ def test_batches_that_wait_for_disks_hold_up_no_others_and_say_how_long_they_wai
 
         batches = Batches({}, [[]] * count, SiteCost(answer_bytes=1000))
         call = OpenResult("ticket", None, "values", "ada", "")
-        reads._read, reads._held["ticket"] = read_slowly, Snapshot(None, call, batches)
+        reads._read, reads._held["ticket"] = read_slowly, Snapshot(None, call, batches, 0)
         read = reads.handlers[ReadBatch]
         async with asyncio.timeout(30):
             return await asyncio.gather(*(read(ReadBatch("ticket", n), b"") for n in range(count)))

@@ -2,19 +2,14 @@
 
 import time
 
-import pytest
-
-from cubelake import CubelakeError
-from tests.lake import Simulation
+from tests.lake import Simulation, eventually
 
 
-@pytest.mark.xfail(
-    raises=(AssertionError, CubelakeError), reason="the site is read again, from a new snapshot"
-)
 def test_a_running_download_outlasts_its_expiry_and_a_short_cut(make_cluster):
     cluster, run, begun = make_cluster(sites=("orca", "lynx")), Simulation(nside=512), []
     cluster.links.set("orca", "lynx", delay=0.02)
     lake = cluster.connect("lynx")
+    lake.ingest((other := Simulation("kept")).steps([0]), "orca")
     expiry = lake.ingest(run.steps(range(8)), "orca", "6s").steps[-1].expires
 
     def stall(done, total):
@@ -24,6 +19,7 @@ def test_a_running_download_outlasts_its_expiry_and_a_short_cut(make_cluster):
             cluster.links.cut("orca", "lynx")
             time.sleep(3)
             cluster.links.heal("orca", "lynx")
+            eventually(lambda: not lake.download(other.request([0]), partial=True).missing)
 
     answer = lake.download(run.request(range(8)), partial=True, progress=stall)
-    assert "expired" not in {one.reason for one in answer.missing}
+    assert not answer.missing and len(answer.messages()) == 16

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 from cubelake import geometry
+from cubelake.errors import NodesSilent, PeerBug, Unavailable
 from cubelake.flow.effort import Size
 from cubelake.flow.tasks import abandon
 from cubelake.gateway.coordinator.admission import Admission, Client, Quota
@@ -17,6 +18,7 @@ from cubelake.gateway.reading.calls import (
     FIRST_WINDOW,
     Guess,
     HoldResult,
+    IsHeld,
     Opened,
     OpenResult,
     ReadBatch,
@@ -40,6 +42,7 @@ from cubelake.transport import Reply
 
 STALL = 0.5  # a client that takes nothing for this long loses what was read ahead for it
 WHOLE_FIELD = 30.0  # seconds that one may take to gather. Heartbeats find a hung gateway sooner
+HOLD_AGAIN = 0.5  # seconds between tries to reach a snapshot after a cut
 MOST_AHEAD_BYTES = 32 << 20
 Drawn = Reply[int | ShortBatch]
 
@@ -106,7 +109,7 @@ class SiteStream:
         self._count = 0  # of batches
         self._inputs = order.guess.inputs if order.guess else None
         self._batches: deque[asyncio.Task[Drawn]] = deque()
-        self._hold: list[asyncio.Task[Reply[None]]] = []
+        self._hold: list[asyncio.Task[None]] = []
         self._opened: Reply[Opened]
         self.site_result: SiteResult
 
@@ -183,7 +186,7 @@ class SiteStream:
         With `may_restart` it gives up a silent gateway, the later the more it would have to redo.
         """
         outlet.write(self.first_frames())
-        window = WIDEST_WINDOW
+        window, retried = WIDEST_WINDOW, None
         while self._sent < self._count:
             if outlet.full:
                 try:
@@ -202,7 +205,16 @@ class SiteStream:
                 await self._route.wait_for(self._batches[0], age if may_restart else math.inf)
                 window = min(window + 1, WIDEST_WINDOW)
                 continue
-            batch = self._take_first().result()
+            try:
+                batch = self._take_first().result()
+            except (NodesSilent, PeerBug):
+                raise
+            except Unavailable:
+                self._forget_batches()
+                if retried == self._sent or not await self._is_still_held():
+                    raise
+                retried = self._sent
+                continue
             read = batch.value
             if isinstance(read, ShortBatch):
                 self.gaps += read.gaps
@@ -239,9 +251,24 @@ class SiteStream:
             fitting = MOST_AHEAD_BYTES * self._count // max(1, self.opened.cost.answer_bytes)
             self._widest = min(max(1, fitting), WIDEST_WINDOW)
         if self.opened.batches:
-            self._hold.append(asyncio.create_task(self._route.call(HoldResult(self._ticket))))
+            self._hold.append(asyncio.create_task(self._keep_holding()))
         else:
             self.close()
+
+    async def _keep_holding(self) -> None:
+        """A new snapshot would lack the steps that have expired since, so this one is kept."""
+        while True:
+            try:
+                await self._route.call(HoldResult(self._ticket))
+                return
+            except Unavailable:
+                await asyncio.sleep(HOLD_AGAIN)
+
+    async def _is_still_held(self) -> bool:
+        link = self._route.link
+        if not (link and link.serving and link.reads_format >= 4):
+            return False
+        return (await self._route.call(IsHeld(self._ticket))).value
 
     async def _fetch_cells(self, cells: FetchedCells) -> None:
         for grid, digest in self.opened.held_cells.items():

@@ -86,9 +86,16 @@ class OpenResult(Call[Opened], tag="OpenShare"):
 
 
 class HoldResult(Call[None], tag="HoldShare"):
-    """Lasts until it is cancelled, and the snapshot with it."""
+    """Lasts until it is cancelled, and the snapshot with it. After a cut it can be made again."""
 
     ticket: str
+
+
+class IsHeld(Call[bool]):
+    ticket: str
+
+    def needs_format(self) -> int:
+        return 4
 
 
 class ReadCells(Call[None]):

@@ -27,6 +27,7 @@ from cubelake.gateway.reading.calls import (
     Digests,
     FirstHeeded,
     HoldResult,
+    IsHeld,
     Opened,
     OpenResult,
     ReadBatch,
@@ -48,9 +49,10 @@ from cubelake.protocol.answer import Cells, Messages, Values, frame_head
 from cubelake.runtime import runtime
 from cubelake.simulations.record import is_behind
 from cubelake.transport import Reply
-from cubelake.transport.server import Handlers
+from cubelake.transport.server import CUT_OFF, Handlers
 
 HOLD_WAIT = 15.0
+LONGEST_CUT = 30.0  # seconds for which a snapshot waits for a gateway that was cut off
 BATCH_TURNS = 4  # More only make points wait behind basins
 LEAST_BUSY_RATE = 40e6  # bytes a second. A slower batch is waiting for a disk, and ends its turn.
 LONG_ANSWER = 32  # batches. Up to here, a shorter answer gets a larger share of the turns
@@ -61,6 +63,8 @@ class Snapshot:
     plan: Plan
     call: OpenResult
     batches: Batches
+    deadline: float
+    holds: int = 0
     pin: contextlib.ExitStack = field(default_factory=contextlib.ExitStack)
     lapse: asyncio.TimerHandle | None = None
     reducer: Reducer | None = None
@@ -94,6 +98,7 @@ class SiteReads:
         self.handlers: Handlers = {
             OpenResult: self._open,
             HoldResult: self._hold,
+            IsHeld: self._is_held,
             ReadCells: self._read_cells,
             ReadBatch: self._read_batch,
             ReduceBatch: self._reduce_batch,
@@ -120,7 +125,8 @@ class SiteReads:
                 batches = Batches()
                 for name in plan.site_result.rows:
                     plan.site_result.cells[name] = Cells(0, b"", b"", b"", grid=view.grids[name])
-            snapshot, cost = Snapshot(plan, call, batches), batches.cost
+            deadline = runtime().monotonic() + self._settings.request_deadline
+            snapshot, cost = Snapshot(plan, call, batches, deadline), batches.cost
             count = len(batches.row_ranges)
             if call.request.reduce and batches.reads:
                 # What to read is known only once the entry gateway has judged all results.
@@ -158,15 +164,32 @@ class SiteReads:
 
     async def _hold(self, call: HoldResult, body: memoryview) -> None:
         snapshot = self._held.get(call.ticket)
-        if snapshot and snapshot.lapse:
-            snapshot.lapse.cancel()
-            try:
-                await asyncio.sleep(self._settings.request_deadline)
-            finally:
+        if not (snapshot and snapshot.lapse):
+            return
+        snapshot.lapse.cancel()
+        snapshot.holds += 1  # The next may come before this site has noticed the cut.
+        is_cut_off = False
+        try:
+            await asyncio.sleep(snapshot.deadline - runtime().monotonic())
+        except asyncio.CancelledError as cancelled:
+            is_cut_off = CUT_OFF in cancelled.args
+            raise
+        finally:
+            snapshot.holds -= 1
+            if not is_cut_off:
                 self._drop(call.ticket)
+            elif not snapshot.holds:
+                wait = min(LONGEST_CUT, snapshot.deadline - runtime().monotonic())
+                snapshot.lapse = asyncio.get_running_loop().call_later(
+                    wait, self._drop, call.ticket
+                )
+
+    async def _is_held(self, call: IsHeld, body: memoryview) -> bool:
+        return call.ticket in self._held
 
     def _drop(self, ticket: str) -> None:
-        self._held.pop(ticket).pin.close()
+        if snapshot := self._held.pop(ticket, None):
+            snapshot.pin.close()
 
     async def _read_cells(self, call: ReadCells, body: memoryview) -> Reply[None]:
         held = (await self._snapshot(call.ticket)).batches.held_cells
