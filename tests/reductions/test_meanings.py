@@ -60,6 +60,15 @@ def test_totals_since_the_start_of_one_forecast(lake):
     assert by_day(lake, request | {"feature": BOX}, "area-mean/daily-sum")[4] == 96
     assert by_day(lake, request | {"feature": BOX}, "area-max/daily-sum/overall-max") == {1: 96}
     assert by_day(lake, request | {"step": "24/to/96/by/6"}, "daily-max")[3] == 18
+    for steps, (first, last) in {
+        "all": (0, 96),
+        "24/48/72": (0, 72),
+        "48/to/72": (48, 72),
+        "24/to/48/by/6": (24, 48),
+        "48/72/96": (48, 96),
+    }.items():
+        overall = by_day(lake, request | {"step": steps}, "overall-total")
+        assert overall == {first // 24 + 1: rain(first, last)}
     for reduce in ("overall-mean", "daily-mean"):
         with pytest.raises(cubelake.BadRequest, match="different lengths"):
             by_day(lake, request, reduce)

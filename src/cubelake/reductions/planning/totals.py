@@ -12,6 +12,9 @@ from cubelake.errors import BadRequest
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.dating import dating_of
 from cubelake.model.field import key_text
+from cubelake.model.moments import Moments
+from cubelake.query.match.timelines import among
+from cubelake.query.schedules.steps import unpack_set
 from cubelake.reductions.aggregator import SIGNS
 from cubelake.reductions.planning.calendar import Unit, date_text, start_of
 from cubelake.reductions.planning.tracks import Grouping, InputSeries, Times
@@ -25,14 +28,17 @@ def in_key_order(times: Times) -> Grouping:
 
 def successive(
     track: InputSeries, unit: Unit | None, utc_offset: int, spans: tuple[tuple[int, int], ...]
-) -> Grouping:
-    """`unit` is that of the first stage's periods. What reaches outside `spans` is left out."""
+) -> tuple[Grouping, bool]:
+    """`unit` is that of the first stage's periods. What reaches outside `spans` is left out.
+
+    Also tells whether a total begins at the first step asked for, which needs format 4.
+    """
     times, statistic = track.times, track.meaning.statistic
     rows = np.arange(len(times))
     apart = (times.begin[1:] >= times.end[:-1]) & (times.end[1:] > times.end[:-1])
     alike = times.are_instants if statistic == "instant" else (times.end > times.begin).all()
     if alike and apart.all() and not spans:  # as nearly always
-        return Grouping(times, rows, np.ones_like(rows), {})
+        return Grouping(times, rows, np.ones_like(rows), {}), False
     if times.are_instants and statistic != "instant":
         rows = rows[:0]  # Step 0 of a total covers no time.
     elif not times.are_instants:
@@ -41,10 +47,13 @@ def successive(
     own = times[rows]
     continues = np.zeros(len(rows), bool)
     continues[1:] = _same(own.moments.base) & _same(own.begin) & ~_same(own.end)
-    begin, kept = own.begin, np.ones(len(rows), bool)
+    begin, kept, begins_late = own.begin, np.ones(len(rows), bool), False
     if continues.any() and statistic in ("total", "mean"):
         begin = np.where(continues, np.roll(own.end, 1), own.begin)
         kept = ~_only_subtracted(own, begin, continues, unit, utc_offset)
+        if not (unit or spans) and kept.all():
+            kept = ~_hold_earlier_steps(own, continues)
+            begins_late = not kept.all()
     elif continues.any():  # The longest of such extremes holds the others.
         kept, continues = ~np.roll(continues, -1), np.zeros_like(continues)
     if spans:
@@ -65,7 +74,7 @@ def successive(
         covered = np.stack([result.end, result.begin], axis=1) - own.begin[at, None]
         signs *= covered / (result.end - result.begin)[:, None]
     takes = rows[np.stack([at, at - 1], axis=1)[used]]
-    return Grouping(result, takes, 1 + continues[at], {SIGNS: signs[used]})
+    return Grouping(result, takes, 1 + continues[at], {SIGNS: signs[used]}), begins_late
 
 
 def _only_subtracted(
@@ -83,6 +92,22 @@ def _only_subtracted(
     if unit is None:
         return np.zeros_like(opens)
     return opens & (own.end + utc_offset > start_of(begin + utc_offset, unit, 1))
+
+
+def _hold_earlier_steps(own: Times, continues: Flags) -> Flags:
+    """Flags first totals that are longer than the next difference, as steps were not asked for.
+
+    So `step=48/to/72` is what fell between those two, while `step=24/48/72` is three days.
+    """
+    length = own.end - own.begin
+    found = ~continues & np.roll(continues, -1) & (length > np.roll(own.end, -1) - own.end)
+    history, written = own.history, unpack_set(own.history.schedule.packed_leads)
+    for at in np.flatnonzero(found).tolist():
+        base, lead = own.moments.base[at], own.moments.lead[at]
+        within = written[(lead - length[at] < written) & (written < lead)]
+        earlier = Moments(np.full(len(within), base), within)
+        found[at] = not among(earlier, history.expired).all()
+    return found
 
 
 def refuse_overlaps(track: InputSeries, times: Times) -> None:
