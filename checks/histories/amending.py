@@ -109,7 +109,7 @@ def wait(run: Run, call: Call) -> None:
     run.parts = []
     for one in run.held:
         if one.most <= run.now:
-            one.state = "expired"
+            one.expire()
 
 
 def cut(run: Run, call: Call) -> None:

@@ -7,7 +7,18 @@ from collections import Counter
 from itertools import product
 
 from checks.histories.calls import DAYS, EVERY_KEY, Key
-from checks.histories.model import Run
+from checks.histories.model import Held, Run
+
+
+def expired_halves(run: Run) -> list[Held]:
+    """Fields that have expired at one site, while another has some of their step."""
+    shown, readable = run.shown(), run.readable()
+    return [
+        one
+        for one in run.held
+        if one.state == "expired" and one.key not in readable
+        if any(site != one.site and key[::2] == one.key[::2] for site, key in shown)
+    ]
 
 
 def surely_missing(run: Run) -> set[Key]:
@@ -16,7 +27,11 @@ def surely_missing(run: Run) -> set[Key]:
     days = [
         key.day for key in readable if series[key[:2]] > 1 or run.declared.get(key) == "daily"
     ] or [0]
-    missing = set()
+    missing = {
+        one.key
+        for one in expired_halves(run)
+        if one.ran_out and one.attempt >= run.attempts.get(one.key[::2], 0)
+    }
     for member, param in {key[:2] for key in readable}:
         own = [Key(member, param, day) for day in DAYS]
         said = {run.declared.get(key) for key in own}
@@ -34,6 +49,7 @@ def never_missing(run: Run) -> set[Key]:
     spared = {key for key, said in run.declared.items() if said == "irregular"}
     spared -= {one.key for one in run.held}
     outside = {key for key in EVERY_KEY if not min(days) <= key.day <= max(days)}
+    outside -= {one.key for one in expired_halves(run)}
     left = {key[:2] for key in readable}  # One with no readable step has all its steps listed.
     outside = {key for key in outside if key[:2] in left}
     variables = {one.key[:2] for one in run.held}

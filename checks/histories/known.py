@@ -22,16 +22,6 @@ class Case(NamedTuple):
     example: str
 
 
-def _step_is_spread(scene: Scene) -> bool:
-    shown, readable = scene.before.shown(), scene.before.readable()
-    return any(
-        (site, other) not in shown
-        for site, key in shown
-        for other in readable
-        if other in scene.found.keys and (other.member, other.day) == (key.member, key.day)
-    )
-
-
 def _was_uploaded_to_two_sites(scene: Scene) -> bool:
     held = [one for one in scene.after.held if one.key in scene.found.keys]
     return any(
@@ -51,12 +41,6 @@ def _supersede_looks_like_a_job_that_moved(scene: Scene) -> bool:
 
 
 CASES = [
-    Case(
-        "a variable that is added or copied at another site keeps its own expiry",
-        "half of a step expires across sites",
-        _step_is_spread,
-        "ingest params=165 site=orca expires=1; ingest params=167 site=lynx; wait",
-    ),
     Case(
         "a field that was uploaded to a second site with new ones is announced wrongly",
         "subscriber",

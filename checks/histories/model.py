@@ -40,6 +40,11 @@ class Held:
     before_free: tuple[int, int] | None = None  # `least` and `most`
     doubtful: bool = False  # whether it is in that state, or hidden for good
     sent_by: set[int] = field(default_factory=set)  # the jobs, with `supersede`
+    ran_out: bool = False  # whether it could be read until it expired
+
+    def expire(self) -> None:
+        self.ran_out |= self.state == "live" and not self.doubtful
+        self.state = "expired"
 
 
 @dataclass
@@ -142,6 +147,6 @@ class Run:
             if seen.get((one.site, one.key)) == one.version:
                 one.least, one.doubtful = max(one.least, self.now + 1), False
             elif one.least <= self.now:
-                one.state = "expired"
+                one.expire()
             elif one.doubtful:
                 one.state = "superseded"

@@ -35,3 +35,29 @@ def test_a_site_that_sends_a_run_which_was_not_named_is_refused():
     runs = [{"experiment": "hist", "generation": 1}, {"experiment": "ssp", "generation": 2}]
     with pytest.raises(Unavailable, match="must be upgraded"):
         generations().ask({"experiment": "hist/ssp", "generation": "1/2", "join": runs} | DATES)
+
+
+def absent(lake, request, *names):
+    missing = lake.ask(request | {"date": "all"})[1].missing
+    return [(gap.reason, *map(gap.key.get, names)) for gap in missing]
+
+
+def test_a_value_of_any_joined_key_that_nothing_has_is_missing():
+    request = {"experiment": "hist/ssp", "generation": "2/1", "join": "experiment/generation"}
+    assert absent(generations(), request) == []
+    assert absent(generations(), request | {"generation": "3/1"}, "generation") == [("absent", "3")]
+
+
+def test_a_listed_run_is_missing_though_others_have_each_of_its_values():
+    runs = [{"experiment": e, "generation": g} for e in ("hist", "ssp") for g in (1, 2)]
+    request = {"experiment": "hist/ssp", "generation": "1/2", "join": runs}
+    assert absent(generations(), request, "experiment", "generation") == [("absent", "hist", "2")]
+
+
+def test_a_joined_run_is_missing_for_one_model_though_another_has_it():
+    lake, days = Lake(), every("2000-01-01", 6)
+    for model in "ab":
+        lake.add(variable(experiment="hist", model=model), days[:3])
+    lake.add(variable(experiment="ssp", model="a"), days[3:])
+    request = {"model": "a/b", "experiment": "hist/ssp", "join": "experiment"}
+    assert absent(lake, request, "model", "experiment") == [("absent", "b", "ssp")]

@@ -196,3 +196,33 @@ def test_output_that_is_uneven_on_purpose_is_whole_without_a_declaration(kind):
 def test_hours_that_are_lost_evenly_from_the_start_are_missing_without_a_declaration():
     midnights = every("2000-01-01", 40, hours=6)[::4]
     assert counts(Lake().add(variable(), midnights), "date=all, time=all") == [("absent", 27)]
+
+
+@pytest.mark.parametrize("name", ["number", "levelist"])
+@pytest.mark.parametrize("values", ["1/2", "all"])
+@pytest.mark.parametrize("lacks", [1, 3])
+def test_by_valid_time_a_forecast_that_another_member_or_level_has_is_due(name, values, lacks):
+    lake, runs = Lake(), {day: forecast(f"2000-01-0{day}", range(0, 73, 24)) for day in (1, 2, 3)}
+    for value, days in (1, runs), (2, runs.keys() - {lacks}):
+        lake.add(variable(FORECAST, **{name: value}), [m for day in days for m in runs[day]])
+    [gap] = lake.ask(f"{name}={values}, valid=2000-01-03")[1].missing
+    assert (gap.key[name], gap.key["date"], gap.count) == ("2", f"2000010{lacks}", 1)
+
+
+@pytest.mark.parametrize("times", ["date=20000101", "date=all", "valid=../to/2000-01-09"])
+@pytest.mark.parametrize("later_days", [0, 3])
+def test_the_half_of_a_step_that_has_expired_at_another_site_is_missing(times, later_days):
+    days = every("2000-01-01", 1 + later_days)
+    lake = Lake().add(variable(), days[1:], days[:1])
+    lake.add(variable(param=151), days[:1], site="lynx")
+    missing = lake.ask(f"param=all, {times}")[1].missing
+    gone = [(gap.key["param"], gap.key["date"]) for gap in missing if gap.reason == "expired"]
+    assert gone == [("167", "20000101")]
+    assert counts(lake, "param=151, date=20000101") == []
+
+
+def test_a_step_is_whole_if_all_of_it_was_copied_before_it_expired():
+    lake, day = Lake(), every("2000-01-01", 1)
+    for param in 151, 167:
+        lake.add(variable(param=param), [], day).add(variable(param=param), day, site="lynx")
+    assert counts(lake, "param=all, date=all") == []

@@ -4,8 +4,9 @@ Sites give their variables all the joined values as the key's value. So the judg
 every front end see one variable. Where two hold a time, the run that was listed first wins.
 """
 
+from collections import defaultdict
 from collections.abc import Mapping
-from itertools import combinations
+from itertools import combinations, product
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
@@ -21,6 +22,8 @@ from cubelake.query.match.timelines import Timelines
 from cubelake.query.parse.lists import read_values, split_items
 from cubelake.query.parse.spelling import bad_value, canonical_key, fold, shorten
 from cubelake.query.request import Request
+from cubelake.query.schedules.declared import MEMBER_KEYS
+from cubelake.query.selection import KeyValues
 
 # Keys that change with another, and so are joined with it.
 FOLLOWERS = {"experiment": ("activity",)}
@@ -59,10 +62,11 @@ def is_named(request: Request, key: Mapping[str, str]) -> bool:
 
 
 def _place_of_run(request: Request, key: Mapping[str, str]) -> int | None:
-    for at, run in enumerate(request.runs):
-        if all(name in key and own.terms_met(fold(name, key[name])) for name, own in run.items()):
-            return at
-    return None
+    return next((at for at, run in enumerate(request.runs) if _is_run(run, key)), None)
+
+
+def _is_run(run: Mapping[str, KeyValues], key: Mapping[str, str]) -> bool:
+    return all(name in key and own.terms_met(fold(name, key[name])) for name, own in run.items())
 
 
 def ranked(request: Request, results: list[SiteResult]) -> list[SiteResult]:
@@ -139,18 +143,32 @@ def as_joined(
 
 
 def unjoined(request: Request, results: list[SiteResult], silent: list[str]) -> list[Missing]:
-    """Values that nothing has. Where the request gives its dates, what those lack says it all."""
+    """Named runs that nothing has. If the request gives dates, what those lack says it all."""
     dates = [request.axes[name] for name in ("date", "year") if name in request.axes]
     is_bounded = any(not axis.every for axis in dates) or (
         request.valid and request.valid.is_closed
     )
     if not request.join or is_bounded:
         return []
-    name = request.join[0]
-    stored = {series.precedence for result in results for series in result.series}
-    reason, sites = "unreachable" if silent else "absent", "/".join(silent) or None
-    return [
-        Missing(request.selector(request.parts[0]) | {name: value}, reason, None, sites)
-        for at, value in enumerate(request.keys[name].listed)
-        if stored and at not in stored
+    # Parameters, levels and members share their run's span, which shows what each of them lacks.
+    shared = {*request.join, *_NEVER_JOINED, *MEMBER_KEYS} - set(RUN_KEYS)
+    apart = [name for name, own in request.keys.items() if own.listed and name not in shared]
+    stored: defaultdict[tuple[str | None, ...], list[dict[str, str]]] = defaultdict(list)
+    for series in (series for result in results for series in result.series):
+        runs = stored[tuple(map(series.variable.key.get, apart))]
+        if (own := series.own_keys or {}) not in runs:
+            runs.append(own)
+    named = request.runs or [
+        {name: read_values(name, value)}
+        for name in request.join
+        for value in request.keys.get(name, KeyValues()).listed
     ]
+    selector = request.selector(request.parts[0])
+    reason, sites = "unreachable" if silent else "absent", "/".join(silent) or None
+    missing = []
+    for (values, runs), run in product(stored.items(), named):
+        if not any(_is_run(run, key) for key in runs):
+            key = {name: value for name, value in zip(apart, values, strict=True) if value}
+            key |= {name: "/".join(own.terms) for name, own in run.items()}
+            missing.append(Missing(selector | key, reason, None, sites))
+    return missing

@@ -275,14 +275,6 @@ def test_a_copy_of_a_forecasts_first_steps_is_whole_unless_it_skips_some(lake):
         assert (len(answer.messages()), sum(one.count for one in answer.missing)) == (3, missing)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each site expires its own part")
-def test_a_variable_that_is_added_at_another_site_expires_with_its_step(lake):
-    run = Simulation("m016")
-    name = lake.ingest(run.steps([0], ["2t"]), expires="1d").steps[0].stream
-    lake.ingest(run.steps([0], ["msl"]), "lynx", expires="9d")
-    assert days_left(lake, name) == {"orca": 9, "lynx": 9}
-
-
 def forecast(expver, date, step=0):
     handle = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib1")
     keys = {"class": "od", "type": "fc", "expver": expver, "dataDate": date, "step": step}

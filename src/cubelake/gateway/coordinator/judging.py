@@ -21,7 +21,7 @@ from cubelake.protocol.api import LastKnownVariable
 from cubelake.protocol.delivery import deliveries
 from cubelake.protocol.snapshot import is_unheard, last_heard_in
 from cubelake.query.completeness.gaps import Gap, with_gaps
-from cubelake.query.completeness.reasons import with_reasons
+from cubelake.query.completeness.reasons import only_expired, with_reasons
 from cubelake.security.tokens import Projects
 
 KEPT_BYTES = 16 << 20
@@ -56,20 +56,19 @@ def rule(
 ) -> Ruling:
     """A pure function. `by_site` is what each silent site held when it was last `heard`."""
     request, results = evidence.request, evidence.site_results
-    first = query.judge(request, results, by_site, listing=evidence.listing, whole=evidence.whole)
+    histories = evidence.histories
+    gone = {site: history.gone for site, history in histories.items()}
+    terms = {"listing": evidence.listing, "whole": evidence.whole}
+    expired = only_expired(results, gone)
+    first = query.judge(request, results, by_site, expired=expired, **terms)
     verdict = with_gaps(first, results, evidence.gaps, by_site)
     hints = verdict.hints + _off_grid(verdict, results)
     last_known = [each for own in by_site.values() for each in own]
 
     def again(narrowed: list[SiteResult]) -> list[Missing]:
-        return query.judge(
-            request, narrowed, by_site, listing=evidence.listing, whole=evidence.whole
-        ).missing
+        return query.judge(request, narrowed, by_site, expired=expired, **terms).missing
 
-    histories = evidence.histories
-    missing = with_reasons(
-        verdict.missing, results, {n: h.gone for n, h in histories.items()}, again
-    )
+    missing = with_reasons(verdict.missing, results, gone, again)
     missing = missing + doubts(list(histories.values()), evidence.silent)
     for site in evidence.silent:
         if not any(entry.site == site for entry in missing):

@@ -37,9 +37,19 @@ class Coverage:
     holes: Moments = NOTHING  # of both kinds, those between its run's first and last live step
 
 
-def cover(request: Request, timing: Timing, series: Timetable, *, only_holes: bool) -> Coverage:
-    """Raises BadRequest if a time axis was left out and has several values."""
-    asked = _Asked(request, timing, series)
+def cover(
+    request: Request,
+    timing: Timing,
+    series: Timetable,
+    *,
+    only_holes: bool,
+    halves: Moments = NOTHING,
+) -> Coverage:
+    """Raises BadRequest if a time axis was left out and has several values.
+
+    `halves` are expired steps that are due, since the answer has the rest of them.
+    """
+    asked = _Asked(request, timing, series, halves)
     if only_holes:
         return asked.report(asked.holes())
     if request.valid:
@@ -52,8 +62,13 @@ def cover(request: Request, timing: Timing, series: Timetable, *, only_holes: bo
 
 
 class _Asked:
-    def __init__(self, request: Request, timing: Timing, series: Timetable) -> None:
+    def __init__(
+        self, request: Request, timing: Timing, series: Timetable, halves: Moments
+    ) -> None:
         self._request, self._timing, self._series = request, timing, series
+        self._halves = (
+            series.undelivered(halves[among(halves, series.expired)]) if halves else halves
+        )
         self.closed = {
             name: axis
             for name, axis in request.axes.items()
@@ -127,6 +142,7 @@ class _Asked:
     def report(self, lacking: Moments) -> Coverage:
         series = self._series
         coverage = Coverage(len(series.delivered) > 0)
+        lacking = united([lacking, self._halves], sort=True) if self._halves else lacking
         if len(lacking):
             is_gone = among(lacking, series.expired)
             coverage.expired = self._spell(lacking[is_gone], self._dimensions)

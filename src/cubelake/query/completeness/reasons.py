@@ -50,6 +50,21 @@ def with_reasons(
     return named + rest if named else missing
 
 
+def only_expired(
+    results: list[SiteResult], gone: Mapping[str, list[Gone]]
+) -> dict[Place, bytes] | None:
+    """What has gone from each series though no writer hid it. None if none hid anything."""
+    if not any(gone.values()):
+        return None
+    parts = ((own.site, one) for own in results for one in gone.get(own.site) or _all_expired(own))
+    return {
+        (site, number): packed
+        for site, one in parts
+        if one.reason == "expired"
+        for number, packed in one.series.items()
+    }
+
+
 def _by_cause(
     results: list[SiteResult], gone: Mapping[str, list[Gone]], has_notes: bool
 ) -> dict[Cause, dict[Place, Moments]]:

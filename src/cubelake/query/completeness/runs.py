@@ -24,7 +24,7 @@ from cubelake.query.request import Request
 from cubelake.query.schedules.declared import MEMBER_KEYS
 
 _NAME_A_VARIABLE = frozenset({"param", "levtype", "levelist"})
-_WITHIN_A_RUN = _NAME_A_VARIABLE.union(SOFT_KEYS)
+WITHIN_A_RUN = _NAME_A_VARIABLE.union(SOFT_KEYS)
 _TAG = b"run"  # tells these entries of SiteResult.contexts from those of a site of format 2
 
 
@@ -45,7 +45,7 @@ def whole_runs(request: Request, *, listing: bool) -> Request | None:
     is_open |= any(request.keys[name].every for name in request.keys.keys() & _NAME_A_VARIABLE)
     if not (listing or is_open or (request.valid and not request.valid.is_closed)):
         return None
-    keys = {name: values for name, values in request.keys.items() if name not in _WITHIN_A_RUN}
+    keys = {name: values for name, values in request.keys.items() if name not in WITHIN_A_RUN}
     return replace(request, keys=keys, parts=Request().parts, exact=False)
 
 
@@ -84,7 +84,7 @@ def live_spans(table: SeriesTable, results: list[SiteResult]) -> Column[tuple[Li
             known[run] += spans
     if not (known and table.size):
         return Column(np.zeros(table.size, np.int64), [()])
-    names = set(table.names) - _WITHIN_A_RUN
+    names = set(table.names) - WITHIN_A_RUN
     runs, ensembles = (
         table.alike(own, table.shapes.codes) for own in (names, names.difference(MEMBER_KEYS))
     )
@@ -120,5 +120,5 @@ def digest(value: object) -> bytes:
 
 
 def _run_of(variable: Variable) -> bytes:
-    keys = [pair for pair in variable.key.items() if pair[0] not in _WITHIN_A_RUN]
+    keys = [pair for pair in variable.key.items() if pair[0] not in WITHIN_A_RUN]
     return digest((tuple(sorted(keys)), variable.axes))

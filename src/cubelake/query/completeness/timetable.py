@@ -62,6 +62,11 @@ class Timetable:
         return self._timelines.union(tuple(stock.expired for stock in self.stocks))
 
     @property
+    def in_family(self) -> Moments:
+        """What any of its members and levels delivers."""
+        return self._timelines.union(tuple(stock.timeline for stock in self._family))
+
+    @property
     def interval(self) -> int:
         """The seconds between bases, or 0 if only one was ever saved."""
         return self.schedule.stride

@@ -24,7 +24,9 @@ from cubelake.protocol.api import LastKnownVariable
 from cubelake.query.completeness.advice import MOST_COMMANDS, commands, declaration_for
 from cubelake.query.completeness.compact import key_products, merge_missing
 from cubelake.query.completeness.coverage import Coverage, cover
+from cubelake.query.completeness.halves import expired_halves
 from cubelake.query.completeness.members import Families, holes
+from cubelake.query.completeness.reasons import Place
 from cubelake.query.completeness.runs import LiveSpan, live_spans
 from cubelake.query.completeness.timetable import Timetable
 from cubelake.query.completeness.unbroken import is_unbroken
@@ -86,11 +88,13 @@ def judge(
     *,
     listing: bool = False,
     whole: bool = False,
+    expired: Mapping[Place, bytes] | None = None,
 ) -> Verdict:
     """Raises BadRequest for an unknown key, or a left-out key with several values.
 
     With `listing`, left-out keys mean `all`, and only a silent site makes anything missing.
     A listing that is to be `whole` lacks what an extraction would.
+    `expired` is what `only_expired` gives.
     """
     charge(_effort(request, results, sum(map(len, unreachable.values()))))
     if not unreachable:
@@ -113,7 +117,7 @@ def judge(
             request, part, sorting, families, runs, sorted(unreachable), timelines, ledger, listing
         )
         if is_judged:
-            judged.decide(asked.selector(part))
+            judged.decide(asked.selector(part), expired)
         else:
             judged.keep_everything()
         missing += judged.missing
@@ -153,6 +157,7 @@ class _PartJudge:
         dated = DATING_KEYS + RUN_KEYS * request.by_valid_time
         datings = self.table.alike(dated, self.table.attribute("step_type").codes)
         self.traits = datings, families.stocks.codes, runs.codes
+        self.halves = Column(np.zeros(self.table.size, np.int64), [b""])
         self.missing: list[Missing] = []
         self.inferred = False  # whether something is missing that the request did not spell out
         # Whether the keys asked for are the same whatever the silent sites hold.
@@ -166,9 +171,10 @@ class _PartJudge:
             for candidate in self._rivals(case):
                 self.ledger.keep(settle_precedence(candidate.holdings, self.timelines), case)
 
-    def decide(self, selector: dict[str, str]) -> None:
+    def decide(self, selector: dict[str, str], expired: Mapping[Place, bytes] | None) -> None:
         answered: set[Terms] = set()
-        idle, traits = self.families.idle(self.rows), self.traits
+        self.halves = expired_halves(self.sorting, self.timelines, expired)
+        idle, traits = self.families.idle(self.rows), (*self.traits, self.halves.codes)
         for case in self.sorting.cases(self.rows[~idle[self.rows]], *traits):
             if self._decide_case(case):
                 answered.update(self.sorting.combinations(case[:, 0]))
@@ -224,18 +230,24 @@ class _PartJudge:
         return self._report_gaps(candidate, holdings, case, only_holes=only_holes)
 
     def _cover(
-        self, candidate: Candidate, holdings: list[VariableStock], row: int, only_holes: bool
+        self, candidate: Candidate, holdings: list[VariableStock], group: Ints, only_holes: bool
     ) -> tuple[Coverage, str | None]:
         """With the schedule that would close its holes. Series that are alike share both."""
         variable, (codes, families) = candidate.variable, self.families.stocks
+        row, halves = (
+            group[candidate.place],
+            tuple(self.halves.at(group[[h.place for h in holdings]])),
+        )
         stocks = tuple(Stock._make(holding[: len(Stock._fields)]) for holding in holdings)
         dating, timing = dating_of(variable), self.request.timing(variable)
-        facts = timing, dating, stocks, codes[row], self.runs.codes[row], only_holes
+        facts = timing, dating, stocks, codes[row], self.runs.codes[row], only_holes, halves
         if facts not in self.coverages:
             others = families[codes[row]], self.runs.values[self.runs.codes[row]]
             series = Timetable(variable.axes, dating, stocks, self.timelines, *others)
             asked = replace(self.request, axes=self.axes)
-            covered = partial(cover, asked, timing, only_holes=only_holes)
+            covered = partial(
+                cover, asked, timing, only_holes=only_holes, halves=self.timelines.union(halves)
+            )
             is_whole = not self.silent and is_unbroken(asked, series)
             coverage, declaration = Coverage(delivers=True) if is_whole else covered(series), None
             has_room = len({text for _, text in self.declarations}) < MOST_COMMANDS
@@ -249,7 +261,7 @@ class _PartJudge:
     ) -> bool:
         """Whether anything was delivered or reported missing."""
         rows = case[:, candidate.place]
-        coverage, declaration = self._cover(candidate, holdings, rows[0], only_holes)
+        coverage, declaration = self._cover(candidate, holdings, case[0], only_holes)
         if not (only_holes or (coverage.spelled and candidate.layout.spelled)):
             self.spelled = False
         if not (coverage.lacking or coverage.expired):

@@ -1,0 +1,24 @@
+"""Each site keeps its own expiry, and a reader is told when that leaves half of a step."""
+
+import pytest
+
+from cubelake import Incomplete
+from tests.lake import Simulation, eventually
+
+
+def test_all_lists_the_half_of_a_step_that_has_expired_but_not_one_that_was_withdrawn(
+    shared_cluster,
+):
+    lake = shared_cluster.connect("orca")
+    expiring, withdrawn = Simulation("hf01"), Simulation("hf02")
+    for run, expires in (withdrawn, "1d"), (expiring, "2s"):
+        lake.ingest(run.steps([0], ["msl"]), "lynx", expires="9d")
+        lake.ingest(run.steps([0], ["2t"]), "orca", expires=expires)
+    lake.withdraw(withdrawn.request([0], param="2t"), "wrong")
+    eventually(lambda: not list(lake.keys(expiring.request([0], param="2t"))))
+
+    with pytest.raises(Incomplete) as refusal:
+        lake.download(expiring.request([0], param="all"))
+    assert [(gap.reason, gap.key["param"]) for gap in refusal.value.missing] == [("expired", "167")]
+    assert len(lake.download(expiring.request([0], param="all", site="lynx")).messages()) == 1
+    assert len(lake.download(withdrawn.request([0], param="all")).messages()) == 1
