@@ -3,6 +3,7 @@
 import pytest
 
 import cubelake
+from tests import gribs
 from tests.client.test_grid_file_versions import outcome
 from tests.client.test_open_doubts import known_to_fail
 from tests.reductions.test_meanings import BOX, POINT, by_day, field
@@ -39,3 +40,13 @@ def test_winds_around_north_are_not_drawn_as_south(lake, tmp_path):
     result = lake.extract({"expver": "0004", "step": "all"}, feature=BOX)
     has_180_on_its_scale = "<!-- 180 -->" in result.plot(tmp_path / "a.svg").read_text()
     assert not has_180_on_its_scale
+
+
+@known_to_fail("each grid's part of the period is a result of its own, and is called whole")
+def test_an_overall_mean_across_a_change_of_grid_is_not_given_in_whole_halves(lake):
+    grids = {0: "global_ll", 6: "global_ll", 12: "regular_ll", 18: "regular_ll"}
+    lake.ingest([gribs.message({"expver": "0005", "step": at}, grid=grids[at]) for at in grids])
+    result = lake.extract(
+        {"expver": "0005", "step": "all"}, True, feature=POINT, reduce="overall-mean"
+    )
+    assert result.partial or [own.steps.item() for own in result.series()] == [4]

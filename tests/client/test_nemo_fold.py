@@ -1,0 +1,38 @@
+"""Each place on a NEMO mesh has its area once, however the mesh repeats it."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+from cubelake import grib
+from cubelake.client.inputs.gridfiles import read_grid_file
+from tests.client.test_grid_files import field
+from tests.client.test_open_doubts import known_to_fail
+
+NO_FOLD = known_to_fail("a fold is sought only if the side columns repeat, as before NEMO 4.2")
+TOO_FEW_ROWS = known_to_fail("the last row of V points repeats the fourth last, which is not read")
+
+
+@pytest.mark.parametrize(
+    ("point", "position", "halo"),
+    [
+        ("t", 1, 1),
+        pytest.param("t", 1, 0, marks=NO_FOLD),
+        pytest.param("v", 3, 1, marks=TOO_FEW_ROWS),
+    ],
+)
+def test_what_a_fold_about_t_points_repeats_weighs_nothing(tmp_path, point, position, halo):
+    width, pivot = 30 - 2 * halo, 19 - halo
+    i, j = np.meshgrid(np.arange(-halo, width + halo) % width, np.arange(20) + (point == "v") / 2)
+    folded = (j > pivot) | ((j == pivot) & (i > width / 2))
+    i, j = np.where(folded, -i % width, i), np.where(folded, 2 * pivot - j, j)
+    planes = {
+        "gphi": 4 * j,
+        "glam": i * 360 / width,
+        "e1": np.ones(i.shape),
+        "e2": np.ones(i.shape),
+    }
+    mesh = xr.Dataset({name + point: (("y", "x"), own) for name, own in planes.items()})
+    mesh.to_netcdf(path := tmp_path / "mesh_mask.nc")
+    *_, areas = read_grid_file(path, grib.describe(field(1, position=position)).grid)
+    assert areas.sum() == len({*zip(i.ravel(), j.ravel(), strict=True)})
