@@ -58,12 +58,12 @@ def _save(run: Run, call: Call, versions: Versions, job: Job) -> None:
         if not (repeats and run.either()):
             raise Refused("Conflict")
     taken = [step for step in claimed if run.attempts.get(step, 0) < own[step]]
+    joining = [step for step in steps if step not in claimed and not _has_fields(run, step)]
+    _mind_earlier_attempts(run, {step: own[step] for step in joining})
     if not call.replace and any(_step(key) not in taken for key in changed):
         raise Refused("Conflict")
     if call.kind == "step":
         _refuse_additions(run, call, [key for key in versions if _step(key) not in taken])
-    joining = [step for step in steps if step not in claimed and not _has_fields(run, step)]
-    _mind_earlier_attempts(run, {step: own[step] for step in joining})
 
     if claims and call.supersede:  # 3
         first = _first_day(run, call, versions)
@@ -79,10 +79,10 @@ def _save(run: Run, call: Call, versions: Versions, job: Job) -> None:
     for step in joining:  # 4
         run.attempts[step] = max(run.attempts.get(step, 0), own[step])
     _store(run, call, versions)
-    for one in run.live(call.site) if call.supersede and call.attempt is None and call.job else ():
-        if one.key in versions:  # 8
-            one.sent_by.discard(call.job or 0)
-            one.sent_by.update([call.job or 0] * (_step(one.key) not in taken))
+    if call.supersede and call.attempt is None and call.job and call.kind == "ingest":  # 8
+        for one in (one for one in run.live(call.site) if one.key in versions):
+            one.sent_by.discard(call.job)
+            one.sent_by.update([call.job] * (_step(one.key) not in taken))
 
     run.attempt = max(run.attempts.get(step, 0) for step in steps)
     for (member, _), attempt in own.items():

@@ -22,10 +22,13 @@ repeats a field. Staging the repeat itself was weighed: it would block or join l
 **Cost.** One more catalog entry for a part of files that is wholly replayed. A site keeps the old
 rule until it has format 4.
 
-**Still open.** A part with only new variables is not completed by one with none, and stays
-`pending`. The repeat may be a late one from the job that first wrote the step, and the real part
-may be yet to come.
+A repeat also counts beside a part with only new variables, if it comes while that part waits. So
+sending all the parts again always completes the step.
+
+**Still open.** A part with only new variables stays `pending` if the part with none came before it,
+until that one is sent again. The repeat may be a late one from the job that first wrote the step,
+and the real part may be yet to come.
 
 **Tests.** `test_parts_that_add_variables_appear_together_though_one_repeats_a_field` in
 `tests/cluster/simulations/test_changes_to_saved_steps.py`, and the three tests after it. The last
-shows the open case.
+shows the open case. See also `tests/cluster/simulations/test_repeated_parts.py`.

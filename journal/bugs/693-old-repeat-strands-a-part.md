@@ -14,12 +14,12 @@ are saved (S6).
 neither a waiting part 0 nor a repeat of it.
 
 **Fix.** Parts that are completed by repeats are noted as repeats themselves, before their commit.
-So a later part that adds to the step still finds them.
+So a later part that adds to the step still finds them. A note names its variables, and counts only
+for parts that have a member or a variable in common with it, as waiting parts do.
 
 **Cost.** One more catalog entry for each such part.
 
 **Still open.** The two variables then appear one after the other, as in the last release. For one
-job, the lake cannot tell an earlier repeat from the part that it awaits. But a repeat also counts
-for another ensemble member's job, since its note names no members or variables.
+job, the lake cannot tell an earlier repeat from the part that it awaits.
 
-**Tests.** `tests/cluster/simulations/test_repeated_parts.py`. Its last test shows the open case.
+**Tests.** `tests/cluster/simulations/test_repeated_parts.py`.

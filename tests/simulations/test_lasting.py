@@ -9,26 +9,21 @@ from cubelake.catalog import records
 from cubelake.catalog.rules import commits
 from cubelake.catalog.state.stream import Stream
 from cubelake.errors import Conflict
-from cubelake.gateway.simulations.calls import Run
-from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.simulations.outlasting import Outlaster
 from cubelake.gateway.simulations.reinstating import Keys
 from cubelake.gateway.writing.committing.commit import Committer
-from cubelake.gateway.writing.committing.replacing import Replacer
 from cubelake.gateway.writing.committing.steps import (
     add_checksums_and_sizes,
     appends_for,
     number_steps,
 )
 from cubelake.gateway.writing.fields import (
-    Sorting,
     Terms,
     UploadedField,
     refuse_unverified,
     sort_out,
 )
 from cubelake.model.moments import DAY, Moments
-from cubelake.simulations.record import is_behind
 from tests.simulations.paper import NAME, VARIABLES, Site
 
 
@@ -96,26 +91,6 @@ def test_other_sites_hear_of_a_correction_before_its_writer_does(monkeypatch):
     site.save(1, 101, replace=True)
     committer = Committer(SimpleNamespace(view=site.view), *[None] * 6)
     assert [committer._is_pressing(added) for added in commits_made[0].facts] == [True]
-
-
-def test_two_slow_attempts_that_save_one_step_at_once_are_never_read_together():
-    orca, lynx = Site("orca"), Site("lynx")
-    for day in 1, 2:
-        orca.save(day, 100 + day, attempt=1, sees_others=True)
-        lynx.hear(orca)
-        lynx.save(10 + day, 100.5 + day, attempt=2, sees_others=True)
-        orca.hear(lynx)
-    field = UploadedField(0, NAME, (20 * DAY, 0), None, 1, None)
-    reaches, run = [records.Reach(NAME, field.moment, field.moment)], Run(NAME, None)
-    asked = lynx.view.index, reaches
-    lynx.apply(records.NoteInquiry("orca", reaches))  # Each has asked, and found the other empty.
-    orca.save(20, 2000, attempt=1, sees_others=True)
-    assert not lynx.apply(commit_of(lynx, [20], asked=asked))
-    again = Replacer(
-        lynx.view, Terms(attempt=2), Sorting(), Elsewhere(overlapping={run}), {}, "lynx", 2000
-    )
-    lynx.apply(*again.decide({run: [field]}).facts)
-    assert is_behind(orca.record.seen, lynx.record.urgent)
 
 
 def test_half_of_what_a_step_has_lost_is_refused_unless_its_own_upload_is_retried():

@@ -213,6 +213,7 @@ class NoteRepeat(Record):
     of: int
     moments: bytes
     at: float
+    variables: tuple[tuple[int, int], ...] = ()  # its first and last numbers, ascending
 
 
 class Restart(Record):

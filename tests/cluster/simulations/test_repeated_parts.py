@@ -29,6 +29,13 @@ def test_a_part_adds_its_variable_though_its_earlier_repeat_completed_the_other(
     run.check_readable(lake, [0], ["2t", "msl", "10u", "10v"])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repeat passes for the real part")
+def test_added_variables_appear_together_though_a_part_was_lately_repeated(lake):
+    run = saved_in_two_parts(lake, "r005")
+    send(lake, run, 1, "msl")
+    assert send(lake, run, 0, "2t", "10u") == "pending"
+
+
 def test_a_part_with_other_bytes_and_a_new_variable_gets_the_conflict_itself(lake):
     run = saved_in_two_parts(lake, "r002")
     with pytest.raises(Conflict, match="different bytes"):
@@ -36,7 +43,12 @@ def test_a_part_with_other_bytes_and_a_new_variable_gets_the_conflict_itself(lak
     assert send(lake, run, 1, "msl") == "replayed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repeat names no member")
+def test_a_part_with_only_new_variables_is_completed_by_a_later_one_with_none(lake):
+    run = saved_in_two_parts(lake, "r004")
+    assert [send(lake, run, 0, "10u"), send(lake, run, 1, "msl")] == ["pending", "replayed"]
+    run.check_readable(lake, [0], ["2t", "msl", "10u"])
+
+
 def test_one_members_repeat_completes_no_step_of_another_members_job(lake):
     def send_member(number, part, *params):
         fields, keys = Simulation("r003").steps([0], params), {"number": number}

@@ -78,6 +78,16 @@ def test_members_of_unequal_length_each_go_further_from_their_own_end(connect):
         first.ingest(of_members(run, [1], [4]))
 
 
+def test_a_running_model_adds_nothing_to_one_members_step_while_another_goes_further(connect):
+    run, lake = Simulation("n010"), connect()
+    lake.ingest(of_members(run, [2], [0], ["2t"]))
+    with (
+        pytest.raises(cubelake.Conflict, match="already has that step"),
+        lake.step(supersede=True) as step,
+    ):
+        step.put(b"".join(of_members(run, [1, 2], [0])))
+
+
 def test_what_only_a_silent_site_could_tell_is_refused(make_cluster):
     cluster, run, far = make_cluster(sites=SITES), Simulation("0001"), Simulation("0002")
     orca = cluster.connect("orca")

@@ -15,6 +15,7 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import STAGED_FIELD, NoteRepeat, StagePart
 from cubelake.catalog.state.tables import Staged
+from cubelake.catalog.state.veils import ranges_of
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.writing.committing.claiming import RunUpload
@@ -33,7 +34,7 @@ from cubelake.gateway.writing.committing.staged import (
 from cubelake.gateway.writing.committing.steps import is_there, was_saved
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run, sort_out
 from cubelake.membership.nodes import Nodes
-from cubelake.model.moments import Moment, Moments, time_key
+from cubelake.model.moments import Moments, time_key
 from cubelake.model.slices import VOLUME, Address
 from cubelake.node.table import digest
 from cubelake.protocol.api import Receipt, StepReceipt
@@ -113,7 +114,7 @@ class Parts:
         there = [step for step, own in self._waiting.items() if self._is_saved(own)]
         left = [step for step in there if step in view.staged and self._is_left_over(step)]
         await abandon(self._catalog, [(step, view.staged[step].begun) for step in left])
-        repeats = [] if terms.running or view.format < 4 else [self._waiting[s][0] for s in there]
+        repeats = [] if terms.running or view.format < 4 else [self._waiting[s] for s in there]
         there += [
             step
             for step, (first, *_) in self._waiting.items()
@@ -127,11 +128,12 @@ class Parts:
             if receipt and repeats:
                 await self._stand_for_itself(repeats)
 
-    async def _stand_for_itself(self, samples: list[UploadedField]) -> None:
+    async def _stand_for_itself(self, repeats: list[list[UploadedField]]) -> None:
         """Lets a part with nothing new complete the steps to which other parts add variables."""
+        samples = [fields[0] for fields in repeats]
         terms, places = self._terms, {(one.stream, one.moment) for one in samples}
         assert terms.part is not None
-        await self._note_repeats((terms.part, *place) for place in places)
+        await self._note_repeats((terms.part, fields) for fields in repeats)
         projects = set(map(self._order.owners.project_of, samples))
         view, steps = self._catalog.view, dict[str, Whole]()
         gatherer = Gatherer(view, self._nodes.now())
@@ -144,15 +146,17 @@ class Parts:
         for _, alike in itertools.groupby(steps.items(), lambda pair: _supersedes(pair[1])):
             await self._complete(dict(alike))
 
-    async def _note_repeats(self, parts: Iterable[tuple[int, str, Moment]]) -> None:
-        """Lets these parts count as present for a while, each in its stream and at its moment."""
-        attempt, of, alike = self._terms.attempt or 0, self._terms.of, defaultdict(list)
+    async def _note_repeats(self, parts: Iterable[tuple[int, list[UploadedField]]]) -> None:
+        """Lets these parts count as present for a while. Each is a number, and a step's fields."""
+        attempt, of, alike = self._terms.attempt or 0, self._terms.of, defaultdict(set)
         assert of is not None
-        for part, stream, moment in sorted(set(parts)):
-            alike[part, stream].append(moment)
-        for (part, stream), own in alike.items():
-            moments, now = Moments.of(own).pack(), self._nodes.now()
-            await self._catalog.propose(NoteRepeat(stream, attempt, part, of, moments, now))
+        for part, fields in parts:
+            variables = ranges_of(np.unique([one.variable for one in fields]))
+            alike[part, fields[0].stream, variables].add(fields[0].moment)
+        for (part, stream, variables), own in sorted(alike.items()):
+            moments, now = Moments.of(sorted(own)).pack(), self._nodes.now()
+            note = NoteRepeat(stream, attempt, part, of, moments, now, variables)
+            await self._catalog.propose(note)
 
     def _is_saved(self, fields: list[UploadedField]) -> bool:
         """Whether the step is saved, and not by an attempt that this part is to replace.
@@ -265,11 +269,11 @@ class Parts:
     async def _complete(self, steps: dict[str, Whole]) -> Receipt | None:
         # A repeat may be of an earlier job. The real part must then still find these ones.
         await self._note_repeats(
-            (part, *place_of(step))
-            for step, whole in steps.items()
-            if len(parts := [part for one in whole.values() for part in one.parts])
-            != self._terms.of
-            for part in parts
+            (number, fields_of(name, [part]))
+            for whole in steps.values()
+            if sum(len(one.parts) for one in whole.values()) != self._terms.of
+            for name, one in whole.items()
+            for number, part in one.parts.items()
         )
         staged = {name: one for whole in steps.values() for name, one in whole.items()}
         fields = [

@@ -12,10 +12,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import STAGED_FIELD, Abandon, StagePart
+from cubelake.catalog.records import STAGED_FIELD, Abandon, NoteRepeat, StagePart
 from cubelake.catalog.state.tables import Staged
+from cubelake.catalog.state.veils import sequences_in
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
+from cubelake.gateway.writing.committing.steps import is_there
 from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.ensembles import product_of, type_of_members
@@ -89,6 +91,13 @@ class _Contents(NamedTuple):
     members: set[str]
     variables: set[frozenset[tuple[str, str]]]  # their keys, whatever the member
 
+    def is_related_to(self, other: "_Contents") -> bool:
+        """A coupled model's other component may be of no member, and then goes with any."""
+        is_component = {""} in (self.members, other.members) and self.runs.isdisjoint(other.runs)
+        return bool(
+            self.members & other.members or self.variables & other.variables or is_component
+        )
+
 
 class Gatherer:
     """Finds all the parts of a step, under whatever names they wait."""
@@ -120,24 +129,37 @@ class Gatherer:
     def _rest_was_repeated(
         self, step: str, own: StagePart, found: dict[str, Staged], numbers: set[int]
     ) -> bool:
-        """Whether a job is sending a saved step again, and its other parts had nothing new."""
-        stream, moment = place_of(step)
-        if len(numbers | self._repeats(stream, own.attempt, own.of).get(moment, set())) < own.of:
-            return False
-        fields = (
-            f for name, staged in found.items() for f in fields_of(name, staged.parts.values())
-        )
-        return any(self._view.locate(*one.key) for one in fields)
+        """Whether a job is adding to a saved step, and its other parts had nothing new.
 
-    def _find_repeats(self, *wanted: str | int) -> dict[Moment, set[int]]:
+        A repeat from before these parts came may be of an earlier job. It counts only if they
+        repeat a field too, and so show that their job sends the whole step again.
+        """
+        view, (stream, moment) = self._view, place_of(step)
+        if not (repeats := self._repeats(stream, own.attempt, own.of).get(moment)):
+            return False
+        fields, since = _fields_in(found), min(one.begun for one in found.values())
+        if not is_there(view, stream, moment, fields):
+            return False
+        if any(view.locate(*one.key) for one in fields):
+            since = self._since
+        contents = self._contents(one.variable for one in fields)
+        related = (
+            one.part
+            for one in repeats
+            if one.at >= since
+            and contents.is_related_to(self._contents(sequences_in(one.variables).tolist()))
+        )
+        return len(numbers.union(related)) >= own.of
+
+    def _find_repeats(self, *wanted: str | int) -> dict[Moment, list[NoteRepeat]]:
         """Returns the parts that were lately repeated, for a stream, an attempt and an `of`."""
-        found = defaultdict[Moment, set[int]](set)
+        found = defaultdict[Moment, list[NoteRepeat]](list)
         for one in itertools.takewhile(
             lambda one: one.at > self._since, reversed(self._view.repeats)
         ):
             if (one.stream, one.attempt, one.of) == wanted:
                 for moment in Moments.unpack(one.moments).pairs():
-                    found[moment].add(one.part)
+                    found[moment].append(one)
         return found
 
     def _may_join(self, name: str, step: str, own: StagePart, numbers: set[int]) -> bool:
@@ -154,19 +176,24 @@ class Gatherer:
         )
 
     def _is_related(self, name: str, found: dict[str, Staged]) -> bool:
-        """A coupled model's other component may be of no member, and then goes with any."""
-        one, other = self._contents({name: self._view.staged[name]}), self._contents(found)
-        is_component = {""} in (one.members, other.members) and one.runs.isdisjoint(other.runs)
-        return bool(one.members & other.members or one.variables & other.variables or is_component)
+        one, other = (
+            self._contents(field.variable for field in _fields_in(steps))
+            for steps in ({name: self._view.staged[name]}, found)
+        )
+        return one.is_related_to(other)
 
-    def _contents(self, steps: dict[str, Staged]) -> _Contents:
-        fields = (one for name, own in steps.items() for one in fields_of(name, own.parts.values()))
-        variables = [_as_member(self._view.variable(one.variable)) for one in fields]
+    def _contents(self, numbers: Iterable[int]) -> _Contents:
+        known = map(self._view.variable, numbers)
+        variables = [_as_member(one) for one in known if one.key]  # One may be forgotten by now.
         return _Contents(
             set(map(simulation_name, variables)),
             {one.key.get(MEMBER_KEY, "") for one in variables},
             {_for_any_member(one.key) for one in variables},
         )
+
+
+def _fields_in(steps: dict[str, Staged]) -> list[UploadedField]:
+    return [one for name, own in steps.items() for one in fields_of(name, own.parts.values())]
 
 
 def _as_member(variable: Variable) -> Variable:

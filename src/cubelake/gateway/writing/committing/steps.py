@@ -62,10 +62,11 @@ def number_steps(
         chosen: Stream | None = None
         added = Counter[str]()
         for moment, members in sorted(by_moment.items()):
-            first, like = members[0], () if terms.part is None else members
-            if terms.running and first.key not in replacing and is_there(view, name, moment, like):
+            first, adding = members[0], [one for one in members if one.key not in replacing]
+            like = () if terms.part is None and len(adding) == len(members) else adding
+            if terms.running and adding and is_there(view, name, moment, like):
                 raise Conflict(
-                    f"{key_of(view, first)} is new, but {name!r} already has that step: send a"
+                    f"{key_of(view, adding[0])} is new, but {name!r} already has that step: send a"
                     " step in parts, or add variables with `ingest`"
                 )
             # Staying with one stream keeps its steps evenly spaced.
