@@ -1,0 +1,13 @@
+# An outsider's upload makes a forgotten private run go on as open data
+
+**Status.** Open. It is a leak, which the fix for [forgotten runs](131-forgotten-run-goes-on-openly.md) left.
+
+**Found by.** A model testing the operator's tools.
+
+**How it showed.** A run keeps its project at every site even after all its steps have expired, and only that project's writers can use its keys. A private run expired, and its site forgot it after 1,300 other streams. A writer in no project then saved one step under the same keys, which is refused before the run is forgotten. The member's next step named no project, as the manual allows. It was open to all, with no warning, and the outsider read it. Naming the project got `Conflict`. An outsider at another site had the same effect, but with a warning. Another project's writer could take the keys too.
+
+**Cause.** `_Chooser._elsewhere` in `gateway/writing/committing/owners.py` consults `former_projects` only for that project's members, and only if no site has the keys.
+
+**Fix.** None yet. Refuse the outsider, as before the run was forgotten. Or, if the keys are meant to come free, refuse a former member's upload that names no project, and say so in the manual.
+
+**Tests.** `test_an_outsiders_upload_does_not_open_a_forgotten_runs_later_steps` in `tests/simulations/test_after_forgetting.py`, which is expected to fail.

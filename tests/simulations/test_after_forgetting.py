@@ -1,0 +1,64 @@
+"""A run that goes on after its site has forgotten its streams is still the same run."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from cubelake.catalog import records
+from cubelake.errors import CubelakeError
+from cubelake.gateway.simulations.owning import Holders
+from cubelake.gateway.writing.committing.owners import find_owners
+from cubelake.gateway.writing.fields import Terms, UploadedField
+from cubelake.query.parse.schedules import read_schedule
+from cubelake.simulations import schedules
+from cubelake.simulations.record import RunRecord
+from tests.simulations.paper import NAME, RUN, VARIABLES, Site
+from tests.simulations.test_between_sites import Catalog
+
+
+def forget(site):
+    (volume,) = site.view.volumes
+    for record in records.Expire(2e9), records.Drop(volume), records.Forget([NAME]):
+        site.apply(record)
+    site.apply(records.Define(VARIABLES, []))
+
+
+def owner_for(site, projects):
+    """Of an upload that names no project, by a writer in these. None if it is refused."""
+    field = UploadedField(site.view.numbers[VARIABLES[0].identity], NAME, (0, 0), None, 1, None)
+    registry = SimpleNamespace(
+        is_alone=True,
+        owners_elsewhere=lambda names: asyncio.sleep(0, Holders()),
+        starts_elsewhere=lambda starts: asyncio.sleep(0, {}),
+        reserve=lambda runs: asyncio.sleep(0, True),
+    )
+    summaries = SimpleNamespace(owner_of=lambda name: None)
+    found = find_owners(Catalog(site), registry, summaries, [field], Terms(projects=projects))
+    try:
+        return asyncio.run(found).project_of(field)
+    except CubelakeError:
+        return None
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the member's step joins the outsider's open run"
+)
+def test_an_outsiders_upload_does_not_open_a_forgotten_runs_later_steps():
+    (orca := Site("orca")).save(1, 1, owner="p")
+    forget(orca)
+    if owner_for(orca, ()) == "":
+        orca.save(100, 2, members=[orca.view.numbers[VARIABLES[0].identity]])
+    assert owner_for(orca, ("p",)) != ""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a record that has only a schedule is dropped"
+)
+def test_a_forgotten_run_keeps_its_declared_schedule():
+    orca = Site("orca")
+    declared = schedules.pack([schedules.Order(1.0, {}, read_schedule("every=1d"))])
+    orca.save(1, 1, sees_others=True)
+    orca.apply(records.AddFacts(RunRecord(RUN, schedule=declared), "orca", 1.0))
+    forget(orca)
+    assert orca.record.schedule == declared
