@@ -1,6 +1,8 @@
 """Statistics that are known to be wrong, or to be refused without need."""
 
+import numpy as np
 import pytest
+import shapely
 
 import cubelake
 from tests import gribs
@@ -50,3 +52,22 @@ def test_an_overall_mean_across_a_change_of_grid_is_not_given_in_whole_halves(la
         {"expver": "0005", "step": "all"}, True, feature=POINT, reduce="overall-mean"
     )
     assert result.partial or [own.steps.item() for own in result.series()] == [4]
+
+
+def reduced_sub_area():
+    """Ones on eight rows of N32, from 10°E to 40°E. Its second row begins at 14.4°E."""
+    keys = {"expver": "0006", "Nj": 8, "pl": [72, 75, 80, 90, 90, 96, 100, 108]}
+    for corner, north, east in (("First", 65.577607, 10), ("Last", 46.044727, 40)):
+        keys[f"latitudeOf{corner}GridPointInDegrees"] = north
+        keys[f"longitudeOf{corner}GridPointInDegrees"] = east
+    return gribs.message(keys | {"numberOfDataPoints": 62}, grid="reduced_gg", values=np.ones(62))
+
+
+@known_to_fail("every row is taken to reach the grid's edge, though its cells may end sooner")
+def test_a_sum_at_a_ragged_edge_covers_its_polygon_or_is_marked(lake):
+    lake.ingest(reduced_sub_area())
+    strip, how = shapely.box(10, 48, 16, 66), {"area": "sum", "weights": "fraction"}
+    result = lake.extract({"expver": "0006"}, True, feature=strip, reduce=how)
+    west, south, east, north = np.radians(strip.bounds)
+    area = 6371229**2 * (east - west) * (np.sin(north) - np.sin(south))
+    assert result.partial or result.series()[0].values.item() == pytest.approx(area, rel=0.01)
