@@ -8,6 +8,7 @@ from cubelake.errors import BadRequest, Missing, Unavailable
 from cubelake.model.ensembles import ROLE_KEY, type_of_members
 from cubelake.model.moments import TIME_AXES
 from cubelake.model.reduction import MEMBER_KEYS, WIND_SPEED, branches
+from cubelake.model.winds import NEEDS_BOTH, are_paired
 from cubelake.protocol.api import Event
 from cubelake.query.parse.parser import parse_request
 from cubelake.query.request import Request
@@ -51,6 +52,9 @@ class Extraction:
         places = {"site": keys.sites, "source": keys.streams}
         followed |= {key: "/".join(names) for key, names in places.items() if names}
         stages = request.reduce.stages if request.reduce else ()
+        params = keys.keys.get("param") if WIND_SPEED in stages else None
+        if params and params.listed and not (params.spans or are_paired(params.listed)):
+            raise BadRequest(NEEDS_BOTH)
         combined = {"param" if stage == WIND_SPEED else stage.over for stage in stages}
         combined -= {"area", "time"}
         return cls(
@@ -85,6 +89,11 @@ class Extraction:
         if names & {"model", "realization"}:
             names |= keys.keys() - _SHARED_BY_RUNS
         return names
+
+
+def has_too_few(error: BadRequest) -> bool:
+    """Whether a step lacks fields to combine, so that its event comes with no result."""
+    return bool(error.missing)
 
 
 def check_reached(missing: list[Missing]) -> None:

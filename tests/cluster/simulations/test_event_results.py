@@ -122,17 +122,23 @@ def test_a_step_that_has_gone_does_not_wait_for_a_site_that_was_left_out(make_cl
         ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the subscription raises BadRequest")
 @pytest.mark.parametrize(
-    ("expver", "reduce", "param", "keys"),
-    [("r310", "wind-speed", "10u", {}), ("r311", "ensemble-mean", "2t", {"type": "cf"})],
+    ("expver", "reduce", "fields"),
+    [
+        ("r310", "wind-speed", [("2t", {}), ("10u", {}), ("10v", {})]),
+        ("r311", "ensemble-mean", [("2t", {"type": "cf"}), ("2t", {"type": "pf", "number": 1})]),
+    ],
 )
-def test_a_subscriber_outlasts_a_step_with_too_few_fields_to_combine(
-    lake, expver, reduce, param, keys
-):
-    lake.ingest(field(expver, when(0), param), set=keys)
-    try:
-        events = list(lake.subscribe({"expver": expver}, timeout=0, feature=POINT, reduce=reduce))
-    except cubelake.BadRequest as error:
-        raise AssertionError(error) from None
-    assert len(events) == 1
+def test_a_subscriber_outlasts_a_step_with_too_few_fields_to_combine(lake, expver, reduce, fields):
+    for count, (param, keys) in enumerate(fields, 1):
+        lake.ingest(field(expver, when(0), param), set=keys)
+        events = told(lake, {"expver": expver}, feature=POINT, reduce=reduce)
+        assert len(events) == count and not any(event.expired for event in events)
+        assert bool(events[-1].result) == (count == len(fields))
+
+
+@pytest.mark.parametrize("params", ["10u", "2t/msl", "10u/166/u"])
+def test_a_selector_that_can_never_give_a_wind_speed_is_refused_at_once(lake, params):
+    with pytest.raises(cubelake.BadRequest, match="needs both components"):
+        lake.subscribe({"param": params}, feature=POINT, reduce="wind-speed")
+    lake.subscribe({"param": "2t/10U/166"}, feature=POINT, reduce="wind-speed")

@@ -90,6 +90,23 @@ def test_a_sequence_that_several_events_share_is_refused_with_the_ways_on(lake, 
     )
 
 
+def test_a_key_names_the_same_fields_once_its_step_has_gained_others(lake):
+    def save(params, members):
+        for number in members:
+            fields = [field("e209", when(0), param) for param in params]
+            lake.ingest(fields, set={"type": "pf", "number": number})
+
+    def named(event):
+        return sorted((key["param"], key["number"]) for key in lake.keys(event.key))
+
+    save(["2t", "msl"], [1])
+    selectors = {"expver": "e209"}, {"expver": "e209", "param": "all", "number": "1/to/9"}
+    events = [next(lake.subscribe(selector, timeout=0)) for selector in selectors]
+    save(["10u"], [1])
+    save(["2t", "msl", "10u"], [2])
+    assert [*map(named, events)] == 2 * [[("151", "1"), ("167", "1")]]
+
+
 def test_steps_keep_their_times_beside_a_monthly_mean(lake):
     daily = [field("e204", when(day)) for day in (0, 1)]
     lake.ingest([*daily, field("e204", when(31), stream="clmn")], stream="e204")

@@ -17,7 +17,14 @@ from cubelake.client.result import Result
 from cubelake.errors import BadRequest, CubelakeError, NotFound, Overloaded, Unavailable
 from cubelake.protocol.api import CursorMove, Event, EventKind, Events
 from cubelake.query import parse_request
-from cubelake.query.events import Extraction, check_reached, lists_gone, split_selector, whereabouts
+from cubelake.query.events import (
+    Extraction,
+    check_reached,
+    has_too_few,
+    lists_gone,
+    split_selector,
+    whereabouts,
+)
 
 LONG_POLL = 20.0  # seconds
 PAUSE = 0.25  # after every gateway has failed
@@ -131,14 +138,14 @@ class Subscription(Iterator[StepEvent]):
         """None if the events must be fetched again, since their fields may have moved meanwhile."""
         event, extraction, result, gone = self._waiting[0], self._followed.extraction, None, False
         if extraction and (asked := extraction.request_for(event, self._sites)):
-            found = self._extract(asked)
-            check_reached(found.missing)
-            is_short = extraction.falls_short(event, len(found), found.missing)
+            found = self._result_of(asked)
+            check_reached(missing := found.missing if found is not None else [])
+            is_short = extraction.falls_short(event, len(found or ()), missing)
             if is_short and whereabouts(event) != self._doubted:
                 self._doubted, self._fetched = whereabouts(event), self._taken
                 self._waiting.clear()
                 return None
-            result, gone = (found, False) if len(found) else (None, lists_gone(found.missing))
+            result, gone = (found, False) if len(found or ()) else (None, lists_gone(missing))
         self.after = self._waiting.popleft().sequence
         self._taken = event.position or event.sequence
         return StepEvent(
@@ -153,6 +160,14 @@ class Subscription(Iterator[StepEvent]):
             result,
             self,
         )
+
+    def _result_of(self, request: dict[str, Any]) -> Result | None:
+        try:
+            return self._extract(request)
+        except BadRequest as error:
+            if has_too_few(error):
+                return None
+            raise
 
     def _fetch(self, deadline: float) -> None:
         followed, start = self._followed, self._fetched

@@ -56,6 +56,16 @@ class VariableSet:
         return {n: v for n, v in self.keys[0].items() if (n, v) in pairs and n not in SOFT_KEYS}
 
     @cached_property
+    def listed(self) -> Key:
+        """Their parameters and members, if a list asks for no others. The step may gain more."""
+        names = (name for name in ("param", "number") if all(name in key for key in self.keys))
+        return {
+            name: "/".join(dict.fromkeys(key[name] for key in self.keys))
+            for name in names
+            if len(_parts_by(name, dict(enumerate(self.keys)))) < 2
+        }
+
+    @cached_property
     def varying(self) -> tuple[str, ...]:
         """The keys that a request must leave free to have them all."""
         names = {name for key in self.keys for name in key}

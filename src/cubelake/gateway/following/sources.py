@@ -207,7 +207,7 @@ class _SourceWriter:
     def _key_of(self, stream: Stream, own: Numbers, others: Numbers) -> Key:
         fields, followed = variable_set(self._view, own), variable_set(self._view, self._followed)
         common = {name: v for name, v in fields.shared.items() if stream.key.get(name) == v}
-        key = self._selection.keys | common
+        key = self._selection.keys | common | fields.listed
         if own == self._followed:
             return key
         exact = narrowed(key, fields.keys, variable_set(self._view, others).keys)

@@ -31,7 +31,7 @@ from cubelake.gateway.http.reads import NO_TURN, body_turn, is_quick_to_parse
 from cubelake.gateway.writing.ingest import check_name
 from cubelake.protocol.api import CursorMove, Event, Events, Query
 from cubelake.query import jsonable, parse_request
-from cubelake.query.events import Extraction, lists_gone, split_selector, whereabouts
+from cubelake.query.events import Extraction, has_too_few, lists_gone, split_selector, whereabouts
 
 routes = web.RouteTableDef()
 SSE_WAIT = 15.0
@@ -104,7 +104,12 @@ async def _send_events(
 
     async def extract(asked: dict[str, Any]) -> Extracted:
         async with crowd.results.turn(subject):
-            return await request.app[EXTRACT](request, Query(asked, partial=True))
+            try:
+                return await request.app[EXTRACT](request, Query(asked, partial=True))
+            except BadRequest as error:
+                if has_too_few(error):
+                    return Extracted(b"", 0, [])
+                raise
 
     async def with_results(extraction: Extraction, after: int | str, wait: float) -> Events:
         """Where fields are not found, it looks again, since they may have moved meanwhile."""

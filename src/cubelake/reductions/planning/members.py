@@ -8,34 +8,17 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from cubelake.errors import BadRequest
+from cubelake.errors import BadRequest, Missing
 from cubelake.model.ensembles import ROLE_KEY, are_members, product_of
 from cubelake.model.field import SOFT_KEYS, Identity, Variable
 from cubelake.model.moments import Moments
 from cubelake.model.reduction import MEMBER_KEYS, Stage
+from cubelake.model.winds import NEEDS_BOTH, SPEED_OF, Speed
 from cubelake.reductions.planning.tracks import Grouping, InputSeries, Times, without_keys
 
 # These tell quantities apart, even if each member has one of them.
 _OWN_KEYS = {"param", "levtype", "levelist", "experiment", *MEMBER_KEYS, *SOFT_KEYS} - {"gridspec"}
 Member = tuple[str | None, ...]  # its number and its role, or else its model or realization
-
-
-class Speed(NamedTuple):
-    components: tuple[str, str]  # params
-    param: str
-    short_name: str
-    long_name: str
-
-
-_SPEEDS = (
-    Speed(("131", "132"), "10", "ws", "Wind speed"),
-    Speed(("165", "166"), "207", "10si", "10 metre wind speed"),
-    Speed(("228246", "228247"), "228249", "100si", "100 metre wind speed"),
-    Speed(("228239", "228240"), "228241", "200si", "200 metre wind speed"),
-    Speed(("235131", "235132"), "235097", "avg_ws", "Speed of the time-mean wind"),
-    Speed(("235165", "235166"), "228005", "avg_10ws", "Speed of the time-mean 10 metre wind"),
-)
-_SPEED_OF = {param: speed for speed in _SPEEDS for param in speed.components}
 
 
 class Team(NamedTuple):
@@ -49,7 +32,8 @@ class Team(NamedTuple):
 def ensembles(tracks: list[InputSeries], stage: Stage, known: Iterable[Variable]) -> list[Team]:
     """`known` are all variables that matched the request, so absent members are missed."""
     if not any(stage.over in track.variable.key for track in tracks):
-        raise BadRequest(f"reduce: the fields asked for have no key {stage.over} to reduce over")
+        message = f"reduce: the fields asked for have no key {stage.over} to reduce over"
+        raise _too_few(message, stage.over, ["all"])
     keys = [variable.key for variable in known]
     kinds = _kinds(stage.over, [*(track.variable.key for track in tracks), *keys])
     alike: dict[object, tuple[list[InputSeries], list[dict[str, str]]]] = {}
@@ -91,7 +75,7 @@ def _ensembles_of(
         teams.setdefault((*map(track.variable.key.get, every),), []).append(track)
     seen: dict[object, set[Member]] = {}
     for key in known:
-        speed, others = _SPEED_OF.get(key["param"]), (*map(key.get, names),)
+        speed, others = SPEED_OF.get(key["param"]), (*map(key.get, names),)
         for param in (key["param"], speed.param) if speed else (key["param"],):
             seen.setdefault((param, others), set()).add(member(key))
     found = []
@@ -110,7 +94,7 @@ def winds(tracks: list[InputSeries]) -> list[Team]:
     """Any other series passes through as it is."""
     teams: dict[Identity, Team] = {}
     for track in tracks:
-        variable, speed = track.variable, _SPEED_OF.get(track.variable.key["param"])
+        variable, speed = track.variable, SPEED_OF.get(track.variable.key["param"])
         if speed:
             key = without_keys(variable, {"components"}).key | {"param": speed.param}
             names = speed.short_name, _name_of(speed, track), variable.units, "wind_speed"
@@ -122,10 +106,16 @@ def winds(tracks: list[InputSeries]) -> list[Team]:
         if team.variable.key["param"] in params and len(params) > 1:
             raise BadRequest("reduce: ask for a wind's speed or for its components, not both")
         if len(team.tracks) < team.due:
-            raise BadRequest(f"reduce: wind speed needs the other component of {params.pop()} too")
+            message = f"reduce: wind speed needs the other component of {min(params)} too"
+            raise _too_few(message, "param", SPEED_OF[min(params)].components.keys() - params)
     if all(team.due == 1 for team in teams.values()):
-        raise BadRequest("reduce: wind speed needs both components, as in param=10u/10v or u/v")
+        raise _too_few(NEEDS_BOTH, "param", SPEED_OF)
     return list(teams.values())
+
+
+def _too_few(message: str, key: str, lacking: Iterable[str]) -> BadRequest:
+    """It lists what is lacking, which tells a subscriber that a later event may bring that."""
+    return BadRequest(message, missing=[Missing({key: "/".join(lacking)}, "absent")])
 
 
 def _name_of(speed: Speed, track: InputSeries) -> str:
