@@ -158,7 +158,8 @@ class Append(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     extents: bytes  # rows of APPENDED_EXTENT, by variable and sequence
     checksums: list[int] = []  # of each step's fields. See gateway/writing/checksums.py.
     sizes: list[int] = []  # each step's bytes of GRIB
-    mirrored: list[int] = []  # the sequences of steps whose very bytes another site served
+    # The fields whose very bytes another site served: a step, and its variables unless it is all.
+    mirrored: list[tuple[int, frozenset[int] | None]] = []
     parts: list[tuple[int, int]] = []  # a sequence, and the checksum of one writer's part of it
 
 

@@ -296,7 +296,7 @@ def test_a_corrected_step_is_withdrawn_with_all_its_variables(lake, expver, site
     position = told(lake, name)[1]
     lake.withdraw(name, "wrong")
     withdrawn = sorted(str(param) for _, param in told(lake, name, position)[0])
-    assert withdrawn == (["None"] if site == "orca" else ["151", "167"])
+    assert withdrawn == (["167/151"] if site == "orca" else ["151", "167"])
 
 
 def test_corrections_that_share_a_stream_at_another_site_name_only_their_fields(lake):
@@ -320,7 +320,7 @@ def test_a_run_that_is_copied_corrected_and_moved_is_told_once(lake, expver, sit
     lake.withdraw(name, "moved", site="orca")
     events = [one for one in lake.subscribe(name, timeout=0) if one.key["date"] == date(0)]
     assert [(one.kind, one.key.get("param")) for one in events] == [
-        ("step", None),
+        ("step", "167/151"),
         ("withdrawn", "167"),
         ("backfill", "167"),
     ]

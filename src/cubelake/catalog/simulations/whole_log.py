@@ -33,6 +33,7 @@ CHANGES_A_TURN = 500  # that need Python for each. A row of plain steps counts a
 _COLUMNS = {
     "act": np.int8,
     "fields": np.int64,  # the number of its set of variables
+    "mirrored": np.int64,  # likewise, of those that are copies in an upload that has others too
     "slot": np.int64,  # of its stream
     "sequence": np.int64,
     "live": bool,  # whether that step has yet to expire
@@ -105,6 +106,17 @@ class WholeLog:
             if len(own):
                 yield sets[self["fields"][own[0]]], own
 
+    def by_acts(self) -> Iterator[tuple[Act, Numbers, Ints]]:
+        """Groups all changes by what they do to which variables. An upload may be in two groups."""
+        sets = list(self._sets)
+        for act in Act:
+            for variables, numbers in self.by_fields(self["act"] == act):
+                mirrored = self["mirrored"][numbers]
+                for which in np.unique(mirrored).tolist():
+                    yield act, variables - sets[which], (own := numbers[mirrored == which])
+                    if which:
+                        yield Act.COPY, sets[which], own
+
     def standing(self, heard: Flags) -> ByFields:
         """Yields the fields whose last heard change saved them, by the numbers of those changes."""
         time, heard = self["time"], heard & (self["act"] > 0)
@@ -171,8 +183,12 @@ class WholeLog:
         if kind < ChangeKind.WITHDRAWAL:
             sets, which = altered.saved(stream, steps)
             self["fields"][numbers] = np.array([*map(self._number_of, sets)])[which]
-            are_copies = np.isin(steps, sequences_in(stream.copied + stream.mirrored))
+            mirrored = dict(stream.mirrored)
+            are_copies = np.isin(steps, sequences_in(stream.copied + mirrored.pop(None, ())))
             self["act"][numbers] = np.where(are_copies, Act.COPY, Act.SAVE)
+            for variables, ranges in mirrored.items():
+                some = numbers[np.isin(steps, sequences_in(ranges))]
+                self["mirrored"][some] = self._number_of(variables or Numbers())
             return
         causes = zip(steps.tolist(), numbers.tolist(), logged["entry"].tolist(), strict=True)
         made = [altered.of(stream, step, number, kind, entry) for step, number, entry in causes]

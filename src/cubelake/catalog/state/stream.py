@@ -26,7 +26,7 @@ from cubelake.catalog.state.extents import (
     without_volume,
 )
 from cubelake.catalog.state.schema import NO_TRACK, TRACK, Schema
-from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding, Ranges, Veils
+from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding, Ranges, Variables, Veils
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Beat, Moment, Moments
 from cubelake.model.slices import Address, table_of
@@ -93,7 +93,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     uploads: bytes = b""  # UPLOAD rows, from the first that has `first_kept`
     checksums: bytes = b""  # uint32 for each of its last steps, or 0. See Append.
     sizes: bytes = b""  # int64 bytes of GRIB for each of its last steps, or 0 if that is not known
-    mirrored: Ranges = ()  # as in Append. Subscribers take them for copies.
+    mirrored: tuple[tuple[Variables, Ranges], ...] = ()  # as in Append
     # Steps that were saved as in `Commit.unchecked`: the first, the last, and when that was saved.
     unchecked: tuple[tuple[int, int, float], ...] = ()
     heirs: dict[int, tuple[tuple[str, int], ...]] = {}  # by sequence, the new steps of a Heir
@@ -330,9 +330,12 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         """A time by which the step had been saved, if it is unchecked."""
         return next((at for first, last, at in self.unchecked if first <= sequence <= last), None)
 
-    def note_mirrored(self, sequences: list[int]) -> None:
-        for sequence in sequences:
-            self.mirrored = _lengthened(self.mirrored, sequence, sequence)
+    def note_mirrored(self, fields: list[tuple[int, Variables]]) -> None:
+        """Subscribers take them for copies."""
+        noted = dict(self.mirrored)
+        for sequence, variables in fields:
+            noted[variables] = _lengthened(noted.get(variables, ()), sequence, sequence)
+        self.mirrored = tuple(noted.items())
 
     def add_extents(self, variables: Ints, extents: Ints) -> list[int]:
         """Adds one extent for each of `variables`. Returns those that are new to it."""

@@ -150,8 +150,7 @@ class _SourceWriter:
         source.standing = self._packed((own, log.moments(at)) for own, at in log.standing(heard))
         source.history = [
             Acts(act, self._name_of(own), Moments(at, 0 * at).pack(), log.moments(at).pack())
-            for act in Act
-            for variables, numbers in log.by_fields(log["act"] == act)
+            for act, variables, numbers in log.by_acts()
             for own, flags in self._selection.of(variables, log.moments(numbers))
             if len(at := numbers[flags])
         ]

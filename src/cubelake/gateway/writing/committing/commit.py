@@ -213,8 +213,8 @@ class Committer:
             replacement.give_up(sorting.unknown, others)
         sorting.save_again(replacement.keys)
         behind = any(others.is_ahead(run, min(at for _, at in own)) for run, own in keys.items())
-        hides = any(one.urgent or one.facts.withdrawals for one in replacement.facts)
-        mirrored = set() if hides or order.originals else others.digests.keys() - rivals.keys()
+        alike = others.digests.keys() - rivals.keys() - replacement.keys
+        mirrored = set() if order.originals else alike
         return Decision(
             seen,
             records_seen,

@@ -155,11 +155,11 @@ def mark_mirrored(
     appends: list[Append], steps: dict[Step, list[UploadedField]], alike: Container[Key]
 ) -> None:
     """`alike` are the keys for which another site serves the same bytes."""
-    for append in appends:
-        sequences = range(append.after + 1, append.after + 1 + len(append.expires))
-        append.mirrored = [
-            at for at in sequences if all(one.key in alike for one in steps[append.stream, at])
-        ]
+    for append in appends if alike else ():
+        for at in range(append.after + 1, append.after + 1 + len(append.expires)):
+            fields = steps[append.stream, at]
+            if own := frozenset(one.variable for one in fields if one.key in alike):
+                append.mirrored.append((at, own if len(own) < len(fields) else None))
 
 
 def heirs_among(steps: dict[Step, list[UploadedField]], sorting: Sorting) -> list[Heir]:
