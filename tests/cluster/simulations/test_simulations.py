@@ -370,7 +370,8 @@ def test_subscribers_hear_a_step_again_once_its_rival_bytes_are_withdrawn(make_c
     heard = list(orca.subscribe(name, timeout=0))
     assert len(heard) == 4
     orca.withdraw(run.request([1, 2], site="orca"), reason="the wrong one")
-    (event,) = orca.subscribe(name, after=heard[-1].position, timeout=0)
+    gone, event = orca.subscribe(name, after=heard[-1].position, timeout=0)
+    assert (gone.kind, gone.site, gone.key) == ("withdrawn", "orca", event.key)
     assert (event.kind, event.site, event.expired) == ("backfill", "lynx", False)
     assert orca.download(event.key | {"param": "2t"}) == rival.field(2)
 

@@ -10,7 +10,9 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from cubelake.catalog.simulations.numbering import ONE_ROW
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.tables import SimulationRow, Tables
 from cubelake.model.arrays import Ints
 
 # The first and last changes of one entry, the site's time, and whether it was behind another site.
@@ -67,14 +69,14 @@ def stamp(state: State, name: str, after: int, at: float, *, behind: bool = Fals
     if at and simulation.last > after:
         row = np.array((after + 1, simulation.last, at, behind), STAMP)
         packed = simulation.stamps + row.tobytes()
-        if len(packed) > STAMPS_KEPT * size and not _keeps_all(state, name):
+        if len(packed) > STAMPS_KEPT * size and not _keeps_all(state.tables, simulation):
             packed = packed[:size] + packed[2 * size :]
         state.put_simulation(name, replace(simulation, stamps=packed))
 
 
-def _keeps_all(state: State, name: str) -> bool:
-    tables = state.tables
-    streams = state.by_simulation[name].of_each_kind() if tables.format >= 4 else ()
-    defaults = {default for stream in streams for default in stream.default_names}
-    records = (record for default in defaults for record in tables.runs.get(default, {}).values())
+def _keeps_all(tables: Tables, simulation: SimulationRow) -> bool:
+    """Whether another site has had the run that the last change is of."""
+    _, _, place, _, _ = ONE_ROW.unpack_from(simulation.log, -ONE_ROW.size)
+    names = tables.streams[simulation.streams[place]].default_names if tables.format >= 4 else ()
+    records = (record for name in names for record in tables.runs.get(name, {}).values())
     return any(record.sites - {tables.site} for record in records)

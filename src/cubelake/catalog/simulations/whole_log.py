@@ -34,6 +34,7 @@ _COLUMNS = {
     "act": np.int8,
     "fields": np.int64,  # the number of its set of variables
     "mirrored": np.int64,  # likewise, of those that are copies in an upload that has others too
+    "checksum": np.uint32,  # of a step that was saved, or 0
     "slot": np.int64,  # of its stream
     "sequence": np.int64,
     "live": bool,  # whether that step has yet to expire
@@ -183,6 +184,7 @@ class WholeLog:
         if kind < ChangeKind.WITHDRAWAL:
             sets, which = altered.saved(stream, steps)
             self["fields"][numbers] = np.array([*map(self._number_of, sets)])[which]
+            self["checksum"][numbers] = _checksums(stream, steps)
             mirrored = dict(stream.mirrored)
             are_copies = np.isin(steps, sequences_in(stream.copied + mirrored.pop(None, ())))
             self["act"][numbers] = np.where(are_copies, Act.COPY, Act.SAVE)
@@ -230,3 +232,10 @@ class WholeLog:
         moved = self["withdraws"][own] & (self["since"][own] < rank)
         moved &= (rank <= self["epoch"][own]) & (late["first"] <= time) & (time <= late["last"])
         self["epoch"][own][moved], self["opens"][own][moved] = rank, True
+
+
+def _checksums(stream: Stream, steps: Ints) -> Ints:
+    kept = np.frombuffer(stream.checksums, "<u4")
+    places, found = steps - 1 - stream.last + len(kept), np.zeros(len(steps), np.int64)
+    found[places >= 0] = kept[places[places >= 0]]
+    return found

@@ -109,8 +109,9 @@ class SiteSource(msgspec.Struct):
     history: list[Acts] | None = None  # of the whole log
     live: dict[str, bytes] = {}  # by their variables: the moments that can be read
     keys: list[bytes] = []  # of the variables, packed: see naming.py
+    checksums: bytes = b""  # pairs of uint32: a save at a moment with unheard changes, and its own
     stamps: bytes = b""  # of the unheard changes: see catalog/simulations/stamps.py
-    # Gateways before format 4 send and read these in place of the last four.
+    # Gateways before format 4 send and read these in place of the last five.
     withdrawing: bytes = b""  # the moments of unheard withdrawals
     losing: dict[str, bytes] = {}  # those of them that are partial, by the variables that they take
     saving: bytes = b""  # the moments of unheard steps that are no copies

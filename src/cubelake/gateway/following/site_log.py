@@ -57,6 +57,11 @@ class Log:
         return {code: key for own in self.source.keys for code, key in unpack_keys(own).items()}
 
     @cached_property
+    def checksums(self) -> dict[int, int]:
+        """By the number of a change."""
+        return dict(np.frombuffer(self.source.checksums, "<u4").reshape(-1, 2).tolist())
+
+    @cached_property
     def _sent(self) -> dict[int, Entry]:
         return {entry.number: entry for entry in self.source.entries}
 

@@ -157,6 +157,9 @@ class _SourceWriter:
         followed = filter(None, map(self._selection.among, self._kinds))
         source.keys = [variable_set(self._view, own).packed_keys for own in followed]
         source.stamps = self._stamps.after(source.heard.after)
+        is_open = np.isin(log["time"], log["time"][unheard]) & (log["act"] == Act.SAVE)
+        summed = np.flatnonzero(is_open & (log["checksum"] > 0))
+        source.checksums = np.stack([summed, log["checksum"][summed]], 1).astype("<u4").tobytes()
         source.copied = int((log["act"] == Act.COPY).sum())
         source.live = self._packed((own, log.moments(at)) for own, at in log.readable())
         self._add_for_older_gateways(log, ~heard)

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from cubelake.catalog.simulations.whole_log import Act
 from cubelake.gateway.following.calls import Entry
 from cubelake.gateway.following.site_log import HIDES, NONE, Deed, Log, Variables
+from cubelake.gateway.following.twins import find_twins
 from cubelake.gateway.following.versions import versions_of
 from cubelake.model.moments import Moment
 from cubelake.protocol.api import EventKind
@@ -30,6 +31,8 @@ class Told:
         wanted = {entry.moment for log in logs for entry in log.entries if entry.moment}
         for log in logs if wanted else ():
             log.unpack(wanted)
+        for moment in wanted if sum(bool(log.source.checksums) for log in logs) > 1 else ():
+            find_twins(logs, moment)
         self._head = self._latest()
 
     def is_held_elsewhere(self, log: Log, moment: Moment | None) -> bool:

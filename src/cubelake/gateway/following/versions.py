@@ -40,6 +40,7 @@ class Versions:
 
     def __init__(self, logs: list[Log], moment: Moment, field: int) -> None:
         self._deeds = {k: [d for d in k.coming(moment) if field in d.variables] for k in logs}
+        self._moment = moment
         self._live = [log for log in logs if field in log.readable(moment)]
         ends = (own[0].act == Act.SUPERSEDE for own in self._deeds.values() if own)
         self._heard = Version(-math.inf, False, is_superseded=any(ends))  # stands for all such
@@ -79,22 +80,30 @@ class Versions:
         return found | {k: v._replace(turn=max(v.turn, last)) for k, v in found.items() if v.lasts}
 
     def _told_in_place_of(self, log: Log, saved: Deed) -> Version | None:
-        """If an original has expired, a later one that another site holds is told in its place.
+        """If an original has expired, one that another site has saved since is told in its place.
 
         Before format 4, nothing says whether the two had the same bytes.
         """
         own, later = self._saved[log, saved.number], self._after(log, saved)
-        if self._is_copied or own.lasts or (later and later[0] in HIDES):
+        if own.lasts or (later and later[0] in HIDES):
             return None
-        others = {other: deeds for other, deeds in self._deeds.items() if other is not log}
-        if any(one[0].act in HIDES and one[0].at > saved.at for one in others.values() if one):
-            return self._heard
-        following = min((one for one in self._all if one > own), default=None)
-        for other, deeds in others.items():
-            for deed in (one for one in deeds if self._saved.get((other, one.number)) == following):
-                if following and (following.lasts or {*self._after(other, deed)[:1]} & {*HIDES}):
-                    return following
-        return None
+        rises = [
+            (other, deed)
+            for other in self._deeds
+            for deed in other.deeds.get(self._moment, ())
+            if other is not log and deed.act not in HIDES and deed.variables & saved.variables
+        ]
+        if len(rises) != 1:  # All the fields of a change must have one place.
+            return None
+        ((other, twin),) = rises
+        if twin.act != Act.SAVE or not saved.variables <= twin.variables:
+            return None
+        ends = [one for one in self._deeds[other] if one.number > twin.number][:1]
+        if not (ends[0].act in HIDES if ends else other in self._live):
+            return None
+        if version := self._saved.get((other, twin.number)):
+            return version if version > own else None
+        return self._heard if ends and ends[0].at > saved.at else None
 
     def _after(self, log: Log, deed: Deed) -> list[Act]:
         return [one.act for one in self._deeds[log] if one.number > deed.number]
