@@ -152,6 +152,7 @@ def copy_spacing(state: State, variables: list[int], original: Schedule) -> None
             ended[number] = known
             knowns[number] = replace(known, cadence=spaced(known.cadence), rescheduled=state.index)
     _note_rescheduled(state, ended)
+    state.tables.spaced.update(ended)
     state.note_reshaped(list(ended))
 
 
@@ -187,11 +188,11 @@ def _note_rescheduled(state: State, ended: dict[int, Known]) -> None:
     """Keeps the schedules that may count superseded or uncopied steps, unlike `as_it_was`."""
     if state.tables.format < 4 or not ended:
         return
-    may_differ = functools.cache(lambda own: own.any_amended or any(one.copied for one in own))
+    has_hidden = functools.cache(lambda streams: streams.any_amended)
     alike: defaultdict[tuple[int, bytes], list[int]] = defaultdict(list)
     for number, known in ended.items():
         is_past = known.latest and known.rescheduled < state.index
-        if is_past and may_differ(state.streams_of[number]):
+        if is_past and (number in state.tables.spaced or has_hidden(state.streams_of[number])):
             alike[known.rescheduled, known.cadence].append(number)
     kept = state.tables.rescheduled
     kept += [

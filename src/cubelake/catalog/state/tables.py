@@ -192,6 +192,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     formats: dict[str, int] = {}  # of other sites, as in NoteFormat
     format_before: int = 0  # in which it had runs before format 4. Other sites may still be in it.
     rescheduled: list[Rescheduled] = []  # the latest, oldest first
+    spaced: set[int] = set()  # the variables that have taken their originals' spacing
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""
