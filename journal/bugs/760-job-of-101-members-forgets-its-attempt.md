@@ -1,0 +1,15 @@
+# A replaced job of over 100 members writes on, and its restart is refused
+
+**Status.** Open.
+
+**Found by** a model testing the storage core.
+
+**How it showed.** A job sent each step of 101 members in an upload for each member. It was restarted with `attempt=1` and `supersede`, and went on. All 101 members of its next step were saved, and all of the restart's got `Conflict`. A whole answer then had one step of each job.
+With 100 members the old job is kept out. The manual names no such limit.
+The promise: a replaced job gets `Conflict` even if it names no attempt (M3, M4).
+
+**Cause.** The client's `Job` keeps its attempts for `MEMBERS_KEPT` members of all simulations together, and drops the least recently used. A job that goes round more than that has always just forgotten the next one, and is taken for a new job.
+
+**Fix.** None yet. Remember ranges of members with one attempt, or the time of the job's first upload to each run.
+
+**Tests.** `tests/cluster/writing/test_knowing_a_writer.py`.

@@ -1,0 +1,15 @@
+# Other bytes are acknowledged as `replayed` under a withdrawn upload's key
+
+**Status.** Open.
+
+**Found by** a model testing the storage core.
+
+**How it showed.** A file was sent over HTTP with its name as the `Idempotency-Key`, and withdrawn. The corrected file was sent in the same way. It got 200 and `replayed`, and nothing could be read.
+A late try with the same bytes gets that status by design, though the manual says that they are then readable.
+The promise: `replayed` means that the same bytes were there already, and are readable (S9, B1).
+
+**Cause.** `_pair_up` in `gateway/writing/fields.py` sorts a key that this upload once saved as `gone` without comparing digests, and `receipts` has no status for a hidden step.
+
+**Fix.** None yet. Refuse a key that comes again with other bytes, and give a hidden step a status of its own.
+
+**Tests.** `tests/cluster/writing/test_knowing_a_writer.py`.
