@@ -20,5 +20,5 @@ The seed 1101519 of an older commit was not run again.
 
 **Cost.** That of [109](109-correction-undoes-an-extension.md). And once one variable's copy has outlasted its run, `param=all` is refused unless it names the copy's `site`.
 
-**Tests.** `tests/simulations/test_reinstating.py`, `tests/cluster/simulations/test_amending.py`, `tests/cluster/simulations/test_half_a_step.py` and `tests/query/test_one_judge.py`.
+**Tests.** `tests/simulations/test_reinstating.py`, `tests/cluster/simulations/test_amending.py`, `tests/cluster/simulations/test_steps_across_sites.py` and `tests/query/test_one_judge.py`.
 The reference model no longer demands one expiry across sites, and demands the listing instead.

@@ -1,6 +1,6 @@
 # A partial answer leaves out the gaps of a variable that begins later than another
 
-**Status.** Fixed where that parameter is asked for too.
+**Status.** Fixed.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
@@ -15,8 +15,9 @@ python -m checks.histories --real --strict --calls 'ingest members=1 days=1 site
 
 **Cause.** A site leaves a variable with one live step out of its run's span, since it may be orography. It cannot see that the variable goes on at another site.
 
-**Fix.** The judge adds such a step to the span if another site has other steps of that variable. It sees only the variables that were asked for. For the others, every answer would have to list all the run's variables.
+**Fix.** A site also tells of such a step if it lies outside its span. If it is outside every site's, the entry gateway asks the run's other sites for that parameter's ends, and counts the step if the variable has another there.
+Looking only at the variables that were asked for missed the others, and listing all of a run's variables would have burdened every answer.
 
-**Cost.** None.
+**Cost.** One more round trip under `all`, for a run at several sites that has a constant field dated before or after its steps.
 
-**Tests.** `tests/query/test_one_judge.py`, with what is left as an expected failure.
+**Tests.** `tests/query/test_one_judge.py` and `tests/cluster/simulations/test_steps_across_sites.py`.

@@ -115,7 +115,11 @@ class Lake:
             n: site.site_result(request, listing) for n, site in self.sites.items() if n not in down
         }
         silent = {name: self.sites[name].last_known() if heard else [] for name in down}
-        verdict = judge(request, list(site_results.values()), silent, listing=listing, whole=whole)
+        results = list(site_results.values())
+        if asked := runs.inquiries(request, results):
+            listings = [self.sites[name].site_result(own, True) for name, own in asked.items()]
+            results = runs.with_lone_steps(results, listings)
+        verdict = judge(request, results, silent, listing=listing, whole=whole)
         omitted = {(o.site, o.series): o.rows for o in verdict.omitted}
         keys = []
         for name, site_result in site_results.items():

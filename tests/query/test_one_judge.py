@@ -33,15 +33,19 @@ def test_a_day_that_one_members_parameter_has_is_due_for_every_member_and_parame
     assert sum(gap.count for gap in missing) == 3
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a constant")
-
-
-@pytest.mark.parametrize("asked", ["165/167", pytest.param("167", marks=UNSEEN)])
+@pytest.mark.parametrize("asked", ["165/167", "167"])
 def test_a_first_step_that_is_alone_at_its_site_makes_the_other_parameters_due(asked):
     days = every("2000-01-01", 4)
     lake = Lake().add(variable(param=165), days[:1], site="lynx").add(variable(param=165), days[1:])
     lake.add(variable(), days[1:], site="lynx")
     assert counts(lake, f"param={asked}, date=all") == [("absent", 1)]
+
+
+def test_a_constant_that_two_sites_hold_makes_nothing_due():
+    lake, days = Lake(), every("2000-01-01", 4)
+    for site in "orca", "lynx":
+        lake.add(variable(param=129), days[:1], site=site).add(variable(), days[1:], site=site)
+    assert counts(lake, "param=167, date=all") == []
 
 
 def test_a_level_that_a_member_lacks_is_not_excused_by_another_levels_declaration():

@@ -28,10 +28,11 @@ from cubelake.model.arrays import Buffer
 from cubelake.model.field import Variable, key_text
 from cubelake.model.moments import Moments
 from cubelake.model.reduction import UNCOVERED
-from cubelake.protocol.answer import End
+from cubelake.protocol.answer import End, SiteResult
 from cubelake.protocol.api import Cost, SiteCost, with_address
 from cubelake.protocol.delivery import Delivery, deliveries
 from cubelake.protocol.snapshot import is_unheard, snapshot_text
+from cubelake.query.completeness import runs
 from cubelake.query.completeness.gaps import LOST, UNREACHABLE
 from cubelake.query.parse.spelling import A_POINT
 from cubelake.simulations import doubt
@@ -179,8 +180,11 @@ class Answer:
         except Unavailable as error:
             log.warning("%s is left out of an answer: %s", name, error)
 
-    async def _listing(self, name: str, mark: str | None) -> SiteStream:
-        request = msgspec.structs.replace(self._order.request, as_of={name: mark} if mark else None)
+    async def _listing(
+        self, name: str, mark: str | None, request: query.Request | None = None
+    ) -> SiteStream:
+        as_of = {name: mark} if mark else None
+        request = msgspec.structs.replace(request or self._order.request, as_of=as_of)
         order = replace(self._order, request=request, want="keys", guess=None)
         return await SiteStream.open(
             self._routes, name, order, self._admission, [], self._cells, eager=False
@@ -263,7 +267,10 @@ class Answer:
                     self._withdraw(name, may_be_higher=in_doubt)
                 continue
             refuse_two_owners(self._opened(), self._order.request)
-            ruling = await self._rule(evidence)
+            judged = await self._with_lone_steps(evidence)
+            if streams != self._streams:
+                continue
+            ruling = await self._rule(judged)
             if ruling.missing and not self._order.partial:
                 hints = [with_address(hint, self._routes.url) for hint in ruling.hints]
                 raise query.incomplete(ruling.missing, hints)
@@ -272,6 +279,27 @@ class Answer:
                     [self._compare(duplicate, evidence) for duplicate in ruling.duplicates]
                 )
             self._ruling, self._ruled_on = ruling, evidence
+
+    async def _with_lone_steps(self, evidence: Evidence) -> Evidence:
+        """A site takes a variable with one step for a constant, though it may go on at another."""
+        is_judged = evidence.whole or not evidence.listing
+        asked = runs.inquiries(evidence.request, evidence.site_results) if is_judged else {}
+        if not asked:
+            return evidence
+        listings: list[SiteResult] = []
+
+        async def ask(name: str) -> None:
+            try:
+                mark = (evidence.request.as_of or {}).get(name)
+                listings.append((await self._listing(name, mark, asked[name])).site_result)
+            except PeerBug:
+                raise
+            except Unavailable:
+                self._withdraw(name)
+
+        await all_of(list(map(ask, asked)))
+        results = runs.with_lone_steps(evidence.site_results, listings)
+        return msgspec.structs.replace(evidence, site_results=results)
 
     async def _rule(self, evidence: Evidence) -> Ruling:
         ruling = await self._judge.rule(evidence)
@@ -298,9 +326,9 @@ class Answer:
                 return []
 
         first, second = await all_of([digests(duplicate.site_a), digests(duplicate.site_b)])
-        runs = self._runs_of(variable) if first != second and not marks else []
-        if runs:
-            await self._share_records(runs, duplicate)
+        told = self._runs_of(variable) if first != second and not marks else []
+        if told:
+            await self._share_records(told, duplicate)
             first, second = await all_of([digests(duplicate.site_a), digests(duplicate.site_b)])
         pairs = zip(moments.pairs(), first, second, strict=False)
         differing = {
@@ -312,7 +340,7 @@ class Answer:
         key = key_text(series.variable.key_at(*next(iter(rivals or differing))))
         if not rivals:
             raise Unavailable(f"a copy of {key} expired or was replaced while it was being read")
-        if any(one.heeded and doubt.is_stand_in(one.run.project) for one in runs):
+        if any(one.heeded and doubt.is_stand_in(one.run.project) for one in told):
             raise Unavailable(f"two attempts may have saved {key}, and its project is in doubt")
         if not marks:
             sites = duplicate.site_a, duplicate.site_b
@@ -327,8 +355,8 @@ class Answer:
         known = (one for own in self._streams.values() for one in own.opened.history.runs)
         return [one for one in known if one.run.name == simulation_name(variable)]
 
-    async def _share_records(self, runs: list[RunHistory], duplicate: query.Duplicate) -> None:
+    async def _share_records(self, told: list[RunHistory], duplicate: query.Duplicate) -> None:
         """Two attempts that saved a step unseen by each other look like rivals until then."""
-        ask, names = functools.partial(self._routes.ask, expected=1.0), {one.run for one in runs}
+        ask, names = functools.partial(self._routes.ask, expected=1.0), {one.run for one in told}
         for source, target in itertools.permutations((duplicate.site_a, duplicate.site_b)):
             await relay(ask, sorted(names), source, target)

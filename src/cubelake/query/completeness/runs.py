@@ -20,12 +20,16 @@ from cubelake.model.moments import Moment, ends_of
 from cubelake.protocol.answer import SiteResult
 from cubelake.query.joins import joined
 from cubelake.query.match.table import Column, SeriesTable, encode
+from cubelake.query.parse.spelling import fold
 from cubelake.query.request import Request
 from cubelake.query.schedules.declared import MEMBER_KEYS
+from cubelake.query.selection import Axis, KeyValues
 
 _NAME_A_VARIABLE = frozenset({"param", "levtype", "levelist"})
 WITHIN_A_RUN = _NAME_A_VARIABLE.union(SOFT_KEYS)
 _TAG = b"run"  # tells these entries of SiteResult.contexts from those of a site of format 2
+
+_ALONE = b"alone"  # the tag of a Lone
 
 
 class LiveSpan(NamedTuple):
@@ -36,6 +40,16 @@ class LiveSpan(NamedTuple):
     last: Moment
 
 
+class Lone(NamedTuple):
+    """A variable's only live step at a site, outside the span that the site tells of its run."""
+
+    run: bytes
+    span: LiveSpan
+    param: str
+    variable: bytes  # the digest of its identity
+
+
+_decode_lone = msgspec.msgpack.Decoder(Lone).decode
 _decode = msgspec.msgpack.Decoder(tuple[bytes, list[LiveSpan]]).decode
 
 
@@ -55,10 +69,24 @@ def told(request: Request, ends: Iterable[tuple[Variable, Moment, Moment]]) -> l
     A field that is alone in time, as orography is, may have any date. It counts only if all are.
     """
     found: defaultdict[bytes, set[LiveSpan]] = defaultdict(set)
-    for variable, first, last in ends:
-        run = _run_of(joined(request, variable).variable)
-        found[run].add(LiveSpan(digest(dating_of(variable)), first, last))
-    return [(_TAG, msgspec.msgpack.encode((run, _widest(found[run])))) for run in sorted(found)]
+    lone = []
+    for stored, first, last in ends:
+        variable = joined(request, stored).variable
+        run, span = _run_of(variable), LiveSpan(digest(dating_of(stored)), first, last)
+        found[run].add(span)
+        if first == last:
+            lone.append((run, span, variable))
+    widest = {run: _widest(found[run]) for run in sorted(found)}
+    entries = [(_TAG, msgspec.msgpack.encode(own)) for own in widest.items()]
+    return entries + [
+        (_ALONE, msgspec.msgpack.encode(Lone(run, span, own.key["param"], digest(own.identity))))
+        for run, span, own in lone
+        if not _is_within(span, widest[run])
+    ]
+
+
+def _is_within(step: LiveSpan, spans: list[LiveSpan]) -> bool:
+    return bool(spans) and min(s.first for s in spans) <= step.first <= max(s.last for s in spans)
 
 
 def _widest(spans: set[LiveSpan]) -> list[LiveSpan]:
@@ -72,16 +100,14 @@ def _widest(spans: set[LiveSpan]) -> list[LiveSpan]:
 
 def untold(result: SiteResult) -> SiteResult:
     """Without what only the judge needs."""
-    return replace(result, contexts=[entry for entry in result.contexts if entry[0] != _TAG])
+    return replace(
+        result, contexts=[entry for entry in result.contexts if entry[0] not in (_TAG, _ALONE)]
+    )
 
 
 def live_spans(table: SeriesTable, results: list[SiteResult]) -> Column[tuple[LiveSpan, ...]]:
     """For each row, what all the sites have told of its run, and of the other members asked for."""
-    known: defaultdict[bytes, list[LiveSpan]] = defaultdict(list)
-    for tag, packed in (entry for result in results for entry in result.contexts):
-        if tag == _TAG:
-            run, spans = _decode(packed)
-            known[run] += spans
+    known = _spans_in(results)
     if not (known and table.size):
         return Column(np.zeros(table.size, np.int64), [()])
     names = set(table.names) - WITHIN_A_RUN
@@ -91,26 +117,58 @@ def live_spans(table: SeriesTable, results: list[SiteResult]) -> Column[tuple[Li
     shared: defaultdict[int, set[LiveSpan]] = defaultdict(set)
     for row in np.unique(runs, return_index=True)[1].tolist():
         shared[int(ensembles[row])].update(known[_run_of(table.variables[row])])
-    for row, step in _alone_only_at_a_site(table):
-        shared[int(ensembles[row])].add(
-            LiveSpan(digest(dating_of(table.variables[row])), step, step)
-        )
     codes, values = encode(tuple(sorted(shared[number])) for number in range(len(shared)))
     return Column(codes[ensembles], values)
 
 
-def _alone_only_at_a_site(table: SeriesTable) -> list[tuple[int, Moment]]:
-    """Rows with one live step, which their site took for a constant, though others have more."""
-    codes, stocks = table.stocks
-    ends = encode(ends_of(stock.ends) if stock.ends else None for stock in stocks)
-    of_row, spans = ends.codes[codes], ends.values
-    is_alone = np.array([bool(own and own[0] == own[1]) for own in spans])[of_row]
-    if len(spans) < 2 or not is_alone.any():
-        return []
-    variables, is_live = table.alike(table.names), np.array(list(map(bool, spans)))[of_row]
-    kinds = np.unique(np.stack([variables, of_row])[:, is_live], axis=1)[0]
-    rows = np.flatnonzero(is_alone & (np.bincount(kinds, minlength=table.size)[variables] > 1))
-    return [(row, span[0]) for row in rows.tolist() if (span := spans[of_row[row]])]
+def _spans_in(results: Iterable[SiteResult]) -> defaultdict[bytes, list[LiveSpan]]:
+    known: defaultdict[bytes, list[LiveSpan]] = defaultdict(list)
+    for tag, packed in (entry for result in results for entry in result.contexts):
+        if tag == _TAG:
+            run, spans = _decode(packed)
+            known[run] += spans
+    return known
+
+
+def inquiries(request: Request, results: list[SiteResult]) -> dict[str, Request]:
+    """By site, a listing that shows whether another site's lone field is part of a series there.
+
+    It needs no fields, since a result tells each variable's ends whatever the times asked.
+    """
+    lone, found = _undecided(results), {}
+    for result in results if lone else ():
+        runs = _spans_in([result])
+        asked = {one.param for site, one in lone if site != result.site and one.run in runs}
+        if asked and (wide := whole_runs(request, listing=True)):
+            params = KeyValues(tuple(sorted(fold("param", one) for one in asked)))
+            keys, axes = wide.keys | {"param": params}, {"date": Axis(((0, 0, 1),))}
+            found[result.site] = replace(
+                wide, keys=keys, axes=axes, valid=None, feature=None, reduce=None
+            )
+    return found
+
+
+def with_lone_steps(results: list[SiteResult], listings: list[SiteResult]) -> list[SiteResult]:
+    """With the steps that count for their run's span, as the `inquiries` have shown."""
+    ends = defaultdict[bytes, set[Moment]](set)
+    for listing in listings:
+        for series in listing.series:
+            if packed := listing.timelines[series.ends] if series.ends else b"":
+                ends[digest(series.variable.identity)].update(ends_of(packed))
+    more = [
+        (_TAG, msgspec.msgpack.encode((one.run, [one.span])))
+        for _, one in _undecided(results)
+        if ends[one.variable] - {one.span.first}
+    ]
+    return [replace(results[0], contexts=results[0].contexts + more), *results[1:]]
+
+
+def _undecided(results: list[SiteResult]) -> list[tuple[str, Lone]]:
+    """The lone steps that would widen their run's span, each with its site."""
+    entries = ((result.site, *entry) for result in results for entry in result.contexts)
+    lone = [(site, _decode_lone(packed)) for site, tag, packed in entries if tag == _ALONE]
+    known = _spans_in(results if lone else ())
+    return [(site, one) for site, one in lone if not _is_within(one.span, known[one.run])]
 
 
 @lru_cache(4096)

@@ -1,4 +1,4 @@
-"""Each site keeps its own expiry, and a reader is told when that leaves half of a step."""
+"""What is due when a run's variables are spread over sites."""
 
 import pytest
 
@@ -22,3 +22,17 @@ def test_all_lists_the_half_of_a_step_that_has_expired_but_not_one_that_was_with
     assert [(gap.reason, gap.key["param"]) for gap in refusal.value.missing] == [("expired", "167")]
     assert len(lake.download(expiring.request([0], param="all", site="lynx")).messages()) == 1
     assert len(lake.download(withdrawn.request([0], param="all")).messages()) == 1
+
+
+def test_a_first_step_that_is_alone_at_its_site_makes_another_parameter_due(shared_cluster):
+    lake, run = shared_cluster.connect("orca"), Simulation("hf03")
+    lake.ingest(run.steps([0], ["msl"]), "lynx")
+    lake.ingest(run.steps([1, 2, 3], ["2t"]), "lynx")
+    lake.ingest(run.steps([1], ["2t"]), "orca")
+    request = run.request([], param="2t") | {"date": "all"}
+    before = lake.download(request)  # So far the one field may be a constant.
+
+    lake.ingest(run.steps([1, 2, 3], ["msl"]), "orca")
+    (gap,) = lake.download(request, partial=True).missing
+    assert (gap.reason, gap.count) == ("absent", 1)
+    assert not lake.download(request, as_of=before.snapshot).missing
