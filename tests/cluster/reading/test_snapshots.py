@@ -104,3 +104,19 @@ def test_a_snapshot_keeps_its_verdict_when_a_silent_site_returns(make_cluster):
     assert not orca.download(across_last).partial
     assert orca.download(across_last, partial=True, as_of=mixed.snapshot).missing == mixed.missing
     assert orca.download(across_first, as_of=whole.snapshot) == whole
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last expiry is remembered")
+def test_a_snapshot_outlasts_the_expiry_of_a_step_that_it_does_not_have(lake):
+    run = Simulation("lap2")
+
+    def expire(day):
+        lake.ingest(run.steps([day]), "orca", expires="1s")
+        eventually(lambda: not list(lake.keys(run.request([day]))))
+
+    expire(0)
+    lake.ingest(run.steps([1, 2]), "orca")
+    request = run.request([]) | {"date": "all"}
+    snapshot = lake.download(request).snapshot
+    expire(3)
+    assert not lake.download(request, partial=True, as_of=snapshot).missing
