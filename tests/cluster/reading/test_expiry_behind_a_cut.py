@@ -10,7 +10,7 @@ def test_a_running_download_outlasts_its_expiry_and_a_short_cut(make_cluster):
     cluster.links.set("orca", "lynx", delay=0.02)
     lake = cluster.connect("lynx")
     lake.ingest((other := Simulation("kept")).steps([0]), "orca")
-    expiry = lake.ingest(run.steps(range(8)), "orca", "6s").steps[-1].expires
+    expiry = lake.ingest(run.steps(range(8)), "orca", "20s").steps[-1].expires
 
     def stall(done, total):
         if done and not begun:

@@ -1,6 +1,5 @@
 """Sites are read a moment apart, while steps are withdrawn or expire."""
 
-import contextlib
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -8,7 +7,6 @@ from datetime import timedelta
 
 import pytest
 
-from cubelake import CubelakeError
 from tests.lake import BOX, Simulation, eventually
 
 
@@ -22,15 +20,14 @@ def test_a_step_that_is_copied_and_expires_between_two_sites_reads_is_delivered(
     kestrel, orca, lynx = map(cluster.connect, ["kestrel", "orca", "lynx"])
     run = Simulation("gone")
     orca.ingest(run.steps([1, 2]))
-    orca.ingest(run.steps([0]), expires=timedelta(seconds=6))
+    orca.ingest(run.steps([0]), expires=timedelta(seconds=20))
     oldest = run.request([0], site="orca")
 
     cluster.links.cut("kestrel", "orca", one_way=True)
     with ThreadPoolExecutor() as pool:
         answer = pool.submit(kestrel.download, {"expver": "gone", "param": "all", "date": "all"})
         time.sleep(1)  # Lynx has answered that it has nothing, and Orca has yet to be asked.
-        with contextlib.suppress(CubelakeError):  # On a slow machine it may have expired already.
-            lynx.copy(oldest, to="lynx", expires="1d")
+        lynx.copy(oldest, to="lynx", expires="1d")
         eventually(lambda: not list(orca.keys(oldest)))
         cluster.links.heal("kestrel", "orca")
         assert len(answer.result().messages()) == 6
