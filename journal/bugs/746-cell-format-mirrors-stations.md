@@ -1,6 +1,6 @@
 # A cell format with a condition or a minus mirrors stations
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `_shown` in `client/inputs/tables.py`, from the fix of [305](305-station-table-misread.md), assumes that a format's second section is for negative numbers and shows no minus. It ignores conditions such as `[<0]`, and a minus or brackets in that section.
 
-**Fix.** None yet. Let a format turn a positive number only if it has one section, and never make a negative number positive.
+**Fix.** A format gives a side only if it has no condition, and the number's own section shows no minus or bracket.
 
-**Tests.** `tests/client/test_misread_stations.py`, as an expected failure.
+**Cost.** Under a format with conditions, the number's own sign counts.
+
+**Tests.** `tests/client/test_misread_stations.py`.

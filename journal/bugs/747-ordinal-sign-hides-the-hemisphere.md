@@ -1,6 +1,6 @@
 # A hemisphere after the sign º is ignored
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `words_of` in `geometry/parsing/names.py` decomposes º into the letter o, so `ºW` is the unknown word `ow`. Only cells go through `_TYPOGRAPHY` in `client/inputs/angles.py`, which also takes the s of seconds for a side.
 
-**Fix.** None yet. Translate titles, units and formats as cells are. Refuse a closing `s` after `d` and `m`.
+**Fix.** Titles, units and formats take º for °, and `DEGW` for a unit and a side. A small s after minutes and seconds is no side. `lat(s)` is refused, since it may be a plural.
 
-**Tests.** `tests/client/test_misread_stations.py`, as an expected failure.
+**Cost.** None.
+
+**Tests.** `tests/client/test_misread_stations.py`.

@@ -1,6 +1,6 @@
 # A table's last station is dropped as a row of totals
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `read_stations` in `client/inputs/stations.py` takes the last row for a total if its first cell is such a word, and its place is within 0.051° of the others' mean or is unreadable. It does not look at the row's own name, or at that column's other cells.
 
-**Fix.** None yet. Take the row for a station if an earlier row begins with the same word, and refuse it if it has a name.
+**Fix.** A last row is no total if an earlier one begins with the same word. If it has other text too, it is refused.
 
-**Tests.** `tests/client/test_misread_stations.py`, as an expected failure.
+**Cost.** A row of totals with a remark beside it must be deleted.
+
+**Tests.** `tests/client/test_misread_stations.py`.

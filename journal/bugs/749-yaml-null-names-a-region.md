@@ -1,6 +1,6 @@
 # In YAML, polygons with no name become one region called null
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Since the fix of [310](310-yaml-drops-and-retypes.md), `_read_yaml` in `query/parse/text.py` keeps all that lies under `properties`, `names` or `ids` as text. Only a `null` directly under such a key stays empty.
 
-**Fix.** None yet. Read an unquoted `null`, `~` or `.nan` as empty at any depth.
+**Fix.** Among names, ids and properties, an unquoted `null`, `~` or `.nan` is empty at any depth. An id such as `1001.0` stays as typed, as all YAML labels do.
 
-**Tests.** `tests/frontends/test_open_labels.py`, as an expected failure.
+**Cost.** None.
+
+**Tests.** `tests/frontends/test_labels_and_units.py`.

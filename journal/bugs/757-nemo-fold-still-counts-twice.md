@@ -1,6 +1,6 @@
 # NEMO's northern fold still counts twice, in newer files and on V points
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `_nemo_halo` in `client/inputs/gridfiles.py`, from the fix of [618](618-nemo-halo-counts-twice.md), looks for a fold only if the side columns repeat, which they do not since 4.2. It also compares only the last three rows, and the last row of V and F points repeats the fourth last.
 
-**Fix.** None yet. Look for repeated cells in the last four rows of every NEMO file.
+**Fix.** Repeated cells are sought in the last four rows of every NEMO file. No real mesh was tried.
 
-**Tests.** `tests/client/test_nemo_fold.py`, as an expected failure.
+**Cost.** A file that was sent before must be sent again, with `--replace-grid`.
+
+**Tests.** `tests/client/test_nemo_fold.py`.

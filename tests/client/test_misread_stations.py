@@ -1,22 +1,16 @@
-"""Station tables that are known to be misread. Each must be read rightly, or refused."""
+"""Station tables whose formats, signs and last rows could put a station in the wrong place."""
 
 import openpyxl
 import pytest
 
 from cubelake.client.inputs.features import load_feature
 from cubelake.errors import BadRequest
-from tests.client.test_open_doubts import known_to_fail
 
 
 def assert_read_as(path, points):
-    try:
-        feature = load_feature(path)
-    except BadRequest:
-        return
-    assert feature["points"] == points
+    assert load_feature(path)["points"] == points
 
 
-@known_to_fail("a format's second section is taken to be for negative numbers, with no minus")
 @pytest.mark.parametrize("form", ['0.00"°E";-0.00"°E"', '[<0]0.00"°W";0.00"°E"'])
 def test_a_cell_format_keeps_a_station_on_the_side_that_it_shows(tmp_path, form):
     book = openpyxl.Workbook()
@@ -27,19 +21,37 @@ def test_a_cell_format_keeps_a_station_on_the_side_that_it_shows(tmp_path, form)
     assert_read_as(path, [[40.71, -74.01], [48.86, 2.35]])
 
 
-@known_to_fail("the ordinal sign and the side after it are read as one unknown word")
 def test_a_title_may_have_an_ordinal_sign_for_degrees(tmp_path):
     (path := tmp_path / "a.csv").write_text("name,Lat (ºS),Lon (ºW)\nSantiago,33.4,70.6", "utf-8")
     assert_read_as(path, [[-33.4, -70.6]])
 
 
-@known_to_fail("the s of seconds is read as south")
+def test_a_side_may_be_joined_to_its_unit(tmp_path):
+    (path := tmp_path / "a.csv").write_text("name,LAT_DEGS,LON_DEGW\nSantiago,33.4,70.6")
+    assert_read_as(path, [[-33.4, -70.6]])
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("name,lat(s),lon\nSantiago,33.4,-70.6", "which way"),
+        (
+            "owner,name,lat,lon\nA,Nord,49.92,2.3\nB,Sud,49.87,2.29\nTotal,Mid,49.89,2.3",
+            "totals",
+        ),
+    ],
+)
+def test_what_may_mean_two_things_is_refused(tmp_path, text, cause):
+    (path := tmp_path / "a.csv").write_text(text)
+    with pytest.raises(BadRequest, match=cause):
+        load_feature(path)
+
+
 def test_a_latitude_that_ends_in_seconds_is_not_south(tmp_path):
     (path := tmp_path / "a.csv").write_text("name,lat,lon\nParis,48d30m00s,2.35")
     assert_read_as(path, [[48.5, 2.35]])
 
 
-@known_to_fail("a last row that begins with a word for a total, amid the others, is dropped")
 @pytest.mark.parametrize("shared", ["Somme", "Total"])
 def test_the_last_station_is_kept_if_all_rows_begin_with_one_word(tmp_path, shared):
     places = {"Nord": [49.92, 2.3], "Sud": [49.87, 2.29], "Centre": [49.89, 2.3]}

@@ -7,18 +7,14 @@ import xarray as xr
 from cubelake import grib
 from cubelake.client.inputs.gridfiles import read_grid_file
 from tests.client.test_grid_files import field
-from tests.client.test_open_doubts import known_to_fail
-
-NO_FOLD = known_to_fail("a fold is sought only if the side columns repeat, as before NEMO 4.2")
-TOO_FEW_ROWS = known_to_fail("the last row of V points repeats the fourth last, which is not read")
 
 
 @pytest.mark.parametrize(
     ("point", "position", "halo"),
     [
         ("t", 1, 1),
-        pytest.param("t", 1, 0, marks=NO_FOLD),
-        pytest.param("v", 3, 1, marks=TOO_FEW_ROWS),
+        ("t", 1, 0),
+        ("v", 3, 1),
     ],
 )
 def test_what_a_fold_about_t_points_repeats_weighs_nothing(tmp_path, point, position, halo):

@@ -15,6 +15,7 @@ ANGLE = re.compile(
 )
 _PARTS = "degrees", "minutes", "seconds"
 _TYPOGRAPHY = str.maketrans("\u2212\u2013\u2032\u2019\u2033\u201d\u00ba\u02da", "--''\"\"°°")
+_SECONDS = re.compile(r"(m\s*[\d.,]+\s*)s")  # as in 48d51m36s
 DECIMAL = re.compile(r"-?[0-9]+([.,][0-9]+)?")
 _DATE = re.compile(r"\d{4}-\d\d-\d\d.*")
 UNSAVED = "a formula without a saved value: open the workbook in a spreadsheet, and save it"
@@ -27,7 +28,8 @@ def degrees_of(cell: str, title: str, hemispheres: str, direction: int = 1) -> f
     """
     if DECIMAL.fullmatch(cell):
         return float(cell.replace(",", ".")) * direction
-    match = ANGLE.fullmatch(cell.translate(_TYPOGRAPHY).upper().removeprefix("'"))
+    plain = _SECONDS.sub(r'\1"', cell.translate(_TYPOGRAPHY))
+    match = ANGLE.fullmatch(plain.upper().removeprefix("'"))
     if not (match and _is_sound(match)):
         raise ValueError(f"{title!r} {_why_no_angle(cell)}")
     degrees, minutes, seconds = (_number(match[part]) for part in _PARTS)

@@ -70,6 +70,8 @@ _DATUM = re.compile(r"(?i)(?<![a-z])w\d\d")  # as in LON_W84
 _DASH = re.compile(r"(?i)(?:(?<=[\w.°)\]])\s*-\s+|(?<=[)\]])-)(?!(?:for|if|is|means|ve)\b)(?=\w)")
 _NO_SIGN = re.compile(r"(?i)\+ ?/ ?-|- ?/ ?\+|(?<![a-z])w/(?= )")  # either sign, and "with"
 _BELOW_ZERO = re.compile(r"\(-\)|< ?0")
+_DEGREE_SIGNS = str.maketrans("\u00ba\u02da", "°°")
+_JOINED_SIDE = re.compile(r"(?i)(?<![a-z])(deg)(?=[nsew](?![a-z]))")
 _HYPHENS = str.maketrans("\u2212\u2013", "--")
 _SIGNED_SIDE = re.compile(r"(?i)(?<![\w°])([-+]) ?(?=[a-z])|(?<=[a-z]) ?=? ?([-+])(?![\w°])")
 
@@ -95,12 +97,14 @@ class Column:
 
 
 def is_header(titles: list[str]) -> bool:
+    titles = [*map(_with_degrees_apart, titles)]
     north, east = (set(_likeliest(own, titles)) for own in (LATITUDE, LONGITUDE))
     return bool(north and east and not north & east)
 
 
 def coordinate_columns(titles: list[str], units: list[str], rows: Body) -> tuple[Column, Column]:
     """The latitude's and the longitude's. All rows are as wide as the header, or wider."""
+    titles, units = ([*map(_with_degrees_apart, own)] for own in (titles, units))
     north = _only(LATITUDE, _likeliest(LATITUDE, titles), titles, rows)
     fitting = [at for at in _likeliest(LONGITUDE, titles) if _pairs(titles[at], titles[north])]
     east = _only(LONGITUDE, fitting, titles, rows)
@@ -118,6 +122,11 @@ def coordinate_columns(titles: list[str], units: list[str], rows: Body) -> tuple
         for beside in sorted(set(range(len(titles))) - {north, east}):
             _check_not_a_part(columns[-1], beside, told[beside], max(north, east), rows)
     return columns[0], columns[1]
+
+
+def _with_degrees_apart(title: str) -> str:
+    """Many keyboards have º for °, and `DEGW` is a unit and a side."""
+    return _JOINED_SIDE.sub(r"\1 ", title.translate(_DEGREE_SIGNS))
 
 
 def _likeliest(coordinate: Coordinate, titles: list[str]) -> list[int]:
@@ -183,6 +192,8 @@ def _direction(coordinate: Coordinate, title: str, partner: str, cells: list[str
         f"it is not certain which way {title!r} counts: title it {coordinate.name}, and write"
         f" what is {coordinate.hemispheres[1]} with a minus or with that letter"
     )
+    if re.search(r"(?i:lat|latitude)\(s\)", title) and "(s)" not in partner:
+        raise doubt  # south, or a plural
     title = _NO_SIGN.sub(" ", title.translate(_HYPHENS))
     title = _BELOW_ZERO.sub(" negative ", title).replace("(+)", " positive ")
     shared = set(words_of(partner))  # The S of S_LAT and S_LON is no side.

@@ -27,6 +27,7 @@ _PLAIN: list[Layout] = [
 ]
 _NO_COORDINATES = "it has no clat and clon, gphit and glamt, or latitude and longitude"
 _SAME = 1e-6  # of the Earth's radius, which is what float32 degrees tell apart
+_FOLD_ROWS = 4  # The last row of V and F points repeats the fourth last.
 _HEAD_LINES = 100
 _ORCA_POINTS = {2: "u", 3: "v", 5: "f"}  # by numberOfGridInReference; others lie on T points
 
@@ -92,14 +93,14 @@ def _pick(variables: Mapping[str, Any], grid: GridSpec) -> list[Floats]:
 
 
 def _nemo_halo(latitude: Floats, longitude: Floats, width: int) -> Flags:
-    """Before 4.2, NEMO repeats a column on each side, and the cells along its northern fold."""
+    """NEMO repeats the cells along its northern fold, and before 4.2 a column on each side."""
     places = to_vectors(latitude, longitude).reshape(-1, width, 3)
     halo = np.zeros(places.shape[:2], bool)
     if width > 3 and (np.abs(places[:, [0, -1]] - places[:, [-2, 1]]) < _SAME).all(2).mean() > 0.5:
         halo[:, [0, -1]] = True
-        inner = np.flatnonzero(~halo.ravel())[-3 * (width - 2) :]
-        _, firsts = np.unique(places.reshape(-1, 3)[inner].round(6), return_index=True, axis=0)
-        halo.ravel()[np.delete(inner, firsts)] = True
+    top = np.flatnonzero(~halo.ravel())[-_FOLD_ROWS * (~halo[-1]).sum() :]
+    _, firsts = np.unique(places.reshape(-1, 3)[top].round(6), return_index=True, axis=0)
+    halo.ravel()[np.delete(top, firsts)] = True
     return halo.ravel()
 
 

@@ -15,7 +15,7 @@ from cubelake.errors import BadRequest
 from cubelake.geometry.parsing.names import Labels, point_labels
 
 _DELIMITERS = ",;\t|"
-_UNIT = re.compile(r"(?i)[\[(]?(°\s*[NSEW]?|dd|(decimal )?deg[a-z_ .]*|rad(ians?)?)[\])]?")
+_UNIT = re.compile(r"(?i)[\[(]?([°º]\s*[NSEW]?|dd|(decimal )?deg[a-z_ .]*|rad(ians?)?)[\])]?")
 _TOTAL = re.compile(
     r"(?i)(grand )?(total(s|e|es| g[eé]n[eé]ral)?|totaal|sum(me|a)?|somm[ea]|gesamt\w*|ergebnis"
     r"|average|mean|mittelwert|moyenne|promedio|итого|合计|合計|总计|総計):?"
@@ -45,7 +45,7 @@ def read_stations(
         cells += [""] * (len(titles) - len(cells))
     has_units = bool(rows) and _is_units(rows[0][1])
     units = rows.pop(0)[1] if has_units else [""] * len(titles)
-    closing = rows.pop() if rows and _TOTAL.fullmatch(next(filter(None, rows[-1][1]))) else None
+    closing = rows.pop() if _may_end_in_a_total([cells for _, cells in rows]) else None
     if not rows:
         raise BadRequest(f"{source} has a header and no stations")
     points, body = [], [cells for _, cells in rows]
@@ -88,8 +88,16 @@ def _check_width(cells: list[str], width: int, titles: list[str], columns: Colum
         )
 
 
+def _may_end_in_a_total(rows: list[list[str]]) -> bool:
+    """Somme is also a department, and Total an owner, which other rows may have too."""
+    firsts = [next(filter(None, cells)) for cells in rows]
+    return bool(rows and _TOTAL.fullmatch(firsts[-1])) and firsts[-1] not in firsts[:-1]
+
+
 def _is_no_total(cells: list[str], points: list[list[float]], columns: Columns) -> bool:
-    """Whether a row that is called a total has a place that is no sum or mean of the others."""
+    """Whether a row that is called a total has a name, or a place that is no sum or mean."""
+    if sum(any(map(str.isalpha, cell)) and not cell.startswith("#") for cell in cells) > 1:
+        return True
     try:
         place = _point(cells, columns)
     except ValueError:

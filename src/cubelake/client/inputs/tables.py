@@ -12,7 +12,7 @@ from cubelake.client.inputs.stations import Rows, has_header
 from cubelake.errors import BadRequest
 from cubelake.host.extras import naming_extras
 
-_SIDE_IN_FORMAT = re.compile(r'"[° ]*([NSEW])"|\\([NSEW])')
+_SIDE_IN_FORMAT = re.compile(r'"[°º ]*([NSEW])"|\\([NSEW])')
 
 
 def is_frame(value: Any) -> bool:
@@ -98,15 +98,21 @@ def _calculated(formulas: list[tuple], saved: list[tuple]) -> list[list[Any]]:
 
 def _shown(cell: Any) -> Any:
     """An id such as 007 may be the number 7, in the format 000, and 74°W the number 74."""
-    if type(cell.value) in (int, float) and re.search(r"[°.]", cell.number_format):
-        sections = cell.number_format.split(";")
-        has_own = cell.value < 0 and len(sections) > 1  # A section for negatives shows no minus.
-        side = _SIDE_IN_FORMAT.search(sections[has_own])
-        if side and (has_own or cell.value > 0):
-            return f"{abs(cell.value)}°{side[1] or side[2]}"
+    if type(cell.value) in (int, float) and (side := _side_shown(cell.value, cell.number_format)):
+        return f"{abs(cell.value)}°{side}"
     if type(cell.value) is int and not cell.number_format.strip("0"):
         return f"{cell.value:0{len(cell.number_format)}}"
     return cell.value
+
+
+def _side_shown(value: float, number_format: str) -> str | None:
+    """The side that a format shows in place of a sign. One with conditions leaves the sign."""
+    if not re.search(r"[°º.]", number_format) or re.search(r"\[[<>=]", number_format):
+        return None
+    positive, negative, *_ = *number_format.split(";"), "-"
+    section = positive if value > 0 else negative
+    side = None if re.search(r"(?<!_)[-(]", section) else _SIDE_IN_FORMAT.search(section)
+    return side[1] or side[2] if side else None
 
 
 def _as_text(rows: Iterable[Iterable[Any]], first: int) -> Rows:

@@ -120,16 +120,21 @@ def _read_yaml(text: str) -> Pairs:
     charge(A_VALUE * len(text))
     written, most = 0, 10_000 + 4 * len(text)
 
-    def plain(node: yaml.Node, numbers: bool) -> Any:
+    def plain(node: yaml.Node, numbers: bool, is_label: bool = False) -> Any:
         nonlocal written
         written += 1 + (len(node.value) if isinstance(node, yaml.ScalarNode) else 0)
         check_limit(written, most, "or more characters, once its YAML anchors are written out")
         if isinstance(node, yaml.MappingNode):
             named = [(str(plain(key, False)), value) for key, value in node.value]
-            return _as_mapping([(k, plain(v, numbers and _is_typed(k, v.value))) for k, v in named])
+            # As numbers, the names 4.1 and 4.10 would be one.
+            texts = {key for key, _ in named if is_label or (numbers and key.lower() in _TEXT_KEYS)}
+            pairs = [(k, plain(v, numbers and k not in texts, k in texts)) for k, v in named]
+            return _as_mapping(pairs)
         if isinstance(node, yaml.SequenceNode):
-            return [plain(item, numbers) for item in node.value]
+            return [plain(item, numbers, is_label) for item in node.value]
         quoted = getattr(node, "style", None)
+        if not quoted and is_label and node.value.lower() in ("null", "~", ".nan"):
+            return None
         return _yaml_scalar(node.value) if numbers and not quoted else node.value
 
     try:
@@ -144,11 +149,6 @@ def _read_yaml(text: str) -> Pairs:
         )
     named = [(str(plain(key, False)), value) for key, value in root.value]
     return [(key, plain(value, key.lower() in STRUCTURED_KEYS)) for key, value in named]
-
-
-def _is_typed(key: str, value: Any) -> bool:
-    """As numbers, the names 4.1 and 4.10 would be one."""
-    return key.lower() not in _TEXT_KEYS or value in ("null", "~")
 
 
 def _yaml_scalar(text: str) -> Any:
