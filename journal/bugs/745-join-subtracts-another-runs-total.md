@@ -1,6 +1,6 @@
 # A join subtracts one run's running total from another's
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `successive` in `reductions/planning/totals.py` takes two fields for one running total if they share their start. A join has by then made one series of both runs, and each field's own keys are not compared.
 
-**Fix.** None yet. Refuse a difference between fields of two runs, or take it from the step before in the later run.
+**Fix.** A difference between two runs' fields is not taken, and its period is not whole. The refusal says why. Taking it from the later run's own step before was not tried, since the join has left that step out by then. Nor can the lake tell whether one run continues the other.
 
-**Tests.** `tests/reductions/test_open_statistics.py`, as an expected failure.
+**Cost.** A period in which a join changes run is refused even where the second run does continue the first's total, as ERA5-Land's experiment 5 does. Such a plan needs format 4.
+
+**Tests.** `tests/reductions/test_changing_series.py`.

@@ -1,6 +1,6 @@
 # CoverageJSON gives local days as UTC
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A statistic's times are local. The writers in `frontends/covjson` put a Z on every time, and leave out `cell_methods`.
 
-**Fix.** None yet. Write the times with their offset, or put `utc_offset` and `cell_methods` into `mars:metadata`.
+**Fix.** Standard CoverageJSON writes local times with their offset. Polytope's dialect keeps its Z, since its decoder would turn any other time to UTC and so put a month's mean in the month before. Both name `utc_offset` in `mars:metadata`.
 
-**Tests.** `tests/frontends/test_open_labels.py`, as an expected failure.
+**Cost.** None.
+
+**Tests.** `tests/frontends/test_labels_and_units.py`.

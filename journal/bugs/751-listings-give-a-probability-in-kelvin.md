@@ -1,6 +1,6 @@
 # Listings give a probability in kelvin, and rain per day in metres
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `_parameters` in `gateway/listing/summaries.py` and `_parameter` in `frontends/edr/documents.py` take the stored variable's units. Results take those of `measure_of`. The page's `plot.js` titles all curves by the first one's units.
 
-**Fix.** None yet. List what `measure_of` gives, and no units where a parameter's fields differ in them.
+**Fix.** Listings and EDR give the units that answers have, and none for a parameter whose fields differ in them. The page then puts the units on each curve.
 
-**Tests.** `tests/frontends/test_open_labels.py`, as an expected failure.
+**Cost.** None.
+
+**Tests.** `tests/frontends/test_labels_and_units.py`.

@@ -1,6 +1,6 @@
 # A map of directions shows north winds as south winds
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `_map` in `client/export/plot.py` takes the plain mean over time, whatever `series.meaning` is.
 
-**Fix.** None yet. Average directions as vectors, and draw one step of codes.
+**Fix.** A map averages directions as vectors. Of codes it draws the first step, and says so.
 
-**Tests.** `tests/reductions/test_open_statistics.py`, as an expected failure.
+**Cost.** None.
+
+**Tests.** `tests/reductions/test_changing_series.py`.

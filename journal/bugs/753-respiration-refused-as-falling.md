@@ -1,6 +1,6 @@
 # A running total of respiration is refused as falling
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `_meaning` in `model/meaning.py` takes every total for one that cannot fall, unless its name has a word of `_TWO_WAYS`. `respiration` is none, and nor is `downdraught`.
 
-**Fix.** None yet. Take a total to be never negative only if its name is in `_ONE_WAY`.
+**Fix.** Respiration, primary production, uptake, downdraughts and the fluxes of gases count as balances. Letting every total fall that is not known to be rain was rejected, since an unknown total that the model empties would then give wrong sums unmarked.
 
-**Tests.** `tests/reductions/test_open_statistics.py`, as an expected failure.
+**Cost.** A total that is negative by some other convention is still refused.
+
+**Tests.** `tests/reductions/test_changing_series.py`.

@@ -1,6 +1,6 @@
 # A change of grid halves an overall statistic, and both halves are called whole
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Each grid is a series of its own. For `all` and the calendar periods, `by_period` and `_across_years` in `reductions/planning/periods.py` take a series' own first and last rows for the period's ends, and ask only whether any field is lacking.
 
-**Fix.** None yet. Mark these periods as not whole if a variable's fields lie on several grids at different times, and `gridspec` was not named.
+**Fix.** A period `all`, or one of the calendar, is not whole if the series has fields on several grids at different times.
 
-**Tests.** `tests/reductions/test_open_statistics.py`, as an expected failure.
+**Cost.** That holds under `gridspec=all` too, and for a join of runs on different grids. Ask for each grid's dates, or pass `partial`.
+
+**Tests.** `tests/reductions/test_changing_series.py`.

@@ -10,4 +10,4 @@
 
 **Fix.** None yet. Judge an area's share by each row's own first and last cell.
 
-**Tests.** `tests/reductions/test_open_statistics.py`, as an expected failure.
+**Tests.** `tests/reductions/test_changing_series.py`, as an expected failure.

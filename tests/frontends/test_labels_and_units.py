@@ -1,4 +1,4 @@
-"""Names, times and units that the front ends are known to give wrongly."""
+"""Names, times and units, as the front ends give them."""
 
 import pytest
 import shapely
@@ -6,7 +6,6 @@ import yaml
 
 import cubelake
 from tests.client.test_grid_file_versions import outcome
-from tests.client.test_open_doubts import known_to_fail
 from tests.frontends.test_awkward_holdings import collections, field
 
 
@@ -15,7 +14,6 @@ def cluster(make_module_cluster):
     return make_module_cluster(sites=("kestrel",), nodes=1, copies=1)
 
 
-@known_to_fail("under `properties`, YAML's null is read as a word")
 def test_polygons_without_a_name_are_refused_in_yaml_too(cluster):
     lake = cluster.connect()
     lake.ingest(field("0001"))
@@ -28,7 +26,6 @@ def test_polygons_without_a_name_are_refused_in_yaml_too(cluster):
     assert isinstance(outcome(lambda: lake.extract(yaml.safe_dump(request))), cubelake.BadRequest)
 
 
-@known_to_fail("local times end in Z, and the offset is not named")
 def test_a_local_day_is_not_given_as_a_day_of_utc(cluster, http):
     cluster.connect().ingest([field("0002", step=step) for step in range(0, 72, 6)])
     request = {"expver": "0002", "valid": "2020-01-02"}
@@ -36,10 +33,12 @@ def test_a_local_day_is_not_given_as_a_day_of_utc(cluster, http):
     request["reduce"] = {"time": "max", "period": "day", "utc_offset": 6}
     got = http.post("/v1/extract?format=covjson", json={"request": request})
     got.raise_for_status()
-    assert any(own in got.text for own in ("T18:00:00Z", "+06:00", "UTC+6", "utc_offset"))
+    [coverage] = got.json()["coverages"]
+    assert coverage["mars:metadata"]["utc_offset"] == "+6"
+    assert coverage["domain"]["axes"]["t"]["values"][0].startswith("2020-01-02T00:00:00")
+    assert not coverage["domain"]["axes"]["t"]["values"][0].endswith("Z")
 
 
-@known_to_fail("listings have the units of the message, not those of its values")
 def test_a_probability_is_listed_in_percent(cluster, http):
     keys = {"productDefinitionTemplateNumber": 5, "paramId": 167, "probabilityType": 1}
     keys |= {"scaleFactorOfUpperLimit": 0, "scaledValueOfUpperLimit": 300}
@@ -47,3 +46,5 @@ def test_a_probability_is_listed_in_percent(cluster, http):
     [name] = collections(http, "0003")
     [listed] = http.get(f"/edr/collections/{name}").json()["parameter_names"].values()
     assert listed["unit"]["symbol"] == "%"
+    [run] = cluster.connect().simulations("expver=0003").simulations
+    assert [one.units for one in run.parameters] == ["%"]

@@ -1,4 +1,4 @@
-"""Statistics that are known to be wrong, or to be refused without need."""
+"""Statistics across a change of run or grid, and of numbers with conventions of their own."""
 
 import numpy as np
 import pytest
@@ -16,18 +16,20 @@ def lake(make_module_cluster):
     return make_module_cluster(sites=("kestrel",), nodes=1, copies=1).connect()
 
 
-@known_to_fail("where a join changes run, one run's total is subtracted from the other's")
-def test_a_joined_day_has_the_rain_of_one_run(lake):
+def test_a_day_in_which_a_join_changes_its_running_total_is_not_whole(lake):
     for expver, an_hour, hours in (("0001", 1, 24), ("0002", 2, 72)):
         keys = {"expver": expver, "paramId": 228228, "stepType": "accum"}
         steps = range(6, hours + 1, 6)
         lake.ingest([field(0, keys | {"stepRange": f"0-{at}"}, an_hour * at) for at in steps])
     request = {"expver": "1/2", "join": "expver", "param": "tp", "step": "all", "feature": POINT}
-    days = outcome(lambda: by_day(lake, request, "daily-total"))
-    assert isinstance(days, cubelake.CubelakeError) or days == {1: 24, 2: 48, 3: 48}
+    for reduce in "daily-total", "overall-total":
+        with pytest.raises(cubelake.Incomplete, match="changes its run"):
+            lake.extract(request, reduce=reduce)
+    [days] = lake.extract(request, partial=True, reduce="daily-total").series()
+    assert days.whole.tolist() == [True, False, True]
+    assert days.values[days.whole, 0].tolist() == [24, 48]
 
 
-@known_to_fail("respiration is taken for a total that cannot fall, as rain is")
 def test_a_total_that_is_negative_by_convention_may_fall(lake):
     keys = {"expver": "0003", "class": "mc", "paramId": 228082}
     lake.ingest([field(0, keys | {"step": at}, -at, edition=1) for at in range(0, 49, 6)])
@@ -35,7 +37,6 @@ def test_a_total_that_is_negative_by_convention_may_fall(lake):
     assert outcome(lambda: by_day(lake, request, "daily-total")) == {1: -24, 2: -24}
 
 
-@known_to_fail("a map shows the plain mean of directions")
 def test_winds_around_north_are_not_drawn_as_south(lake, tmp_path):
     keys = {"expver": "0004", "paramId": 260260}
     lake.ingest([field(0, keys | {"step": at}, way) for at, way in ((0, 350), (6, 10))])
@@ -44,14 +45,13 @@ def test_winds_around_north_are_not_drawn_as_south(lake, tmp_path):
     assert not has_180_on_its_scale
 
 
-@known_to_fail("each grid's part of the period is a result of its own, and is called whole")
 def test_an_overall_mean_across_a_change_of_grid_is_not_given_in_whole_halves(lake):
     grids = {0: "global_ll", 6: "global_ll", 12: "regular_ll", 18: "regular_ll"}
     lake.ingest([gribs.message({"expver": "0005", "step": at}, grid=grids[at]) for at in grids])
     result = lake.extract(
         {"expver": "0005", "step": "all"}, True, feature=POINT, reduce="overall-mean"
     )
-    assert result.partial or [own.steps.item() for own in result.series()] == [4]
+    assert result.partial and "changes its grid" in result.missing[0].note
 
 
 def reduced_sub_area():

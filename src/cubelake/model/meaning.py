@@ -40,6 +40,7 @@ _ONE_WAY = re.compile(
 _TWO_WAYS = re.compile(
     r"evapo|sublima|transpir|condens|(heat|latent|sensible|momentum|moisture).*flux|stress"
     r"|\bnet\b(?! (short|solar))|dissipation|[dn]i?vergence|exchange|tendency|transport|budget"
+    r"|respiration|primary production|uptake|downdra(ught|ft)|(dioxide|methane).*flux|flux of"
 )
 _DIFFERENCE = re.compile(r"anomal|difference|deviation|spread|tendency|depression|\b(bias|error)\b")
 _SPREADS = {"sd", "spread", "es", "taes", "ses"}  # as values of the keys `derived` and `type`

@@ -76,6 +76,15 @@ def measure_of(variable: Variable, meaning: Meaning, stages: Branch = (), per: s
     return measure
 
 
+def shared_units(variables: Iterable[Variable]) -> str:
+    """The units that answers give all these variables, or none if they differ."""
+    units = {
+        measure_of(one, meaning_of(one)).units if may_change_units(one) else one.units
+        for one in variables
+    }
+    return units.pop() if len(units) == 1 else ""
+
+
 def may_change_units(variable: Variable) -> bool:
     """False where `measure_of` is sure to keep a stored field's units. It is far quicker."""
     per_day = variable.key.get("stream") in DAILY_MEAN_STREAMS

@@ -21,6 +21,7 @@ from cubelake.client.results.ordering import natural
 from cubelake.client.results.series import Series
 from cubelake.errors import BadRequest
 from cubelake.geometry import is_points
+from cubelake.model.arrays import Floats
 
 SUFFIXES = (".png", ".svg", ".pdf")
 MAX_PANELS = 12
@@ -173,17 +174,33 @@ def _title(series: Series, keys: list[str]) -> str:
     ends = series.times[[0, -1]] if bounds is None else bounds[[0, -1], [0, 1]]
     when = " to ".join(dict.fromkeys(np.datetime_as_string(ends, "m").tolist()))
     if len(series) > 1:
-        when = f"mean of {len(series):,} {'steps' if bounds is None else 'periods'}, {when}"
+        which = "mean" if _has_a_mean(series) else "first"
+        when = f"{which} of {len(series):,} {'steps' if bounds is None else 'periods'}, {when}"
     what = ", ".join([_long_name(series), *_label(series, keys)])
     return f"{textwrap.fill(what, 64)}\n{when.replace('T', ' ')}"
 
 
-def _map(axes: Axes, series: Series, result: Extraction, keys: list[str]) -> None:
-    total, count = np.zeros((2, len(series.latitude)))
+def _has_a_mean(series: Series) -> bool:
+    return series.measure.quantity in ("number", "direction")
+
+
+def _over_time(series: Series) -> Floats:
+    """The mean of each cell, which for directions is that of vectors. Of codes, the first step."""
+    if len(series) == 1 or not _has_a_mean(series):
+        return series.read(0, 1)[0]
+    are_directions = series.measure.quantity == "direction"
+    total, count = np.zeros(len(series.latitude), complex), np.zeros(len(series.latitude))
     for _, block in series.blocks():
-        total += np.nansum(block, axis=0)
+        total += np.nansum(np.exp(1j * np.radians(block)) if are_directions else block, axis=0)
         count += (~np.isnan(block)).sum(axis=0)
-    mean = np.divide(total, count, out=np.full_like(total, np.nan), where=count > 0)
+    mean = (
+        np.angle(total, deg=True).round(9) % 360 if are_directions else total.real / count.clip(1)
+    )
+    return np.where(count > 0, mean, np.nan)
+
+
+def _map(axes: Axes, series: Series, result: Extraction, keys: list[str]) -> None:
+    mean = _over_time(series)
     if patch := patch_of(series):
         drawn = draw_cells(axes, patch, mean, result.feature)
     else:

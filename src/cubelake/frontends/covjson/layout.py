@@ -47,6 +47,10 @@ class Arrangement:
         self.time = self._cube.time
         self._labels = {"id" if k == "id" else "label": v for k, v in place_labels(result).items()}
         self.keys = {k: v for k, v in shared_keys(series).items() if k not in ("param", *OWN_AXES)}
+        stages = series[0].reduced.stages if series and series[0].reduced else ()
+        self._utc_offset = next((stage.utc_offset for stage, _ in stages if stage.utc_offset), 0)
+        if self._utc_offset:
+            self.keys["utc_offset"] = f"{self._utc_offset / 3600:+g}"
         self.numbers = sorted({each.key.get("number", "") for each in series}, key=natural)
         self.grids = {each.key["gridspec"]: each for each in series}
         apart = self.grids.items() if result.takes_valid_cells else ()
@@ -62,6 +66,14 @@ class Arrangement:
     @cached_property
     def valid(self) -> np.ndarray:
         return self.time.valid.ravel()
+
+    def zoned(self, times: np.ndarray) -> Any:
+        """The times as they are to be written. Those of a statistic may be local."""
+        if not self._utc_offset:
+            return times
+        hours, minutes = divmod(abs(self._utc_offset) // 60, 60)
+        zone = f"{'-+'[self._utc_offset > 0]}{hours:02}:{minutes:02}"
+        return [time + zone for time in np.datetime_as_string(times, "s").tolist()]
 
     @cached_property
     def held(self) -> Flags:

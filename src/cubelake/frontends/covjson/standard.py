@@ -83,7 +83,7 @@ class _Coverages:
         layout = self.layout
         for run in layout.runs():
             held = layout.held[run]
-            t = {"t": encoded({"values": layout.valid[run][held]})}
+            t = {"t": encoded({"values": layout.zoned(layout.valid[run][held])})}
             for number, layers, names in self._parts([[layer] for layer in layout.layers]):
                 [layer] = layers
                 blocks = {name: layout.read(name, number, layer, run)[held] for name in names}
@@ -101,7 +101,7 @@ class _Coverages:
                     continue
                 when = slice(position, position + 1)
                 about = self._about(number, layers, when)
-                axes = _z(layers) | {"t": {"values": layout.valid[when]}}
+                axes = _z(layers) | {"t": {"values": layout.zoned(layout.valid[when])}}
                 for at, (label, place) in enumerate(points):
                     ranges = {n: _along("z", row[at :: len(points)]) for n, row in rows.items()}
                     yield _coverage("VerticalProfile", about | label, place | axes, ranges)
@@ -116,7 +116,8 @@ class _Coverages:
             cells = np.concatenate(list(map(self._cells, layers)))[:, : len(coordinates)]
             composite = {"composite": encoded(describe_tuples(coordinates, cells))}
             for run in layout.runs():
-                about, times = self._about(number, layers, run), layout.valid[run][layout.held[run]]
+                about = self._about(number, layers, run)
+                times = layout.zoned(layout.valid[run][layout.held[run]])
                 values = {name: self._joined(name, number, layers, run) for name in names}
                 if layout.time.size == 1:  # and it misreads a MultiPoint that has a `t` axis
                     ranges = {
@@ -166,6 +167,7 @@ class _Coverages:
             for timetable in [np.array(crop.times, "M8[s]")] if crop.times else each_time:
                 times = np.broadcast_to(timetable, len(x))
                 stamps = np.datetime_as_string(times, timezone="UTC").tolist()
+                stamps = layout.zoned(times) if "utc_offset" in layout.keys else stamps
                 values = {name: _at_times(block, valid, times) for name, block in blocks.items()}
                 yield run, list(zip(stamps, *places, strict=True)), values
 

@@ -9,12 +9,15 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from cachetools import TTLCache
+from msgspec.structs import replace
 
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.listing.directory import LiveFields
 from cubelake.gateway.listing.parts import GroupSteps, VariableGroup
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.field import SOFT_KEYS, UNDATED_KEY, Variable
+from cubelake.model.meaning import meaning_of
+from cubelake.model.measures import may_change_units, measure_of
 from cubelake.protocol.snapshot import NOT_HEARD, snapshot_text
 from cubelake.security.tokens import Projects
 
@@ -32,6 +35,12 @@ class Collection:
     levels: set[str] = field(default_factory=set)
     members: set[str] = field(default_factory=set)
     parts: list[GroupSteps] = field(default_factory=list)
+
+    def add(self, variable: Variable) -> None:
+        """A parameter whose fields differ in their units is listed with none."""
+        if self.parameters.get(param := variable.key["param"], variable).units != variable.units:
+            variable = replace(variable, units="", standard_name="")
+        self.parameters[param] = variable
 
     @property
     def dated(self) -> bool:
@@ -83,7 +92,8 @@ def _gather(survey: LiveFields) -> dict[str, Collection]:
             name, keys = "_".join([own.id, *part.run.values()]), own.keys | part.run
             identity = name, tuple(sorted(keys.items())), own.axes
             whole = found.setdefault(identity, Collection(name, keys, own.axes))
-            whole.parameters |= own.parameters
+            for variable in own.parameters.values():
+                whole.add(variable)
             whole.levels |= own.levels
             whole.members |= own.members
             whole.parts.append(part)
@@ -105,10 +115,17 @@ def _collections_of(group: VariableGroup) -> list[Collection]:
         if identity not in collections:
             collections[identity] = Collection(_name(variable, keys), keys, variable.axes)
         own = collections[identity]
-        own.parameters[variable.key["param"]] = variable
+        own.add(_as_answered(variable))
         own.levels.update(filter(None, [variable.key.get("levelist")]))
         own.members.update(filter(None, [variable.key.get("number")]))
     return list(collections.values())
+
+
+def _as_answered(variable: Variable) -> Variable:
+    if not may_change_units(variable):
+        return variable
+    measure = measure_of(variable, meaning_of(variable))
+    return replace(variable, units=measure.units, standard_name=measure.standard_name)
 
 
 def _name(variable: Variable, keys: dict[str, str]) -> str:

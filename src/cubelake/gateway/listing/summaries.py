@@ -11,7 +11,7 @@ from cubelake.gateway.listing.rhythm import describe_rhythm, time_keys
 from cubelake.gateway.listing.search import variables_found
 from cubelake.model.dating import RUN_KEYS
 from cubelake.model.field import Variable
-from cubelake.model.measures import offered_statistics
+from cubelake.model.measures import offered_statistics, shared_units
 from cubelake.protocol.api import Access
 from cubelake.protocol.simulations import Holding, Parameter, Simulation
 from cubelake.query.parse.spelling import parse_number
@@ -133,7 +133,7 @@ def _parameters(
         variables, groups = zip(*own, strict=True)
         within = [part for group in dict.fromkeys(groups) for part in by_group[group]]
         keys = [{k: v for k, v in x.key.items() if k not in ("param", *fixed)} for x in variables]
-        about = names[param], variables[0].long_name, variables[0].units
+        about = names[param], variables[0].long_name, shared_units(variables)
         ends = min(part.first for part in within), max(part.last for part in within)
         parameter = Parameter(param, *about, axes, *ends, cross_products(keys))
         if spell or not variables[0].key.keys().isdisjoint(RUN_KEYS):

@@ -126,7 +126,7 @@ def make_plan(basis: Basis) -> ReductionPlan:
     is_new = reduction.blended or any(step.stage.needs_format_3 for step in steps)
     pooled = (stage.over for stage in reduction.stages if stage.over in MEMBER_KEYS)
     mixed = (members.are_mixed(over, (own for own, _ in known_variables(basis))) for over in pooled)
-    if planner.begins_late or any(mixed):
+    if planner.has_new_totals or any(mixed):
         return ReductionPlan(phases[0], local, tracks, 4)
     return ReductionPlan(phases[0], local, tracks, 3 if is_new or planner.has_new_factors else 2)
 
@@ -137,7 +137,7 @@ class _Planner:
     def __init__(self, basis: Basis, stored: list[InputSeries]) -> None:
         self._reduction, self._basis = basis.reduction, basis
         self.has_new_factors = False  # that a process of format 2 would not use
-        self.begins_late = False  # where a process of format 3 would count from a run's start
+        self.has_new_totals = False  # which a process of format 3 would take otherwise
         asked = _range_asked(basis, stored)
         self._by_period = cache(lambda times, at: periods.by_period(times, self._stage(at), asked))
         self._baselines = cache(
@@ -235,8 +235,10 @@ class _Planner:
         assert stage
         if alike not in self._successive:
             unit, spans = unit_of(stage), self._reduction.spans
-            self._successive[alike], begins_late = successive(track, unit, stage.utc_offset, spans)
-            self.begins_late |= begins_late
+            self._successive[alike], has_new_totals = successive(
+                track, unit, stage.utc_offset, spans
+            )
+            self.has_new_totals |= has_new_totals
         return self._successive[alike]
 
     def _in_succession(self, track: InputSeries) -> Made:

@@ -31,6 +31,8 @@ from cubelake.reductions.planning.calendar import (
 )
 from cubelake.reductions.planning.tracks import Grouping, Times
 
+OTHER_GRID = "the series changes its grid within the dates asked: choose dates on one of them"
+
 
 class Range(NamedTuple):
     """What is known of the request's range of time as a whole."""
@@ -86,16 +88,21 @@ def by_period(times: Times, stage: Stage, asked: Range) -> Grouping:
             edges = np.array(asked.spans).T + shift
             cause = _crossing(local, *edges) or _short_of_an_edge(local, *edges)
         whole = (whole | asked.dates_given) & (not (asked.lacking or cause))
+    is_calendar = str(stage.period).startswith("calendar_")
+    if times.changes_grid and (is_calendar or not unit):
+        whole, cause = np.zeros_like(whole), OTHER_GRID
     whole &= np.logical_and.reduceat(times.whole, first)
     lengths = sizes[:0]
     if any(weighs_by_length(name) or name in ("total", "spell") for name in stage.statistics):
         lengths = _lengths(local, pieces, filled, sampled, ends_at_a_row=unit is None)
     rows = Moments(starts, np.zeros_like(starts)), starts, stops, sizes, whole
     made, takes = (
-        Times(*rows, times.history, stage.utc_offset, unit, times.cause or cause),
+        Times(
+            *rows, times.history, stage.utc_offset, unit, times.cause or cause, times.changes_grid
+        ),
         np.arange(len(times)),
     )
-    if str(stage.period).startswith("calendar_"):
+    if is_calendar:
         made, takes = _across_years(made, first, asked)
     return Grouping(made, takes, made.steps, _factors(stage, local, lengths, takes, made.steps))
 

@@ -19,6 +19,11 @@ from cubelake.reductions.aggregator import SIGNS
 from cubelake.reductions.planning.calendar import Unit, date_text, start_of
 from cubelake.reductions.planning.tracks import Grouping, InputSeries, Times
 
+OTHER_RUN = (
+    "the join changes its run within a running total, and one run's cannot be taken from"
+    " another's: ask for those steps from each run by itself"
+)
+
 
 def in_key_order(times: Times) -> Grouping:
     """For a reduction that joins no steps, and so takes the fields as they are."""
@@ -31,7 +36,8 @@ def successive(
 ) -> tuple[Grouping, bool]:
     """`unit` is that of the first stage's periods. What reaches outside `spans` is left out.
 
-    Also tells whether a total begins at the first step asked for, which needs format 4.
+    Also tells whether it needs format 4, as a total does that begins at the first step asked for,
+    or that a join changes.
     """
     times, statistic = track.times, track.meaning.statistic
     rows = np.arange(len(times))
@@ -47,13 +53,13 @@ def successive(
     own = times[rows]
     continues = np.zeros(len(rows), bool)
     continues[1:] = _same(own.moments.base) & _same(own.begin) & ~_same(own.end)
-    begin, kept, begins_late = own.begin, np.ones(len(rows), bool), False
+    begin, kept, is_new = own.begin, np.ones(len(rows), bool), False
     if continues.any() and statistic in ("total", "mean"):
         begin = np.where(continues, np.roll(own.end, 1), own.begin)
         kept = ~_only_subtracted(own, begin, continues, unit, utc_offset)
         if not (unit or spans) and kept.all():
             kept = ~_hold_earlier_steps(own, continues)
-            begins_late = not kept.all()
+            is_new = not kept.all()
     elif continues.any():  # The longest of such extremes holds the others.
         kept, continues = ~np.roll(continues, -1), np.zeros_like(continues)
     if spans:
@@ -66,15 +72,20 @@ def successive(
     # A run may give one stretch twice: from its own total, and from those since the start.
     again = _same(begin[at]) & _same(own.end[at]) & _same(own.moments.base[at])
     at = np.delete(at, 1 + np.flatnonzero(again & (continues[at][1:] | continues[at][:-1])))
-    result = replace(own[at], begin=begin[at])
+    runs = np.zeros_like(rows) if times.runs is None else times.runs[rows]
+    mixed = continues[at] & (runs[at] != runs[at - 1])  # Such a row adds nothing, and is marked.
+    cause = OTHER_RUN if mixed.any() else own.cause
+    result = replace(own[at], begin=begin[at], whole=own.whole[at] & ~mixed, cause=cause)
     refuse_overlaps(track, result)
     used = np.stack([np.ones(len(at), bool), continues[at]], axis=1)
     signs = np.tile([1.0, -1.0], (len(at), 1))
     if statistic == "mean":
         covered = np.stack([result.end, result.begin], axis=1) - own.begin[at, None]
         signs *= covered / (result.end - result.begin)[:, None]
-    takes = rows[np.stack([at, at - 1], axis=1)[used]]
-    return Grouping(result, takes, 1 + continues[at], {SIGNS: signs[used]}), begins_late
+    takes = rows[np.stack([at, at - ~mixed], axis=1)[used]]
+    return Grouping(result, takes, 1 + continues[at], {SIGNS: signs[used]}), is_new or bool(
+        mixed.any()
+    )
 
 
 def _only_subtracted(

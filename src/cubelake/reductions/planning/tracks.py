@@ -36,6 +36,8 @@ class Times:
     utc_offset: int | None = None  # set once the rows are calendar periods, in this local time
     unit: Unit | None = None  # of those periods
     cause: str | None = None  # of rows that are not whole, if it is not a lack of steps
+    changes_grid: bool = False  # The series has other times on another grid.
+    runs: Ints | None = None  # of stored rows: which of a join's runs each is of
 
     def __len__(self) -> int:
         return len(self.begin)
@@ -47,7 +49,7 @@ class Times:
     def with_rows(
         self, moments: Moments, begin: Ints, end: Ints, steps: Ints, whole: Flags
     ) -> "Times":
-        shared = self.history, self.utc_offset, self.unit, self.cause
+        shared = self.history, self.utc_offset, self.unit, self.cause, self.changes_grid
         return Times(moments, begin, end, steps, whole, *shared)
 
     @property
@@ -95,15 +97,16 @@ def stored_tracks(basis: Basis, *, over_time: bool) -> list[InputSeries]:
         parts.setdefault(identity_of(part.series.variable), []).append(part)
     for variable, stock in known_variables(basis):
         stocks.setdefault(identity_of(variable), set()).add(stock)
-    _share_cadences(variables, parts, stocks)
+    moving = _share_cadences(variables, parts, stocks)
     known: dict[object, Times] = {}
     tracks = []
     for identity, own in parts.items():
         meanings = [meaning_of(part.series.variable) for part in own]
         datings = [meaning.dating for meaning in meanings]
         alike = *datings, *map(_timeline_of, own), frozenset(stocks[identity])
+        alike += (identity in moving, *(part.series.precedence for part in own))
         if alike not in known:
-            known[alike] = _times(own, datings, stocks[identity])
+            known[alike] = _times(own, datings, stocks[identity], identity in moving)
         # A forecast's first total or mean may be coded as an instant.
         meaning = next((m for m in meanings if m.statistic != "instant"), meanings[0])
         step_type = own[meanings.index(meaning)].series.variable.step_type
@@ -143,7 +146,9 @@ def _timeline_of(part: Delivery) -> tuple[bytes, bytes | int]:
     return part.site_result.timelines[part.series.timeline], kept
 
 
-def _times(parts: list[Delivery], datings: list[Dating], stocks: set[Stock]) -> Times:
+def _times(
+    parts: list[Delivery], datings: list[Dating], stocks: set[Stock], changes_grid: bool
+) -> Times:
     columns = []
     for part, dating in zip(parts, datings, strict=True):
         period = dating.periods(part.moments) or (dating.valid_times(part.moments),) * 2
@@ -152,17 +157,23 @@ def _times(parts: list[Delivery], datings: list[Dating], stocks: set[Stock]) -> 
     axes = parts[0].series.variable.axes
     history = Timetable(axes, datings[0], list(stocks), Timelines())
     ones = np.ones(len(base), np.int64)
-    return Times(Moments(base, lead), begin, end, ones, ones.astype(bool), history)
+    runs = np.repeat([one.series.precedence for one in parts], [len(one.rows) for one in parts])
+    rows = Moments(base, lead), begin, end, ones, ones.astype(bool)
+    return Times(*rows, history, changes_grid=changes_grid, runs=runs)
 
 
 def _share_cadences(
     variables: dict[Identity, Variable],
     parts: dict[Identity, list[Delivery]],
     stocks: dict[Identity, set[Stock]],
-) -> None:
-    """A series keeps its cadence as it changes grid. Grids written side by side have their own."""
+) -> set[Identity]:
+    """A series keeps its cadence as it changes grid. Grids written side by side have their own.
+
+    Returns the series that are delivered partly on another grid.
+    """
+    moving = set[Identity]()
     if len({variable.key["gridspec"] for variable in variables.values()}) < 2:
-        return
+        return moving
     families: dict[Identity, list[Identity]] = {}
     for identity, variable in variables.items():
         families.setdefault(without_keys(variable, {"gridspec"}).identity, []).append(identity)
@@ -171,3 +182,6 @@ def _share_cadences(
         valid = [dating_of(part.series.variable).valid_times(part.moments) for part in held]
         if valid and len(distinct(np.concatenate(valid))) == sum(map(len, valid)):
             stocks |= dict.fromkeys(family, set().union(*map(stocks.__getitem__, family)))
+            if sum(member in parts for member in family) > 1:
+                moving.update(family)
+    return moving

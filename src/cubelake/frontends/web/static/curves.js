@@ -71,6 +71,7 @@ export function curvesOf({ series, stations }, isPoints, most, areRuns) {
   const named = telling.filter((name) => name !== "gridspec" || telling.length === 1 && !isPoints);
   const cellOf = (each, cell) => words.place(each.latitude[cell], each.longitude[cell]);
   const isOneCell = isPoints && series.every((each) => each.latitude.length === 1) && distinct(series, (each) => cellOf(each, 0)) === 1;
+  const hasMixedUnits = distinct(series, ({ units }) => units) > 1;
   const curves = [];
   let left = 0;
   for (const alike of Map.groupBy(series, ({ key }) => telling.map((name) => key[name]).join()).values()) {
@@ -79,7 +80,7 @@ export function curvesOf({ series, stations }, isPoints, most, areRuns) {
       const where = isPoints ? !isOneCell && (stations?.[cell] || cellOf(first, cell)) : first.regions?.[cell];
       const keys = named.map((name) => first.key[name] && words.key(name, first.key));
       for (const [more, points] of curves.length < most ? split(alike.flatMap((each) => pointsOf(each, cell, areRuns)), areRuns) : [[]]) {
-        const label = [...keys, ...more ?? [], where].filter(Boolean).join(" · ") || first.key.model || first.short_name;
+        const label = [...keys, ...more ?? [], where, hasMixedUnits && words.units(first.units)].filter(Boolean).join(" · ") || first.key.model || first.short_name;
         if (curves.length < most) curves.push({ label, points, means: hasSeasons(points) && runningMean(points) });
         else left++;
       }

@@ -28,7 +28,7 @@ function describe({ series }, { simulations, lacking, place, show, isJoined }, c
   const where = place.isPoints ? `at ${place.name}${cell && cell !== place.name ? ` (cell ${cell})` : ""}` : `mean over ${place.by ? "each area of " : ""}${place.name}`;
   const keys = [...named].filter((name) => isShared(name) && isTelling(name)).map((name) => words.key(name, key));
   const models = simulations.filter((each) => !lacking.includes(each)).map(fullTitle);
-  const unit = [words.units(units), per && series.every((each) => each.per === per) && `per ${per}`].filter(Boolean).join(" ");
+  const unit = [series.every((each) => each.units === units) && words.units(units), per && series.every((each) => each.per === per) && `per ${per}`].filter(Boolean).join(" ");
   return {
     title: [`${long_name || short_name}${unit && ` (${unit})`}`, ...keys, show, where, isJoined ? `${models.join(" and ")} joined` : models.length === 1 && models[0]],
     file: [short_name, ...keys, show, ...models.slice(0, 3), isJoined && "joined", place.name.replace(/\.\w*json$/, "")],
