@@ -100,6 +100,8 @@ class Changed(msgspec.Struct):
 # The attempt that a job is in, for each simulation and member: its number, and its rank.
 Count = Annotated[int, msgspec.Meta(ge=0, le=2 * 10**15)]
 Remembered = dict[str, tuple[Count, Count, Annotated[float, msgspec.Meta(ge=0)]]]
+OF_A_RUN = "r"  # begins the code under which a job keeps its highest attempt in a simulation
+MEMBERS_KEPT, RUNS_KEPT = 100, 50  # by a client, so that the header stays under 8 kB
 
 
 class Receipt(msgspec.Struct):

@@ -14,6 +14,7 @@ from cubelake.gateway.simulations.calls import Key, Run
 from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.writing.fields import Terms, UploadedField, key_of
 from cubelake.model.moments import Moment, Moments
+from cubelake.protocol.api import MEMBERS_KEPT, OF_A_RUN
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import Attempt, Claims, claims_in
 
@@ -82,7 +83,8 @@ class RunUpload:
 
     def to_remember(self, attempt: Attempt) -> dict[str, tuple[int, int, float]]:
         """Returns what the writer is to give with its next uploads, as `Terms.remembered`."""
-        return {self._code_of(member): attempt[:3] for member in self._steps}
+        codes = [*map(self._code_of, self._steps), self._code_of_run()]
+        return dict.fromkeys(codes, attempt[:3])
 
     def claims_for(self, attempt: Attempt, *, onwards: bool) -> Claims:
         """Returns the claims that the attempt does not have yet."""
@@ -102,11 +104,19 @@ class RunUpload:
     # An upload that names no attempt
 
     def by_attempt_continued(self, terms: Terms) -> list[tuple[Attempt, "RunUpload"]]:
-        """Parts the members by the attempt that the job is in, or else by their current one."""
+        """Parts the members by the attempt that the job is in, or else by their current one.
+
+        A job that may have forgotten a member is in no higher attempt than it has been in before.
+        """
+        is_full = sum(not code.startswith(OF_A_RUN) for code in terms.remembered) >= MEMBERS_KEPT
+        most = terms.remembered.get(self._code_of_run()) if is_full else None
 
         def continued(member: int) -> Attempt:
             if (known := terms.remembered.get(self._code_of(member))) is None:
-                return attempts.highest(self._claims, self._is_of([member]))
+                known = attempts.highest(self._claims, self._is_of([member]))
+                if most is None or not _is_lower(most.rank, known.rank):
+                    return known
+                known = most
             opened = self._opened_by(terms.job, self._is_of([member]))
             return opened if opened and _is_lower(known.rank, opened.rank) else known
 
@@ -255,6 +265,9 @@ class RunUpload:
     def _code_of(self, member: int) -> str:
         """Leaves out the project, since one that was in doubt changes."""
         return f"{attempts.code_of(f'{self.run.name} {self.run.base} {member}') >> 16:x}"
+
+    def _code_of_run(self) -> str:
+        return OF_A_RUN + self._code_of(attempts.EVERY_MEMBER)
 
     def silent_writers(self, others: Elsewhere) -> set[str]:
         """Returns the silent sites that are known to have written the run."""
