@@ -1,6 +1,6 @@
 # One step's conflict drops the acknowledged parts of all the upload's steps
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** a model testing the storage core.
 
@@ -10,6 +10,8 @@ The promise: `pending` means that the part is saved, and the step appears once a
 
 **Cause.** `Parts._complete` commits all the whole steps of an upload together, and on any `Conflict` abandons all their parts. Other sites are compared only then, and not when a part is staged.
 
-**Fix.** None yet. Drop only the parts that conflict, and keep the others waiting.
+**Fix.** Only the writer that gets the `Conflict` loses its parts. The others go on waiting, also for the step in conflict, and so complete it once the rival is withdrawn. Comparing each part with the other sites as it is staged was weighed: it would ask them once for each part.
+
+**Cost.** A waiting part that is itself in conflict stays until a higher attempt comes, or it is given up. A site keeps the old rule until it has format 4.
 
 **Tests.** `tests/cluster/writing/test_waiting_parts.py`.

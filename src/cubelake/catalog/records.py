@@ -409,6 +409,7 @@ class Relabel(Record):
 class Abandon(Record):
     step: str
     begun: float
+    part: int | None = None  # if the step's other parts go on waiting
 
 
 class Expire(Record):

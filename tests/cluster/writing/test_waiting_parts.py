@@ -24,7 +24,6 @@ def test_waiting_parts_count_towards_their_projects_quota(lake):
     assert taken <= 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="all the upload's steps are given up")
 def test_one_steps_conflict_with_another_site_leaves_the_parts_of_other_steps(lake):
     def send(part, param, days):
         receipt = lake.ingest(run.steps(days, [param]), part=part, of=2, attempt=1, project="-")
@@ -36,3 +35,6 @@ def test_one_steps_conflict_with_another_site_leaves_the_parts_of_other_steps(la
     with pytest.raises(Conflict):
         send(1, "2t", [0, 1, 2])
     assert "pending" not in send(1, "2t", [0, 1])
+    lake.withdraw(run.request([2], ["2t"]), "of another run")
+    assert send(1, "2t", [2]) == ["saved"]
+    run.check_readable(lake, range(3))

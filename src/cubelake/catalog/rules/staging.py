@@ -69,7 +69,12 @@ def unstage(state: State, step: str, begun: float) -> list[int] | None:
 
 
 def abandon(state: State, record: r.Abandon) -> bool:
+    staged = state.tables.staged.get(record.step)
     touched = unstage(state, record.step, record.begun)
+    if staged and touched is not None and record.part is not None:
+        kept = {number: part for number, part in staged.parts.items() if number != record.part}
+        if kept:  # Begun anew, so that no commit with that part follows.
+            state.tables.staged[record.step] = Staged(math.nextafter(staged.begun, math.inf), kept)
     close(state, touched or [])  # Only a closed volume gives up fields that no commit named.
     return touched is not None
 

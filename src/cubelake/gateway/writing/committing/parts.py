@@ -287,8 +287,10 @@ class Parts:
         try:
             order = Order(fields, terms, await self._owners_of(fields), expires, completes)
             return await self._committer.commit(order)
-        except Conflict:  # These parts can never make a step, so make way for others.
-            await abandon(self._catalog, completes)
+        except Conflict:  # Only this writer hears of it, so the others' parts must go on waiting.
+            own = self._terms.part if self._catalog.format >= 4 else None
+            refused = (at for at in completes if own is None or own in staged[at[0]].parts)
+            await abandon(self._catalog, refused, own)
             raise
 
     async def _owners_of(self, fields: list[UploadedField]) -> Owners:

@@ -48,8 +48,10 @@ def project_staged_for(step: str) -> str:
     return step.partition("\n")[2].partition("\n")[0]
 
 
-async def abandon(catalog: Replica, steps: Iterable[tuple[str, float]]) -> None:
-    await asyncio.gather(*[catalog.propose(Abandon(*step)) for step in steps])
+async def abandon(
+    catalog: Replica, steps: Iterable[tuple[str, float]], part: int | None = None
+) -> None:
+    await asyncio.gather(*[catalog.propose(Abandon(*step, part)) for step in steps])
 
 
 def fields_of(step: str, parts: Iterable[StagePart]) -> list[UploadedField]:
