@@ -1,6 +1,6 @@
 # A replaced job of over 100 members writes on, and its restart is refused
 
-**Status.** Open.
+**Status.** Fixed, but for the case under Still open.
 
 **Found by** a model testing the storage core.
 
@@ -10,6 +10,10 @@ The promise: a replaced job gets `Conflict` even if it names no attempt (M3, M4)
 
 **Cause.** The client's `Job` keeps its attempts for `MEMBERS_KEPT` members of all simulations together, and drops the least recently used. A job that goes round more than that has always just forgotten the next one, and is taken for a new job.
 
-**Fix.** None yet. Remember ranges of members with one attempt, or the time of the job's first upload to each run.
+**Fix.** The client also keeps the highest attempt that its job has been in, for each of 50 runs. Once it has 100 members, one that it does not know is taken to be in no higher attempt than that.
+
+**Cost.** Such a job must name the attempt, or connect anew, to begin a member that another has restarted. The header grows by an entry for each run.
+
+**Still open.** A job still forgets if it goes round more than 50 runs or forecasts with over 100 members in all, or if a forgotten member is restarted with a number that the job has used for another.
 
 **Tests.** `tests/cluster/writing/test_knowing_a_writer.py`.

@@ -15,7 +15,6 @@ def cluster(make_module_cluster):
     return make_module_cluster(nodes=1, copies=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job remembers only 100 members")
 def test_a_replaced_job_of_101_members_is_kept_out(cluster):
     def send(lake, number, step, seed=0, **terms):
         field = gribs.message({"step": step}, seed=seed)
