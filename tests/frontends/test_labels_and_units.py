@@ -46,5 +46,6 @@ def test_a_probability_is_listed_in_percent(cluster, http):
     [name] = collections(http, "0003")
     [listed] = http.get(f"/edr/collections/{name}").json()["parameter_names"].values()
     assert listed["unit"]["symbol"] == "%"
-    [run] = cluster.connect().simulations("expver=0003").simulations
+    [found] = (lake := cluster.connect()).simulations("expver=0003").simulations
+    [run] = lake.simulations(name=found.name).simulations
     assert [one.units for one in run.parameters] == ["%"]
