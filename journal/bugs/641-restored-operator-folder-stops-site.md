@@ -10,6 +10,8 @@
 
 **Fix.** A revision rises at least to the time of the change, so a restored folder's next one is the highest. An edition carries its config's fingerprint, and a gateway takes the higher revision of an equal config, and keeps it through later reloads. The numbers are saved among `routes`, where earlier releases ignore them and no tool drops them.
 
-**Cost.** A gateway still refuses a config that differs from the site's and has a lower revision, since that is what an old one looks like. It comes of a restored folder that missed a node's whole stay and adds another at once, or of an operator's clock that was fast. The refusal says what to do.
+That left a restored folder whose first deploy only adds something, which raises no revision. Its gateways answered 503, and a site that it added said that it had been removed, since another site's gateways lacked it and had a higher revision. So `federation init` also notes when it wrote each changed config. One that was written after all of another's changes is the later, and a gateway that has it takes that time for its revision.
 
-**Tests.** `tests/operations/test_restored_config.py`, and `test_a_revision_outlives_a_yaml_tool_and_rises_from_a_restored_folder` in `tests/security/test_federation.py`.
+**Cost.** A gateway that misses the first change from a restored folder answers 503 until it gets it, even if that only added a node. A gateway still refuses a config that is older than the site's and differs from it, as after an operator's clock was fast. The refusal says what to do.
+
+**Tests.** `tests/membership/test_editions.py`, `tests/operations/test_restored_config.py`, and `test_a_revision_outlives_a_yaml_tool_and_rises_from_a_restored_folder` in `tests/security/test_federation.py`.

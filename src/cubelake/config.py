@@ -11,9 +11,10 @@ from cubelake.host.files import write_whole
 
 FORMAT_VERSION = 1
 # Earlier releases refuse a key that they do not know, and read the same file during an upgrade.
-# So `revisions` is saved among `routes`, of which they look up only their own. A comment would
-# not outlive a tool that rewrites the file.
-REVISION_OF = "revision of "
+# So `revisions` and `written` are saved among `routes`, of which they look up only their own.
+# A comment would not outlive a tool that rewrites the file.
+REVISION_OF, WRITTEN = "revision of ", "written at"
+ETCD_AT = "etcd at "  # begins the name of such a store
 
 
 class Section(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
@@ -77,7 +78,7 @@ class SiteConfig(Section):
     def store(self) -> str:
         """Says where the catalog is kept. Gateways that agree on this share one store."""
         if self.members:
-            return "etcd at " + ", ".join(sorted(f"{m.host}:{m.port}" for m in self.members))
+            return ETCD_AT + ", ".join(sorted(f"{m.host}:{m.port}" for m in self.members))
         return f"{self.sqlite} on {self.gateways[0].host}"
 
     def processes(self) -> list[GatewayConfig | NodeConfig | MemberConfig]:
@@ -192,6 +193,7 @@ class LakeConfig(Section):
     sign_in: SignInConfig | None = None
     # By site. A gateway serves nothing once it knows of a higher one: see membership/editions.py.
     revisions: dict[str, int] = {}
+    written: int = 0  # when `federation init` last changed it, in seconds since 1970
 
     def url(self, gateway: GatewayConfig) -> str:
         return f"{'https' if self.tls else 'http'}://{gateway.host}:{gateway.port}"
@@ -251,10 +253,12 @@ def _with_revisions(document: object) -> object:
         for key in [key for key in routes if str(key).startswith(REVISION_OF)]:
             revision = msgspec.convert(routes.pop(key), int, strict=False)
             document.setdefault("revisions", {})[key.removeprefix(REVISION_OF)] = revision
+        document["written"] = msgspec.convert(routes.pop(WRITTEN, 0), int, strict=False)
     return document
 
 
 def save_config(config: LakeConfig, path: Path) -> None:
     revisions = {REVISION_OF + site: str(number) for site, number in config.revisions.items()}
-    saved = msgspec.structs.replace(config, routes=config.routes | revisions, revisions={})
+    routes = config.routes | revisions | ({WRITTEN: str(config.written)} if config.written else {})
+    saved = msgspec.structs.replace(config, routes=routes, revisions={}, written=0)
     write_whole(path, msgspec.yaml.encode(saved))

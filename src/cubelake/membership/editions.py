@@ -20,6 +20,11 @@ class Edition(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_field
     revisions: dict[str, int] = {}  # of each of its sites
     fingerprint: int = 0
     nodes: int = 0  # at its gateway's site
+    written: int = 0
+
+    def supersedes(self, other: "Edition") -> bool:
+        """Whether it was written after every change to the other, whatever its own revisions."""
+        return self.written > max([other.written, *other.revisions.values()])
 
 
 class Editions:
@@ -47,7 +52,8 @@ class Editions:
         if self._stated >= before:
             revisions[self._site] = max(self._stated, self.revision)
         kept = self._known_sites if revisions[self._site] == self.revision else set()
-        self.own = Edition(revisions, config.fingerprint(), len(config.sites[self._site].nodes))
+        nodes = len(config.sites[self._site].nodes)
+        self.own = Edition(revisions, config.fingerprint(), nodes, config.written)
         self.next_store = None
         self._known_sites = {*kept, *config.sites}
         self._siblings = {one.name for one in config.sites[self._site].gateways} - {self._gateway}
@@ -90,7 +96,7 @@ class Editions:
                     " Use another site, or else deploy again"
                 )
             lacking = sorted(edition.revisions.keys() - self._known_sites)
-            revision = self._revision_in(edition)
+            revision = max(self._revision_in(edition), edition.written)
             has = f"the site {lacking[0]}" if lacking else f"revision {revision}"
             raise Unavailable(
                 f"the config of {self._gateway} is out of date, since {gateway} has had one with"
@@ -98,14 +104,17 @@ class Editions:
             )
 
     def _all_later(self) -> dict[str, Edition]:
-        """A config that lists the same as a later one has missed nothing, and takes its revision.
+        """The operator's folder may have come back from a backup, and count from there.
 
-        The operator's folder may have come back from a backup, and count from there.
+        So a config that lists the same as a later one has missed nothing, and takes its revision.
+        One that was written since may differ in anything, and counts as revised at that time.
         """
         if not (later := self._find_later()):
             return later
         alike = [one for one in later.values() if one.fingerprint == self.own.fingerprint]
         revision = max(map(self._revision_in, [self.own, *alike]))
+        if any(self.own.supersedes(one) and self._is_revised(one) for one in later.values()):
+            revision = max(revision, self.own.written)
         self.own = replace(self.own, revisions=self.own.revisions | {self._site: revision})
         self._later = {name: one for name, one in self._later.items() if self._is_later(one)}
         return self._find_later()
@@ -127,7 +136,9 @@ class Editions:
     def _is_later(self, edition: Edition) -> bool:
         if self._site not in edition.revisions:  # A site that leaves raises every revision.
             own = self.own.revisions
-            return any(theirs > own.get(site, theirs) for site, theirs in edition.revisions.items())
+            has_risen = any(n > own.get(site, n) for site, n in edition.revisions.items())
+            return has_risen and not self.own.supersedes(edition)
         has_more = not self._known_sites.issuperset(edition.revisions)
         is_level = edition.revisions.get(self._site) == self.revision
-        return self._is_revised(edition) or (has_more and is_level)
+        is_no_older = is_level or edition.supersedes(self.own)
+        return self._is_revised(edition) or (has_more and is_no_older)

@@ -14,7 +14,11 @@ from cubelake.config import GatewayConfig, LakeConfig, load_config, save_config
 from cubelake.host.files import write_private
 from cubelake.security import tokens
 from cubelake.security.certificates import issue_federation
-from cubelake.security.federation.changes import require_folders_kept, revisions_after
+from cubelake.security.federation.changes import (
+    require_folders_kept,
+    revisions_after,
+    written_after,
+)
 from cubelake.security.federation.description import Description
 from cubelake.security.federation.layout import Process, lay_out
 from cubelake.security.keys import encode_keys, keys_file
@@ -59,6 +63,7 @@ def init_federation(description: Description, folder: Path) -> Federation:
     if earlier:
         require_folders_kept(description, earlier, config)
         config.revisions = revisions_after(earlier, config)
+        config.written = written_after(earlier, config)
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     issued = issue_federation(config, folder / "tls")
     if not secret_path.exists():

@@ -20,8 +20,18 @@ def revisions_after(earlier: LakeConfig, config: LakeConfig) -> dict[str, int]:
     for name, before in earlier.sites.items():
         site = config.sites.get(name, before)
         if concerns_all or site.store != before.store or _addresses(before) - _addresses(site):
-            revisions[name] = max(revisions.get(name, 0) + 1, int(time.time()))
+            revisions[name] = _next_number(earlier)
     return revisions
+
+
+def written_after(earlier: LakeConfig, config: LakeConfig) -> int:
+    """By this a config from a restored folder, whose revisions are old, shows that it is new."""
+    is_same = config.fingerprint() == earlier.fingerprint()
+    return earlier.written if is_same else max([_next_number(earlier), *config.revisions.values()])
+
+
+def _next_number(earlier: LakeConfig) -> int:
+    return max(max([earlier.written, *earlier.revisions.values()]) + 1, int(time.time()))
 
 
 def _addresses(site: SiteConfig) -> set[tuple[str, int]]:
