@@ -8,17 +8,18 @@
 
 **Cause.** `reload` took up everything but the store. Nodes compared entries only within one generation, so they took both stores' entries for one index. Nothing tied a read to the nodes.
 
-**Fix.** Four rules.
+**Fix.** Five rules.
 
 - Heartbeats carry a claim: a term, and the name of a store. A node keeps the highest, and refuses entries under a lower one. A store that takes over counts only nodes that hold its claim, so it reads the log after the old store can add no more.
 - A gateway answers only within `silence` and two heartbeats of a node's answer. Nodes make a new store wait for that time and 4 s more, so the old store's last read comes before the new one's first receipt.
 - A gateway whose config names another store starts again in the same process. `federation init` raises the site's revision when a store moves, and a lower revision never takes the nodes back. Between equal revisions, as after an edit by hand, the gateway that started later wins, and the other does not retaliate.
+- A catalog moves from SQLite only while every node answers, unless it has been rescued. Otherwise the old gateway could be cut off together with the silent node, and go on answering. A gateway that hears only new nodes makes no claim.
 - `federation init` refuses a change of `data` that would start a node on an empty folder.
 
 Refusing the move in `federation init` was the first idea. It would not have covered a gateway that was off during the deploy, or an old unit that was left running. A claim for each generation was also weighed: two gateways that rebuild one store at once would then fence each other's result.
 
-**Cost.** A move pauses the site for about 15 s. A gateway that hears none of its nodes now answers 503, where it used to list what they hold. Each read looks at the nodes' last heartbeats once more. Gateways of an earlier release make no claim, so a catalog must not move during an upgrade.
+**Cost.** A move pauses the site for about 15 s, and one from SQLite until each silent node is back or replaced. A gateway that hears none of its nodes now answers 503, where it used to list what they hold. Each read looks at the nodes' last heartbeats once more. Gateways of an earlier release make no claim, so a catalog must not move during an upgrade.
 
-**What cannot be fixed.** A stale gateway that is cut off together with the only node that missed the move can still answer from its old catalog, though it can acknowledge nothing. It sees just what it would if the other nodes had died, and then it must serve what that node holds. The move cannot wait for that node either, since a lost machine is the usual reason for it. So stop the units that are left over, as the manual says. And where an earlier release gave one index to two acknowledged entries, no order of the log keeps both, so an operator has to choose by a rescue.
+**What cannot be fixed.** A stale gateway that is cut off together with a node that the operator has taken out of the config can still answer from its old catalog, though it can acknowledge nothing. It sees just what it would if the other nodes had died, and then it must serve what that node holds. So the manual and the refusal both say to make sure that the old gateway has stopped. And where an earlier release gave one index to two acknowledged entries, no order of the log keeps both, so an operator has to choose by a rescue.
 
-**Tests.** `tests/operations/test_out_of_step.py`, `tests/node/test_claims.py`, and the last two of `tests/security/test_federation.py`. Those of the claims and of a gateway without nodes were seen to fail with their rules taken out.
+**Tests.** `tests/operations/test_out_of_step.py`, `tests/node/test_claims.py`, and the last two of `tests/security/test_federation.py`. In `test_missed_deploys.py`, `test_a_sqlite_catalog_moves_only_while_all_nodes_answer`, and for what is left a test that is expected to fail. Those of the claims and of a gateway without nodes were seen to fail with their rules taken out.

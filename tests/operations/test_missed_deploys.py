@@ -3,6 +3,8 @@
 import contextlib
 import time
 
+import pytest
+
 from cubelake.config import MemberConfig, save_config
 from cubelake.security.federation.changes import revisions_after
 from tests.lake import Simulation, eventually, is_mended
@@ -100,6 +102,44 @@ def test_a_gateway_that_was_down_takes_up_a_move_with_new_nodes(make_cluster, as
     cluster.wait_ready(FIRST)
     cluster.connect().ingest(RUN.steps([1]))
     RUN.check_readable(cluster.connect(), range(2))
+
+
+def test_a_sqlite_catalog_moves_only_while_all_nodes_answer(make_cluster, ask):
+    """The old gateway could be cut off together with the silent one, and go on answering."""
+    cluster = make_cluster(nodes=3)
+    cluster.connect().ingest(RUN.steps([0]))
+    silent, moved = cluster.names(role="node")[0], cluster.config
+    cluster.stop(FIRST, silent)
+    moved.sites["kestrel"].sqlite += ".moved"
+    install(cluster, moved)
+    cluster.start(FIRST, wait=False)
+    refusal = f"all nodes answer, and waits for {silent}.".encode()
+    assert soon(lambda: refusal in download(ask, cluster, FIRST, [0]).content, 60)
+    cluster.start(silent)
+    cluster.wait_ready(FIRST)
+    RUN.check_readable(cluster.connect(), [0])
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="it sees only that nodes are silent")
+def test_an_old_gateway_that_is_cut_off_with_a_removed_node_serves_nothing(make_cluster, ask):
+    """The others get another address, so that the old gateway cannot reach them."""
+    cluster = make_cluster(nodes=4, gateways=2)
+    cluster.connect().ingest(RUN.steps([0]))
+    before, others = cluster.config, cluster.names(role="node")[1:]
+    cluster.stop(SECOND)
+    restart_with_own_config(cluster, FIRST, before)
+    cluster.wait_ready(FIRST)
+    cluster.stop(*others)
+    site = (moved := cluster.config).sites["kestrel"]
+    del site.gateways[0], site.nodes[0]
+    site.sqlite += ".moved"
+    for process in site.processes():
+        process.host = "127.0.0.2"
+    install(cluster, moved)
+    cluster.start(*others, SECOND)
+    cluster.connect().ingest(RUN.steps([1]))
+    save_config(before, cluster.config_path)  # No gateway reads it again. The test needs the port.
+    assert b"absent" not in download(ask, cluster, FIRST, [1]).content
 
 
 def test_a_gateway_that_missed_new_nodes_calls_nothing_lost(make_cluster, ask):

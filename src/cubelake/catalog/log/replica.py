@@ -437,7 +437,7 @@ class Replica:
     async def _claim_nodes(self) -> None:
         if self.tenure and (not self._trusted or self.tenure.is_contested()):
             self._trusted = False
-            await self.tenure.secure()
+            await self.tenure.secure(self.store)
 
     def _apply_page(self, state: State, after: int, page: Page) -> None:
         if page.checkpoint > self.checkpointed:

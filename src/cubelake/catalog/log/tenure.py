@@ -9,7 +9,9 @@ accepted its claim, and nodes take the new store's first entry only once that ti
 import asyncio
 from collections.abc import Callable
 
-from cubelake.config import Settings
+from cubelake.catalog.log.belief import list_names
+from cubelake.catalog.stores.base import LogStore
+from cubelake.config import ETCD_AT, Settings
 from cubelake.errors import Unavailable
 from cubelake.membership.editions import OVERRULING
 from cubelake.membership.nodes import Nodes
@@ -45,17 +47,22 @@ class Tenure:
             raise Unavailable(f"none of the site's nodes answers this gateway{cause}")
         self._has_held = True
 
-    async def secure(self) -> None:
+    async def secure(self, store: LogStore) -> None:
         """Claims the nodes. Raises Unavailable if they belong to another store by right."""
         nodes = self._nodes
         await nodes.look_for_restarts()
         if (highest := self._highest()) and highest.outranks(nodes.claim):
-            nodes.claim = self._answer(highest)
-        elif nodes.claim is None:
+            nodes.claim = await self._answer(highest, store)
+        elif nodes.claim is None and not self._may_miss_a_claim():
             nodes.claim = StoreClaim(1, self._store, self._revision())
         await asyncio.gather(*(node.check() for node in nodes.up() if not nodes.is_claimed(node)))
 
-    def _answer(self, highest: StoreClaim) -> StoreClaim:
+    def _may_miss_a_claim(self) -> bool:
+        """New nodes cannot tell whether the silent ones belong to another store."""
+        nodes = self._nodes
+        return len(nodes.blank()) == len(nodes.up()) < len(nodes.all)
+
+    async def _answer(self, highest: StoreClaim, store: LogStore) -> StoreClaim:
         """Between configs of one revision, the gateway that started later has its way."""
         if highest.store == self._store:
             return highest
@@ -64,6 +71,15 @@ class Tenure:
                 f"the site has moved it to {highest.store}, and this gateway's config still names"
                 f" {self._store}. Deploy again. "
                 + OVERRULING.format(self._nodes.site, highest.revision)
+            )
+        # A SQLite gateway needs only one node to go on answering. A rescue is the operator's word.
+        silent = [name for name, node in self._nodes.all.items() if not node.up]
+        is_from_sqlite = not highest.store.startswith(ETCD_AT)
+        if silent and is_from_sqlite and not (await store.read(0)).generation:
+            raise Unavailable(
+                f"it moves from {highest.store} only while all nodes answer, and waits for"
+                f" {list_names(silent)}. If a node is lost for good, make sure that the old gateway"
+                " has stopped, and put another node in its place. Or deploy the old config again"
             )
         self.has_taken_over = True
         return StoreClaim(highest.term + 1, self._store, self._revision())
