@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import http.client
 import random
+import shutil
 import socket
 import ssl
+from subprocess import DEVNULL, PIPE
 
 import pytest
 import uvloop
@@ -98,6 +100,66 @@ def test_a_close_gives_up_on_a_peer_that_reads_nothing(config, monkeypatch):
             assert ours.transport.is_closing()
 
     uvloop.run(scenario())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only TLS limits the wait")
+def test_a_close_without_tls_gives_up_on_a_peer_that_reads_nothing(monkeypatch):
+    monkeypatch.setattr("cubelake.transport.encrypted.PEER_WAIT", 0.1)
+
+    async def scenario():
+        ours, loop = Recorder(), asyncio.get_running_loop()
+        protocol = behind(None, lambda: ours, mutual=False)
+        with (
+            contextlib.closing(await loop.create_server(protocol, "127.0.0.1", 0)) as listener,
+            socket.create_connection(listener.sockets[0].getsockname()),
+        ):
+            await ours.events.get()
+            ours.transport.writelines(PARTS * 4)
+            ours.transport.close()
+            await asyncio.sleep(0.5)
+            events = [ours.events.get_nowait() for _ in range(ours.events.qsize())]
+            ours.transport.abort()
+            return events
+
+    assert "lost" in uvloop.run(scenario())
+
+
+@pytest.mark.skipif(not shutil.which("openssl"), reason="Python cannot change a session's keys")
+def test_a_peer_may_change_its_keys_but_not_without_end(config, monkeypatch):
+    monkeypatch.setattr("cubelake.transport.encrypted.SLICE_BYTES", 100)
+    monkeypatch.setattr("cubelake.transport.encrypted.ANSWER_BYTES", 1000)
+
+    async def scenario():
+        ours, loop = Recorder(), asyncio.get_running_loop()
+        tls = Tls(TlsFiles.of(config.tls.folder, "orca-gateway-1"))
+        protocol = behind(tls, lambda: ours, mutual=False)
+        with contextlib.closing(await loop.create_server(protocol, "127.0.0.1", 0)) as listener:
+            address = "{}:{}".format(*listener.sockets[0].getsockname())
+            client = await asyncio.create_subprocess_exec(
+                "openssl", "s_client", "-connect", address, stdin=PIPE, stdout=DEVNULL, stderr=PIPE
+            )
+
+            async def change_keys(times):
+                """It takes a K that it reads by itself as the order to, and confirms each."""
+                for _ in range(times):
+                    client.stdin.write(b"K\n")
+                    await client.stderr.readuntil(b"KEYUPDATE")
+
+            try:
+                async with asyncio.timeout(60):
+                    assert await ours.events.get() == "made"
+                    await change_keys(10)
+                    client.stdin.write(b"hello")
+                    while ours.received != b"hello":
+                        await asyncio.sleep(0.01)
+                    with pytest.raises(asyncio.IncompleteReadError):
+                        await change_keys(10_000)
+            finally:
+                with contextlib.suppress(ProcessLookupError):
+                    client.kill()
+                await client.wait()
+
+    asyncio.run(scenario())
 
 
 def test_all_that_was_sent_arrives_before_the_end(config):

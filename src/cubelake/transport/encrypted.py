@@ -17,6 +17,7 @@ from cubelake.transport.connection import is_worn
 SLICE_BYTES = 256 << 10
 RECORD_BYTES = 16 << 10
 PEER_WAIT = 30.0  # for the handshake, and for room for each slice that is left at the close
+ANSWER_BYTES = 64 << 10  # to a peer's changes of keys, of which a sound one makes a few
 Factory = Callable[[], asyncio.BaseProtocol]
 
 
@@ -53,6 +54,7 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         self._unsent: deque[memoryview] = deque()
         self._unsent_bytes, self._high_water = 0, SLICE_BYTES
         self._carried = 0  # bytes, both ways
+        self._read_unanswered = self._answered = 0  # bytes
         self._reading, self._send_due = True, False
         self._shaken = self._closing = self._socket_full = self._protocol_paused = False
 
@@ -95,6 +97,9 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
         self._carried += nbytes
         if self._shaken:
             self._deliver(self._records[:nbytes])
+            self._read_unanswered += nbytes
+            if self._read_unanswered >= SLICE_BYTES:
+                self._answer_key_changes()
         else:
             self._shake_hands(self._records[:nbytes])
         # The loop would read 8 MB from each socket in one turn, and a point needs a dozen turns.
@@ -199,6 +204,15 @@ class Encrypted(asyncio.BufferedProtocol, asyncio.Transport):
             if count < len(room):
                 return
             records = b""
+
+    def _answer_key_changes(self) -> None:
+        """The session keeps its answers until something is written, which may be never."""
+        self._read_unanswered, answers = 0, self._session.outgoing()
+        self._answered += len(answers)
+        if self._answered >= ANSWER_BYTES:
+            self.abort()
+        elif answers and not self._socket.is_closing():
+            self._socket.write(answers)
 
     def _send(self) -> None:
         """One slice a turn."""
