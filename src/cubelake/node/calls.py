@@ -212,6 +212,7 @@ class CopyDeposit(Call[None]):
     ticket: bytes
     source: SourceNode
     incarnation: int = 0  # of the source. From format 3 on.
+    size: int = 0  # of the message. From format 4 on.
 
 
 class FetchDeposit(Call[int]):

@@ -98,7 +98,9 @@ class Deposited:
             call = calls.IndexDeposit(self.ticket, cells, is_decoded=True)
         return summary
 
-    async def copy_to(self, nodes: list[NodeLink], timeout: float, may_leave: MayLeave) -> bool:
+    async def copy_to(
+        self, nodes: list[NodeLink], size: int, timeout: float, may_leave: MayLeave
+    ) -> bool:
         """Has the nodes fetch it, as `Copying.is_whole`.
 
         A failure shuns neither end, as either may be at fault.
@@ -109,9 +111,9 @@ class Deposited:
 
         async def fetch(node: NodeLink) -> None:
             start = incarnation if node.reads_format >= 3 else 0
-            await node.writes.ask(
-                calls.CopyDeposit(self.ticket, self._first.source, start), timeout
-            )
+            call = calls.CopyDeposit(self.ticket, self._first.source, start)
+            call.size = size if node.reads_format >= 4 else 0
+            await node.writes.ask(call, timeout)
             self._copied.add(node)
 
         copying = Copying(others, fetch)

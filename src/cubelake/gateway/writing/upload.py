@@ -366,7 +366,7 @@ class Upload:
             return await self._append_copies(volume, fields, body, sum(map(len, body)), may_leave)
         size, keep = slots[0].received.size, self._catalog.format >= 3
         call = AppendDeposit(deposit.ticket, volume.number, rows, keep, history)
-        if not await deposit.copy_to(volume.nodes, _time_limit(size), may_leave):
+        if not await deposit.copy_to(volume.nodes, size, _time_limit(size), may_leave):
             return False
         if keep:
             return await self._append_copies(volume, call, [], size, may_leave)

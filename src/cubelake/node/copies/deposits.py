@@ -27,6 +27,7 @@ from cubelake.transport.admission import GREETING_BYTES, Grant, Handler
 
 T = TypeVar("T")
 MOST_BYTES = 1 << 30  # beyond which permits wait
+WITH_COPIES = 3  # times that, beyond which copies of other nodes' deposits are refused
 CONNECT_WITHIN = 5.0
 KEPT_FOR, LEAST_RATE = 60.0, 5e6  # seconds since its last use, and bytes a second on top
 
@@ -47,6 +48,7 @@ class Deposits:
         self._starter = runtime().thread_pool(1, "decoder")
         self._decoder: Future[None] | None = None  # its start
         self._held: dict[bytes, HeldDeposit] = {}  # by ticket
+        self._arriving = 0  # bytes of copies
         self._freed, self._queue = asyncio.Event(), asyncio.Lock()
 
     def handlers(self) -> dict[type, Handler]:
@@ -79,7 +81,7 @@ class Deposits:
 
     async def _expect(self, call: calls.ExpectDeposit, _: memoryview) -> bytes:
         async with self._queue:
-            while sum(held.size for held in self._held.values()) + call.size > MOST_BYTES:
+            while self._bytes_taken() + call.size > MOST_BYTES:
                 self._freed.clear()
                 await self._freed.wait()
         ticket = runtime().random.randbytes(16)
@@ -119,8 +121,15 @@ class Deposits:
 
     async def _copy(self, call: calls.CopyDeposit, _: memoryview) -> None:
         """It waits for no room: two nodes might each be full of what the other must copy."""
+        if self._bytes_taken() + call.size > WITH_COPIES * MOST_BYTES:
+            raise Unavailable("a node holds too many fields in memory; send the step again")
         peer = self._peers.to_process(call.source, call.incarnation)
-        reply = await peer.call(calls.FetchDeposit(call.ticket), large_reply=True)
+        self._arriving += call.size
+        try:
+            reply = await peer.call(calls.FetchDeposit(call.ticket), large_reply=True)
+        finally:
+            self._arriving -= call.size
+            self._freed.set()
         size, expiry = reply.value, self._drop_after(KEPT_FOR, call.ticket)
         self._held[call.ticket] = HeldDeposit(
             size, expiry, False, reply.body[:size], reply.body[size:]
@@ -128,6 +137,9 @@ class Deposits:
 
     async def _forget(self, call: calls.DropDeposit, _: memoryview) -> None:
         self._drop(call.ticket)
+
+    def _bytes_taken(self) -> int:
+        return self._arriving + sum(held.size for held in self._held.values())
 
     def _use(self, ticket: bytes) -> tuple[HeldDeposit, memoryview]:
         if not (held := self._held.get(ticket)) or held.message is None:
