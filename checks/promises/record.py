@@ -104,6 +104,19 @@ class Call(Entry, kw_only=True):
     final: bool = False  # made by the sweep, when nothing is broken any more
 
 
+class Try(NamedTuple):
+    start: float
+    end: float
+    error: str
+
+
+class Repeated(Call, kw_only=True):
+    """The workload makes it again whenever the client gives up, until it is answered."""
+
+    needs: list[str] = []  # the sites that must answer, the one that it enters by first
+    refusals: list[Try] = []
+
+
 class Saved(msgspec.Struct, array_like=True):
     """One step of a receipt."""
 
@@ -253,7 +266,7 @@ class Change(Entry):
         return f"mistake {self.number}"
 
 
-class Send(Call, kw_only=True):
+class Send(Repeated, kw_only=True):
     """A change is sent until it is acknowledged."""
 
     simulation: int
@@ -347,8 +360,8 @@ MendKind = Literal[
 ]
 
 
-class Mend(Call, kw_only=True):
-    """A mistake in one step is made or mended. The call is repeated until it is answered."""
+class Mend(Repeated, kw_only=True):
+    """A mistake in one step is made or mended."""
 
     run: int
     kind: MendKind
@@ -374,8 +387,8 @@ class Piece(NamedTuple):
     day: int
 
 
-class EnsembleChange(Call, kw_only=True):
-    """Of some members and days. The call is repeated until it is answered."""
+class EnsembleChange(Repeated, kw_only=True):
+    """Of some members and days."""
 
     run: int
     kind: Literal["save", "correct", "copy", "free", "withdraw"]  # `free` acts only at its site
@@ -386,7 +399,7 @@ class EnsembleChange(Call, kw_only=True):
     messages: list[tuple[Piece, bytes]] = []
 
     def again(self) -> "EnsembleChange":
-        return msgspec.structs.replace(self, error=None, message="")
+        return msgspec.structs.replace(self, error=None, message="", refusals=[])
 
 
 class EnsembleRead(JobRead, kw_only=True):

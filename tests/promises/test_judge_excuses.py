@@ -7,6 +7,7 @@ from checks.promises.judge import History
 from checks.promises.judge.refusals import has_a_cause
 from checks.promises.judge.simulations.mistakes import judge_mistakes
 from cubelake.errors import Missing
+from tests.promises import test_judge_slips as slips
 from tests.promises.test_judge import download, rules, sent  # noqa: F401
 
 RUN = r.Run(seed=0, expver="test", sites=["orca", "lynx"], start=0, seconds=60, wall_offset=0)
@@ -61,6 +62,18 @@ def test_one_node_hides_fields_only_once_two_others_have_lost_theirs():
         loss = r.Fault(kind="empty-disk", targets=targets, start=-30, end=-25, destroys=True)
         history = History([RUN, loss, one_node("lynx", 18, 25), late])
         assert has_a_cause(history, late) == (lost == 2)
+
+
+@pytest.mark.parametrize(("rolled_back", "is_excused"), [(12, True), (9, False)])
+def test_one_node_may_hide_only_steps_that_were_sent_before_a_rollback(rolled_back, is_excused):
+    targets, terms = ["orca", "orca-node-2"], {"outage": True, "destroys": True}
+    back = r.Fault(kind="old-machine", targets=targets, start=5, end=rolled_back, **terms)
+    read = slips.download(35, [], slips.gap(KEYS[0], "unreachable"))
+    mended = r.MendedRead(start=35, end=36, run=0, entry="orca", keys=KEYS, missing=read.missing)
+    message = r.Message(stream=0, key=KEYS[0], decoy=False, grib=b"")
+    saved = [slips.STREAM, message, slips.write(10, "saved"), mend(10, "save")]
+    history = History([RUN, *saved, back, one_node("orca", 25, 40)])
+    assert [has_a_cause(history, call) for call in (read, mended)] == [is_excused] * 2
 
 
 def test_half_a_step_is_found_though_the_rest_is_called_unreachable():

@@ -12,6 +12,7 @@ from checks.promises.record import DISK_DEADLINE, Call, Fault, Inspection, Look,
 
 LOSSES = ("empty-two-disks", "spoil-shards", "foreign-disk")  # which may strike two disks
 MARKED_WITHIN = 10.0  # seconds from when a disk hangs
+MOMENTS = DISK_DEADLINE / 3  # so that a call which the disk may have delayed is still charged
 AT_ONCE = 2.0  # seconds, of which the client may pause for one before it tries again
 
 
@@ -30,20 +31,44 @@ def judge_hardware(history: History) -> Iterator[Finding]:
 
 
 def _delays(history: History, fault: Fault) -> Iterator[Finding]:
-    """The site was well when the fault began, and has enough other nodes."""
+    """The site was well when the fault began, and has enough other nodes.
+
+    A call that was running already is timed from then.
+    """
     for call in history.calls():
         lingers = isinstance(call, Read) and call.first_values
-        within = fault.start < call.start < fault.end
+        within = fault.start < call.end and call.start < fault.end
         if within and only_site(history, call) == fault.targets[0] and not lingers:
             served = is_served(history, call)
             early = call.start < fault.start + DISK_DEADLINE
-            if call.end - call.start <= DISK_DEADLINE and (early or served):
+            took = call.end - max(call.start, fault.start)
+            if (took <= DISK_DEADLINE and (early or served)) or _is_cut_short(history, fault, call):
                 continue
             if not (
                 _needs_third_disk(history, fault, call) and _is_prompt(history, fault, call, served)
             ):
                 rule = "a disk that hangs or fails costs more than seconds"
                 yield Finding(Promise.PROGRESS, rule, f"{fault.targets}: {call}", call.start)
+
+
+def _is_cut_short(history: History, fault: Fault, call: Call) -> bool:
+    """A write met an outage within moments, once the disk was back, and none of its tries hung."""
+    refusals = call.refused_at if isinstance(call, Write) else []
+    return (
+        min(refusals, default=-math.inf) > fault.end
+        and all(b - a <= DISK_DEADLINE for a, b in pairwise([call.start, *refusals, call.end]))
+        and time_outside(call.start, call.end, _later_stops(history, fault)) <= MOMENTS
+    )
+
+
+def _later_stops(history: History, fault: Fault) -> list[tuple[float, float]]:
+    """The outages of the site that began once this disk was back."""
+    return [
+        (one.start, one.end + AT_ONCE)
+        for one in history.all(Fault)
+        if one.outage and one.may_be_inside(fault.targets[0])
+        if one.start > fault.end and one.kind != "hung-third-disk"
+    ]
 
 
 def _needs_third_disk(history: History, fault: Fault, call: Call) -> bool:
@@ -79,8 +104,7 @@ def _is_prompt(history: History, fault: Fault, call: Call, served: bool) -> bool
             return False
     own = [f for f in history.all(Fault) if f.may_be_inside(fault.targets[0])]
     excused = [(f.start, f.start + MARKED_WITHIN) for f in own if f.kind == fault.kind]
-    stops = [f for f in own if f.outage and f.start > fault.end and f.kind != "hung-third-disk"]
-    excused += [(f.start, f.end + AT_ONCE) for f in stops]
+    excused += _later_stops(history, fault)
     return all(
         end <= start + AT_ONCE
         or (

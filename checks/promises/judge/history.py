@@ -35,6 +35,10 @@ class Step:
         """It was saved anew before this time, and promised for longer."""
         return any(at < since and until + CLOCK_TOLERANCE < end for at, end in self.later_lives)
 
+    @property
+    def first_sent(self) -> float:
+        return min(self.parts_sent.values(), default=math.inf)
+
     def may_have_expired(self, at: float) -> bool:
         return self.sent < at and self.kept_until < at + CLOCK_TOLERANCE
 
@@ -210,10 +214,11 @@ class History:
             for at in [since, *(end for _, end in spans)]
         )
 
-    def may_hide_fields(self, fault: record.Fault, site: str) -> bool:
+    def may_hide_fields(self, fault: record.Fault, site: str, sent: float) -> bool:
         """By taking all copies: two of a step that only two nodes saved, or the last of three.
 
-        A disk that was destroyed in an outage may have held one of two, until it is repaired.
+        A disk that was destroyed in an outage may have held one of two, until it is repaired,
+        but only of steps that were `sent` by then.
         """
         earlier = [
             one
@@ -222,7 +227,7 @@ class History:
         ]
         last = max(earlier, key=lambda one: one.start, default=fault)
         struck = len(fault.nodes | last.nodes)
-        is_unrepaired = last.outage and fault.start < last.end + REPAIR_WITHIN
+        is_unrepaired = last.outage and sent < last.end and fault.start < last.end + REPAIR_WITHIN
         is_enough = len(fault.nodes) > 1 or struck >= (2 if is_unrepaired else 3)
         return fault.may_be_inside(site) and is_enough and not fault.leaves_calls
 

@@ -10,6 +10,7 @@ from checks.promises.judge.findings import Breach, Finding, Promise
 from checks.promises.judge.front_ends import judge_denial
 from checks.promises.judge.gaps import Gap, unlisted_holes
 from checks.promises.judge.history import AFTERSHOCK, History, Step
+from checks.promises.judge.refusals import hidden_sent_by
 from checks.promises.judge.rivals import REFUSALS, judge_choice, judge_refusal
 from checks.promises.record import Key, Read, digest_values
 
@@ -86,12 +87,13 @@ class _Answer:
         """
         site, *others = gap.sites
         sent = {key[:4] for key, step in self.sent.items() if step.stream.site == site}
+        latest = hidden_sent_by(self.history, self.read, site)
         return (
             not others
             and gap.counted
             and gap.size == sum(gap.covers(Key(*key)) for key in sent)
             and any(
-                fault.may_silence(site) or self.history.may_hide_fields(fault, site)
+                fault.may_silence(site) or self.history.may_hide_fields(fault, site, latest)
                 for fault in self.history.faults_near(self.read, AFTERSHOCK)
             )
         )

@@ -1,19 +1,29 @@
 """Each refusal needs a cause: a fault near it, in a place that the call depends on."""
 
+import math
 from collections.abc import Iterator
+from itertools import product
+from typing import Any
 
 from checks.promises.judge.gaps import Gap
 from checks.promises.judge.history import AFTERSHOCK, History
 from checks.promises.record import (
     Call,
+    Change,
+    EnsembleChange,
+    EnsembleRead,
     Fault,
     Fetch,
     Follow,
     JobFollow,
     JobRead,
+    JobStep,
     Listen,
+    Mend,
+    MendedRead,
     Read,
     TokenChange,
+    Try,
     Write,
 )
 
@@ -33,6 +43,52 @@ def has_a_cause(history: History, call: Call) -> bool:
         bad_disk = any(f.kind in BAD_DISKS and f.may_be_inside(site) for f in during)
         return _stops_write(history, call, faults) or (bad_disk and call.error != "storage_full")
     return _parts_it_from_its_sites(history, call, faults)
+
+
+def may_refuse(history: History, one: Try) -> bool:
+    """One try of a change, which the client had itself repeated. Other rules judge conflicts."""
+    faults = history.faults_near(Call(start=one.start, end=one.end), AFTERSHOCK)
+    return one.error == "conflict" or any(
+        fault.kind in (*FILLING, *BAD_DISKS)
+        or fault.may_part(site, other)
+        or history.may_hide_fields(fault, site, -math.inf)
+        for fault in faults
+        for site, other in product(history.run.sites, repeat=2)
+    )
+
+
+def hidden_sent_by(history: History, call: Call, site: str) -> float:
+    """When the last of the steps that an answer calls unreachable at the site was first sent.
+
+    If it lists none, that of the first step that it asked for. Infinite if it needs no fields.
+    """
+    if not isinstance(call, Read | Fetch | JobRead):
+        return math.inf
+    gaps = [gap for gap in map(Gap.of, call.missing) if gap.names_silent(site)]
+    if isinstance(call, Read):
+        asked = history.asked(call.selection).items()
+        sent = [(k, step.first_sent) for k, step in asked if step.stream.site == site]
+        hidden = [at for key, at in sent if any(gap.covers(key) for gap in gaps)]
+    else:
+        sent_on = _days_sent(history, call)
+        days = {day for gap in gaps for day in gap.axes[3] or sent_on}
+        sent, hidden = [*sent_on.items()], [sent_on[day] for day in days & sent_on.keys()]
+    first = min((at for _, at in sent), default=math.inf)
+    return max((at for at in hidden if at < call.end), default=first)
+
+
+def _days_sent(history: History, call: Fetch | JobRead) -> dict[Any, float]:
+    """When each day of the call's run was first sent."""
+    if isinstance(call, Fetch):
+        changes = (one for one in history.all(Change) if one.simulation == call.simulation)
+        sends = [(one.at, day) for one in changes for day in one.days]
+    elif isinstance(call, EnsembleRead):
+        own = (one for one in history.all(EnsembleChange) if one.run == call.run)
+        sends = [(one.start, day) for one in own for day in one.days]
+    else:
+        steps = history.all(Mend) if isinstance(call, MendedRead) else history.all(JobStep)
+        sends = [(one.start, one.day) for one in steps if one.run == call.run]
+    return {day: at for at, day in sorted(sends, reverse=True)}
 
 
 def had_to_be_refused(history: History, call: Call) -> bool:
@@ -89,4 +145,6 @@ def _keeps_from(history: History, fault: Fault, call: Call, entry: str, site: st
     """The site may not have answered, or have lacked the nodes or the room that the call needs."""
     if call.error == "storage_full":
         return fault.kind in FILLING and fault.may_be_inside(site)
-    return fault.may_part(entry, site) or history.may_hide_fields(fault, site)
+    if fault.may_part(entry, site):
+        return True
+    return history.may_hide_fields(fault, site, hidden_sent_by(history, call, site))

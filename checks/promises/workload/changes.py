@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from checks.promises.record import Change, Key, Send, Simulation, date_text
+from checks.promises.record import Change, Key, Send, Simulation, Try, date_text
 from checks.promises.workload import fields
 from checks.promises.workload.clients import Clients
 from checks.promises.workload.writers import KEPT, RETRY_PAUSE
@@ -100,13 +100,17 @@ def begin(
 
 def send(clients: Clients, dice: random.Random, simulation: Simulation, change: Change) -> Send:
     """A site that has not heard of a restart may refuse its steps, so a conflict is tried again."""
-    call = Send(simulation=simulation.id, change=change.number)
+    call = Send(simulation=simulation.id, change=change.number, needs=[change.site])
+    if not (change.only_at_site or change.kind in ("step", "backfill", "restart")):
+        call.needs += clients.lakes
     with clients.calling(call):
         while True:
+            began = time.monotonic()
             try:
                 call.name = _send_once(clients, simulation, change)
                 break
             except (Conflict, Overloaded, StorageFull, Unavailable) as error:
+                call.refusals.append(Try(began, time.monotonic(), error.code))
                 if isinstance(error, Conflict):
                     call.conflicts.append((time.monotonic(), str(error)))
                 if clients.final or not clients.rest(dice, RETRY_PAUSE):

@@ -6,6 +6,7 @@ Each call waits for the one before, so the judge knows what every answer must ho
 import contextlib
 import itertools
 import random
+import time
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
@@ -20,7 +21,7 @@ from checks.promises.workload.writers import KEPT, RETRY_PAUSE
 from cubelake import NotFound, Overloaded, StorageFull, Unavailable
 from cubelake.client import Lake
 
-C = TypeVar("C", bound=record.Call)
+C = TypeVar("C", bound=record.Repeated)
 Messages = dict[int, bytes]  # by parameter
 
 
@@ -31,10 +32,12 @@ class Stopped(Exception):
 def insist(clients: Clients, dice: random.Random, call: C, send: Callable[[C], None]) -> None:
     with clients.calling(call):
         while True:
+            began = time.monotonic()
             try:
                 send(call)
                 break
-            except (Overloaded, StorageFull, Unavailable):
+            except (Overloaded, StorageFull, Unavailable) as error:
+                call.refusals.append(record.Try(began, time.monotonic(), error.code))
                 if clients.final or not clients.rest(dice, RETRY_PAUSE):
                     raise
     if call.error:
@@ -108,7 +111,7 @@ class _Modeller:
     def reinstate(self, day: int, site: str, last: int) -> None:
         def send(call: Mend) -> None:
             with contextlib.suppress(NotFound):
-                self._clients.lakes[site].reinstate(self._selector([day]), site=self._only(site))
+                self._clients.lakes[site].reinstate(self._selector([day]), site=self._only(call))
 
         self._insist(Mend(run=self._run, kind="reinstate", day=day, site=site), send)
         self.read(last)
@@ -138,13 +141,14 @@ class _Modeller:
             if until_heard_at in receipt.unasked:
                 raise Unavailable(f"{until_heard_at} has not heard of it")
 
-        self._insist(Mend(run=self._run, kind=kind, day=day, site=site, messages=messages), send)
+        call = Mend(run=self._run, kind=kind, day=day, site=site, messages=messages)
+        self._insist(call, send, until_heard_at)
 
     def _withdraw(self, kind: MendKind, day: int, site: str, **terms: Any) -> None:
         def send(call: Mend) -> None:
             lake, selector = self._clients.lakes[site], self._selector([day])
             with contextlib.suppress(NotFound):  # An earlier try may have freed it by now.
-                done = lake.withdraw(selector, "a mistake", site=self._only(site), **terms)
+                done = lake.withdraw(selector, "a mistake", site=self._only(call), **terms)
                 call.hidden, call.free_at = sum(one.fields for one in done.hidden), done.free_at
 
         self._insist(Mend(run=self._run, kind=kind, day=day, site=site), send)
@@ -158,11 +162,13 @@ class _Modeller:
 
         self._insist(Mend(run=self._run, kind=kind, day=day, site=site, messages=messages), send)
 
-    def _insist(self, call: Mend, send: Callable[[Mend], None]) -> None:
+    def _insist(self, call: Mend, send: Callable[[Mend], None], other: str | None = None) -> None:
+        call.needs = [call.site, other or call.site]
         insist(self._clients, self._dice, call, send)
 
-    def _only(self, site: str) -> str | None:
-        return site if self._dice.random() < 0.6 else None
+    def _only(self, call: Mend) -> str | None:
+        """It is drawn for each try, so the call needs no other site."""
+        return call.site if self._dice.random() < 0.6 else None
 
     def _make(self, day: int, params: list[int]) -> Messages:
         return {
