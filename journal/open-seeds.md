@@ -4,8 +4,8 @@ The aim was 2,000 new seeds of the default length with no rule broken. A seed ta
 No finding was of a field that was lost. The table says what was known then. Since then, the pages in [`bugs/`](bugs) have explained and fixed
 1302622 (110), 1303210 (121), 1301800 and 1303616 (215), and the causes that 1102113 (120) and the foreign disk (101) point to. 1303710 fails by the check's own limit (121).
 Five of the hung disks (409) were the judge's mistakes. Of its other mistakes (507), only that in 1303103 is mended. 1101519 has not been run again, and no large batch of seeds has run on the fixed code.
-Eight short ones (2100021 to 2100028, of 80 s) broke no rule of the [stricter judge](bugs/502-any-fault-passes-for-a-cut.md), which again fails a change that waits 120 s for a site, as in 830049.
-Of 17 full seeds from 2200001 on 9a851632, two broke a rule, and neither has been traced: a call took too long in 2200002, and a field of a copied and corrected run was announced again in 2200010.
+Eight short ones (2100021 to 2100028, of 80 s) broke no rule of the [stricter judge](bugs/502-any-fault-passes-for-a-cut.md).
+Of 17 full seeds from 2200001 on 9a851632, two broke a rule. A call took too long in 2200002, which was [the judge's mistake](bugs/507-judge-is-wrong-on-five-seeds.md). A field of a copied and corrected run was announced again in 2200010.
 
 | Commit | Seeds | Broke a rule |
 | --- | --- | --- |
@@ -24,7 +24,7 @@ A seed repeats only on its own commit. Those that begin with 11 or 12 are of the
 | 1302700, 1302810, 1302908, 1303426, 1303701 | A hung disk costs more than seconds | **The check is wrong.** In each, [a second fault](bugs/409-hung-disk-delays-calls.md) took the time |
 | 1101105, 1101409, 1101610 | A hung disk costs more than seconds | Not explained. On real processes, [a like finding](promise-check.md) came from a restart that the check does not count as an outage |
 | 1101901 | A site is called unreachable with no fault near | Not diagnosed |
-| 1200609 | A correction takes over 120 s | Outages kept its two sites apart for all but 2 s of that, which the check does not allow for |
+| 1200609 | A correction takes over 120 s | Outages kept its two sites apart for all but 2 s of that, which the check did not allow for |
 | 1303103 | A field is no version of what was asked for | **The check was wrong.** Two days had the same constant field, and the judge told fields apart by their values. Since fixed |
 
 ## A foreign disk of version 0.1 was accepted

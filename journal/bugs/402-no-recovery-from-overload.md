@@ -41,6 +41,9 @@ So the old code did recover here, 50 s after the nodes' return, where the 300 no
 
 We did not time the two changes apart.
 
+The first trial was run again once the crowd was counted over the site's gateways, with 13 gateways and 12 nodes on four shared cores. It refused 355 of 7,624 requests, and left none unanswered.
+Waits were 0.04 and 0.28 s before the kill, 1.05 and 4.9 s from 40 s, 0.06 and 0.78 s from 50 s, and 0.04 and 0.37 s from 60 s. The flood of basins was not run again.
+
 **Cost.** A crowd's requests that would have waited out a stall of several nodes now get 429. Three or more large answers at one gateway each read less far ahead than the first ones did.
 
 **Tests.** `test_a_site_whose_nodes_are_behind_refuses_until_they_have_caught_up` in `tests/cluster/reading/test_sharing.py`, and the last two in `tests/gateway/test_overload.py`.

@@ -1,6 +1,6 @@
 # 409. A hung disk delays calls past their limits
 
-**Status:** refuted for the lake in the five seeds that were read. The judge's rule is at fault, and is open.
+**Status:** refuted for the lake in the five seeds that were read. The judge's rule is at fault, and is partly mended.
 
 **Found by** the simulator.
 
@@ -18,6 +18,10 @@
 
 The last three need three disks of one field, which is more than is promised. A resend must be compared with the stored bytes, so it cannot be served without them.
 
-**Fix.** None is due in the lake. The rule is unchanged, since every cure so far [was an excuse](../open-seeds.md#three-excuses-that-were-taken-back). Seeds 1101105, 1101409, 1101610 and 1101901 of b8db359 were not read.
+**Fix.** None is due in the lake. The judge now looks at a write's tries. It passes one that had at most 5 s outside an outage which began once the disk was back, if no try took over 15 s and none was refused before the disk was back.
+That is narrower than [the excuse that was taken back](../open-seeds.md#three-excuses-that-were-taken-back), whose records all still fail. The rule now also times calls that were already running when the disk hung.
 
-**Tests.** Two in `tests/promises/test_judge_open.py` show the judge's mistakes, and are expected to fail.
+The records of 1302700 and 1302908 were made again on 69555ef5, and judged by this rule. The first passes. The second had 5.1 s outside its two outages, and still fails: we did not fit the margin to it.
+The last three are unchanged, since to pass them would only widen an excuse. Seeds 1101105, 1101409, 1101610 and 1101901 of b8db359 were not read.
+
+**Tests.** The last two in `tests/promises/test_judge_tries.py`. That in `test_judge_open.py` shows a mistake that is left, and is expected to fail.

@@ -11,8 +11,8 @@
 | Clean-up stops after two interrupted rebalancings | Fixed. Only the janitor that moved a shard knew that the old one was replaced, and another set it aside as surplus. The catalog now records the move |
 | A site that restarts on full disks stays down, and its error advises emptying the nodes | The advice is fixed: it names the node's error, and says to make room. A journal that has given up its ballast and still cannot be written cannot take part in the log, so the site waits until then. It goes on by itself afterwards |
 | Space is not freed while a gateway cannot reach the catalog | Refuted for 69555ef5. A request pins the latest entry that any sibling's heartbeat has named, so such a gateway holds back only the requests that it is still answering |
-| A close can wait for ever | Open, and not reproduced. Connections between processes are aborted, and those with TLS give up after 30 s. That leaves plain HTTP, which is for loopback alone: by reading, a client that reads nothing keeps its socket |
+| A close can wait for ever | Open. Connections between processes are aborted, and those with TLS give up after 30 s. That leaves plain HTTP, which is for loopback alone: a client that stays connected and reads nothing keeps its socket, and what was written to it. A limit would put a layer of Python under every plain connection |
 
 **Cost.** Disks are not evened out while a site is in an older format.
 
-**Tests.** `test_any_janitor_frees_a_moved_shard_without_counting_it_as_a_clean_up` in `tests/gateway/sealing/test_spare_shards.py`, the last of `tests/cluster/failures/test_restores.py`, which stands in for a full disk with a file that SQLite cannot make, and the last of `tests/catalog/test_replica.py`.
+**Tests.** `test_any_janitor_frees_a_moved_shard_without_counting_it_as_a_clean_up` in `tests/gateway/sealing/test_spare_shards.py`, the last of `tests/cluster/failures/test_restores.py`, which stands in for a full disk with a file that SQLite cannot make, and the last of `tests/catalog/test_replica.py`. For the close, a test in `tests/transport/test_encrypted.py` is expected to fail.

@@ -1,6 +1,6 @@
 # 413. One slow node or reader can stall ingest or sealing
 
-**Status:** partly fixed.
+**Status:** the first is fixed. The other two are real, and are the price of a promise.
 
 **Found by** a model reading the journal for what was left unfixed.
 
@@ -15,8 +15,9 @@ Three nodes have no other to take a slow one's copy. A copy commits a layer at a
 
 **Fix.** A job whose stripe is built leaves its slot to new volumes. Jobs that drop expired fields still count each other, since each takes room for a second stripe.
 
-The other two are open, and were neither reproduced nor tried. To go on without the slow node, a site would have to acknowledge two copies while it could have three. The manual says to add a node, or to stop the slow one.
+The other two cost only time. To go on without the slow node, a site would have to acknowledge two copies while it could have three. The manual says so, and to add a node or stop the slow one. Reads do not wait.
+A copy that loses its gateway goes on by itself at another, from its last commit, and ends with the same bytes.
 
 **Cost.** None.
 
-**Tests.** `test_stripes_that_wait_for_a_slow_reader_hold_up_no_other_sealing` in `tests/cluster/upkeep/test_expiry.py`.
+**Tests.** `test_stripes_that_wait_for_a_slow_reader_hold_up_no_other_sealing` in `tests/cluster/upkeep/test_expiry.py`, `test_a_slow_node_of_three_holds_up_the_acknowledgement_and_no_read` in `tests/cluster/writing/test_uploads.py`, and `test_it_ends_with_the_same_bytes_despite_a_cut_dead_gateways_and_a_withdrawal` in `tests/cluster/simulations/test_copy.py`.

@@ -1,6 +1,6 @@
 # A rescue brings back expired steps as lost
 
-**Status.** Fixed.
+**Status.** Partly fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -10,6 +10,9 @@
 
 **Fix.** A step is not lengthened if its expiry has passed, no node has any of its volumes, and no node is silent. It then expires again at once.
 
-**Cost.** If a lost entry had extended such a step, and its disks are lost too, it counts as expired and not as lost. While a node is silent every step is still kept, since that node may have it.
+**Cost.** If a lost entry had extended such a step, and its disks are lost too, it counts as expired and not as lost. While a node is silent every step is still kept, since that node may have it. So if the silent nodes never return, such steps show as lost until the grace ends.
 
-**Tests.** `test_steps_that_had_expired_are_not_lost_after_a_rescue` in `tests/cluster/failures/test_after_a_rescue.py`.
+We wrote, and took out, a rule that let a step expire if one of its volume's own disks answered without it. That disk may never have been filled, or a lost entry may have moved the volume, and a lost extension would then cost bytes that the silent nodes have.
+The catalog would have to remember which steps live only by the grace, and let them go once no node is silent.
+
+**Tests.** `test_steps_that_had_expired_are_not_lost_after_a_rescue` in `tests/cluster/failures/test_after_a_rescue.py`. The test after it shows what is left, and is expected to fail.

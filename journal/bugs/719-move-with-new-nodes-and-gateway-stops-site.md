@@ -13,6 +13,6 @@ Refusing such a config in `federation init` would have been simpler, but the man
 
 A node that returns empty under a name that the site once had is not new. If such a node comes with the move, together with other blank ones, the site still needs the old gateway's checkpoint.
 
-**Cost.** A site takes no changes while only nodes that it has never enrolled answer. It has no field within reach then. Each commit makes a set of the enrolled nodes' names.
+**Cost.** A site takes no changes while only nodes that it has never enrolled answer. That matters only if every live node is renamed while another is dead, and the refusal says what to do. Each commit makes a set of the enrolled nodes' names.
 
 **Tests.** `tests/operations/test_growing_a_small_site.py`, and the last two in `tests/catalog/test_log_replicas.py`.

@@ -10,7 +10,7 @@
 
 **Fix.** A site's gateways tell each other in their heartbeats whose reads are late, and count each analyst once. A gateway refuses only if one of its own reads is late too, so a sibling that has lost the nodes stops nobody else.
 
-The repeat at a sibling also seems to double the disks' work, as it does on the last release. That costs only time, and is unchanged.
+A site still [recovers from an overload](402-no-recovery-from-overload.md). The repeat at a sibling also seems to double the disks' work, as it does on the last release. That costs only time, and is unchanged.
 
 **Cost.** A heartbeat between siblings carries up to 44 names. A gateway hears of its siblings' late reads up to half a second later.
 

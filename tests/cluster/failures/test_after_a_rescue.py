@@ -111,6 +111,23 @@ def test_steps_that_had_expired_are_not_lost_after_a_rescue(make_cluster, run_cl
     assert "lost" not in settled.stderr
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the silent nodes may have had them")
+def test_steps_that_had_expired_are_not_lost_once_silent_nodes_are_replaced(
+    make_cluster, run_cli, tmp_path
+):
+    cluster = make_cluster(settings={"sealing": False, "seal_after": 0.5})
+    lake = cluster.connect()
+    settled_index(lake)
+    lake.ingest(EXPIRING.steps([0]), expires="4s")
+    index = lake.status()["catalog"]["index"]
+    eventually(lambda: not volume_files(cluster, THREE))
+    lose_entries(cluster, index)
+    cluster.kill(ONE, TWO)
+    run_cli("rescue", cluster.config_path, GATEWAY, "--accept-loss", tmp_path / "found")
+    answer = cluster.up().connect().download(EXPIRING.request([0]), partial=True)
+    assert {gap.reason for gap in answer.missing} == {"expired"}
+
+
 def test_a_gateway_keeps_the_catalog_for_a_rescue_into_another_store(
     make_cluster, run_cli, tmp_path
 ):
