@@ -15,7 +15,7 @@
 | 3261 | It charges a later restart of both gateways to a hung disk, as in row 409 | The rule is replaced, and the seed was not run again |
 | 870245 | The run's end leaves a bare upload one try, which met a gateway that was losing packets | Open |
 
-In 2200002, on 9a851632, a withdrawal that named no site took 131 s. It must hear from all three sites, and from its start one or another was down or cut off until 2.3 s before it was acknowledged.
+In 2200002, on 9a851632, a withdrawal that named no site took 131 s. Each of its six refused tries ended in about 20 s. It must hear from all three sites, and from its start one or another was down or cut off until 2.3 s before it was acknowledged.
 
 We ran that seed again, and 1303103 on 69555ef5. The other readings are from [earlier](../last-storage-seeds.md) [entries](../promise-check.md#seed-3261).
 

@@ -93,6 +93,7 @@ class Gateway:
         self._store, self._config_text = section.store, b""
         self._moved: LakeConfig | None = None  # a config that names another catalog store
         self.must_restart = asyncio.Event()  # to take that up
+        self.is_listening = False  # for clients
         catalog.tenure = self._tenure = Tenure(
             nodes, section.store, lambda: gateways.editions.revision, settings
         )
@@ -275,7 +276,7 @@ class Gateway:
             self.require_healthy()
         except Unavailable as error:
             return str(error)
-        return None
+        return None if self.is_listening else "starting"
 
     async def _probe_loop(self) -> None:
         pause = until_tick(PROBE_PAUSE)

@@ -83,6 +83,7 @@ async def serve(
     # Clients go to another gateway meanwhile. Here their uploads would wait for these processes.
     await asyncio.gather(*eccodes_started)
     listeners = await listen(protocol, address, section.port)
+    gateway.is_listening = True
     gateway.background.spawn(_freeze_each_catalog(gateway.catalog))
     gc.set_threshold(20_000, 20, 100)
     log.info("listening at %s", config.url(section))

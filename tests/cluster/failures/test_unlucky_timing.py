@@ -12,6 +12,7 @@ import cubelake
 from cubelake.catalog.records import Open
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.writing.fields import Terms
+from cubelake.membership.gateways import Greet
 from cubelake.node.calls import Delete
 from tests.lake import Simulation, eventually, is_mended, stored_bytes, volume_files
 
@@ -150,3 +151,16 @@ def test_a_step_whose_last_field_lost_its_start_is_refused(shared_cluster):
     with pytest.raises(cubelake.BadGrib, match="start is damaged"), lake.step() as step:
         step.put(run.field(0))
         step.put(run.field(0, "msl")[400:])
+
+
+def test_a_gateway_is_not_called_healthy_before_it_listens_for_clients(make_cluster):
+    """`cubelake health` asks at the port for peers, which opens first."""
+    cluster = make_cluster(nodes=1)
+
+    async def trouble():
+        async with gateway_here(cluster) as gateway:
+            await gateway.nodes.await_names()
+            gateway.require_healthy()
+            return (await gateway.routes.handlers[Greet](Greet(), memoryview(b""))).trouble
+
+    assert asyncio.run(trouble()) == "starting"
