@@ -22,12 +22,9 @@ def find_twins(logs: list[Log], moment: Moment) -> None:
     saves.sort(key=lambda save: (not save[0].heard.has(save[1].number), save[1].at))
     for (other, first), (log, twin) in itertools.combinations(saves, 2):
         is_same = other is not log and other.checksums[first.number] == log.checksums[twin.number]
-        if is_same and not log.heard.has(twin.number) and twin in (deeds := log.deeds[moment]):
-            copied = _served(other, first, log, twin, moment)
-            rest = twin._replace(variables=twin.variables - copied)
-            parts = rest, twin._replace(act=Act.COPY, variables=copied)
-            place = deeds.index(twin)
-            deeds[place : place + 1] = [part for part in parts if part.variables]
+        is_open = twin in (deeds := log.deeds[moment]) and not log.heard.has(twin.number)
+        if is_same and is_open and twin.variables <= _served(other, first, log, twin, moment):
+            deeds[deeds.index(twin)] = twin._replace(act=Act.COPY)
 
 
 def _served(other: Log, first: Deed, log: Log, twin: Deed, moment: Moment) -> Variables:

@@ -96,7 +96,13 @@ class Versions:
         if len(rises) != 1:  # All the fields of a change must have one place.
             return None
         ((other, twin),) = rises
-        if twin.act != Act.SAVE or not saved.variables <= twin.variables:
+        is_known = twin.act != Act.SAVE or twin.number in other.checksums
+        own_later = (one for one in log.deeds[self._moment] if one.number > saved.number)
+        if (
+            is_known
+            or not saved.variables <= twin.variables
+            or any(d.at < twin.at for d in own_later)
+        ):
             return None
         ends = [one for one in self._deeds[other] if one.number > twin.number][:1]
         if not (ends[0].act in HIDES if ends else other in self._live):
