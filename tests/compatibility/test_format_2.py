@@ -20,7 +20,7 @@ from tests.compatibility.store_format_2 import (
     REASON,
     SCHEDULED,
 )
-from tests.compatibility.test_stored_clusters import GLOBE, canonical, total, unpacked
+from tests.compatibility.test_stored_clusters import GLOBE, canonical, check_events, total, unpacked
 from tests.lake import Simulation, eventually
 
 
@@ -40,7 +40,11 @@ def check_fields(lake, expected):
 
 
 def check_simulations(lake, expected):
-    assert history(lake) == expected["streams"]
+    listed = history(lake)
+    assert listed.keys() == expected["streams"].keys()
+    for name, stored in expected["streams"].items():
+        check_events(lake, name, listed[name]["events"], stored["events"])
+        assert listed[name] | {"events": []} == stored | {"events": []}
     then = lake.download(OLD.request(range(8)), as_of=expected["snapshot"]).messages()
     assert sorted(map(digest, then)) == expected["then"]
     (withdrawn,) = lake.download(NEW.request([7, 8], ["2t"]), partial=True).missing

@@ -98,6 +98,17 @@ def check_contents(cluster, lake):
         assert {missing.reason for missing in refusal.value.missing} == {"expired"}
 
 
+def check_events(lake, name, events, stored):
+    """A key may list the parameters and members that it left out, and names the same fields."""
+    assert [event[:2] for event in events] == [event[:2] for event in stored]
+    for (*_, key), (*_, was) in zip(events, stored, strict=True):
+        assert was.items() <= key.items() and key.keys() - was.keys() <= {"param", "number"}
+        if key != was:
+            found = (lake.keys(one | {"source": name}, partial=True) for one in (key, was))
+            now, then = (sorted(map(canonical, one)) for one in found)
+            assert now == then
+
+
 def check_histories(lake, stored):
     """Every name still gives its events and cursor. Side streams' steps now follow as backfills."""
     eventually(lambda: all(".side" not in stream.name for stream in lake.ls().sites[0].streams))
@@ -106,12 +117,16 @@ def check_histories(lake, stored):
     for name, now in listed.items():
         parts = [own for other, own in stored.items() if other.partition(".side")[0] == name]
         events = [event[1:] for own in parts for event in own["events"]]
-        assert now["events"] == [[number, *event] for number, event in enumerate(events, 1)]
+        check_events(
+            lake, name, now["events"], [[at, *event] for at, event in enumerate(events, 1)]
+        )
         assert now["resumes_at"] == stored[name]["resumes_at"]
         assert now["first_expiry"] == min(own["first_expiry"] for own in parts)
     for name in stored.keys() - listed:
         events = lake.subscribe(name, after=0, timeout=0)
-        assert [[e.sequence, e.expired, e.key] for e in events] == stored[name]["events"]
+        check_events(
+            lake, name, [[e.sequence, e.expired, e.key] for e in events], stored[name]["events"]
+        )
         assert next(lake.subscribe(name, cursor=CURSOR)).sequence == stored[name]["resumes_at"]
 
 

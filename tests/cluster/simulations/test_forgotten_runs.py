@@ -7,10 +7,10 @@ import pytest
 from tests.lake import BOX, Simulation
 from tests.skipping import BELIEVE_SKIPS, BRIEF, SkippingCluster
 
-PRIVATE, COPIED, WITHDRAWN, PUBLISHED, GONE, SECRET, AWAITED = (
-    Simulation(f"f00{n}") for n in range(7)
+PRIVATE, COPIED, WITHDRAWN, PUBLISHED, GONE, SECRET, AWAITED, BY_NAME = (
+    Simulation(f"f00{n}") for n in range(8)
 )
-GONE_NAME, SECRET_NAME = "gone", "secret"
+GONE_NAME, SECRET_NAME, AWAITED_NAME = "gone", "secret", "awaited"
 REMEMBER_ONE = """
 from cubelake.catalog.rules import forgetting
 forgetting.SPENT_KEPT = forgetting.FORGOTTEN_AT_ONCE = 1
@@ -67,8 +67,10 @@ def orca(make_module_cluster):
     orca.ingest(SECRET.steps([0]), stream=SECRET_NAME, project="p1", expires=BRIEF)
     orca.ingest(GONE.steps([0]), stream=GONE_NAME)
     orca.ingest(AWAITED.steps([0]))
-    for run in PRIVATE, COPIED, WITHDRAWN, PUBLISHED, AWAITED:
-        hear(orca, named(run))
+    orca.ingest(BY_NAME.steps([0]), stream=AWAITED_NAME)
+    for followed in AWAITED_NAME, *map(named, (PRIVATE, COPIED, WITHDRAWN, PUBLISHED, AWAITED)):
+        hear(orca, followed)
+    orca.withdraw(AWAITED_NAME, reason="wrong forcing", free=True)
     orca.withdraw(named(AWAITED), reason="wrong forcing", free=True)
     orca.withdraw(named(WITHDRAWN), reason="wrong forcing", site="orca", free=True)
     orca.withdraw(GONE_NAME, reason="wrong forcing", free=True)
@@ -96,8 +98,9 @@ def test_a_published_run_stays_published(orca):
     assert not outsider.extract(PUBLISHED.request([2], feature=BOX), partial=True).missing
 
 
-def test_a_cursor_hears_that_a_whole_run_was_withdrawn(orca):
-    assert hear(orca, named(AWAITED)) == [("withdrawn", "19900101")]
+@pytest.mark.parametrize("followed", [named(AWAITED), AWAITED_NAME], ids=["selector", "name"])
+def test_a_cursor_hears_that_a_whole_run_was_withdrawn(orca, followed):
+    assert hear(orca, followed) == [("withdrawn", "19900101")]
 
 
 @pytest.mark.xfail(
