@@ -230,3 +230,10 @@ def test_a_step_is_whole_if_all_of_it_was_copied_before_it_expired():
     for param in 151, 167:
         lake.add(variable(param=param), [], day).add(variable(param=param), day, site="lynx")
     assert counts(lake, "param=all, date=all") == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a constant")
+def test_the_only_step_of_a_declared_parameter_makes_the_others_due():
+    days = every("2000-01-01", 4)
+    lake = Lake().add(variable(param=165), days[:2]).add(variable(), days[3:]).declare("1d")
+    assert counts(lake, "param=165, date=all") == [("absent", 2)]

@@ -1,0 +1,18 @@
+# A declared parameter's only step does not make the others due
+
+**Status.** Open.
+
+**Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md): seed 10740.
+
+**How it showed.** One parameter had days 1 and 2, and another only day 4. Both were declared daily.
+The partial answer for `all` listed the second's gaps, but not day 4 of the first, which is called
+whole if it is asked for alone. By the manual, only a field with no declared schedule is a constant.
+
+**Cause.** `told` in `query/completeness/runs.py` leaves every variable with one live step out of its
+run's span, whatever was declared.
+
+**Fix.** None yet. A run's schedule is often declared for all its parameters, and so for its
+orography too. To count that would refuse every such run whose first output follows its orography.
+
+**Tests.** `test_the_only_step_of_a_declared_parameter_makes_the_others_due` in
+`tests/query/test_one_judge.py` is expected to fail.
