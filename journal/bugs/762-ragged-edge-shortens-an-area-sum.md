@@ -1,6 +1,6 @@
 # An area at the ragged edge of a reduced grid is short with no mark
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Each row of a reduced sub-area begins at its own longitude, and fractions count only its cells' ground. But `RowGrid.nearest` in `geometry/grids/rows.py`, by which `shares_on_grid` judges, takes every row to reach half a step beyond the whole grid's extent.
 
-**Fix.** None yet. Judge an area's share by each row's own first and last cell.
+**Fix.** With `weights=fraction`, a point counts as on the grid only if its own row has a cell there. Other statistics are judged as before, since no cell of theirs is lacking.
 
-**Tests.** `tests/reductions/test_changing_series.py`, as an expected failure.
+**Cost.** Such a polygon needs `partial`.
+
+**Tests.** `tests/reductions/test_changing_series.py`.

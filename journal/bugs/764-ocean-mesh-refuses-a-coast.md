@@ -1,6 +1,6 @@
 # On a global ocean mesh, a shape that takes in land is now refused
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `share_on_grid` in `geometry/regions/sampling.py` now judges plain extractions too. An unstructured grid never counts as global, and its land is off the grid.
 
-**Fix.** None yet. Pass over the holes of a mesh that goes round the globe. Or name ocean meshes in the upgrade step and the manual, and turn the test round.
+**Fix.** A mesh that has cells all round the globe, and beyond 60° towards both poles, counts as global for an extraction.
 
-**Tests.** `tests/client/test_ocean_mesh.py`, as an expected failure.
+**Cost.** None.
+
+**Tests.** `tests/client/test_ocean_mesh.py`.

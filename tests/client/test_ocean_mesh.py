@@ -6,10 +6,8 @@ import shapely
 import cubelake
 from tests import gribs
 from tests.client.test_grid_file_versions import outcome
-from tests.client.test_open_doubts import known_to_fail
 
 
-@known_to_fail("land counts as off a regional grid, and no upgrade step says so")
 def test_a_polygon_over_a_coast_gives_its_sea_cells(make_cluster, tmp_path):
     lake = make_cluster(sites=("kestrel",), nodes=1, copies=1).connect()
     cells = [(north, east) for north in range(-87, 90, 6) for east in range(3, 360, 6)]

@@ -7,7 +7,6 @@ import shapely
 import cubelake
 from tests import gribs
 from tests.client.test_grid_file_versions import outcome
-from tests.client.test_open_doubts import known_to_fail
 from tests.reductions.test_meanings import BOX, POINT, by_day, field
 
 
@@ -63,7 +62,6 @@ def reduced_sub_area():
     return gribs.message(keys | {"numberOfDataPoints": 62}, grid="reduced_gg", values=np.ones(62))
 
 
-@known_to_fail("every row is taken to reach the grid's edge, though its cells may end sooner")
 def test_a_sum_at_a_ragged_edge_covers_its_polygon_or_is_marked(lake):
     lake.ingest(reduced_sub_area())
     strip, how = shapely.box(10, 48, 16, 66), {"area": "sum", "weights": "fraction"}

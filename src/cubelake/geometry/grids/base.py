@@ -43,6 +43,15 @@ class Grid(ABC):
     def nearest(self, latitude: Floats, longitude: Floats) -> tuple[FoundCells, Flags | None]:
         """The nearest cell to each point, and which points are off a regional grid."""
 
+    @property
+    def spans_the_globe(self) -> bool:
+        """A mesh may, and yet have no cells on land."""
+        return self.is_global
+
+    def beyond_cells(self, latitude: Floats, longitude: Floats) -> Flags | None:
+        """Which points lie on no cell's ground."""
+        return self.nearest(latitude, longitude)[1]
+
     @abstractmethod
     def inside(self, area: Area) -> FoundCells:
         """The distinct cells whose centres the area covers, in any order."""

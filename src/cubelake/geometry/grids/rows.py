@@ -194,6 +194,15 @@ class RowGrid(Grid):
         beside = (longitude - west + margin) % 360 > east - west + 2 * margin
         return cells, beside | (latitude < south - TOLERANCE) | (latitude > north + TOLERANCE)
 
+    def beyond_cells(self, latitude: Floats, longitude: Floats) -> Flags | None:
+        """The rows of a reduced grid's sub-area each end at their own longitudes."""
+        if (outside := self.nearest(latitude, longitude)[1]) is None:
+            return None
+        row = ((self._latitude[1:] + self._latitude[:-1]) / 2).searchsorted(latitude)
+        margin = self._step[row] / 2 + TOLERANCE
+        along = (longitude - self._west[row] + margin) % 360
+        return outside | (along > self._width[row] + 2 * margin)
+
     @cached_property
     def _rows(self) -> list[list[float]]:
         columns = self._latitude, self._cosine, self._west, self._step, self._width

@@ -11,6 +11,7 @@ from cubelake.geometry.grids.scattered import ScatteredGrid
 from cubelake.geometry.grids.weights import in_triangles
 from cubelake.geometry.sphere import fold, to_vectors
 from cubelake.model.arrays import Flags, Floats, Ints
+from cubelake.model.caching import cached_property
 
 # A point is off the grid when its nearest cell is further from it than from that cell's
 # sixth neighbour. Six is the first ring of a hexagonal mesh, and more than that of the others.
@@ -32,6 +33,13 @@ class UnstructuredGrid(ScatteredGrid):
     def _reach(self, index: Any) -> Floats:
         rank = min(_NEIGHBOURS + 1, max(self._tree.n, 2))
         return np.minimum(self._tree.query(self._tree.data[index], k=[rank])[0][:, 0], 2)
+
+    @cached_property
+    def spans_the_globe(self) -> bool:
+        """It has cells all round, and beyond 60° towards both poles."""
+        _, latitude, longitude = self._cells
+        is_round = len(np.unique(longitude // 30 % 12)) == 12
+        return bool(is_round and latitude.min() < -60 and latitude.max() > 60)
 
     def everything(self) -> FoundCells:
         return self._cells

@@ -1,5 +1,7 @@
 """What an even scatter of points over a region says of it: its centre, and its share on a grid."""
 
+from collections.abc import Callable
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -16,24 +18,29 @@ from cubelake.geometry.trajectory import sample_path
 from cubelake.model.arrays import Flags, Floats, ramps
 
 FINE, COARSE, PROBES = 256, 32, 12  # points across a region
+Off = Callable[[Floats, Floats], Flags | None]  # which of these points are off a grid
 CROPS = ("boundingbox", "frame")
 _APART = 4096.0  # degrees between the spans of two parallels, when they are merged as one line
 
 
-def shares_on_grid(grid: Grid, feature: Shape) -> Floats:
-    """Of each region's area, to about a thousandth. It is 1 only if no point is off the grid."""
+def shares_on_grid(grid: Grid, feature: Shape, *, fractions: bool = False) -> Floats:
+    """Of each region's area, to about a thousandth. It is 1 only if no point is off the grid.
+
+    With `fractions`, a point must also lie on the ground of a cell.
+    """
     shares = np.ones(region_count(feature))
+    off: Off = grid.beyond_cells if fractions else lambda *at: grid.nearest(*at)[1]
     if grid.is_global or is_line(feature):
         return shares
     doubtful = None
     if isinstance(feature, Polygons):
         low, high = boxes(feature)
-        if not _reach_beyond(grid, low.min(axis=0)[None], high.max(axis=0)[None], FINE // 8):
+        if not _reach_beyond(off, low.min(axis=0)[None], high.max(axis=0)[None], FINE // 8):
             return shares
-        doubtful = np.flatnonzero(_reach_beyond(grid, low, high, PROBES))
+        doubtful = np.flatnonzero(_reach_beyond(off, low, high, PROBES))
     for number, shape in each_region(feature, doubtful):
         latitude, longitude, areas = scatter(area_of(shape), FINE if len(shares) < COARSE else 64)
-        outside = grid.nearest(latitude, longitude)[1] if len(areas) else None
+        outside = off(latitude, longitude) if len(areas) else None
         if outside is not None and outside.any():
             shares[number] = _rounded(1 - areas[outside].sum() / areas.sum())
     return shares
@@ -41,7 +48,7 @@ def shares_on_grid(grid: Grid, feature: Shape) -> Floats:
 
 def share_on_grid(grid: Grid, feature: Feature) -> float:
     """Of a whole shape. A box only crops a grid, and points are judged one by one."""
-    if grid.is_global or isinstance(feature, Points) or feature.kind in CROPS:
+    if grid.spans_the_globe or isinstance(feature, Points) or feature.kind in CROPS:
         return 1.0
     if isinstance(feature, Polygons):
         feature = replace(feature, regions=None, part_regions=b"")
@@ -67,11 +74,11 @@ def centres(feature: Shape) -> tuple[Floats, Floats]:
     return latitude.round(6) + 0.0, longitude.round(6) % 360
 
 
-def _reach_beyond(grid: Grid, low: Floats, high: Floats, across: int) -> Flags:
+def _reach_beyond(off: Off, low: Floats, high: Floats, across: int) -> Flags:
     """For boxes, by their corners, whether a lattice of points in each finds one off the grid."""
     charge(A_POINT * len(low) * across**2)
     steps = np.indices((across, across)).reshape(2, -1).T / (across - 1)
-    outside = grid.nearest(*(low[:, None] + steps * (high - low)[:, None]).reshape(-1, 2).T)[1]
+    outside = off(*(low[:, None] + steps * (high - low)[:, None]).reshape(-1, 2).T)
     assert outside is not None
     return np.any(outside.reshape(len(low), -1), axis=1)
 

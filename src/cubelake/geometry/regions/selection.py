@@ -63,7 +63,8 @@ def select_regions(
     # A weight has 24 bits, so these products are exact.
     terms = ((segments["stop"] - segments["start"]) * segments["weight"]).tolist()
     areas = np.array([math.fsum(terms[start:stop]) for start, stop in pairwise(bounds)])
-    return Regions(segments, areas, shares_on_grid(grid, feature) * (areas > 0))
+    shares = shares_on_grid(grid, feature, fractions=stage.fractions)
+    return Regions(segments, areas, shares * (areas > 0))
 
 
 def list_regions(
