@@ -1,6 +1,6 @@
 # A drain never ends if its stripes need a narrower code while sealing is off
 
-**Status.** Open. No data is lost. The fix for [raised copies](670-settle-never-returns-without-sealing.md) left it.
+**Status.** Fixed. No data is lost. The fix for [raised copies](670-settle-never-returns-without-sealing.md) left it.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** No node is left to take the draining shard, so the stripe must be sealed again with a narrower code. `why_copies_stay_missing` in `cli/operating/status.py` knows only of stripes that lack parity.
 
-**Fix.** None yet. `drain` could refuse, or `settle` could fail and name the setting.
+**Fix.** `settle` fails, and status says that the drain has stopped, if a stripe on a draining node has more shards than nodes are left and `sealing` is off.
 
-**Tests.** `tests/operations/test_draining_without_sealing.py`, which is expected to fail.
+**Cost.** Status goes through a draining node's volumes.
+
+**Tests.** `tests/operations/test_draining_without_sealing.py`.

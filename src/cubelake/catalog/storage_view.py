@@ -1,7 +1,7 @@
 """The half of the catalog's view that says where bytes lie: volumes, disks and unfinished steps."""
 
 import itertools
-from collections.abc import Collection, Iterator, Mapping, Set
+from collections.abc import Collection, Iterable, Iterator, Mapping, Set
 
 import numpy as np
 from numpy.typing import NDArray
@@ -208,6 +208,11 @@ class StorageView:
     def least_parity(self) -> int | None:
         """Of any stripe that holds a volume."""
         return min(+self._state.by_parity, default=None)
+
+    def most_shards_on(self, disks: Iterable[str]) -> int:
+        """Of any stripe that has a shard on these disks."""
+        volumes = (self.volumes[number] for disk in disks for number in self.volumes_on[disk])
+        return max((len(one.disks) for one in volumes if one.stripe), default=0)
 
     def estimate_bytes(self, volumes: Ints, counts: Ints) -> int:
         """The GRIB in so many fields of each volume, taking each at its volume's mean size."""

@@ -9,7 +9,7 @@ import msgspec
 import cubelake
 from cubelake.cli.access import access_options, open_lake
 from cubelake.cli.display import counted, printable
-from cubelake.cli.operating.status import why_copies_stay_missing
+from cubelake.cli.operating.status import why_a_drain_stays, why_copies_stay_missing
 from cubelake.errors import Conflict, Unavailable
 from cubelake.protocol.status import SiteStatus
 
@@ -63,6 +63,8 @@ def _trouble_at(lake: "cubelake.Lake", site: str, waited: float) -> str | None:
         if why := why_copies_stay_missing(seen):
             raise Conflict(f"{site} cannot settle: {why}")
         return f"{seen.missing_copies:,} copies are missing"
+    if why := why_a_drain_stays(seen):
+        raise Conflict(f"{site} cannot settle: {why}")
     to_move = sum(node.volumes if node.draining else node.damaged_volumes for node in seen.nodes)
     waiting = max(to_move, seen.repairs_waiting - seen.repairs_sweeping)
     return f"{counted(waiting, 'volume')} to check or copy" if waiting else None

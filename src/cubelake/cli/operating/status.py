@@ -168,6 +168,12 @@ def why_copies_stay_missing(seen: SiteStatus) -> str | None:
     return None
 
 
+def why_a_drain_stays(seen: SiteStatus) -> str | None:
+    if not seen.code and seen.shards_to_drain > sum(not node.draining for node in seen.nodes):
+        return f"too few nodes are left for {seen.shards_to_drain} shards, until `sealing` is on"
+    return None
+
+
 def _alarms(seen: SiteStatus) -> Iterator[str]:
     """Yields a line for each thing that an operator must see to."""
     if seen.lost_fields:
@@ -175,6 +181,8 @@ def _alarms(seen: SiteStatus) -> Iterator[str]:
         yield f"LOST:    {counted(seen.lost_fields, 'field')}. Send again: {streams}"
     for why in sorted({node.unfit_file_system or "" for node in seen.nodes} - {""}):
         yield f"NOT SAFE: data is on {why}"
+    if cause := why_a_drain_stays(seen):
+        yield f"STOPPED: the drain: {cause}"
     if seen.clock_jump:
         jump = f"{abs(seen.clock_jump) / 3600:,.1f} hours {'on' if seen.clock_jump > 0 else 'back'}"
         yield (

@@ -111,6 +111,9 @@ class Reporter:
             unsealed_bytes=min(unsealed, live),
             unsealed_share=min(1.0, unsealed / max(1, live)),
             least_parity=view.least_parity(),
+            shards_to_drain=view.most_shards_on(
+                disk for node, disk in disks.items() if node.name in view.draining
+            ),
             code=site_code(self._nodes.health(), self._nodes.copies)
             if self._settings.sealing
             else None,
