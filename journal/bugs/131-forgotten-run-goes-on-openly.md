@@ -15,7 +15,7 @@ keep the keys open.
 **Fix.** If no site has the keys, a member's upload that names no project takes the one that they
 had, from the run's record or from what the site kept when it forgot the run.
 
-**Cost.** To reuse such keys for open data, a member gives the project `-`.
+**Cost.** Such keys [cannot be reused](758-outsider-opens-a-forgotten-private-run.md) for open data.
 
 **Tests.** `test_a_forgotten_run_goes_on_in_its_project` in
 `tests/simulations/test_forgotten_owners.py`. For the second half,

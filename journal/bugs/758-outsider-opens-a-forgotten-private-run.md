@@ -1,6 +1,6 @@
 # An outsider's upload makes a forgotten private run go on as open data
 
-**Status.** Open. It is a leak, which the fix for [forgotten runs](131-forgotten-run-goes-on-openly.md) left.
+**Status.** Fixed. It is a leak, which the fix for [forgotten runs](131-forgotten-run-goes-on-openly.md) left.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `_Chooser._elsewhere` in `gateway/writing/committing/owners.py` consults `former_projects` only for that project's members, and only if no site has the keys.
 
-**Fix.** None yet. Refuse the outsider, as before the run was forgotten. Or, if the keys are meant to come free, refuse a former member's upload that names no project, and say so in the manual.
+**Fix.** A forgotten run's keys stay its project's, for every writer, and the site says so when another asks.
 
-**Tests.** `test_an_outsiders_upload_does_not_open_a_forgotten_runs_later_steps` in `tests/simulations/test_after_forgetting.py`, which is expected to fail.
+**Cost.** Such keys can never be used for open data or by another project, just as before the run was forgotten. An outsider at another site can still take them while this site is silent.
+
+**Tests.** `test_an_outsiders_upload_does_not_open_a_forgotten_runs_later_steps` in `tests/simulations/test_after_forgetting.py`.

@@ -1,6 +1,6 @@
 # A forgotten run loses its declared schedule, and its gaps count as whole
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `_forget_records` in `catalog/rules/forgetting.py` keeps a record for its attempts and publications, but not for its schedule. So the spacing is inferred again.
 
-**Fix.** None yet. Keep a record that has a schedule, or say in the manual that a declaration ends with the run's last step.
+**Fix.** From format 4 on, a record with a schedule is kept.
 
-**Tests.** `test_a_forgotten_run_keeps_its_declared_schedule` in `tests/simulations/test_after_forgetting.py`, which is expected to fail.
+**Cost.** One small record for each such run, for good.
+
+**Tests.** `test_a_forgotten_run_keeps_its_declared_schedule` in `tests/simulations/test_after_forgetting.py`.

@@ -3,11 +3,9 @@
 import asyncio
 from types import SimpleNamespace
 
-import pytest
-
 from cubelake.catalog import records
 from cubelake.errors import CubelakeError
-from cubelake.gateway.simulations.owning import Holders
+from cubelake.gateway.simulations.owning import FindOwners, Holders, Registry
 from cubelake.gateway.writing.committing.owners import find_owners
 from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.query.parse.schedules import read_schedule
@@ -41,20 +39,20 @@ def owner_for(site, projects):
         return None
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the member's step joins the outsider's open run"
-)
 def test_an_outsiders_upload_does_not_open_a_forgotten_runs_later_steps():
     (orca := Site("orca")).save(1, 1, owner="p")
     forget(orca)
-    if owner_for(orca, ()) == "":
-        orca.save(100, 2, members=[orca.view.numbers[VARIABLES[0].identity]])
-    assert owner_for(orca, ("p",)) != ""
+    assert [owner_for(orca, own) for own in ((), ("q",), ("p",))] == [None, None, "p"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a record that has only a schedule is dropped"
-)
+def test_a_site_tells_others_whose_keys_it_has_forgotten():
+    (orca := Site("orca")).save(1, 1, owner="p")
+    forget(orca)
+    registry = Registry(Catalog(orca), SimpleNamespace(site="orca"), None, None)
+    found = asyncio.run(registry.handlers[FindOwners](FindOwners([NAME]), b""))
+    assert found[NAME].project == "p"
+
+
 def test_a_forgotten_run_keeps_its_declared_schedule():
     orca = Site("orca")
     declared = schedules.pack([schedules.Order(1.0, {}, read_schedule("every=1d"))])

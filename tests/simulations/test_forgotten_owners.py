@@ -14,7 +14,7 @@ from tests.simulations.paper import NAME, VARIABLES, Site
 from tests.simulations.test_between_sites import Catalog
 
 
-@pytest.mark.parametrize(("projects", "owner"), [(("p", "q"), "p"), (None, "p"), ((), "")])
+@pytest.mark.parametrize(("projects", "owner"), [(("p", "q"), "p"), (None, "p")])
 def test_a_forgotten_run_goes_on_in_its_project(projects, owner):
     (orca := Site("orca")).save(1, 1, owner="p")
     (volume,) = orca.view.volumes

@@ -361,8 +361,10 @@ class View(StorageView):
 
     def former_projects(self, default_name: str) -> set[str]:
         """As `recorded_owners`, but only projects, and with those whose run was forgotten here."""
-        lapsed = (run.project for run in self._tables.lapsed if run.name == default_name)
-        owners = {*lapsed, *self.recorded_owners(default_name)}
+        return {*self.recorded_owners(default_name), *self.forgotten_projects(default_name)} - {""}
+
+    def forgotten_projects(self, default_name: str) -> set[str]:
+        owners = (run.project for run in self._tables.lapsed if run.name == default_name)
         return {one for one in owners if one and not doubt.is_stand_in(one)}
 
     def is_surely_open(self, default_name: str) -> bool:

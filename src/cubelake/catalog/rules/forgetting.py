@@ -131,11 +131,11 @@ def forget(state: State, names: list[str]) -> None:
 
 
 def _forget_records(state: State, names: set[str]) -> None:
-    """Forgets the records that have become no more than a name. Attempts and publications stay."""
+    """Forgets the records that have become no more than a name. All that a writer stated stays."""
     for name in sorted(names - state.by_default_name.keys()):
         for record in list(state.tables.runs.get(name, {}).values()):
-            is_published = record.published and state.tables.format >= 4
-            if not (record.seen or is_published) and record.sites <= {state.tables.site}:
+            is_stated = (record.published or record.schedule) and state.tables.format >= 4
+            if not (record.seen or is_stated) and record.sites <= {state.tables.site}:
                 state.put_record(record.run, None)
 
 

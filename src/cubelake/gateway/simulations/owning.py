@@ -213,6 +213,8 @@ class Registry:
             if project is not None and not doubt.is_stand_in(project):
                 sources = view.streams_by_default_name(name).sources if project else ()
                 found[name] = Holder(project, sorted(filter(view.narrowed(()).may_see, sources)))
+            elif project is None and (former := view.forgotten_projects(name)):
+                found[name] = Holder(min(former), [])
         return found
 
     async def _find_starts(self, call: FindStarts, body: memoryview) -> list[tuple[Run, bool]]:

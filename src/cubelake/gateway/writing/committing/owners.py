@@ -375,10 +375,9 @@ class _Chooser:
             return set() if here else theirs
         if not theirs and self._holders.silent:
             theirs = set(self._view.recorded_owners(default))
-        if not (theirs or terms.project or terms.projects == ()):  # The run may be forgotten.
-            theirs = {
-                p for p in self._view.former_projects(default) if is_member(terms.projects, p)
-            }
+        if not theirs:  # The run may be forgotten, and its keys stay its project's.
+            former = self._view.former_projects(default)
+            theirs = {one for one in former if is_member(terms.projects, one)} or former
         return (theirs & {terms.project}) or (theirs - {""}) or theirs
 
     def _may_mean_another(self, project: str, defaults: list[str]) -> bool:
