@@ -1,0 +1,15 @@
+# The withdrawal of a step that lies at two sites is seen half done
+
+**Status.** Open.
+
+**Found by** a model testing the storage core.
+
+**How it showed.** One of a step's two fields was corrected at another site, 60 ms away, and the step was then withdrawn. 40 of 148 reads during such withdrawals had only the corrected field. None did if the correction was at the step's own site.
+The other field is listed as `withdrawn`, except under `param=all` if its variable has no readable step left ([768](768-all-omits-a-declared-variable-with-no-live-step.md)).
+The promise: a request sees each step whole or not at all (B3).
+
+**Cause.** By reading, `Amender._record` applies the order at its own site first, and then spreads it. An answer checks that its sites agree about attempts, but not that both have obeyed one withdrawal.
+
+**Fix.** None yet. Have a site that has not yet heeded a withdrawal, which another site's result shows, catch up and be read again, as for a claim.
+
+**Tests.** `tests/cluster/simulations/test_withdrawing_a_split_step.py`.
