@@ -3,9 +3,9 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
-from checks.histories.calls import UPLOADS, Call
+from checks.histories.calls import Call, Key
 from checks.histories.findings import Disagreement
-from checks.histories.model import Run
+from checks.histories.model import Held, Run
 
 
 class Scene(NamedTuple):
@@ -22,14 +22,25 @@ class Case(NamedTuple):
     example: str
 
 
-def _was_uploaded_to_two_sites(scene: Scene) -> bool:
-    held = [one for one in scene.after.held if one.key in scene.found.keys]
+def _repeated_a_silent_site_in_another_step(scene: Scene) -> bool:
+    """The same bytes went to two sites, the second time behind a cut and among other fields."""
+
+    def was_silent(site: str, call: int) -> bool:
+        cuts = [one for one in scene.history[:call] if one.kind in ("cut", "heal")]
+        return bool(cuts) and cuts[-1].site == site
+
+    def step_of(field: Held) -> set[tuple[Key, int]]:
+        own = (one for one in held if (one.batch, one.key.day) == (field.batch, field.key.day))
+        return {(one.key, one.version) for one in own}
+
+    held = scene.after.held
     return any(
-        scene.history[one.batch - 1].kind in UPLOADS
-        and (one.key, one.version) == (other.key, other.version)
-        and one.site != other.site
+        (one.key, one.version) == (other.key, other.version)
         and one.batch > other.batch
+        and was_silent(other.site, one.batch)
+        and step_of(one) != step_of(other)
         for one in held
+        if one.key in scene.found.keys
         for other in held
     )
 
@@ -42,10 +53,11 @@ def _supersede_looks_like_a_job_that_moved(scene: Scene) -> bool:
 
 CASES = [
     Case(
-        "a field that was uploaded to a second site with new ones is announced wrongly",
+        "a silent site's field that is uploaded again among others is announced again",
         "subscriber",
-        _was_uploaded_to_two_sites,
-        "ingest params=165 site=orca; ingest site=lynx again; withdraw days=3 site=orca",
+        _repeated_a_silent_site_in_another_step,
+        "ingest params=165 site=orca; cut site=orca; ingest site=lynx again; heal;"
+        "withdraw days=3 site=orca",
     ),
     Case(
         "supersede takes steps that only a silent site has for a job that has moved",

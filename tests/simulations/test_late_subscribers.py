@@ -19,6 +19,17 @@ HISTORIES = (
     "copy members=2 params=165 days=1/2/3 site=kestrel expires=3;"
     "wait;"
     "ingest members=2 params=165 days=2 site=lynx attempt=2 replace",
+    # One upload replaces steps at two other sites.
+    "ingest members=1 days=1/4 site=orca;"
+    "part params=167 days=2 site=kestrel attempt=2 part=1;"
+    "ingest members=2 params=165 days=4 site=lynx;"
+    "part params=165 days=2 site=kestrel attempt=2 part=0;"
+    "ingest members=1 site=lynx replace again;"
+    "ingest members=2 days=1/2/4 site=orca supersede;"
+    "ingest members=1 params=165 days=1 site=lynx supersede",
+    # The same bytes go to a second site: beside new fields, and while the first is silent.
+    "ingest params=165 site=orca; ingest site=lynx again; withdraw days=3 site=orca",
+    "ingest site=orca; cut site=orca; ingest site=lynx again; heal; withdraw days=3 site=orca",
 )
 
 

@@ -57,13 +57,7 @@ class VariableSet:
 
     @cached_property
     def listed(self) -> Key:
-        """Their parameters and members, if a list asks for no others. The step may gain more."""
-        names = (name for name in ("param", "number") if all(name in key for key in self.keys))
-        return {
-            name: "/".join(dict.fromkeys(key[name] for key in self.keys))
-            for name in names
-            if len(_parts_by(name, dict(enumerate(self.keys)))) < 2
-        }
+        return listed(self.keys)
 
     @cached_property
     def varying(self) -> tuple[str, ...]:
@@ -102,6 +96,15 @@ def unpack_keys(packed: bytes) -> Keys:
     return msgspec.msgpack.decode(zlib.decompress(packed), type=Keys)
 
 
+def listed(keys: Sequence[Key]) -> Key:
+    """Their parameters and members, if a list asks for no others. Their step may gain more."""
+    return {
+        name: "/".join(dict.fromkeys(key[name] for key in keys))
+        for name in ("param", "number")
+        if all(name in key for key in keys) and len(_parts_by(name, dict(enumerate(keys)))) < 2
+    }
+
+
 def narrowed(key: Key, own: Sequence[Key], others: Iterable[Key]) -> Key:
     """Fits a selector to those variables, and adds the keys that leave out the others."""
     key, left = dict(key), list(others)
@@ -111,7 +114,7 @@ def narrowed(key: Key, own: Sequence[Key], others: Iterable[Key]) -> Key:
             named = [other for other in left if other.get(name) in values]
             if name in key or len(named) < len(left) or (len(values) < 2 and name not in SOFT_KEYS):
                 key[name], left = "/".join(values), named
-    return key
+    return key | listed(own)
 
 
 def split(own: Keys, spared: Sequence[Key]) -> list[Keys]:
