@@ -5,7 +5,7 @@ No finding was of a field that was lost. The table says what was known then. Sin
 1302622 (110), 1303210 (121), 1301800 and 1303616 (215), and the causes that 1102113 (120) and the foreign disk (101) point to. 1303710 fails by the check's own limit (121).
 Five of the hung disks (409) were the judge's mistakes. Of its other mistakes (507), only that in 1303103 is mended. 1101519 has not been run again, and no large batch of seeds has run on the fixed code.
 Eight short ones (2100021 to 2100028, of 80 s) broke no rule of the [stricter judge](bugs/502-any-fault-passes-for-a-cut.md).
-Of 17 full seeds from 2200001 on 9a851632, two broke a rule. A call took too long in 2200002, which was [the judge's mistake](bugs/507-judge-is-wrong-on-five-seeds.md). A field of a copied and corrected run was announced again in 2200010.
+Of 17 full seeds from 2200001 on 9a851632, two broke a rule. A call took too long in 2200002, which was [the judge's mistake](bugs/507-judge-is-wrong-on-five-seeds.md). A field of a copied and corrected run was announced again in 2200010, which has since been [fixed](bugs/738-moved-field-announced-again.md).
 
 | Commit | Seeds | Broke a rule |
 | --- | --- | --- |

@@ -16,14 +16,19 @@ python -m checks.histories --real --strict --calls 'ingest site=orca; ingest sit
 **Cause.** The second upload was logged as an original, which the merge takes for a new version. So
 a subscriber that had not passed it yet was first told of the other's withdrawal.
 
-**Fix.** From format 4 on, a commit that hides nothing marks the steps whose very bytes another site
-serves, and subscribers take those for copies. Going by the times of the upload and the withdrawal
-was dropped, since a wrong clock could then hide a correction.
+**Fix.** From format 4 on, a commit marks each field whose very bytes another site goes on serving,
+and subscribers take those for copies. At first only whole steps were marked, in commits that hid
+nothing. An upload that could not ask the other site is known by its steps' checksums
+(`gateway/following/twins.py`). Going by times alone was dropped, since a wrong clock could then hide
+a correction.
 
-It stays open for a step that also has new fields, since a change is a copy in whole or not at all,
-and for an upload that could not reach the other site. Such fields are repeated, and not skipped.
+It stays open if that upload's step has other fields than the silent site's, since a checksum is of a
+whole step. Such fields are repeated, and not skipped. Marking them once the sites have compared
+their bytes was rejected: both sites compare, and an original that is marked would hide a correction.
 
-**Cost.** A range of steps in the catalog. The digests were compared already.
+**Cost.** Ranges of steps in the catalog, for each set of variables. The digests were compared
+already. A look carries 8 bytes for each save of a step with unheard changes.
 
-**Tests.** `tests/cluster/simulations/test_events.py`. The open case is in
-`checks/histories/known.py`, and `tests/simulations/test_model_histories.py` expects it to fail.
+**Tests.** `tests/cluster/simulations/test_events.py` and `tests/simulations/test_late_subscribers.py`.
+The open case is in `checks/histories/known.py`, and `tests/simulations/test_model_histories.py`
+expects it to fail.

@@ -1,6 +1,6 @@
 # A field is announced twice if its step was replaced at several sites
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
@@ -12,9 +12,11 @@ python -m checks.histories --strict --seeds 56:57
 python -m checks.histories --strict --seeds 1174:1175
 ```
 
-**Cause.** Not traced. In the second, the expired version comes after the withdrawal of a newer one.
+**Cause.** That of [718](718-new-version-overtakes-a-withdrawal.md): a live version was told before an older one that
+had expired at another site.
 
-**Fix.** None yet.
+**Fix.** Versions come in the order of their times.
 
-**Tests.** Its case in `checks/histories/known.py` has an example, which
-`tests/simulations/test_model_histories.py` expects to fail.
+**Cost.** As for 718.
+
+**Tests.** `tests/simulations/test_late_subscribers.py`.

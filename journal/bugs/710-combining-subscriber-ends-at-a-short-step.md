@@ -1,6 +1,6 @@
 # A subscription that combines fields ends at a step that has too few of them
 
-**Status.** Open. The fix of [647](647-event-mean-over-some-members.md) left it.
+**Status.** Fixed. The fix of [647](647-event-mean-over-some-members.md) had left it.
 
 **Found by.** A model testing the fixes to subscriptions.
 
@@ -14,8 +14,11 @@ each step is told (B4), and each member that arrives brings the mean of all that
 a mistake in the request. It does so even for a partial answer, and `Subscription._take` and the
 gateway's `with_results` pass that on.
 
-**Fix.** None yet. Such a refusal needs a code of its own, so that the event can come with no result.
-A selector that can never fit, as `param=10u`, should still be refused.
+**Fix.** Such a refusal lists what is lacking in its `missing`, and the event then comes with no
+result. A new error code would have changed what older clients raise. A selector whose parameters
+can never give a wind speed is refused at once.
 
-**Tests.** `test_a_subscriber_outlasts_a_step_with_too_few_fields_to_combine` in
-`tests/cluster/simulations/test_event_results.py`, which is expected to fail.
+**Cost.** A statistic over members of a run that never gets any gives events with no results, where
+it was refused.
+
+**Tests.** `tests/cluster/simulations/test_event_results.py`.

@@ -1,5 +1,7 @@
 """An event's key must be a request that can be met, also where a step's fields differ in grid."""
 
+import pytest
+
 from cubelake.catalog.records import Expire
 from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.gateway.following.calls import Followed
@@ -54,3 +56,16 @@ def test_fields_on_two_grids_are_told_apart_from_a_readable_one_on_a_third():
         assert not verdict.missing
         told += [(one["param"], one["gridspec"]) for one in found]
     assert sorted(told) == [("151", "ring"), ("167", "nested"), ("167", "regular")]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a key lists no levels unless it must"
+)
+def test_a_key_names_no_level_that_came_later():
+    keys = ({"expver": NAME, "param": "130", "levelist": n, "gridspec": "g"} for n in "123")
+    variables, lake = [Variable(key, ("date",)) for key in keys], Lake()
+    (site := Site("kestrel", variables=variables)).save(1, 100, members=[0, 1], attempt=1)
+    (key,) = keys_of_events(site)
+    for variable in variables:
+        lake.add(variable, THE_DAY)
+    assert len(lake.ask({"levelist": "all"} | key)[0]) == 2

@@ -183,7 +183,10 @@ class Told:
         moment, shown = entry.moment, log.variables.get(entry.shown, variables)
         assert moment
         readers = {log: NONE if entry.expired or entry.hidden else variables & shown}
-        for own, versions in versions_of(self._logs, moment, variables - readers[log]):
+        lacking = variables - readers[log]
+        for deed in log.next_deeds(moment, lacking, entry.number) if lacking else ():
+            lacking -= deed.variables if deed.act == Act.SUPERSEDE else NONE
+        for own, versions in versions_of(self._logs, moment, lacking):
             for other in versions.readers(log)[:1]:
                 readers[other] = readers.get(other, NONE) | own
         return {one: own for one, own in readers.items() if own}

@@ -5,6 +5,7 @@ one version, at any site, comes before the next. So a withdrawal comes before th
 replaces it and after the copy that outlasts it, even if a clock is wrong.
 """
 
+import bisect
 import itertools
 import math
 from collections.abc import Iterator
@@ -84,8 +85,8 @@ class Versions:
 
         Before format 4, nothing says whether the two had the same bytes.
         """
-        own, later = self._saved[log, saved.number], self._after(log, saved)
-        if own.lasts or (later and later[0] in HIDES):
+        own = self._saved[log, saved.number]
+        if own.lasts or next(self._after(log, saved), None) in HIDES:
             return None
         rises = [
             (other, deed)
@@ -96,13 +97,10 @@ class Versions:
         if len(rises) != 1:  # All the fields of a change must have one place.
             return None
         ((other, twin),) = rises
-        is_known = twin.act != Act.SAVE or twin.number in other.checksums
-        own_later = (one for one in log.deeds[self._moment] if one.number > saved.number)
-        if (
-            is_known
-            or not saved.variables <= twin.variables
-            or any(d.at < twin.at for d in own_later)
-        ):
+        if twin.act != Act.SAVE or twin.number in other.checksums:  # It would have been marked.
+            return None
+        later = (one for one in log.deeds[self._moment] if one.number > saved.number)
+        if not saved.variables <= twin.variables or any(one.at < twin.at for one in later):
             return None
         ends = [one for one in self._deeds[other] if one.number > twin.number][:1]
         if not (ends[0].act in HIDES if ends else other in self._live):
@@ -111,14 +109,15 @@ class Versions:
             return version if version > own else None
         return self._heard if ends and ends[0].at > saved.at else None
 
-    def _after(self, log: Log, deed: Deed) -> list[Act]:
-        return [one.act for one in self._deeds[log] if one.number > deed.number]
+    def _after(self, log: Log, deed: Deed) -> Iterator[Act]:
+        deeds = self._deeds[log]
+        return (deeds[at].act for at in range(bisect.bisect_right(deeds, deed), len(deeds)))
 
     def _fate(self, log: Log, saved: Deed) -> tuple[bool, bool]:
         """Whether the field has stayed readable, and whether it was superseded."""
-        later = self._after(log, saved)
-        own = itertools.takewhile(lambda act: act not in (Act.SAVE, Act.COPY), later)
-        return not later and log in self._live, Act.SUPERSEDE in own
+        ends = (act for act in self._after(log, saved) if act not in (Act.WITHDRAW, Act.REINSTATE))
+        lasts = saved is self._deeds[log][-1] and log in self._live
+        return lasts, next(ends, None) == Act.SUPERSEDE
 
     def _places_in(self, log: Log) -> Iterator[Place]:
         version = self._heard
@@ -156,7 +155,9 @@ def versions_of(
     logs: list[Log], moment: Moment, variables: Variables
 ) -> Iterator[tuple[Variables, Versions]]:
     """Groups the fields that have had the same changes."""
-    groups = [variables] if variables else []
+    if not variables:
+        return
+    groups = [variables]
     changed = {deed.variables for log in logs for deed in log.deeds.get(moment, ())}
     for own in changed | {log.readable(moment) for log in logs}:
         if not (variables <= own or variables.isdisjoint(own)):
