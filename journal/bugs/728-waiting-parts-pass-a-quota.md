@@ -1,6 +1,6 @@
 # Waiting parts pass a quota, and fill the site
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** a model testing the storage core.
 
@@ -10,6 +10,8 @@ The promise: a quota counts a project's GRIB at one site, and ingest past it get
 
 **Cause.** `Parts.commit` checks each part alone against the quota, and `projects.use` counts only committed steps. The parts stay for `abandon_after`. By reading, they are then kept aside like any fields that the catalog does not name.
 
-**Fix.** None yet. Count the staged parts of a project, whose names and sizes the catalog has, and check that in the rule that stages one.
+**Fix.** Waiting parts count in a project's use and in each check of its quota. A step's last part is checked with its step alone, so a writer that is ahead cannot keep the others from finishing. From format 4 on, the catalog notes the places of parts that it drops, and upkeep frees them at once when their volume is closed.
+
+**Cost.** Each check of a quota goes through the waiting parts. Parts that are staged at the same instant can pass it by their own size.
 
 **Tests.** `tests/cluster/writing/test_waiting_parts.py`.

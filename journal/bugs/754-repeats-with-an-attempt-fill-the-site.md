@@ -1,6 +1,6 @@
 # Repeats that name their attempt fill the site for three days
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** a model testing the storage core.
 
@@ -11,6 +11,8 @@ The promise: sending the same bytes again is always safe and saves nothing twice
 **Cause.** `Upload._are_saved` stores every field of an upload that may replace, so by reading `supersede`, `replace` and all parts do the same. The commit names none of the repeated ones, and `Upload.finish` takes back nothing of an upload that has a receipt.
 They are then fields that the catalog does not name, which are kept aside for `keep_aside`.
 
-**Fix.** None yet. Take back the fields that a successful commit found to be saved already, unless a record of this upload may have named them.
+**Fix.** An upload notes the fields that any record which it proposed has named, and takes back all others when it ends. That also frees a waiting part's second copy.
+
+**Cost.** A repeat is still written before it is freed. The fields of a record that was turned down are still kept aside.
 
 **Tests.** `tests/cluster/writing/test_unneeded_bytes.py`.

@@ -1,6 +1,6 @@
 # Refused parts fill the site for three days
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** a model testing the storage core.
 
@@ -9,6 +9,8 @@ The promise: uploads that are refused are deleted at once, and a quota bounds a 
 
 **Cause.** `Parts.commit` sets `is_proposed` before it checks the attempt or the waiting parts, so `Upload.finish` takes nothing back. The fields are kept aside for `keep_aside`.
 
-**Fix.** None yet. Set it only where a record that names the fields is proposed.
+**Fix.** As for [754](754-repeats-with-an-attempt-fill-the-site.md): only fields that a proposed record names are kept.
+
+**Cost.** None.
 
 **Tests.** `tests/cluster/writing/test_unneeded_bytes.py`.

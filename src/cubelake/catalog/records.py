@@ -201,6 +201,11 @@ class StagePart(Record, tag="Stage"):
         return own == theirs
 
     @property
+    def stored_bytes(self) -> int:
+        fields = np.frombuffer(self.fields, STAGED_FIELD)
+        return int(fields["size"][fields["volume"] > 0].sum())
+
+    @property
     def _opens_attempt(self) -> bool:
         return self.supersedes and not self.named
 

@@ -119,6 +119,9 @@ class StorageView:
         """The slices of a volume that must be kept, and those that have expired."""
         return self._state.contents(number)
 
+    def discarded_in(self, number: int) -> Ints:
+        return self._state.discarded_in(number)
+
     def staged_in(self, number: int) -> Ints:
         return self._state.staged_in(number)
 

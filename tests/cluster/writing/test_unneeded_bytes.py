@@ -5,7 +5,7 @@ import time
 import pytest
 
 from cubelake import Conflict
-from tests.lake import COPIES, Simulation, stored_bytes
+from tests.lake import COPIES, Simulation, eventually, stored_bytes
 
 NODE, TRIES = "kestrel-node-1", 4
 
@@ -27,7 +27,6 @@ def falls_below(cluster, size):
     return used(cluster) < size
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repeat's copy is never taken back")
 def test_repeats_that_name_their_attempt_take_no_room(cluster):
     lake, field = cluster.connect(), Simulation("u001", nside=128).field(0)
     lake.ingest(field, attempt=1)
@@ -37,7 +36,6 @@ def test_repeats_that_name_their_attempt_take_no_room(cluster):
     assert falls_below(cluster, before + len(field))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused part counts as proposed")
 def test_the_refused_parts_of_a_replaced_job_take_no_room(cluster):
     lake, run = cluster.connect(), Simulation("u002", nside=128)
     lake.ingest(run.field(0), attempt=2, supersede=True)
@@ -46,3 +44,24 @@ def test_the_refused_parts_of_a_replaced_job_take_no_room(cluster):
         with pytest.raises(Conflict):
             lake.ingest(run.field(day), attempt=1, part=0, of=2)
     assert falls_below(cluster, before + len(run.field(0)))
+
+
+def test_a_waiting_part_that_is_sent_again_takes_its_room_once(cluster):
+    lake, run = cluster.connect(), Simulation("u003", nside=128)
+    lake.ingest(run.field(0, "2t"), attempt=1, part=0, of=2)
+    before = used(cluster)
+    for _ in range(TRIES):
+        lake.ingest(run.field(0, "2t"), attempt=1, part=0, of=2)
+    assert falls_below(cluster, before + len(run.field(0)))
+    lake.ingest(run.field(0, "msl"), attempt=1, part=1, of=2)
+    run.check_readable(lake, [0])
+
+
+def test_parts_that_are_given_up_take_no_room_and_spare_their_neighbours(make_cluster):
+    cluster = make_cluster(nodes=1, copies=1, settings=COPIES | {"abandon_after": 5})
+    lake, run = cluster.connect(), Simulation("u004", nside=128)
+    lake.ingest(run.steps([0]), attempt=1, part=0, of=1)
+    before = used(cluster)
+    lake.ingest(run.steps([1, 2]), attempt=1, part=0, of=2)
+    eventually(lambda: used(cluster) < before + len(run.field(0)))
+    run.check_readable(lake, [0])

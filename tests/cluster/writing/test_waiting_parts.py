@@ -13,15 +13,19 @@ def lake(make_module_cluster):
     return make_module_cluster(sites=["kestrel", "lynx"], nodes=1, copies=1).connect("kestrel")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="waiting parts are not charged")
 def test_waiting_parts_count_towards_their_projects_quota(lake):
     run, taken = Simulation("w001"), 0
-    lake.set_quota("small", 3 * len(run.field(0)))
+    lake.set_quota("small", quota := sum(len(run.field(day)) for day in range(3)))
     with contextlib.suppress(OverQuota):
         for day in range(10):
             lake.ingest(run.field(day), project="small", part=0, of=2, attempt=1)
             taken += 1
-    assert taken <= 3
+    assert taken == 3
+    assert [one["bytes"] for one in lake.status()["projects"]] == [quota]
+    lake.ingest(run.field(2), project="small", part=0, of=2, attempt=1)
+    lake.ingest(run.field(0), project="small", part=0, of=2, attempt=2)
+    lake.ingest(run.field(0, "msl"), project="small", part=1, of=2, attempt=2)
+    run.check_readable(lake, [0])
 
 
 def test_one_steps_conflict_with_another_site_leaves_the_parts_of_other_steps(lake):

@@ -68,7 +68,7 @@ def commit(state: State, record: r.Commit) -> bool:
     parts = [part for step, _ in completed for part in tables.staged[step].parts.values()]
     for step, begun in completed:
         staging.note_makers(state, step)
-        staging.unstage(state, step, begun)
+        staging.unstage(state, step, begun, is_saved=True)
     for restart in record.restarts:
         migration.apply_restart(state, restart)
     for added in record.facts:

@@ -56,7 +56,7 @@ def _lasts_longer(record: r.StagePart, staged: Staged) -> bool:
     return record.fits(first) and record.digest == first.digest and record.expires > first.expires
 
 
-def unstage(state: State, step: str, begun: float) -> list[int] | None:
+def unstage(state: State, step: str, begun: float, *, is_saved: bool = False) -> list[int] | None:
     """Drops a staged step. Returns the volumes of its parts, or None if it has gone already."""
     staged = state.tables.staged.get(step)
     if staged is None or staged.begun != begun:
@@ -64,6 +64,10 @@ def unstage(state: State, step: str, begun: float) -> list[int] | None:
     del state.tables.staged[step]
     fields = np.frombuffer(b"".join(part.fields for part in staged.parts.values()), r.STAGED_FIELD)
     volumes = np.unique(fields["volume"]).tolist()
+    tables = state.tables
+    for number in filter(None, volumes) if tables.format >= 4 and not is_saved else ():
+        places = fields[fields["volume"] == number][["column", "position"]].tolist()
+        tables.discarded[number] = tables.discarded.get(number, frozenset()).union(places)
     state.note_shrunk(set(volumes) - state.open_volumes)
     return volumes
 

@@ -61,6 +61,7 @@ def drop(state: State, number: int) -> bool:
         state.tables.streams[name].forget_volume(number, first, last)
     state.put_volume(number, None)
     state.tables.given_up.pop(number, None)
+    state.tables.discarded.pop(number, None)
     return True
 
 

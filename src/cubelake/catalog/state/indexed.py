@@ -28,7 +28,7 @@ from cubelake.catalog.state.whereabouts import Whereabouts
 from cubelake.model.arrays import Ints, aranges
 from cubelake.model.field import Identity, Variable
 from cubelake.model.moments import Moment
-from cubelake.model.slices import Address, FieldList, gather, table_of
+from cubelake.model.slices import Address, FieldList, expand, gather, table_of
 from cubelake.node.calls import Vitals, digest_volumes
 from cubelake.query import VariableIndex
 from cubelake.simulations.record import RunName, RunRecord
@@ -304,6 +304,15 @@ class State:
         if staged:
             kept.append(self.staged_in(number).T)
         return _slices(number, kept), _slices(number, expired)
+
+    def discarded_in(self, number: int) -> Ints:
+        """The slices of a closed volume that only parts had which have been dropped."""
+        places = set(self.tables.discarded.get(number, ()))
+        if not places or self.tables.volumes[number].writer:
+            return table_of(b"")
+        if len(named := np.concatenate(self.contents(number))):
+            places -= {address[1:] for address in expand(named).addresses()}
+        return _slices(number, [np.array(sorted(places), np.int64).reshape(-1, 2).T])
 
     def staged_in(self, number: int) -> Ints:
         """The column and position of each field that a volume holds of an unfinished step."""

@@ -192,6 +192,8 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     formats: dict[str, int] = {}  # of other sites, as in NoteFormat
     format_before: int = 0  # in which it had runs before format 4. Other sites may still be in it.
     rescheduled: list[Rescheduled] = []  # the latest, oldest first
+    # By volume, the places of parts that were dropped. Some may have been staged again.
+    discarded: dict[int, frozenset[tuple[int, int]]] = {}
     spaced: set[int] = set()  # the variables that have taken their originals' spacing
 
     def snapshot(self) -> "Tables":

@@ -11,7 +11,7 @@ from cubelake.config import Settings, SiteConfig
 from cubelake.errors import Unavailable
 from cubelake.gateway.upkeep.catalog.upgrade import upgrade_waits_for
 from cubelake.gateway.upkeep.janitor import Janitor
-from cubelake.gateway.writing.committing.staged import project_staged_for
+from cubelake.gateway.writing.committing.staged import project_staged_for, waiting_bytes
 from cubelake.host.process import Background
 from cubelake.layout.sealed import site_code
 from cubelake.membership.gateways import PARTNERS, GatewayLink, Gateways, Presence
@@ -39,7 +39,8 @@ FORECAST_KEPT = 300.0  # seconds, for more steps than that
 
 def project_use(view: View, project: str) -> ProjectUse:
     simulations = view.count_by_project().get(project, 0)
-    return ProjectUse(project, view.use_of(project), view.quotas.get(project), simulations)
+    use = view.use_of(project) + waiting_bytes(view, project)
+    return ProjectUse(project, use, view.quotas.get(project), simulations)
 
 
 def _worst_losses(janitors: list[Janitor | Presence]) -> Losses:

@@ -82,6 +82,7 @@ class Reclaim:
 def reclaiming(view: View, number: int) -> Reclaim | None:
     volume, index = view.volumes[number], view.index
     kept, expired = (slices.tobytes() for slices in view.contents(number))
+    expired += view.discarded_in(number).tobytes()
     of_expired = Release(number, expired, others=False)
     if volume.writer:  # It may hold fields that are about to be committed.
         return Reclaim(index, expired, None, of_expired, of_expired) if expired else None

@@ -133,7 +133,7 @@ class Ingest:
             return self._with_access(receipt, order, opened)
         finally:
             self._uploads.remove(upload)
-            upload.finish(committed=receipt is not None, proposed=bool(order and order.is_proposed))
+            upload.finish(committed=receipt is not None, named=order.named if order else ())
 
     def _with_access(self, receipt: Receipt, order: Order, opened: list[str]) -> Receipt:
         for name in sorted({step.stream for step in receipt.steps}):

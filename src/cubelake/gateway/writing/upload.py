@@ -162,15 +162,18 @@ class Upload:
         await asyncio.gather(*[task for task, _ in self._batches])
         return await self._numbered()
 
-    def finish(self, *, committed: bool, proposed: bool) -> None:
-        """If a record that was `proposed` failed, its fields are kept aside, as it may yet hold."""
+    def finish(self, *, committed: bool, named: Collection[Address | None]) -> None:
+        """Frees all but the `named` fields. A record that has failed may yet hold, so its stay."""
         abandon([*self._preparing, *(task for task, _ in self._batches)])
         for deposit in self._deposits:
             deposit.release()
         for volume in self._used:
             volume.retired |= not committed
-        if unnamed := self._left_behind if committed or proposed else self._appends:
-            self._background.spawn(self._take_back(unnamed))
+        is_all_named = committed and all(
+            one.address in named for one in self._received if one.address
+        )
+        if appends := self._left_behind if is_all_named else self._appends:
+            self._background.spawn(self._take_back(appends, named))
         else:
             self._leave_volumes()
 
@@ -179,10 +182,10 @@ class Upload:
             volume.uploads -= 1
             volume.used = runtime().monotonic()
 
-    async def _take_back(self, appends: Appends) -> None:
-        """Frees what it wrote, which no commit has seen.
+    async def _take_back(self, appends: Appends, named: Collection[Address | None]) -> None:
+        """Frees what it wrote, and no record has named.
 
-        Kept aside, each try that a nearly full site refuses would take room from it for days.
+        Kept aside, each repeat and each try that is refused would take room for days.
         """
         try:
             _, late = await asyncio.wait(appends, timeout=TAKE_BACK_WAIT)
@@ -190,10 +193,11 @@ class Upload:
             written: defaultdict[tuple[NodeLink, int], list[Address]] = defaultdict(list)
             for task, (node, call) in appends.items():
                 if task.done() and not (task.cancelled() or task.exception()):
-                    written[node, call.volume] += _addresses(call)
+                    written[node, call.volume] += (at for at in _addresses(call) if at not in named)
             releases = [
                 node.control.ask(Release(number, slices_at(own).tobytes(), False), TAKE_BACK_WAIT)
                 for (node, number), own in written.items()
+                if own
             ]
             await asyncio.gather(*releases, return_exceptions=True)
         finally:

@@ -46,7 +46,7 @@ from cubelake.gateway.writing.fields import (
     sort_out,
 )
 from cubelake.membership.nodes import Nodes
-from cubelake.model.slices import VOLUME
+from cubelake.model.slices import VOLUME, Address
 from cubelake.protocol.api import Receipt
 from cubelake.runtime import runtime
 from cubelake.simulations.record import RunName
@@ -65,7 +65,7 @@ class Order:
     completes: Sequence[tuple[str, float]] = ()  # the staged steps that the fields are from
     originals: dict[UploadedField, Original] = field(default_factory=dict)  # of a copy
     is_part: bool = False  # of steps that were found saved. It must never form one alone.
-    is_proposed: bool = False  # whether a record may have named its fields
+    named: set[Address | None] = field(default_factory=set)  # by records that were proposed
 
     @property
     def least_expiry(self) -> float:
@@ -127,7 +127,9 @@ class Committer:
         """
         if self._is_first_here(order):  # A site that refuses it must not count as having the run.
             sorting = (await self._decide(order, saving=False)).sorting
-            order.owners.charge(self._catalog.view, self._nodes.site, sorting.new)
+            order.owners.charge(
+                self._catalog.view, self._nodes.site, sorting.new, waited=bool(order.completes)
+            )
         restored, losses, turn = set[Step](), 0, 0.0
         for _ in range(TRIES):
             decision = await self._decide(order, saving=True, turn=turn)
@@ -318,7 +320,7 @@ class Committer:
         for site, notes in decision.replacement.notes.items():
             await self._comparer.note_sent(site, notes)
         if steps or record.lengthen or record.completes or record.facts:
-            order.is_proposed = True
+            order.named.update(one.address for one in sorting.new)
             if not await self._catalog.propose(record):
                 return False
         elif not (await self._catalog.sync()).has_records(decision.records_seen):
@@ -385,7 +387,7 @@ class Committer:
             sizes[one.address[VOLUME] if one.address else 0] += one.size
         if not order.completes and not sizes.keys() <= view.open_volumes:
             raise Unavailable("the upload's volume was closed; send the step again")
-        charges = order.owners.charge(view, self._nodes.site, new)
+        charges = order.owners.charge(view, self._nodes.site, new, waited=bool(order.completes))
         inherited = decision.replacement.expiries_of(steps, order.least_expiry)
         record = Commit(
             appends_for(steps, order.expires, inherited),

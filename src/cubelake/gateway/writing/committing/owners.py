@@ -1,5 +1,6 @@
 """Which project an upload's simulations belong to, and whether its writer may add to them."""
 
+import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field, replace
 from typing import Literal
@@ -11,6 +12,7 @@ from cubelake.errors import BadRequest, Conflict, Forbidden, OverQuota, Unavaila
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.simulations.owning import Holders, Registry, check_may_begin, names_of_start
+from cubelake.gateway.writing.committing.staged import waiting_bytes
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run
 from cubelake.grib.naming.streams import run_name
 from cubelake.model.field import GRID_FILE_KEY
@@ -56,13 +58,24 @@ class Owners:
         ):
             raise Unavailable("another writer has just begun that simulation; send it again")
 
-    def charge(self, view: View, site: str, new: list[UploadedField]) -> dict[str, int]:
-        """The bytes that each project gains. Raises OverQuota."""
+    def charge(
+        self,
+        view: View,
+        site: str,
+        new: list[UploadedField],
+        *,
+        waited: bool = False,
+        freed: int = 0,
+    ) -> dict[str, int]:
+        """The bytes that each project gains. Raises OverQuota.
+
+        Waiting parts count, but for `freed` bytes of them, unless these steps have `waited` too.
+        """
         charges: Counter[str] = Counter()
         for one in new if any(self.by_keys.values()) else ():
             charges[self.project_of(one)] += one.size
         for project, more in charges.items():
-            _check_quota(view, site, project, more)
+            _check_quota(view, site, project, more, math.inf if waited else freed)
         return dict(charges)
 
     def for_commit(
@@ -74,7 +87,7 @@ class Owners:
         return Ownership(owned, self.by_keys, charges) if self.by_keys else None
 
 
-def _check_quota(view: View, site: str, owner: str, more: int) -> None:
+def _check_quota(view: View, site: str, owner: str, more: int, left_out: float) -> None:
     """A run in doubt counts for each project that it may turn out to be."""
     is_in_doubt = doubt.is_stand_in(owner)
     for project in doubt.projects_of(owner) if is_in_doubt else [owner]:
@@ -82,11 +95,14 @@ def _check_quota(view: View, site: str, owner: str, more: int) -> None:
             continue
         doubted = (one for one in view.count_by_project() if doubt.is_stand_in(one))
         own = [project, *(one for one in doubted if project in doubt.projects_of(one))]
-        if (use := sum(map(view.use_of, own))) + more > quota:
+        waiting = int(max(waiting_bytes(view, project) - left_out, 0))
+        if (use := sum(map(view.use_of, own)) + waiting) + more > quota:
             raise OverQuota(
                 f"{project} keeps {use:,} bytes at {site}, and {more:,} more would pass its quota"
                 f" of {quota:,}. They were not saved: wait for steps to expire, or ask the site's"
-                " admin for more" + ". If the run is not that project's, name its own" * is_in_doubt
+                " admin for more"
+                + f". {waiting:,} of them are parts that wait for others" * bool(waiting)
+                + ". If the run is not that project's, name its own" * is_in_doubt
             )
 
 

@@ -16,6 +16,7 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import STAGED_FIELD, NoteRepeat, StagePart
 from cubelake.catalog.state.tables import Staged
 from cubelake.catalog.state.veils import ranges_of
+from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.writing.committing.claiming import RunUpload
@@ -70,8 +71,7 @@ class Parts:
         await self._catalog.sync()
         self._name_steps(sorted(order.fields, key=lambda one: one.moment))
         sorting = await sort_out(self._catalog, self._reader, order.fields, self._terms)
-        order.owners.charge(self._catalog.view, self._nodes.site, sorting.new)
-        order.is_proposed, self._differing = True, set(sorting.differing)
+        self._differing = set(sorting.differing)
         unsure = {one.address for one in sorting.unknown.values()}
         for sent, lost in sorting.lost:  # A part that waits may have left them out, as saved.
             if lost.address not in unsure:
@@ -194,7 +194,7 @@ class Parts:
             addresses = filter(None, (one.address for s in unstaged for one in self._waiting[s]))
             if not {address[VOLUME] for address in addresses} <= view.open_volumes:
                 raise Unavailable("the part could not be staged; send it again")
-            await asyncio.gather(*[self._catalog.propose(own[step]) for step in unstaged])
+            await self._stage({step: own[step] for step in unstaged})
             return
         await self._restore_waiting(own)
         view = self._catalog.view
@@ -209,6 +209,35 @@ class Parts:
         for _, alike in itertools.groupby(whole.items(), lambda pair: _supersedes(pair[1])):
             steps = dict(alike)
             self._settle(list(steps), await self._complete(steps))
+
+    async def _stage(self, parts: dict[str, StagePart]) -> None:
+        """A part that waits already only gets a later expiry, and keeps its first fields."""
+        view, named = self._catalog.view, self._order.named
+        first = {step: _staged_like(view, part) for step, part in parts.items()}
+        self._charge([part for step, part in parts.items() if not first[step]])
+        fresh = {step: {one.address for one in self._waiting[step]} - named for step in parts}
+        named.update(*fresh.values())
+        await asyncio.gather(*map(self._catalog.propose, parts.values()))
+        for step, part in parts.items():
+            if first[step] and first[step] == _staged_like(self._catalog.view, part) != part.fields:
+                named -= fresh[step]
+
+    def _charge(self, parts: list[StagePart]) -> None:
+        """A step's last part does not wait, so those of later steps must not keep it out."""
+        view, charge = self._catalog.view, self._order.owners.charge
+        waiting, last, freed = list[UploadedField](), list[UploadedField](), 0
+        for part in parts:
+            staged = view.staged.get(part.step)
+            others = [*staged.parts.values()] if staged else []
+            replaced = [one for one in others if part.replaces(one)]
+            freed += sum(one.stored_bytes for one in replaced)
+            own = [one for one in self._waiting[part.step] if one.address]
+            if len(others := [one for one in others if one not in replaced]) + 1 < part.of:
+                waiting += own
+            else:
+                last += own + [one for one in fields_of(part.step, others) if one.address]
+        charge(view, self._nodes.site, last, waited=True)
+        charge(view, self._nodes.site, waiting, freed=freed)
 
     async def _restore_waiting(self, own: dict[str, StagePart]) -> None:
         """Puts back what has been lost of these parts, which were sent before with these bytes."""
@@ -310,6 +339,12 @@ class Parts:
         first = self._waiting[step][0]
         key = time_key(self._catalog.view.variable(first.variable).axes, *first.moment)
         return StepReceipt(first.stream, key, "pending", len(self._waiting[step]))
+
+
+def _staged_like(view: View, part: StagePart) -> bytes | None:
+    """Returns the fields of that part, if it waits already with the same bytes and attempt."""
+    first = staged.parts.get(part.part) if (staged := view.staged.get(part.step)) else None
+    return first.fields if first and first.digest == part.digest and part.fits(first) else None
 
 
 def _supersedes(whole: Whole) -> bool:

@@ -54,6 +54,16 @@ async def abandon(
     await asyncio.gather(*[catalog.propose(Abandon(*step, part)) for step in steps])
 
 
+def waiting_bytes(view: View, project: str) -> int:
+    """Counts the parts that are the project's, or may turn out to be."""
+
+    def is_own(owner: str) -> bool:
+        return project in (doubt.projects_of(owner) if doubt.is_stand_in(owner) else [owner])
+
+    own = (staged for step, staged in view.staged.items() if is_own(project_staged_for(step)))
+    return sum(part.stored_bytes for staged in own for part in staged.parts.values())
+
+
 def fields_of(step: str, parts: Iterable[StagePart]) -> list[UploadedField]:
     stream, moment = place_of(step)
     return [
