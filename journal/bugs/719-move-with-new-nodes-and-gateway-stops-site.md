@@ -1,6 +1,6 @@
 # A deploy that moves the catalog, and adds nodes and a gateway, stops a sound site
 
-**Status.** Fixed. No data was lost.
+**Status.** Fixed, except for nodes that return under old names. No data was lost.
 
 **Found by.** A model testing the fixes for disks and deploys.
 
@@ -11,7 +11,7 @@
 **Fix.** Every entry is now synced on at least one node whose disk the catalog has enrolled. So if all nodes answer, and all that the rebuilt catalog knows have their own disks and records, no entry can be missing, however many others are blank. A rebuild relies on this only from format 4 on.
 Refusing such a config in `federation init` would have been simpler, but the manual allows it. Claiming the nodes later would not have helped a site whose gateway was down.
 
-A node that returns empty under a name that the site once had is not new. If such a node comes with the move, together with other blank ones, the site still needs the old gateway's checkpoint.
+A node that returns empty under a name that the site once had is not new. If such a node comes with the move, together with other blank ones, the site still needs the old gateway's checkpoint, which a new gateway prevents. A test of that is expected to fail.
 
 **Cost.** A site takes no changes while only nodes that it has never enrolled answer. That matters only if every live node is renamed while another is dead, and the refusal says what to do. Each commit makes a set of the enrolled nodes' names.
 
