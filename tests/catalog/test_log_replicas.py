@@ -12,6 +12,7 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.config import NodeConfig, Settings
 from cubelake.errors import Unavailable
+from cubelake.membership.editions import Edition
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import Enrolled
 from cubelake.transport import Credentials, Peer
@@ -181,4 +182,19 @@ def test_a_rebuild_needs_no_records_from_new_nodes(known, format, first, is_doub
         for name in names.split()
     ]
     standings[0] = standings[0]._replace(**first)
+    assert bool(log_replicas.doubt_rebuild(standings, state)) == is_doubted
+
+
+@pytest.mark.parametrize(("last_had", "is_doubted"), [(None, True), (4, True), (2, False)])
+def test_new_nodes_do_not_vouch_for_those_that_they_have_just_replaced(last_had, is_doubted):
+    log_replicas, state = site_of(names := "a1 b1 c1 d1")
+    enrol(state, "a1 b1 e1 f1")
+    state.tables.site = "kestrel"
+    if last_had:
+        editions = Edition({"kestrel": 1}, nodes=4), Edition({"kestrel": 2}, nodes=last_had)
+        state.tables.editions = dict(zip("gh", editions, strict=True))
+    standings = [
+        ReplicaStanding(name, name[0], True, blank=name > "b1", serial=name)
+        for name in names.split()
+    ]
     assert bool(log_replicas.doubt_rebuild(standings, state)) == is_doubted

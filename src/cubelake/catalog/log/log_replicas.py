@@ -334,7 +334,8 @@ class LogReplicas:
 def _only_newcomers_are_blank(members: Sequence[ReplicaStanding], state: State) -> bool:
     """Whether all answer, and those that the state knows have their own disks and records.
 
-    From format 4 on, one of these would have the entry that follows the state.
+    From format 4 on, one of these would have the entry that follows the state, unless a node
+    that has left since had it.
     """
     disks = state.tables.disks
     names = {disk.node for disk in disks.values()}
@@ -342,10 +343,18 @@ def _only_newcomers_are_blank(members: Sequence[ReplicaStanding], state: State) 
     return (
         state.tables.format >= 4
         and bool(known)
+        and (names <= {one.name for one in members} | state.tables.retired or _counts(state, known))
         and all(one.up for one in members)
         and all(one.serial in disks and disks[one.serial].node == one.name for one in known)
         and not any(one.blank or one.restored for one in known)
     )
+
+
+def _counts(state: State, known: Sequence[ReplicaStanding]) -> bool:
+    """Whether the state's last config had just these nodes, so that the others had left by then."""
+    site = state.tables.site
+    configs = [(e.revisions.get(site, 0), e.nodes) for e in state.tables.editions.values()]
+    return max(configs, default=(0, 0))[1] == len(known)
 
 
 def longest_history(dumps: list[LogDump]) -> LogHistory:
