@@ -1,6 +1,6 @@
 # New addresses for a site's machines start an empty site that looks sound
 
-**Status.** Open. Acknowledged fields are absent from whole answers. Their old folders are untouched.
+**Status.** Fixed. Acknowledged fields were absent from whole answers, and their old folders untouched.
 
 **Found by.** A model testing the operator's tools.
 
@@ -9,6 +9,8 @@ If only the nodes change, the catalog survives and the fields show as lost. `hos
 
 **Cause.** A process's default folder is named after its host. `require_folders_kept` in `security/federation/changes.py` compares only nodes that keep their name and host, so it sees three nodes leave and three arrive. With empty nodes and empty members, the gateway takes the site for a new one. `read_description` takes the last of two equal keys.
 
-**Fix.** None yet. `federation init` could refuse a config that keeps none of a site's nodes' folders, and say how to keep them. It should refuse a repeated key, as requests do.
+**Fix.** `federation init` refuses a config that keeps none of a site's nodes' folders, and says how to keep them. It also refuses a key that is given twice.
 
-**Tests.** `tests/security/test_redeploying.py` has two, which are expected to fail.
+**Cost.** To begin a site anew on other machines under its old name, give each node a `data`.
+
+**Tests.** Two in `tests/security/test_redeploying.py`.

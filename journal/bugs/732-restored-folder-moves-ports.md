@@ -1,6 +1,6 @@
 # A deploy from a restored folder moves ports, and stops a sound site
 
-**Status.** Open. No data is lost, unless the error's advice is followed.
+**Status.** Partly fixed. No data is lost, unless the error's advice is followed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -8,6 +8,10 @@
 
 **Cause.** Ports are handed out in the order in which processes arrive, and only the folder's `lake.yaml` records them. `_Planner` in `security/federation/layout.py` gives those that the backup lacks the first free ports, gateways first. The gateways reload, and look for nodes and members where none listens. By reading, the folder of a renamed node and a catalog that was left to be chosen are forgotten in the same way. The fix for [a restored folder](641-restored-operator-folder-stops-site.md) covered only the revisions.
 
-**Fix.** None yet. The manual could say to back up after every deploy, and to take `lake.yaml` from a machine after a restore. Or each role could have its own range of ports.
+**Fix.** On each machine, the first gateway, node and member have ports of their own, whenever they arrive. Running processes keep theirs.
 
-**Tests.** `test_a_restored_folder_gives_running_processes_the_ports_that_they_have` in `tests/security/test_redeploying.py`, which is expected to fail.
+A folder from an old backup still cannot know the order of further processes of one role, ports that an earlier release gave out since, or a renamed node's folder. Only the machines' `lake.yaml` has those.
+
+**Cost.** A new machine with no gateway leaves its first two ports unused, and its node listens on 7402.
+
+**Tests.** `test_a_restored_folder_gives_running_processes_the_ports_that_they_have` in `tests/security/test_redeploying.py`. The test after it shows what is left, and is expected to fail.

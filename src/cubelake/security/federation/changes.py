@@ -45,6 +45,19 @@ def require_folders_kept(description: Description, earlier: LakeConfig, config: 
         folders = {(node.name, node.host): node.data for node in before}
         named = {(w.host, w.data) for w in description.sites[name].nodes if isinstance(w, Host)}
         in_use = {(node.host, node.data) for node in nodes}
+        kept = {node.data for node in before} & {node.data for node in nodes}
+        if (
+            not kept
+            and not in_use <= named
+            and folders.keys().isdisjoint((n.name, n.host) for n in nodes)
+        ):
+            raise BadRequest(
+                f"{name} would keep none of its nodes' folders, and start empty. Nothing was"
+                " changed. If its hosts have new names, give each node its present folder, as in"
+                f" {{host: {nodes[0].host}, data: {before[0].data}}}. To change machines, add the"
+                " new nodes and drain the old ones first. If all are lost, give each new node a"
+                " `data` of its own"
+            )
         for node in nodes:
             old = folders.get((node.name, node.host), node.data)
             if (node.host, old) not in in_use and (node.host, node.data) not in named:

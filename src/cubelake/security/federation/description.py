@@ -4,6 +4,7 @@ from pathlib import Path
 from typing import Annotated
 
 import msgspec
+import yaml
 from msgspec import Meta
 
 from cubelake.config import Section, Settings, SignInConfig
@@ -49,6 +50,22 @@ class Description(Section):
 
 def read_description(path: Path) -> Description:
     try:
-        return msgspec.yaml.decode(path.read_bytes(), type=Description)
-    except (OSError, msgspec.MsgspecError) as error:
+        description = msgspec.yaml.decode(text := path.read_bytes(), type=Description)
+        _refuse_repeated_keys(yaml.compose(text, yaml.SafeLoader))
+    except (OSError, msgspec.MsgspecError, BadRequest) as error:
         raise BadRequest(f"cannot read the description {path}: {error}") from error
+    return description
+
+
+def _refuse_repeated_keys(node: yaml.Node) -> None:
+    """YAML takes the last, so a site that was pasted and not renamed would replace the first."""
+    if isinstance(node, yaml.MappingNode):
+        seen = set()
+        for key, value in node.value:
+            if key.value in seen:
+                raise BadRequest(f"{key.value} is given twice, at line {key.start_mark.line + 1}")
+            seen.add(key.value)
+            _refuse_repeated_keys(value)
+    elif isinstance(node, yaml.SequenceNode):
+        for item in node.value:
+            _refuse_repeated_keys(item)

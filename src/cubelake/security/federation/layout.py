@@ -21,6 +21,14 @@ from cubelake.security.provider import check_config
 
 Process = GatewayConfig | NodeConfig | MemberConfig
 ETCD_MEMBERS = 3
+# From a machine's first port on, each role's first process has its own. So their ports do not
+# depend on the order of their arrival, which a folder from a backup may not know.
+OWN_PORTS: dict[type, range] = {
+    GatewayConfig: range(2),
+    NodeConfig: range(2, 3),
+    MemberConfig: range(3, 6),
+}
+FURTHER_PORTS = 6
 
 
 class _Machine(NamedTuple):
@@ -130,11 +138,14 @@ class _Planner:
 
     def _ports(self, kind: type, name: str, host: str) -> dict[str, int]:
         kept = self._kept.get((name, host), {})
-        return {field: kept.get(field) or self._free_port(host) for field in _port_fields(kind)}
+        return {
+            field: kept.get(field) or self._free_port(kind, host) for field in _port_fields(kind)
+        }
 
-    def _free_port(self, host: str) -> int:
-        taken = self._taken[host]
-        port = next(p for p in itertools.count(self._description.first_port) if p not in taken)
+    def _free_port(self, kind: type, host: str) -> int:
+        taken, first = self._taken[host], self._description.first_port
+        offsets = itertools.chain(OWN_PORTS[kind], itertools.count(FURTHER_PORTS))
+        port = next(first + offset for offset in offsets if first + offset not in taken)
         taken.add(port)
         return port
 
