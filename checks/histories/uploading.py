@@ -186,7 +186,8 @@ def _first_day(run: Run, call: Call, versions: Versions) -> int:
     def is_constant(key: Key) -> bool:
         others = [one.key for one in run.live()] + list(versions)
         alone = all(other.day == key.day for other in others if other[:2] == key[:2])
-        return alone and readable.get(key) == versions[key]
+        is_last = all(other.day <= key.day for other in others)  # Rule 1 then takes its step.
+        return alone and not is_last and readable.get(key) == versions[key]
 
     days = [key.day for key in versions if not is_constant(key)]
     if not days and any(
