@@ -1,6 +1,6 @@
 # A parameter that stops early in one of two forecasts is called whole
 
-**Status.** Open.
+**Status.** Partly fixed. It stays open for a forecast that is not the newest.
 
 **Found by.** A model testing the clients and connectors.
 
@@ -8,6 +8,8 @@
 
 **Cause.** By reading: each parameter's steps are inferred for each time of day, so the short forecast sets its own schedule. `_further_leads` in `query/completeness/timetable.py` compares a parameter with the rest of its run only if it has a single forecast.
 
-**Fix.** None yet. Also compare them for a forecast that is the only one at its time of day.
+**Fix.** In the newest forecast, a parameter is due at every step that it has in other forecasts and that its run has reached. For an earlier one, a site would have to tell how far each of its forecasts went, which was not tried.
 
-**Tests.** `tests/client/test_short_forecasts.py`, as an expected failure.
+**Cost.** None.
+
+**Tests.** `tests/client/test_short_forecasts.py`. The case of an earlier forecast is expected to fail.

@@ -1,6 +1,6 @@
 # `param=all` omits a declared variable once it has no readable step
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** a model testing the storage core.
 
@@ -10,6 +10,8 @@ The promise: a declared schedule counts on any dates that you give, and a variab
 
 **Cause.** By reading, `Families.idle` in `query/completeness/members.py` lets `all` mean what is stored, and such a row is judged only for its holes. `holes` finds none in a series that has no live step, and its declaration is not looked at.
 
-**Fix.** None yet. Keep a variable due where it is declared, or has withdrawn fields in live steps. A writer who has dropped it for good can declare it `irregular`.
+**Fix.** A variable with no live step is due where it was declared, between its run's first and last live step. One that declared nothing may have ended on purpose, and the lake cannot tell.
+
+**Cost.** `param=all` is refused for a run whose declared variable was withdrawn or has stopped, until its dates are declared `irregular`.
 
 **Tests.** `tests/cluster/reading/test_variables_that_have_gone.py`.

@@ -7,7 +7,7 @@ from tests import gribs
 from tests.client.test_grid_file_versions import outcome
 from tests.client.test_open_doubts import known_to_fail
 
-OWN_SCHEDULE = known_to_fail("the only forecast at its time of day sets each parameter's steps")
+OWN_SCHEDULE = known_to_fail("a forecast that is alone at its time sets each parameter's steps")
 
 
 @pytest.fixture(scope="module")
@@ -15,8 +15,11 @@ def lake(make_module_cluster):
     return make_module_cluster(sites=("kestrel",), nodes=1, copies=1).connect()
 
 
-@pytest.mark.parametrize("times", [[1200], pytest.param([0, 1200], marks=OWN_SCHEDULE)])
-def test_a_last_step_that_only_another_parameter_has_is_missing(lake, times):
+@pytest.mark.parametrize(
+    ("times", "lost"),
+    [([1200], -1), ([0, 1200], -1), pytest.param([0, 600, 1200], 19, marks=OWN_SCHEDULE)],
+)
+def test_a_last_step_that_only_another_parameter_has_is_missing(lake, times, lost):
     run = {"class": "rd", "expver": f"000{len(times)}"}
     held = [
         {"dataTime": time, "step": step, "paramId": param}
@@ -24,6 +27,7 @@ def test_a_last_step_that_only_another_parameter_has_is_missing(lake, times):
         for step in range(0, 25, 6)
         for param in (151, 167)
     ]
-    lake.ingest([gribs.message(run | keys) for keys in held[:-1]])
+    del held[lost]
+    lake.ingest([gribs.message(run | keys) for keys in held])
     request = run | {"param": "2t/msl", "time": "all", "step": "0/to/24", "area": "50/0/40/10"}
     assert isinstance(outcome(lambda: lake.extract(request)), cubelake.Incomplete)

@@ -1,12 +1,9 @@
 """A variable stays due when the last of its readable steps expires."""
 
-import pytest
-
 from tests.lake import BOX, Simulation, eventually
 from tests.skipping import BRIEF, SkippingCluster
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`all` leaves out what has no step")
 def test_a_declared_variable_is_still_missing_once_its_older_steps_have_expired(make_cluster):
     cluster = make_cluster(SkippingCluster, nodes=1, copies=1)
     lake, run = cluster.connect(), Simulation("g001")

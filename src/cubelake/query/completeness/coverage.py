@@ -19,7 +19,7 @@ from cubelake.query.completeness.compact import TimeBox, boxes, spell_product
 from cubelake.query.completeness.timetable import ANY, Timetable, days_between
 from cubelake.query.completeness.valid_times import ValidTimes
 from cubelake.query.match.timelines import among, united
-from cubelake.query.parse.spelling import shorten
+from cubelake.query.parse.spelling import FIRST_DAY, LAST_DAY, shorten
 from cubelake.query.request import CALENDAR_AXES, Request, Timing
 from cubelake.query.schedules.rules import axis_of
 from cubelake.query.selection import ALL, Axis, column, day_column, days_of_years, first_days
@@ -128,16 +128,21 @@ class _Asked:
     def holes(self) -> Moments:
         """The scheduled times between its run's first and last live step that it lacks."""
         series = self._series
-        if not series.ends:
+        if not (ends := series.ends or (series.schedule.declared and series.run_ends)):
             return NOTHING
         dates, times, steps = self._axes()
-        low, high = dates.bounds
-        low, high = max(low, series.ends[0][0] // DAY), min(high, series.ends[1][0] // DAY)
+        low, high = dates.bounds if series.ends or self._gives_dates else (FIRST_DAY, LAST_DAY)
+        low, high = max(low, ends[0][0] // DAY), min(high, ends[1][0] // DAY)
         if low > high:
             return NOTHING
-        due = self._masked(series.scheduled(Axis(spans=((low, high),)), times, steps))
+        days = Axis(spans=((low, high),))
+        due = self._masked(series.scheduled(days, times, steps, declared=not series.ends))
         lacking = series.undelivered(due)
-        return lacking[series.are_within_ends(lacking)]
+        if series.ends:
+            return lacking[series.are_within_ends(lacking)]
+        # With no live step of its own, only what was declared is due.
+        order = lacking.sortable()
+        return lacking[(complex(*ends[0]) <= order) & (order <= complex(*ends[1]))]
 
     def report(self, lacking: Moments) -> Coverage:
         series = self._series

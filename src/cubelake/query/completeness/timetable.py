@@ -82,6 +82,12 @@ class Timetable:
         """The first and last live step of its run, or None if it has no live step itself."""
         return self._widened(self._run) if self.own_ends else None
 
+    @cached_property
+    def run_ends(self) -> tuple[Moment, Moment] | None:
+        """Those of the variables in its run that are dated as it is, whatever it has itself."""
+        alike = [span for span in self._run if span.dating == digest(self.dating)]
+        return (min(one.first for one in alike), max(one.last for one in alike)) if alike else None
+
     def are_within_ends(self, moments: Moments) -> Flags:
         """Variables that are dated otherwise only prove what lies wholly between their steps.
 
@@ -122,7 +128,7 @@ class Timetable:
                         moments_of(bases, leads[steps.contains(leads)])
                         for leads in (rule.steps.listed, self._further_leads(rule))
                     )
-                    parts += [rule.within_reach(own), further]
+                    parts += [rule.within_reach(own), further, self._reached_by_others(rule, own)]
         return united(parts)
 
     def named(self, dates: Axis, times: Axis, steps: Axis) -> Moments:
@@ -239,6 +245,13 @@ class Timetable:
         if not (self._run and (self.interval or self.schedule.declared)):
             ends = [end for end in ends if end[0] in (self.own_ends[0][0], self.own_ends[1][0])]
         return min([*self.own_ends, *ends]), max([*self.own_ends, *ends])
+
+    def _reached_by_others(self, rule: Rule, moments: Moments) -> Moments:
+        """Forecasts may differ in length, but the parameters of the newest one may not."""
+        if not (rule.longest_steps and self.ends):
+            return moments[:0]
+        base, lead = self.ends[1]
+        return moments[(moments.base == base) & (moments.lead <= lead)]
 
     def _further_leads(self, rule: Rule) -> Ints:
         """Those of a lone forecast that its run has reached, and it has not.
