@@ -47,8 +47,19 @@ def test_what_may_mean_two_things_is_refused(tmp_path, text, cause):
         load_feature(path)
 
 
-def test_a_latitude_that_ends_in_seconds_is_not_south(tmp_path):
-    (path := tmp_path / "a.csv").write_text("name,lat,lon\nParis,48d30m00s,2.35")
+@pytest.mark.parametrize("form", ['0.00" West"', '0.00" deg W"', '0.00"ºW"'])
+def test_a_cell_format_may_spell_its_side_out(tmp_path, form):
+    book = openpyxl.Workbook()
+    for row in (["name", "lat", "lon"], ["New York", 40.71, 74.01]):
+        book.active.append(row)
+    book.active["C2"].number_format = form
+    book.save(path := tmp_path / "a.xlsx")
+    assert_read_as(path, [[40.71, -74.01]])
+
+
+@pytest.mark.parametrize("latitude", ["48d30m00s", "48°30'00s"])
+def test_a_latitude_that_ends_in_seconds_is_not_south(tmp_path, latitude):
+    (path := tmp_path / "a.csv").write_text(f"name,lat,lon\nParis,{latitude},2.35", "utf-8")
     assert_read_as(path, [[48.5, 2.35]])
 
 

@@ -15,7 +15,7 @@ ANGLE = re.compile(
 )
 _PARTS = "degrees", "minutes", "seconds"
 _TYPOGRAPHY = str.maketrans("\u2212\u2013\u2032\u2019\u2033\u201d\u00ba\u02da", "--''\"\"°°")
-_SECONDS = re.compile(r"(m\s*[\d.,]+\s*)s")  # as in 48d51m36s
+_SECONDS = re.compile(r"([m']\s*[\d.,]+)s")  # as in 48d51m36s
 DECIMAL = re.compile(r"-?[0-9]+([.,][0-9]+)?")
 _DATE = re.compile(r"\d{4}-\d\d-\d\d.*")
 UNSAVED = "a formula without a saved value: open the workbook in a spreadsheet, and save it"

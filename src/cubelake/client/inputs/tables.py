@@ -12,7 +12,7 @@ from cubelake.client.inputs.stations import Rows, has_header
 from cubelake.errors import BadRequest
 from cubelake.host.extras import naming_extras
 
-_SIDE_IN_FORMAT = re.compile(r'"[°º ]*([NSEW])"|\\([NSEW])')
+_SIDE_IN_FORMAT = re.compile(r'"[°º ]*(?:deg\w* )?([NSEW])(?:orth|outh|ast|est)?"|\\([NSEW])')
 
 
 def is_frame(value: Any) -> bool:

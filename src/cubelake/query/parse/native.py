@@ -47,6 +47,8 @@ def plain_times(raw: Any) -> Any:
     if isinstance(raw, slice):
         ends = [".." if end is None else plain_times(end) for end in (raw.start, raw.stop)]
         return slice(ends[0], ends[1], raw.step)
+    if isinstance(raw, np.datetime64) and raw.dtype < "M8[D]":
+        raise BadRequest(f"valid={raw} is no day or time: give its first and last day")
     if isinstance(raw, datetime) or (isinstance(raw, np.datetime64) and raw.dtype > "M8[D]"):
         text = _scalar(raw)
         return text if "T" in text else text + "T00:00:00"
