@@ -30,6 +30,12 @@ HISTORIES = (
     # The same bytes go to a second site: beside new fields, and while the first is silent.
     "ingest params=165 site=orca; ingest site=lynx again; withdraw days=3 site=orca",
     "ingest site=orca; cut site=orca; ingest site=lynx again; heal; withdraw days=3 site=orca",
+    # They come again after a restart had hidden them, and so are a new version.
+    "ingest days=2/3 site=kestrel; ingest days=2 site=orca supersede;"
+    "ingest days=3 site=orca attempt=2 again; ingest days=3 site=kestrel attempt=3",
+    # A copy is reinstated beside the same bytes, which its source has saved again.
+    "ingest days=3 site=orca; copy site=kestrel; withdraw;"
+    "ingest params=167 days=3 site=orca again; reinstate; ingest days=3 site=orca attempt=1",
 )
 
 

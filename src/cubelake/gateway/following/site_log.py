@@ -62,14 +62,14 @@ class Log:
         return dict(np.frombuffer(self.source.checksums, "<u4").reshape(-1, 2).tolist())
 
     @cached_property
-    def _sent(self) -> dict[int, Entry]:
+    def sent(self) -> dict[int, Entry]:
         return {entry.number: entry for entry in self.source.entries}
 
     def next_of(self, moment: Moment) -> Entry | None:
         """The step's next change. It returns None, and asks for more, if that has not been sent."""
         number = next(self.coming(moment)).number
-        self.is_short |= number not in self._sent
-        return self._sent.get(number)
+        self.is_short |= number not in self.sent
+        return self.sent.get(number)
 
     def unpack(self, wanted: Collection[Moment]) -> None:
         """Takes in these steps, and the latest other one that stands. The source is `in_full`."""

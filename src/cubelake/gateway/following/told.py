@@ -140,6 +140,8 @@ class Told:
         A copy covers no original, since it may have been heard too early.
         """
         new = self._of_new_version(moment, deed)
+        if deed.act == Act.REINSTATE:  # Its version does not matter if it goes again.
+            new -= log.hidden_next(moment, new, deed.number)
         doubted = deed.variables if deed.act == Act.SAVE else NONE
         held = ((k, k.holding(moment) - (doubted & k.copies(moment))) for k in self._others(log))
         return NONE.union(*(own - other.hidden_next(moment, own & new) for other, own in held))

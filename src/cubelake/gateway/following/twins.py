@@ -7,7 +7,7 @@ of their steps, so only if both sites saved the step with the same fields.
 import itertools
 
 from cubelake.catalog.simulations.whole_log import Act
-from cubelake.gateway.following.site_log import NONE, Deed, Log, Variables
+from cubelake.gateway.following.site_log import HIDES, NONE, Deed, Log, Variables
 from cubelake.model.moments import Moment
 
 
@@ -33,12 +33,13 @@ def _served(other: Log, first: Deed, log: Log, twin: Deed, moment: Moment) -> Va
     A wrong clock does no harm here, since the bytes are the same.
     """
     staying, served = first.variables & twin.variables, NONE
-    later = (deed for deed in log.deeds[moment] if deed.number > twin.number)
-    superseded = NONE.union(*(deed.variables for deed in later if deed.act == Act.SUPERSEDE))
+    saved = log.sent.get(twin.number)
     for deed in (one for one in other.deeds[moment] if one.number > first.number):
         own, staying = staying & deed.variables, staying - deed.variables
-        if deed.act == Act.WITHDRAW and deed.at > twin.at:
-            served |= own
-        elif deed.act == Act.SUPERSEDE and not other.heard.has(deed.number):
-            served |= own & superseded  # Otherwise the twin is what replaced it.
+        end = other.sent.get(deed.number)
+        if saved and end and not end.ordered_at:  # An attempt hid it, and only orders have times.
+            is_later = deed.act == Act.SUPERSEDE and saved.epoch < end.epoch
+        else:
+            is_later = deed.act in HIDES and twin.at < deed.at
+        served |= own if is_later else NONE
     return served | (staying & other.readable(moment))
