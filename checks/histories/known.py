@@ -22,8 +22,8 @@ class Case(NamedTuple):
     example: str
 
 
-def _repeated_a_silent_site_in_another_step(scene: Scene) -> bool:
-    """The same bytes went to two sites, the second time behind a cut and among other fields."""
+def _repeated_a_silent_site(scene: Scene) -> bool:
+    """The same bytes went to a second site behind a cut, and no checksum shows that."""
 
     def was_silent(site: str, call: int) -> bool:
         cuts = [one for one in scene.history[:call] if one.kind in ("cut", "heal")]
@@ -38,7 +38,7 @@ def _repeated_a_silent_site_in_another_step(scene: Scene) -> bool:
         (one.key, one.version) == (other.key, other.version)
         and one.batch > other.batch
         and was_silent(other.site, one.batch)
-        and step_of(one) != step_of(other)
+        and (step_of(one) != step_of(other) or "expired" in (one.state, other.state))
         for one in held
         if one.key in scene.found.keys
         for other in held
@@ -55,7 +55,7 @@ CASES = [
     Case(
         "a silent site's field that is uploaded again among others is announced again",
         "subscriber",
-        _repeated_a_silent_site_in_another_step,
+        _repeated_a_silent_site,
         "ingest params=165 site=orca; cut site=orca; ingest site=lynx again; heal;"
         "withdraw days=3 site=orca",
     ),

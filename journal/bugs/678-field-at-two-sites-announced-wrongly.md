@@ -22,8 +22,8 @@ nothing. An upload that could not ask the other site is known by its steps' chec
 (`gateway/following/twins.py`). Going by times alone was dropped, since a wrong clock could then hide
 a correction.
 
-It stays open if that upload's step has other fields than the silent site's, since a checksum is of a
-whole step. Such fields are repeated, and not skipped. Marking them once the sites have compared
+It stays open if that upload's step has other fields than the silent site's, or if either has expired,
+since a checksum is of a whole step and goes with it. Such fields are repeated, and not skipped. Marking them once the sites have compared
 their bytes was rejected: both sites compare, and an original that is marked would hide a correction.
 
 **Cost.** Ranges of steps in the catalog, for each set of variables. The digests were compared
