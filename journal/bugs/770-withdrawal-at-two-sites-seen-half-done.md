@@ -10,6 +10,8 @@ The promise: a request sees each step whole or not at all (B3).
 
 **Cause.** By reading, `Amender._record` applies the order at its own site first, and then spreads it. An answer checks that its sites agree about attempts, but not that both have obeyed one withdrawal.
 
-**Fix.** None yet. Have a site that has not yet heeded a withdrawal, which another site's result shows, catch up and be read again, as for a claim.
+**Fix.** One was tried and undone. An order for several sites was made urgent, so that a site which had not obeyed it was told, and read again.
+No read then had half a step, in 116. But while days were withdrawn in quick succession, 9 of 40 reads called a live site unreachable, which is [695](695-withdrawals-make-a-site-unreachable.md) again.
+That is worse, since the half step is at least listed. Reading the lagging site as of the entry at which it heeded the other's orders might serve both, and was not tried.
 
 **Tests.** `tests/cluster/simulations/test_withdrawing_a_split_step.py`.
