@@ -16,4 +16,4 @@ A node that returns empty under a name that the site once had is not new. If suc
 
 **Cost.** A site takes no changes while only nodes that it has never enrolled answer. That matters only if every live node is renamed while another is dead, and the refusal says what to do. Each commit makes a set of the enrolled nodes' names.
 
-**Tests.** `tests/operations/test_growing_a_small_site.py`, and the last three in `tests/catalog/test_log_replicas.py`.
+**Tests.** `tests/operations/test_growing_a_small_site.py`, and those of new nodes in `tests/catalog/test_log_replicas.py`.

@@ -12,7 +12,10 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.view import View
 from cubelake.config import NodeConfig, Settings
 from cubelake.errors import Unavailable
+from cubelake.flow.hedging import HedgeBudget
+from cubelake.gateway.writing.deposits import permit
 from cubelake.membership.editions import Edition
+from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import Enrolled
 from cubelake.transport import Credentials, Peer
@@ -198,3 +201,19 @@ def test_new_nodes_do_not_vouch_for_those_that_they_have_just_replaced(last_had,
         for name in names.split()
     ]
     assert bool(log_replicas.doubt_rebuild(standings, state)) == is_doubted
+
+
+def test_a_node_whose_heartbeat_is_late_is_asked_for_neither_an_entry_nor_a_permit(monkeypatch):
+    asked = []
+
+    async def call(peer, *_):
+        asked.append(peer.name)
+        return bytes(16)
+
+    monkeypatch.setattr(Peer, "call", call)
+    monkeypatch.setattr(Peer, "ask", call)
+    monkeypatch.setattr(NodeLink, "is_late", lambda node: node.name == "a1")
+    log_replicas, _ = site_of("a1 b1 c1 d1")
+    asyncio.run(log_replicas.save_entry(1, Mark(0, 0), b"entry"))
+    asyncio.run(permit([*log_replicas._nodes.all.values()], 1, HedgeBudget()))
+    assert asked == ["b1", "c1", "d1", "b1"]

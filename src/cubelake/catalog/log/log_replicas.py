@@ -324,7 +324,7 @@ class LogReplicas:
             (node for node in candidates if node.up),
             key=lambda node: (
                 node.name in draining,
-                node.is_overdue,
+                node.is_overdue or node.is_late(),
                 node.domain in slow,
                 node.lag,
             ),

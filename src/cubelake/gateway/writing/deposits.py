@@ -41,7 +41,8 @@ _DATA_AT = 16 + len(_SECTIONS) + 5
 
 async def permit(nodes: list[NodeLink], size: int, budget: HedgeBudget) -> Permit:
     """For the first of the nodes, unless that one is late."""
-    attempts = [partial(_permit_at, node, size) for node in nodes]
+    prompt_first = sorted(nodes, key=NodeLink.is_late)
+    attempts = [partial(_permit_at, node, size) for node in prompt_first]
     return await first_of(attempts, NEXT_NODE_AFTER, budget)
 
 
