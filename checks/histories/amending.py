@@ -21,10 +21,12 @@ def withdraw(run: Run, call: Call) -> None:
 
 
 def _free(run: Run, step: list[Held], named: list[Held]) -> None:
-    """Fields of one time that were saved apart may count as one step or as several."""
+    """Members of one time that were saved apart may count as one step or as several."""
     left = {one.batch for one in step if one.state == "live"}
+    members = {one.key.member for one in step if one.state == "live"}
     for one in step:
-        if one.state != "expired" and one.batch not in left:
+        is_kept = one.state == "withdrawn" and one.key.member in members
+        if one.state != "expired" and one.batch not in left and not is_kept:
             one.before_free = one.before_free or (one.least, one.most)
             one.least = min(one.least, run.now + 1)
             if not left and one in named and one.state == "withdrawn":

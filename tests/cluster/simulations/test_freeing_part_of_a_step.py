@@ -2,14 +2,11 @@
 
 import contextlib
 
-import pytest
-
 from cubelake import NotFound
 from tests.lake import Simulation, eventually
 from tests.skipping import BRIEF, SkippingCluster
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a correction counts as another step")
 def test_a_withdrawn_field_is_kept_while_its_step_has_a_corrected_one(make_cluster):
     cluster = make_cluster(SkippingCluster, nodes=1, copies=1, settings={"keep_aside": 600})
     lake, run, witness = cluster.connect(), Simulation("f001"), Simulation("f002")

@@ -29,6 +29,7 @@ from cubelake.catalog.state.veils import (
 from cubelake.model.arrays import Flags, Ints, without
 from cubelake.model.moments import Moment, Moments
 from cubelake.simulations import copies
+from cubelake.simulations.attempts import member_of
 from cubelake.simulations.record import FieldSelection, RunName, Withdrawal
 
 SAVED_AGAIN = "withdrawn, and then saved again"
@@ -107,8 +108,29 @@ def _carry_out(
     hide(state, selections, order.kind, order.reason, epoch, order.stamp)
     for stream, own in _by_stream(state, selections) if order.free_at else ():
         steps = steps_in(own)
-        stream.shorten(without(steps, stream.unhidden(None, steps)), order.free_at)
+        steps = without(steps, stream.unhidden(None, steps))
+        if state.tables.format >= 4 and len(steps):
+            steps = without(steps, _go_on_beside(state, stream, steps))
+        stream.shorten(steps, order.free_at)
         state.note_change(stream)
+
+
+def _go_on_beside(state: State, stream: Stream, steps: Ints) -> Ints:
+    """Those with a withdrawn field whose member has a readable one then, in another stream."""
+    ends = stream.moment(int(steps[0])), stream.moment(int(steps[-1]))
+
+    def by_member(own: Stream) -> Iterator[tuple[set[int], int]]:
+        for alike in own.alike(own.schema.variables.tolist()):
+            yield {member_of(state.tables.variables[n].variable) for n in alike}, alike[0]
+
+    found, groups = [steps[:0]], list(by_member(stream))
+    for other in numbering.streams_of(state, stream.simulation).reaching(*ends, HIDDEN):
+        for theirs, variable in by_member(other) if other is not stream else ():
+            times = other.moments(other.readable(variable, other.steps_between(*ends))).sortable()
+            for own in (own for members, own in groups if members & theirs):
+                withdrawn = stream.in_state(WITHDRAWN, own, steps)
+                found.append(withdrawn[np.isin(stream.moments(withdrawn).sortable(), times)])
+    return np.unique(np.concatenate(found))
 
 
 def hide(
