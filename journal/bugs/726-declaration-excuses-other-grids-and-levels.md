@@ -13,6 +13,6 @@ The promise: a declaration holds only for what it names, and no answer is silent
 
 **Fix.** `declare` keeps every key of its selector, and the command in a refusal names the grid that the request named. An upload's schedule holds for the members, levels and grids that it sends or lists. Only if the run has no others of those parameters, and no other site, does it also hold for those to come, as programs that give it once rely on.
 
-**Cost.** A job that gave one member's upload a new schedule for all members must list them in it, or call `declare`. An upload with a schedule that is new reads the run's variables once.
+**Cost.** A job that gave one member's upload a new schedule for all members must list them in it, or call `declare`. An upload with a schedule that is new reads the run's variables once. Where each of 50 members gave each day its own schedule, merging the record first took 0.25 s of CPU an upload, and orders are now compared only with those for the same keys.
 
 **Tests.** `tests/cluster/reading/test_declared_schedules.py`.

@@ -1,5 +1,8 @@
 """The schedules that writers have declared for a simulation, as its record holds them."""
 
+from collections import defaultdict
+from itertools import chain
+
 import msgspec
 
 from cubelake.model.field import Variable
@@ -23,6 +26,10 @@ class Order(msgspec.Struct, frozen=True, array_like=True):
         if not fits(self.keys, variable):
             return Declarations()
         return declarations_for(self.parts, variable, self.issued)
+
+    @property
+    def packed_keys(self) -> bytes:
+        return msgspec.msgpack.encode(self.keys, order="deterministic")
 
     @property
     def is_for_good(self) -> bool:
@@ -56,8 +63,11 @@ def merge(one: bytes, other: bytes, site_format: int = 4) -> bytes:
     if one == other or not (one and other):
         return one or other
     distinct = {(order.issued, pack([order])): order for order in orders_in(one) + orders_in(other)}
-    kept: list[Order] = []
-    for _, order in sorted(distinct.items()):
-        kept = [*(earlier for earlier in kept if not order.replaces(earlier)), order]
+    ranked = [order for _, order in sorted(distinct.items())]
+    by_keys: defaultdict[bytes, list[int]] = defaultdict(list)
+    for at, order in enumerate(ranked):
+        alike = by_keys[order.packed_keys]
+        alike[:] = [*(earlier for earlier in alike if not order.replaces(ranked[earlier])), at]
+    kept = [ranked[at] for at in sorted(chain(*by_keys.values()))]
     places = sorted(range(len(kept)), key=lambda at: site_format >= 4 and kept[at].is_for_good)
     return pack([kept[at] for at in sorted(places[-MOST_ORDERS:])])

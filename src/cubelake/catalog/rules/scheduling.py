@@ -16,10 +16,11 @@ from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints, without
 from cubelake.model.moments import DAY, Moment
 from cubelake.query import Schedule
+from cubelake.query.parse.schedules import fits
 from cubelake.query.schedules.declared import Declarations
 from cubelake.query.schedules.steps import pack_set, unpack_set
 from cubelake.simulations.record import RunName
-from cubelake.simulations.schedules import Order, orders_in
+from cubelake.simulations.schedules import Order, orders_in, pack
 
 FEW_DECLARATIONS = 64  # of a variable. Before format 4, it kept no more.
 MOST_REDECLARED = 4096  # An older snapshot is judged by the earliest declarations that are left.
@@ -62,8 +63,8 @@ def learn(state: State, run: RunName, packed: bytes, known: bytes) -> None:
     schemas = {s.schema for s in streams if simulations[s.source].project == run.project}
     numbers = sorted({number for schema in schemas for number in schema.variables.tolist()})
     own = [n for n in numbers if simulation_name(state.tables.variables[n].variable) == run.name]
-    old = orders_in(known)
-    _follow(state, own, [order for order in orders_in(packed) if order not in old])
+    old = {pack([order]) for order in orders_in(known)}
+    _follow(state, own, [order for order in orders_in(packed) if pack([order]) not in old])
 
 
 def adopt(state: State, stream: Stream, newcomers: list[int]) -> None:
@@ -76,10 +77,13 @@ def adopt(state: State, stream: Stream, newcomers: list[int]) -> None:
 
 
 def _follow(state: State, variables: list[int], orders: list[Order]) -> None:
+    knowns, fitting = state.tables.variables, dict[bytes, list[int]]()
     for order in orders:
+        if (keys := order.packed_keys) not in fitting:
+            fitting[keys] = [n for n in variables if fits(order.keys, knowns[n].variable)]
         alike: defaultdict[Declarations, list[int]] = defaultdict(list)
-        for number in variables:
-            alike[order.for_variable(state.tables.variables[number].variable)].append(number)
+        for number in fitting[keys]:
+            alike[order.for_variable(knowns[number].variable)].append(number)
         for declarations, numbers in alike.items():
             if declarations:
                 declare(state, numbers, declarations)
