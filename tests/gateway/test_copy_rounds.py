@@ -19,7 +19,7 @@ def test_only_other_bytes_that_stay_end_a_copy(monkeypatch, conflicts):
     offers = [{"orca": SimpleNamespace(simulation="run", project="", turn=n)} for n in range(3)]
     copier._next_offers = AsyncMock(side_effect=[*offers, {}])
     copier._round = AsyncMock(side_effect=[*[Conflict("other bytes")] * conflicts, None])
-    copier._prepare = copier._declare = AsyncMock()
+    copier._prepare = copier._declare = copier._copy_spacing = AsyncMock()
     work = copier.copy(StepQuery("run"), None, "ana", done)
     if conflicts == 2:
         asyncio.run(work)

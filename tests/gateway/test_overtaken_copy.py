@@ -28,7 +28,8 @@ def test_a_step_that_expires_under_a_copy_does_not_fail_the_call(monkeypatch, fa
     copier = target.Copier(AsyncMock(), AsyncMock(), None, None, Mock(), None)
     both, one_left = ({"orca": SimpleNamespace(simulation="run", left=n)} for n in (2, 1))
     copier._next_offers = AsyncMock(side_effect=[both, one_left, {}])
-    copier._round, copier._declare = AsyncMock(side_effect=[failure(), None]), AsyncMock()
+    copier._round = AsyncMock(side_effect=[failure(), None])
+    copier._declare = copier._copy_spacing = AsyncMock()
     done = SimpleNamespace(simulations=["run"], finished=False)
     asyncio.run(copier.copy(None, None, "ana", done))
     assert done.finished and copier._round.await_args.args[0] == one_left
