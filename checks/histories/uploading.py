@@ -219,6 +219,7 @@ def _take(run: Run, call: Call, step: Step, attempt: int, versions: Versions) ->
 
 def _store(run: Run, call: Call, versions: Versions) -> None:
     assert call.site
+    corrections = []
     for key, version in versions.items():
         same = [one for one in run.held if one.key == key and one.state in ("live", "withdrawn")]
         old = [one for one in same if one.state == "live" and one.version != version]
@@ -235,8 +236,9 @@ def _store(run: Run, call: Call, versions: Versions) -> None:
             run.held.append(mine)
         mine.most = max([mine.most, *(one.most for one in old)])
         run.keep(mine, max([call.expires, *(one.least for one in old)]))
-        if old:
-            _keep_the_rest(run, mine, call.expires)
+        corrections += [mine] * bool(old)
+    for one in corrections:  # only now, since what this call replaces is not kept with the rest
+        _keep_the_rest(run, one, call.expires)
 
 
 def _keep_the_rest(run: Run, correction: Held, expires: int) -> None:
