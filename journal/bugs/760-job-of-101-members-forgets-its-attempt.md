@@ -16,4 +16,4 @@ The promise: a replaced job gets `Conflict` even if it names no attempt (M3, M4)
 
 **Still open.** A job still forgets if it goes round more than 50 runs or forecasts with over 100 members in all, or if a forgotten member is restarted with a number that the job has used for another.
 
-**Tests.** `tests/cluster/writing/test_knowing_a_writer.py`.
+**Tests.** `tests/cluster/writing/test_knowing_a_writer.py`, which also shows both open cases.

@@ -1,6 +1,6 @@
 # Other bytes are acknowledged as `replayed` under a withdrawn upload's key
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** a model testing the storage core.
 
@@ -10,6 +10,8 @@ The promise: `replayed` means that the same bytes were there already, and are re
 
 **Cause.** `_pair_up` in `gateway/writing/fields.py` sorts a key that this upload once saved as `gone` without comparing digests, and `receipts` has no status for a hidden step.
 
-**Fix.** None yet. Refuse a key that comes again with other bytes, and give a hidden step a status of its own.
+**Fix.** Such a field is compared with the one that the earlier upload saved, and with the one that is readable now. If it is neither, the upload gets `Conflict`. So does a variable that the earlier upload's step lacked, which was also `replayed` and never saved.
+
+**Cost.** A late try reads the digests of its hidden fields. A first try does no more than before.
 
 **Tests.** `tests/cluster/writing/test_knowing_a_writer.py`.

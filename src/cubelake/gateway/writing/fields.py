@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.simulations.sparing import job_code
 from cubelake.catalog.state.indexed import Saved
+from cubelake.catalog.state.stream import EXPIRED
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
@@ -76,6 +77,8 @@ class Sorting:
     differing: list[UploadedField] = field(default_factory=list)
     # Saved in that step by an earlier try at this upload, and since expired or hidden.
     gone: dict[UploadedField, tuple[str, int]] = field(default_factory=dict)
+    # The steps of those among them whose bytes can no longer be read.
+    unreadable: set[tuple[str, int]] = field(default_factory=set)
     lost: list[tuple[Address, Saved]] = field(default_factory=list)  # a copy that was sent again
     # The saved fields among all those that are lost, and may have had other bytes.
     unknown: dict[tuple[int, Moment], Saved] = field(default_factory=dict)
@@ -126,6 +129,8 @@ async def sort_out(
     view, sorting = catalog.view, Sorting()
     may_correct = terms.replace or (terms.supersede and terms.attempt is not None)
     pairs = _pair_up(view, fields, terms.upload, sorting)
+    if sorting.gone:
+        await _compare_gone(view, reader, sorting)
     sides = [(_source(one), _source(other)) for one, other in pairs]
     addresses = sorted({side for pair in sides for side in pair if isinstance(side, tuple)})
     digests = dict(zip(addresses, await reader.digests(addresses), strict=True))
@@ -152,6 +157,27 @@ async def sort_out(
             sorting.replayed.append((one, other))
     await _find_lost(reader, sorting, digests)
     return sorting
+
+
+async def _compare_gone(view: View, reader: FieldReader, sorting: Sorting) -> None:
+    """Refuses an upload that has an earlier one's key, and is known not to be a try at it."""
+    then, now = dict[UploadedField, Address | None](), dict[UploadedField, Address]()
+    for one, (name, sequence) in sorting.gone.items():
+        if (stream := view.stream(name)) and stream.expiry(sequence) != EXPIRED:
+            then[one] = stream.address(one.variable, sequence)
+        if saved := view.locate(*one.key):
+            now[one] = saved.address
+    addresses = sorted(filter(None, {*then.values(), *now.values()}))
+    digests = dict(zip(addresses, await reader.digests(addresses), strict=True))
+    for one, sent in zip(sorting.gone, await digests_of(reader, [*sorting.gone]), strict=True):
+        if one in now and sent and digests[now[one]] == sent:
+            continue
+        sorting.unreadable.add(sorting.gone[one])
+        if one in then and not ((old := then[one]) and digests[old] in (sent, None)):
+            raise Conflict(
+                f"an earlier upload had this Idempotency-Key, and not these bytes for"
+                f" {key_of(view, one)}. Nothing was saved: give each new upload a key of its own"
+            )
 
 
 def _in_known_parts(pairs: list[tuple[UploadedField, UploadedField | Saved]]) -> list[Address]:
