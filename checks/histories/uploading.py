@@ -94,7 +94,7 @@ def _save(run: Run, call: Call, versions: Versions, job: Job) -> None:
     for member, claim in claims.items() if call.attempt is None else ():
         job.opened[member], at = claim.attempt, (member, claim.attempt)
         job.last_days[at] = max(*call.days, job.last_days.get(at, 0))
-        if not claim.further_from or call.kind == "step":
+        if not claim.further_from:
             job.restarts.add(claim.attempt)
 
 
@@ -159,6 +159,10 @@ def _judge(
         anew |= call.days[0] < last or (
             not is_replaced and (call.days[0] == last or goes_back(new))
         )
+    anew |= is_replaced and all(  # 5: It has named those attempts itself.
+        run.attempts.get(_step(key), 0) <= max(earlier, job.attempts.get(key.member, 0))
+        for key in versions
+    )
     joined = 0 if anew else earlier
     attempt = joined or max(run.attempts.values(), default=0) + 1
     sent = {one.key for one in run.live() if call.job in one.sent_by}
@@ -166,6 +170,12 @@ def _judge(
     restart = dict.fromkeys(members, Claim(attempt, 0, gives_up))
     if changed or (joined and (joined in job.restarts or is_replaced)):
         return restart
+    if (
+        joined
+        and call.kind == "step"
+        and {run.attempts.get(_step(k)) for k in versions} == {joined}
+    ):
+        return dict.fromkeys(members, Claim(attempt, call.days[0]))
     new = [key for key in new if not joined or run.attempts.get(_step(key)) != joined]
     absent = [key for key in new if _step(key) not in set(map(_step, readable))]
     behind = [k for k in absent if any(k.member == r.member and k.day < r.day for r in readable)]

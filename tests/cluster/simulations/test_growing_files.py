@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.cluster.simulations.test_simulations import send
 from tests.lake import Simulation
 
 THREE = ["2t", "msl", "10u"]
@@ -47,3 +48,22 @@ def test_its_file_with_other_bytes_restarts_the_run_and_keeps_its_own_files(conn
     run.check_readable(job, range(4), ["2t"])
     new.check_readable(job, range(4), ["msl"])
     assert not list(job.keys(run.request(range(2), ["10u"])))
+
+
+@pytest.mark.parametrize(("expver", "param"), [("g007", "10v"), ("g008", "2t")])
+def test_a_running_models_file_hides_nothing_if_its_steps_only_went_further(connect, expver, param):
+    run, job = Simulation(expver), connect()
+    connect().ingest(run.steps(range(2)))
+    assert [send(job, run, day, supersede=True) for day in (2, 3)] == ["saved"] * 2
+    receipt = job.ingest(run.steps(range(4), [param]), supersede=True)
+    assert (receipt.attempt, receipt.hidden) == (1, [])
+    run.check_readable(job, range(4))
+
+
+def test_a_running_model_that_only_went_further_starts_again_if_it_goes_back(connect):
+    run, job = Simulation("g009"), connect()
+    connect().ingest(run.steps(range(2)))
+    assert [send(job, run, day, supersede=True) for day in (2, 3, 4)] == ["saved"] * 3
+    send(job, Simulation("g009", seed=1), 3, supersede=True)
+    assert not list(job.keys(run.request([4]), partial=True))
+    run.check_readable(job, range(3))

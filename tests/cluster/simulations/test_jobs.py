@@ -151,6 +151,18 @@ def test_a_job_stays_in_its_attempt_while_another_redoes_some_steps(connect):
     assert hidden(second.ingest(new.steps([3]), attempt=1)) == [("orca", 1, 2, date(3))]
 
 
+def test_a_job_changes_no_step_that_has_joined_a_higher_attempt(connect):
+    (old, new), first, second = versions("j041"), connect(), connect()
+    first.ingest(old.steps(range(2)))
+    second.ingest(new.steps([1]), attempt=2)
+    assert second.ingest(new.steps([2])).attempt == 2
+    for late, replace in (old.steps([2], THIRD), False), (old.steps([2]), True):
+        with pytest.raises(cubelake.Conflict, match="replaced this job's attempt 0"):
+            first.ingest(late, replace=replace)
+    assert not first.ingest(new.steps([2], THIRD), attempt=2).hidden
+    new.check_readable(first, [1, 2])
+
+
 def test_one_restart_is_one_attempt_for_all_its_members(connect):
     (old, new), job = versions("j006"), connect()
     connect().ingest(of_members(old, [1, 2], range(3)))

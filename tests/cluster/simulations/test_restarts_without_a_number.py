@@ -29,6 +29,25 @@ def test_a_replaced_job_is_kept_out_though_it_passes_supersede(connect):
     new.check_readable(second, [2, 3])
 
 
+@pytest.mark.parametrize(("expver", "day"), [("n011", 1), ("n012", 2)])
+def test_a_job_is_not_replaced_by_an_attempt_that_it_named_itself(connect, expver, day):
+    (old, new), job = versions(expver), connect()
+    job.ingest(old.steps(range(2)), supersede=True)
+    job.ingest(new.steps(range(2)), attempt=5, supersede=True)
+    assert job.ingest(old.steps([day]), supersede=True).attempt == 6
+    new.check_readable(job, range(day))
+    old.check_readable(job, [day])
+
+
+def test_a_job_that_named_a_higher_attempt_is_kept_out_once_that_is_replaced(connect):
+    (old, new), job = versions("n013"), connect()
+    job.ingest(old.steps([0]), supersede=True)
+    job.ingest(old.steps([0]), attempt=5, supersede=True)
+    connect().ingest(new.steps([0]), supersede=True)
+    with pytest.raises(cubelake.Conflict, match="belongs to attempt 6"):
+        job.ingest(old.steps([1]), supersede=True)
+
+
 def test_a_replaced_job_that_only_added_variables_adds_none_to_its_restart(connect):
     (old, new), first = versions("n002"), connect()
     connect().ingest(old.steps(range(2)))

@@ -34,7 +34,10 @@ class RunUpload:
         for one in fields:
             steps[self._member[one.variable]].add(one.moment)
         self._steps = {member: Moments.of(sorted(steps[member])) for member in sorted(steps)}
-        self._ranks = self._ranks_by(self._claims)
+        self._ranks: dict[tuple[int, Moment], complex] = {}
+        for member, moments in self._steps.items():
+            ranks = attempts.ranks_at(self._claims, member, moments.sortable()).tolist()
+            self._ranks |= zip(((member, at) for at in moments.pairs()), ranks, strict=True)
 
     @property
     def members(self) -> list[int]:
@@ -126,9 +129,8 @@ class RunUpload:
         """Keeps a job's new fields out of the steps that a later job has taken."""
         if self.is_open_to(attempt):
             return
-        ranks = self._ranks_by(attempts.replacing(self._claims))
         for one in (one for one in self.fields if one.key not in unchanged):
-            if _is_lower(attempt.rank, rank := ranks[self._member[one.variable], one.moment]):
+            if _is_lower(attempt.rank, rank := self.rank_of(one)):
                 raise Conflict(
                     f"{self._replaced(one, attempt, rank)}. If this upload is meant for that"
                     " attempt, name its `attempt`, or connect anew"
@@ -212,6 +214,14 @@ class RunUpload:
         """Whether the job has done more in its attempt than go further than the run had."""
         return bool(((self._claims["rank"] == own.rank) & (self._claims["job"] == own.job)).any())
 
+    def has_left(self, own: Attempt, terms: Terms) -> bool:
+        """Whether these steps have passed from that attempt only to higher ones of the same job."""
+        return not self.is_open_to(own) and not any(
+            _is_lower(own.rank, rank)
+            and _is_lower(terms.remembered.get(self._code_of(member), own).rank, rank)
+            for (member, _), rank in self._ranks.items()
+        )
+
     def last_step_of(self, own: Attempt) -> Moment | None:
         """Returns how far the attempt is known to have come with these members."""
         claimed = self._is_of(self.members) & (self._claims["rank"] == own.rank)
@@ -226,13 +236,6 @@ class RunUpload:
         return here or others.latest.get((self.run, one.variable), one.moment) != one.moment
 
     # For all kinds
-
-    def _ranks_by(self, claims: Claims) -> dict[tuple[int, Moment], complex]:
-        found: dict[tuple[int, Moment], complex] = {}
-        for member, moments in self._steps.items():
-            ranks = attempts.ranks_at(claims, member, moments.sortable()).tolist()
-            found |= zip(((member, at) for at in moments.pairs()), ranks, strict=True)
-        return found
 
     def _ranked(self, rank: complex) -> Attempt:
         among = attempts.is_in_forecast(self._claims, self.run.base)

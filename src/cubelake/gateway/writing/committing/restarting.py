@@ -49,13 +49,19 @@ class Restarter:
     def choose(self, earlier: Attempt | None, now: float) -> list[Chosen]:
         """Returns the fields that claim steps. The rest only repeat, or add to steps."""
         upload, terms = self._upload, self._terms
-        own = earlier if earlier and not self._starts_again(earlier) else None
+        is_over = earlier and (upload.has_left(earlier, terms) or self._starts_again(earlier))
+        own = None if is_over else earlier
         attempt = own or upload.next_attempt(terms.job, now)
         restart = [Chosen(upload, attempt, earlier)]
         if own and (upload.has_restarted(own) or not upload.is_open_to(own)):
             return restart  # The job stays in its attempt, and is refused if that was replaced.
         if any(one.key in self._keys.changed for one in self._news):
             return restart
+        # Gateways that know no format 4 find a running model's attempt only by its job's own code.
+        is_plain = terms.running and self._view.format < 4
+        onwards = attempt if is_plain else attempt._replace(job=going_further(terms.job))
+        if own and terms.running and all(upload.rank_of(one) == own.rank for one in upload.fields):
+            return [Chosen(upload, onwards, earlier)]  # Its claims show how far it has come.
         news = [one for one in self._news if not (own and upload.rank_of(one) == own.rank)]
         heads, there, on_other_grids = self._standing() if news else ({}, set(), set())
         if any(one.key in on_other_grids for one in news):
@@ -79,9 +85,7 @@ class Restarter:
         # Gateways that know no format 4 find a job's attempt only by the job's own code.
         if further and (head is None or (follows_all and self._view.format < 4)):
             return restart
-        if not terms.running:
-            attempt = attempt._replace(job=going_further(terms.job))
-        return [Chosen(later, attempt, earlier) for later in self._from_each_first(further)]
+        return [Chosen(later, onwards, earlier) for later in self._from_each_first(further)]
 
     def _starts_again(self, own: Attempt) -> bool:
         """Whether the job changes a field of its attempt, or its model goes back in time."""
