@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from cubelake.errors import BadRequest, TooLarge
 from cubelake.model.field import Variable
 from cubelake.query import Schedule, parse_request
+from cubelake.query.parse.lists import read_values
 from cubelake.query.parse.schedules import read_schedule
 from cubelake.query.schedules import steps
 from cubelake.query.schedules.wording import describe
@@ -455,7 +456,15 @@ def test_a_record_with_too_many_schedules_keeps_the_one_for_the_whole_run(site_f
     )
     merged = schedules.merge(schedules.pack([one]), schedules.pack(others), site_format)
     kept = schedules.orders_in(merged)
-    assert (len(kept), kept[0].issued) == (schedules.MOST_ORDERS, first)
+    assert [order.issued for order in kept] == list(range(int(first), schedules.MOST_ORDERS + 1))
+
+
+def test_a_record_that_is_full_of_schedules_with_no_end_takes_a_dated_one():
+    levels = [{"levelist": read_values("levelist", n)} for n in range(schedules.MOST_ORDERS + 1)]
+    full = [schedules.Order(float(at), own, read_schedule("6h")) for at, own in enumerate(levels)]
+    dated = schedules.Order(1000.0, {}, read_schedule("date=20000101, every=1h"))
+    kept = schedules.orders_in(schedules.merge(schedules.pack(full), schedules.pack([dated])))
+    assert [order.issued for order in kept] == [order.issued for order in (*full[1:], dated)]
 
 
 def test_a_step_costs_and_keeps_no_more_after_a_long_run(monkeypatch):

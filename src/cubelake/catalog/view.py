@@ -115,6 +115,10 @@ class View(StorageView):
     def cadence(self, number: int) -> bytes:
         return self._tables.variables[number].cadence
 
+    def waiting_variables(self) -> set[int]:
+        """Those in parts of unfinished steps."""
+        return set(self._state.staged_fields()["variable"].tolist())
+
     def match(self, request: Request) -> list[Match]:
         """The variables that its keys select, whatever its times."""
         knowns, streams = self._tables.variables, self._state.streams_of

@@ -58,7 +58,7 @@ def next_issue(packed: bytes, now: float) -> float:
 def merge(one: bytes, other: bytes, site_format: int = 4) -> bytes:
     """The orders of both, without those that later ones replace. Their order does not matter.
 
-    If they are too many, the oldest go, but from format 4 on those that end come first.
+    The last `MOST_ORDERS` stay, and from format 4 on also the last so many that have no end.
     """
     if one == other or not (one and other):
         return one or other
@@ -69,5 +69,6 @@ def merge(one: bytes, other: bytes, site_format: int = 4) -> bytes:
         alike = by_keys[order.packed_keys]
         alike[:] = [*(earlier for earlier in alike if not order.replaces(ranked[earlier])), at]
     kept = [ranked[at] for at in sorted(chain(*by_keys.values()))]
-    places = sorted(range(len(kept)), key=lambda at: site_format >= 4 and kept[at].is_for_good)
-    return pack([kept[at] for at in sorted(places[-MOST_ORDERS:])])
+    lasting = [at for at, order in enumerate(kept) if site_format >= 4 and order.is_for_good]
+    places = {*range(len(kept))[-MOST_ORDERS:], *lasting[-MOST_ORDERS:]}
+    return pack([kept[at] for at in sorted(places)])

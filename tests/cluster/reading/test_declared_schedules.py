@@ -91,3 +91,21 @@ def test_a_forecast_whose_declared_end_is_hidden_is_not_whole(lake, how):
     else:
         lake.ingest(forecast(0, [12]), set=run, attempt=2, supersede=True)
     assert missing(lake, "step", **run, date=date(0), time=0, step="all") == ["18"]
+
+
+def test_a_schedule_that_lists_its_members_excuses_no_gap_of_others(lake):
+    run = Simulation("d021")
+    for number, days, schedule in (
+        (1, [0, 1, 2, 4], "every=1d, number=1/2"),
+        (3, [0, 2, 4], "every=2d, number=3/4"),
+    ):
+        lake.ingest(run.steps(days, ["2t"]), set={"number": number}, schedule=schedule)
+    assert missing(lake, "date", expver="d021", date="all", number=1) == [date(3)]
+
+
+def test_a_waiting_parts_schedule_excuses_no_gap_of_another_waiting_part(lake):
+    run, terms = {"expver": "d022"}, {"of": 3, "attempt": 1}
+    for part, schedule in enumerate([TO_18, "time=0, step=0", None]):
+        own = run | {"levelist": part + 1}
+        lake.ingest(forecast(0, [0]), set=own, part=part, schedule=schedule, **terms)
+    assert missing(lake, "step", **run, levelist=1, date=date(0), step="all") == ["6/to/18/by/6"]

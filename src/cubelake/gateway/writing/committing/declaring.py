@@ -1,7 +1,7 @@
 """Records a writer's schedule for the variables of its upload."""
 
 from collections import defaultdict
-from collections.abc import Set
+from collections.abc import Sequence, Set
 from functools import cache
 
 import numpy as np
@@ -17,9 +17,9 @@ from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import DAY
 from cubelake.protocol.api import RunSchedule
 from cubelake.query import Schedule
-from cubelake.query.parse.schedules import SchedulePart, declarations_for
+from cubelake.query.parse.schedules import SchedulePart, declarations_for, fits
 from cubelake.query.parse.spelling import fold
-from cubelake.query.schedules.declared import SIBLING_KEYS, Declarations
+from cubelake.query.schedules.declared import SIBLING_KEYS, Declarations, Output
 from cubelake.query.schedules.wording import describe
 from cubelake.query.selection import KeyValues
 from cubelake.simulations import schedules
@@ -55,10 +55,9 @@ async def declare(
         variable, owner = view.variable(number), view.owner_by_name(samples[number].stream)
         project = owner.project if owner else owners.project_of(samples[number])  # A part waits.
         by_run[RunName(simulation_name(variable), project)].append(variable)
-    listed = {name for part in parts for name, _ in part.output.values}
     for run, variables in by_run.items():
         is_alone = _is_all_there_is(view, run, samples.keys(), nodes.site)
-        selectors = _selectors(variables, {*SIBLING_KEYS, *SOFT_KEYS} if is_alone else listed)
+        selectors = _selectors(variables, parts, {*SIBLING_KEYS, *SOFT_KEYS} if is_alone else set())
         issued = schedules.next_issue(view.record(run).schedule, nodes.now())
         orders = [schedules.Order(issued, keys, parts) for keys in selectors]
         facts = RunRecord(run, schedule=schedules.pack(orders))
@@ -71,23 +70,30 @@ def _is_all_there_is(view: View, run: RunName, sent: Set[int], site: str) -> boo
         return False
     streams = view.streams_by_default_name(run.name).of_each_kind()
     stored = {number for stream in streams for number in stream.schema.variables.tolist()}
+    waiting = view.waiting_variables() - stored - sent
+    stored |= {number for number in waiting if simulation_name(view.variable(number)) == run.name}
     params = {view.variable(number).key["param"] for number in sent}
     return params.isdisjoint(view.variable(number).key["param"] for number in stored - sent)
 
 
-def _selectors(variables: list[Variable], left_open: set[str]) -> list[dict[str, KeyValues]]:
-    """Keys that select these variables, with any value of those `left_open`."""
+def _selectors(
+    variables: list[Variable], parts: list[SchedulePart], left_open: set[str]
+) -> list[dict[str, KeyValues]]:
+    """Keys that select these variables and those that `parts` list, with any value `left_open`."""
     by_param: defaultdict[tuple[str, frozenset[str]], list[Variable]] = defaultdict(list)
     for variable in variables:
         by_param[variable.key["param"], frozenset(variable.key) - left_open].append(variable)
     alike: defaultdict[tuple[tuple[str, KeyValues], ...], list[Variable]] = defaultdict(list)
     for (_, names), own in by_param.items():
-        alike[tuple((name, _values(name, own)) for name in sorted(names - {"param"}))] += own
+        outputs = [part.output for part in parts if any(fits(part.filters, one) for one in own)]
+        keys = tuple((name, _values(name, own, outputs)) for name in sorted(names - {"param"}))
+        alike[keys] += own
     return [dict(keys) | {"param": _values("param", own)} for keys, own in alike.items()]
 
 
-def _values(name: str, variables: list[Variable]) -> KeyValues:
-    return KeyValues(tuple(sorted({fold(name, variable.key[name]) for variable in variables})))
+def _values(name: str, variables: list[Variable], outputs: Sequence[Output] = ()) -> KeyValues:
+    listed = {value for output in outputs for value in dict(output.values).get(name, ())}
+    return KeyValues(tuple(sorted(listed | {fold(name, one.key[name]) for one in variables})))
 
 
 def schedules_of(view: View, fields: list[UploadedField]) -> list[RunSchedule]:
