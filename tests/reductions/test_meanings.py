@@ -63,6 +63,7 @@ def test_totals_since_the_start_of_one_forecast(lake):
     for steps, (first, last) in {
         "all": (0, 96),
         "24/48/72": (0, 72),
+        "0/48/72": (0, 72),
         "48/to/72": (48, 72),
         "24/to/48/by/6": (24, 48),
         "48/72/96": (48, 96),

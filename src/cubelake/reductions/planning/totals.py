@@ -58,7 +58,8 @@ def successive(
         begin = np.where(continues, np.roll(own.end, 1), own.begin)
         kept = ~_only_subtracted(own, begin, continues, unit, utc_offset)
         if not (unit or spans) and kept.all():
-            kept = ~_hold_earlier_steps(own, continues)
+            from_start = np.isin(own.moments.base, times.moments.base[times.moments.lead == 0])
+            kept = from_start | ~_hold_earlier_steps(own, continues)
             is_new = not kept.all()
     elif continues.any():  # The longest of such extremes holds the others.
         kept, continues = ~np.roll(continues, -1), np.zeros_like(continues)
