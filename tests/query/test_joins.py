@@ -61,3 +61,20 @@ def test_a_joined_run_is_missing_for_one_model_though_another_has_it():
     lake.add(variable(experiment="ssp", model="a"), days[3:])
     request = {"model": "a/b", "experiment": "hist/ssp", "join": "experiment"}
     assert absent(lake, request, "model", "experiment") == [("absent", "b", "ssp")]
+
+
+@pytest.mark.parametrize("gone", ["hist", "ssp"])
+def test_a_joined_run_that_has_wholly_gone_is_missing(gone):
+    lake, days = Lake(), every("2000-01-01", 6)
+    for name, own in ("hist", days[:3]), ("ssp", days[3:]):
+        lake.add(variable(experiment=name), *(([], own) if name == gone else (own,)))
+    missing = lake.ask({"experiment": "hist/ssp", "join": "experiment", "date": "all"})[1].missing
+    assert [(gap.reason, gap.count) for gap in missing] == [("expired", 3)]
+
+
+def test_a_join_is_whole_if_only_a_runs_first_steps_or_what_another_has_are_gone():
+    days, request = every("2000-01-01", 6), {"expver": "1/5", "join": "expver"}
+    rolling = Lake().add(variable(expver="0001"), days[1:3], days[:1])
+    assert absent(rolling.add(variable(expver="0005"), days[3:]), request) == []
+    final = Lake().add(variable(expver="0001"), days)
+    assert absent(final.add(variable(expver="0005"), [], days[3:]), request) == []

@@ -237,3 +237,22 @@ def test_the_only_step_of_a_declared_parameter_makes_the_others_due():
     days = every("2000-01-01", 4)
     lake = Lake().add(variable(param=165), days[:2]).add(variable(), days[3:]).declare("1d")
     assert counts(lake, "param=165, date=all") == [("absent", 2)]
+
+
+@pytest.mark.parametrize("lacks", [1, 3])
+def test_by_valid_time_a_forecast_that_another_listed_parameter_has_is_due(lacks):
+    lake, runs = Lake(), {day: forecast(f"2000-01-0{day}", range(0, 73, 24)) for day in (1, 2, 3)}
+    for param, days in (167, runs), (151, runs.keys() - {lacks}), (165, runs.keys() - {lacks}):
+        lake.add(variable(FORECAST, param=param), [m for day in days for m in runs[day]])
+    [gap] = lake.ask("param=167/151, valid=2000-01-03")[1].missing
+    assert (gap.key["param"], gap.key["date"], gap.count) == ("151", f"2000010{lacks}", 1)
+    assert counts(lake, "param=151/165, valid=2000-01-03") == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a site's only field counts for its run's span"
+)
+def test_a_constant_that_is_all_its_site_has_of_a_run_makes_nothing_due():
+    days = every("2000-01-01", 6)
+    lake = Lake().add(variable(param=129), days[:1], site="lynx").add(variable(), days[3:])
+    assert counts(lake, "param=167, date=all") == []

@@ -1,7 +1,7 @@
 """Finds steps of which one site still has a part, while the rest has expired at another.
 
 Each site keeps its own expiry, but a step is whole or absent. So the rest is due, even where `all`
-would otherwise mean only what is still stored.
+would otherwise mean only what is still stored. So is a run of a join, of which another is left.
 """
 
 from collections import defaultdict
@@ -13,7 +13,7 @@ import numpy as np
 from cubelake.query.completeness.reasons import Place
 from cubelake.query.completeness.runs import WITHIN_A_RUN
 from cubelake.query.match.candidates import RowCodes
-from cubelake.query.match.table import Column, combine, encode
+from cubelake.query.match.table import Column, SeriesTable, combine, encode
 from cubelake.query.match.timelines import Timelines, among
 
 
@@ -46,4 +46,19 @@ def expired_halves(
         place = stock.site, int(table.numbers[row])
         gone = stock.expired if expired is None else expired.get(place, b"")
         found[row] = beside_the_rest(int(runs[row]), stock.site, gone)
+    return encode(found)
+
+
+def with_gone_runs(halves: Column[bytes], table: SeriesTable) -> Column[bytes]:
+    """Under `join`: adds all that has gone from the runs that have no live step left."""
+    codes, stocks = table.stocks
+    ranks = np.array([stock.precedence for stock in stocks], np.int64)[codes]
+    runs = table.alike(set(table.names) - WITHIN_A_RUN, ranks)
+    is_live = np.array([bool(stock.ends or stock.timeline) for stock in stocks], bool)[codes]
+    gone = np.flatnonzero(np.bincount(runs, is_live)[runs] == 0)
+    if not len(gone):
+        return halves
+    found = halves.at(np.arange(table.size))
+    for row in gone.tolist():
+        found[row] = stocks[codes[row]].expired
     return encode(found)

@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from itertools import product, repeat
 from operator import attrgetter
+from typing import TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -32,6 +33,7 @@ from cubelake.query.schedules.schedule import LONGEST_MONTH, Schedule
 from cubelake.query.schedules.steps import REPEATS
 from cubelake.query.selection import KeyValues
 
+T = TypeVar("T")
 _NEVER = 2**62
 Place = tuple[str | None, ...]  # a series' member and level, as far as they are asked for
 
@@ -47,13 +49,20 @@ class Families:
         self.stocks = Column(np.zeros(table.size, np.int64), [tuple[Stock, ...]()])
         has_siblings = any(len(table.column(name).values) > 1 for name in SIBLING_KEYS)
         if request.infers_times and has_siblings and len(table.stocks.values) > 1:
-            self.stocks = self._stocks_by_family()
+            self.stocks = _distinct_by(self._families, table.stocks)
+        # By valid time, the timelines that each row's family and its other parameters deliver.
+        self.beside = Column(np.zeros(table.size, np.int64), [tuple[bytes, ...]()])
+        if request.valid and len(lines.values) > 1:
+            self.beside = _distinct_by(self._ensembles("param", "levtype"), self._lines)
 
     @cached_property
     def _families(self) -> Ints:
+        return self._ensembles()
+
+    def _ensembles(self, *but: str) -> Ints:
         table, (codes, types) = self._sorting.table, self._sorting.table.column("type")
         ensembles = encode(map(type_of_members, types)).codes[codes]
-        return combine(table.size, _families(table, (*SIBLING_KEYS, "type")), ensembles)
+        return combine(table.size, _families(table, (*SIBLING_KEYS, "type", *but)), ensembles)
 
     def idle(self, rows: Ints) -> Flags:
         """The rows that deliver nothing and need not, as `all` or a range means what is stored."""
@@ -90,14 +99,16 @@ class Families:
             return has_begun & (ends >= earliest[self._families] - LONGEST_MONTH)
         return has_begun
 
-    def _stocks_by_family(self) -> Column[tuple[Stock, ...]]:
-        (codes, stocks), families = self._sorting.table.stocks, self._families
-        some = np.unique(combine(len(codes), families, codes), return_index=True)[1]
-        numbers, values = np.zeros(len(codes), np.int64), list[tuple[Stock, ...]]()
-        for alike in like_groups(families[some], codes[some]):
-            numbers[families[some[alike[:, 0]]]] = len(values)
-            values.append(tuple(map(stocks.__getitem__, codes[some[alike[0]]])))
-        return Column(numbers[families], values)
+
+def _distinct_by(groups: Ints, column: Column[T]) -> Column[tuple[T, ...]]:
+    """For each row, the distinct values that its group has."""
+    codes = column.codes
+    some = np.unique(combine(len(codes), groups, codes), return_index=True)[1]
+    numbers, values = np.zeros(len(codes), np.int64), list[tuple[T, ...]]()
+    for alike in like_groups(groups[some], codes[some]):
+        numbers[groups[some[alike[:, 0]]]] = len(values)
+        values.append(tuple(column.at(some[alike[0]])))
+    return Column(numbers[groups], values)
 
 
 def inferred_keys(request: Request) -> list[str]:

@@ -29,7 +29,7 @@ class Timetable:
     """`family` has the stocks of its other members and levels. It shares the spacing that they
     show, but nothing that was declared for them.
 
-    `run` says how far the variables of its run are live.
+    `run` says how far the variables of its run are live, and `beside` what those asked for deliver.
     """
 
     def __init__(
@@ -40,8 +40,9 @@ class Timetable:
         timelines: Timelines,
         family: Sequence[Stock] = (),
         run: Sequence[LiveSpan] = (),
+        beside: tuple[bytes, ...] = (),
     ) -> None:
-        self.axes, self.dating, self._run = axes, dating, run
+        self.axes, self.dating, self._run, self._beside = axes, dating, run, beside
         self.stocks, self._family, self._timelines = stocks, family, timelines
         self.schedule = self._schedule_of(stocks, family)
         self._joined = self._joined_runs() if self.schedule.declared else []
@@ -62,9 +63,9 @@ class Timetable:
         return self._timelines.union(tuple(stock.expired for stock in self.stocks))
 
     @property
-    def in_family(self) -> Moments:
-        """What any of its members and levels delivers."""
-        return self._timelines.union(tuple(stock.timeline for stock in self._family))
+    def beside(self) -> Moments:
+        """What any member, level or parameter of its run delivers."""
+        return self._timelines.union(self._beside)
 
     @property
     def interval(self) -> int:

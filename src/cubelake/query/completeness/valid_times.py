@@ -62,7 +62,7 @@ class ValidTimes:
         """Where runs overlap, those that are not yet made, or were never kept, leave no gap.
 
         The steps that were `declared` for a run that has begun do, and so do those that another
-        member or level has.
+        member, level or parameter has.
         """
         series, schedule = self._series, self._series.schedule
         valid = self._dating.valid_times(lacking)
@@ -75,7 +75,7 @@ class ValidTimes:
                 np.isin(valid, self._delivered),
             )
             is_due = ~is_covered | series.are_within_ends(lacking) | among(lacking, series.expired)
-            is_due |= among(lacking, declared) | among(lacking, series.in_family)
+            is_due |= among(lacking, declared) | among(lacking, series.beside)
             lacking, valid = lacking[is_due], valid[is_due]
         self._reported = valid
         return lacking

@@ -24,7 +24,7 @@ from cubelake.protocol.api import LastKnownVariable
 from cubelake.query.completeness.advice import MOST_COMMANDS, commands, declaration_for
 from cubelake.query.completeness.compact import key_products, merge_missing
 from cubelake.query.completeness.coverage import Coverage, cover
-from cubelake.query.completeness.halves import expired_halves
+from cubelake.query.completeness.halves import expired_halves, with_gone_runs
 from cubelake.query.completeness.members import Families, holes
 from cubelake.query.completeness.reasons import Place
 from cubelake.query.completeness.runs import LiveSpan, live_spans
@@ -156,7 +156,7 @@ class _PartJudge:
         self.declarations: list[tuple[dict[str, str], str]] = []  # that would close holes
         dated = DATING_KEYS + RUN_KEYS * request.by_valid_time
         datings = self.table.alike(dated, self.table.attribute("step_type").codes)
-        self.traits = datings, families.stocks.codes, runs.codes
+        self.traits = datings, families.stocks.codes, families.beside.codes, runs.codes
         self.halves = Column(np.zeros(self.table.size, np.int64), [b""])
         self.missing: list[Missing] = []
         self.inferred = False  # whether something is missing that the request did not spell out
@@ -174,6 +174,8 @@ class _PartJudge:
     def decide(self, selector: dict[str, str], expired: Mapping[Place, bytes] | None) -> None:
         answered: set[Terms] = set()
         self.halves = expired_halves(self.sorting, self.timelines, expired)
+        if self.request.join:
+            self.halves = with_gone_runs(self.halves, self.table)
         idle, traits = self.families.idle(self.rows), (*self.traits, self.halves.codes)
         for case in self.sorting.cases(self.rows[~idle[self.rows]], *traits):
             if self._decide_case(case):
@@ -240,9 +242,11 @@ class _PartJudge:
         )
         stocks = tuple(Stock._make(holding[: len(Stock._fields)]) for holding in holdings)
         dating, timing = dating_of(variable), self.request.timing(variable)
-        facts = timing, dating, stocks, codes[row], self.runs.codes[row], only_holes, halves
+        beside = self.families.beside
+        shared = codes[row], self.runs.codes[row], beside.codes[row]
+        facts = timing, dating, stocks, shared, only_holes, halves
         if facts not in self.coverages:
-            others = families[codes[row]], self.runs.values[self.runs.codes[row]]
+            others = families[shared[0]], self.runs.values[shared[1]], beside.values[shared[2]]
             series = Timetable(variable.axes, dating, stocks, self.timelines, *others)
             asked = replace(self.request, axes=self.axes)
             covered = partial(
