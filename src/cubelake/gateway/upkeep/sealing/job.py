@@ -10,6 +10,7 @@ from cubelake.catalog.state.tables import Volume
 from cubelake.errors import Unavailable
 from cubelake.gateway.locator import Locator
 from cubelake.gateway.upkeep.readers import RunningRequests
+from cubelake.gateway.upkeep.sealing.inspection import inspect
 from cubelake.host.process import Pacer
 from cubelake.layout import SealedLayout
 from cubelake.membership.node_link import NodeLink
@@ -67,8 +68,10 @@ async def run(
         call.same_as = _stripe_of_just(members, catalog.view.volumes, locator, job.cubes)
     info = await job.builder.control.ask(call)
     job.is_built = True
-    if has_expired:  # An older request may still read what the stripe leaves out.
+    # An older request may still read what the stripe leaves out.
+    if has_expired and not requests.have_passed(taken_at):
         await requests.outlast(taken_at)
+        await _require_shards(nodes, job, info.mark)
     volumes = catalog.view.volumes
     replaced = {number: volumes[number].disks for number in info.volumes if number in volumes}
     if not await catalog.propose(Seal.of(info)):
@@ -76,6 +79,14 @@ async def run(
     code = "+".join(map(str, layout.code))
     log.info("sealed %d volumes as stripe %d (%s)", len(info.volumes), job.stripe, code)
     return replaced
+
+
+async def _require_shards(nodes: Nodes, job: SealJob, mark: int) -> None:
+    """Repair keeps what a stripe is to replace whole, but not the stripe itself while it waits."""
+    reports = await inspect(nodes, job.stripe, job.layout.disks)
+    for index, disk in enumerate(job.layout.disks):
+        if disk not in reports or not reports[disk].is_sound(mark, index):
+            raise Unavailable(f"the shard on {disk} went while its stripe waited for readers")
 
 
 def _stripes_of(

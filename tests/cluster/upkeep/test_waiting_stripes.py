@@ -1,0 +1,41 @@
+"""A stripe that leaves out expired fields is built, and then waits for older requests."""
+
+import http.client
+import json
+import shutil
+
+from cubelake.client.read.assembly import assemble
+from tests.lake import Simulation, eventually, is_mended
+from tests.skipping import BRIEF, SkippingCluster
+
+
+def shards(cluster, node):
+    return {path.name for path in cluster.data(node).glob("v1/*/*.shard")}
+
+
+def test_a_stripe_whose_disks_were_replaced_meanwhile_replaces_no_sound_one(make_cluster):
+    cluster = make_cluster(SkippingCluster)
+    lake, read, run, days = cluster.connect(), Simulation(nside=256), Simulation("0002"), range(24)
+    nodes = cluster.names(role="node")
+    lake.ingest(read.steps(days))
+    lake.ingest(run.steps(range(4)), expires=BRIEF)
+    lake.extend(run.request([0]), "9d")
+    lake.seal()
+    sound = shards(cluster, nodes[0])
+    whole = {"type": "boundingbox", "points": [[-90, 0], [90, 360]]}
+    gateway = cluster.config.sites["kestrel"].gateways[0]
+    connection = http.client.HTTPConnection(gateway.host, gateway.port)
+    body = json.dumps({"request": read.request(days, feature=whole)})
+    connection.request("POST", "/v1/extract", body, {"Authorization": f"Bearer {cluster.token}"})
+    response = connection.getresponse()
+    cluster.expire_brief_steps()
+    eventually(lambda: all(shards(cluster, node) - sound for node in nodes))
+    for node in nodes:
+        cluster.stop(node)
+        shutil.rmtree(cluster.data(node))
+        cluster.start(node)
+        eventually(lambda node=node: shards(cluster, node) >= sound)
+    read.check(assemble(response), days)
+    eventually(lambda: not shards(cluster, nodes[0]) >= sound or lake.status()["lost_fields"])
+    run.check_readable(lake, [0])
+    eventually(lambda: is_mended(lake))
