@@ -196,9 +196,9 @@ class Committer:
         names |= dict.fromkeys(RunName(run.name) for run in order.owners.begins)
         records_seen = [(name, view.record_changed(name)) for name in names]
         order.owners.check(view)
+        await self._recognize_lost(order, others)
         confirmed = not order.originals or still_stand(view, runs, order.originals, others)
         sorting = await sort_out(catalog, self._reader, order.fields, terms)
-        await self._recognize_lost(order, others)
         rivals, outdated = await self._other_versions(order.fields, others)
         sorting.doubt(rivals)
         site, now = self._nodes.site, self._nodes.now()

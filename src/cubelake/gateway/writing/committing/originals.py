@@ -40,7 +40,7 @@ def still_stand(
             if others.places.get((one.key, site)) != place:
                 raise OriginalGone(f"{key_of(view, one)} went from {site} during the copy")
             digest = others.digests.get(one.key, {}).get(site)
-            if digest and digest != one.digest:  # A field that is lost there has none.
+            if digest and digest != one.digest:  # A lost field has one only if a checksum can tell.
                 raise Conflict(
                     f"{site} holds other bytes for {key_of(view, one)} than this site: withdraw"
                     " one of the two, with `site`"
