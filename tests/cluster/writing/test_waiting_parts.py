@@ -42,3 +42,19 @@ def test_one_steps_conflict_with_another_site_leaves_the_parts_of_other_steps(la
     lake.withdraw(run.request([2], ["2t"]), "of another run")
     assert send(1, "2t", [2]) == ["saved"]
     run.check_readable(lake, range(3))
+
+
+def test_a_waiting_part_that_conflicts_with_another_site_can_be_sent_again_mended(lake):
+    def send(run, part, *params):
+        receipt = lake.ingest(run.steps([0], params), part=part, of=2, attempt=1, project="-")
+        return receipt.steps[0].status
+
+    run, other = Simulation("w003"), Simulation("w003", seed=1)
+    lake.ingest(run.field(0), site="lynx", attempt=1, project="-")
+    assert send(other, 0, "2t", "10u") == "pending"
+    with pytest.raises(Conflict):
+        send(run, 1, "msl")
+    with pytest.raises(Conflict):
+        send(Simulation("w003", seed=2), 0, "2t", "10u")
+    assert [send(run, 0, "2t", "10u"), send(run, 1, "msl")] == ["pending", "saved"]
+    run.check_readable(lake, [0], ["2t", "msl", "10u"])

@@ -17,7 +17,7 @@ from cubelake.catalog.records import STAGED_FIELD, NoteRepeat, StagePart
 from cubelake.catalog.state.tables import Staged
 from cubelake.catalog.state.veils import ranges_of
 from cubelake.catalog.view import View
-from cubelake.errors import Conflict, Unavailable
+from cubelake.errors import Conflict, OverQuota, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.writing.committing.claiming import RunUpload
 from cubelake.gateway.writing.committing.commit import TRIES, Committer, Order
@@ -189,7 +189,8 @@ class Parts:
 
     async def _stage_or_complete(self) -> None:
         """Stages any part that is not staged yet. Once all are, commits the whole steps."""
-        view, own = self._catalog.view, self._own_parts()
+        await self._drop_refused(own := self._own_parts())
+        view = self._catalog.view
         if unstaged := [step for step in own if not await self._is_staged(step, own[step])]:
             addresses = filter(None, (one.address for s in unstaged for one in self._waiting[s]))
             if not {address[VOLUME] for address in addresses} <= view.open_volumes:
@@ -209,6 +210,28 @@ class Parts:
         for _, alike in itertools.groupby(whole.items(), lambda pair: _supersedes(pair[1])):
             steps = dict(alike)
             self._settle(list(steps), await self._complete(steps))
+
+    async def _drop_refused(self, own: dict[str, StagePart]) -> None:
+        """A waiting part that gives its step a Conflict makes way for one that gives none."""
+        for step, part in own.items() if self._catalog.format >= 4 else ():
+            staged = self._catalog.view.staged.get(step)
+            if not (staged and (first := staged.parts.get(part.part))):
+                continue
+            if (
+                first.digest != part.digest
+                and (first.attempt, first.of) == (part.attempt, part.of)
+                and await self._is_refused(fields_of(step, [first]))
+                and not await self._is_refused(self._waiting[step])
+            ):
+                await abandon(self._catalog, [(step, staged.begun)], part.part)
+
+    async def _is_refused(self, fields: list[UploadedField]) -> bool:
+        order = Order(fields, self._terms, await self._owners_of(fields), self._order.expires)
+        try:
+            await self._committer.rehearse(order)
+        except (Conflict, OverQuota) as error:  # The quota counts a waiting part already.
+            return isinstance(error, Conflict)
+        return False
 
     async def _stage(self, parts: dict[str, StagePart]) -> None:
         """A part that waits already only gets a later expiry, and keeps its first fields."""
