@@ -8,7 +8,7 @@ import pytest
 
 from cubelake.errors import NotFound, Unavailable
 from cubelake.gateway.simulations.calls import Run
-from cubelake.gateway.transfer import target
+from cubelake.gateway.transfer import link, target
 from cubelake.gateway.writing.committing import originals
 from cubelake.gateway.writing.fields import UploadedField
 
@@ -21,7 +21,19 @@ def expired_before_its_commit():
     return raised.value
 
 
-@pytest.mark.parametrize("failure", [expired_before_its_commit, lambda: NotFound("it expired")])
+def expired_before_it_was_read():
+    async def read():
+        drawing = link.Link(AsyncMock(), "orca", "ana")
+        drawing.close()
+        drawing._read_through = AsyncMock(side_effect=NotFound("it expired"))
+        await drawing.read([])
+
+    with pytest.raises(Unavailable, match="it expired") as raised:
+        asyncio.run(read())
+    return raised.value
+
+
+@pytest.mark.parametrize("failure", [expired_before_its_commit, expired_before_it_was_read])
 def test_a_step_that_expires_under_a_copy_does_not_fail_the_call(monkeypatch, failure):
     monkeypatch.setattr(originals, "key_of", lambda *_: "a field")
     monkeypatch.setattr(target, "_terms", Mock())
@@ -33,3 +45,4 @@ def test_a_step_that_expires_under_a_copy_does_not_fail_the_call(monkeypatch, fa
     done = SimpleNamespace(simulations=["run"], finished=False)
     asyncio.run(copier.copy(None, None, "ana", done))
     assert done.finished and copier._round.await_args.args[0] == one_left
+    assert [call.args[-1] for call in copier._round.await_args_list] == [False, True]

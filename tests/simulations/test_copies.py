@@ -128,6 +128,8 @@ def test_offers_end_with_whole_steps_and_sealed_layers_are_copied_a_variable_at_
 
     large = replace(first, field_bytes=100 << 20)
     assert [len(own) for own in commits_of({"orca": large})] == [2] * 70
+    small = commits_of({"orca": replace(large, field_bytes=1)}, begins_small=True)
+    assert [len(own) for own in small] == [2, 4, 8, 16, 32, 64, 14]
     commits = commits_of({"orca": replace(large, is_sealed=True)})
     assert [len(own) for own in commits] == [64, 64, 12]
     assert [one.place.variable for one in commits[0]] == [0] * 32 + [1] * 32

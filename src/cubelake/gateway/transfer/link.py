@@ -10,6 +10,7 @@ from cubelake.flow.tasks import abandon
 from cubelake.gateway.other_sites.routes import Route, Routes
 from cubelake.gateway.simulations.calls import Place
 from cubelake.gateway.transfer.calls import CHUNK_BYTES, Echo, ReadChunk, ReadMessages
+from cubelake.gateway.writing.committing.originals import OriginalGone
 from cubelake.host import buffers
 from cubelake.runtime import runtime
 
@@ -59,7 +60,7 @@ class Link:
             try:
                 return await self._read_through(await self._route(), places)
             except NotFound as error:  # The next round lists what is left.
-                raise Unavailable(str(error)) from error
+                raise OriginalGone(str(error)) from error
             except Unavailable:
                 gives_up = gives_up or runtime().monotonic() + LONGEST_CUT
                 if runtime().monotonic() > gives_up:

@@ -26,10 +26,11 @@ class Wanted(NamedTuple):
     place: Place
 
 
-def commits_of(offers: dict[str, Offer]) -> list[list[Wanted]]:
+def commits_of(offers: dict[str, Offer], *, begins_small: bool = False) -> list[list[Wanted]]:
     """Takes offers of one simulation. A field that several sites have comes from the first.
 
     A commit is in the order of its steps, as a job would send it, if it fits in memory.
+    With `begins_small` the first has one step, and each then doubles, to get ahead of an expiry.
     """
     until = min((offer.until for offer in offers.values() if offer.until), default=None)
     steps: defaultdict[Moment, dict[Identity, Wanted]] = defaultdict(dict)
@@ -47,7 +48,11 @@ def commits_of(offers: dict[str, Offer]) -> list[list[Wanted]]:
     for moment, step in sorted(steps.items()):
         before, period = period, bisect.bisect_right(changes, moment[0])
         own = [*step.values()]
-        if period != before or _is_full(commits[-1], own, most, offers[own[0].site].is_sealed):
+        if (
+            period != before
+            or (begins_small and len(commits[-1]) >= len(own) << (len(commits) - 1))
+            or _is_full(commits[-1], own, most, offers[own[0].site].is_sealed)
+        ):
             commits.append([])
         commits[-1] += own
     return [own if len(own) <= most else _by_variable(own) for own in commits]

@@ -66,8 +66,8 @@ class Round:
         self._saving, self._committing = asyncio.Lock(), asyncio.Lock()
         self._reads: set[asyncio.Task[list[memoryview]]] = set()
 
-    async def run(self) -> None:
-        commits = deque(planning.commits_of(self._offers))
+    async def run(self, *, begins_small: bool) -> None:
+        commits = deque(planning.commits_of(self._offers, begins_small=begins_small))
         try:
             await all_of([self._read_ahead(commits), self._save(), self._save()])
         finally:

@@ -61,8 +61,8 @@ class Copier:
             terms = _terms(offers, expires)
             try:
                 async with self._turns.turn(analyst):
-                    await self._round(offers, terms, analyst, done)
-            except (Conflict, NotFound, OriginalGone):  # A change has overtaken the offers.
+                    await self._round(offers, terms, analyst, done, len(pauses) < len(PAUSES))
+            except (Conflict, OriginalGone):  # A change has overtaken the offers.
                 if not pauses:
                     raise
                 done.arrived = 0
@@ -103,13 +103,14 @@ class Copier:
             ) from error
 
     async def _round(
-        self, offers: dict[str, Offer], terms: Terms, analyst: str, done: Copied
+        self, offers: dict[str, Offer], terms: Terms, analyst: str, done: Copied, is_retry: bool
     ) -> None:
         with contextlib.ExitStack() as stack:
             links = {site: Link(self._routes, site, analyst) for site in offers}
             for link in links.values():
                 stack.callback(link.close)
-            await Round(self._catalog, self._reader, self._ingest, links, offers, terms, done).run()
+            work = Round(self._catalog, self._reader, self._ingest, links, offers, terms, done)
+            await work.run(begins_small=is_retry)
 
     async def _prepare(self, offers: dict[str, Offer], analyst: str) -> None:
         """Brings the simulation's record, and the grid files that this site lacks."""
@@ -124,7 +125,9 @@ class Copier:
                     continue
                 if file := await self._offer_of(site, ListSteps(StepQuery(name), None)):
                     terms = Terms(FOR_GOOD, projects=_terms(offers, None).projects)
-                    await self._round({site: file}, terms, analyst, Copied(self._routes.here))
+                    await self._round(
+                        {site: file}, terms, analyst, Copied(self._routes.here), False
+                    )
 
     async def _declare(self, offers: dict[str, Offer]) -> None:
         """What was declared before records were kept is only with the source's variables."""
