@@ -8,7 +8,7 @@
 
 **Cause.** No node is left to take the draining shard, so the stripe must be sealed again with a narrower code. `why_copies_stay_missing` in `cli/operating/status.py` knows only of stripes that lack parity.
 
-**Fix.** `settle` fails, and status says that the drain has stopped, if a stripe on a draining node has more shards than nodes are left and `sealing` is off.
+**Fix.** `settle` fails, and status says `STOPPED`, if a stripe on a draining node has more shards than nodes are left and `sealing` is off.
 
 **Cost.** Status goes through a draining node's volumes.
 

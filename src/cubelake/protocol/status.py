@@ -109,7 +109,7 @@ class SiteStatus(msgspec.Struct):
     unsealed_share: float = 0.0
     code: tuple[int, int] | None = None  # the data and parity shards of a stripe sealed now
     least_parity: int | None = None  # of the stripes that there are
-    shards_to_drain: int = 0  # of the widest stripe on a node that drains
+    shards_to_drain: int = 0  # of the widest stripe on a node that drains, or has been removed
     projects: list[ProjectUse] = []  # the caller's, or for an admin of the site all
     intake: float = 0.0  # bytes of GRIB a second, over the last week
     full_at: float | None = None  # if that goes on, expiry counted. None if not within 30 years

@@ -59,12 +59,12 @@ def _trouble_at(lake: "cubelake.Lake", site: str, waited: float) -> str | None:
         return f"waiting for {', '.join(absent)}"
     if seen.lost_fields:
         return f"lost, until sent again: {counted(seen.lost_fields, 'field')}"
+    if why := why_a_drain_stays(seen):
+        raise Conflict(f"{site} cannot settle: {why}")
     if seen.missing_copies:
         if why := why_copies_stay_missing(seen):
             raise Conflict(f"{site} cannot settle: {why}")
         return f"{seen.missing_copies:,} copies are missing"
-    if why := why_a_drain_stays(seen):
-        raise Conflict(f"{site} cannot settle: {why}")
     to_move = sum(node.volumes if node.draining else node.damaged_volumes for node in seen.nodes)
     waiting = max(to_move, seen.repairs_waiting - seen.repairs_sweeping)
     return f"{counted(waiting, 'volume')} to check or copy" if waiting else None

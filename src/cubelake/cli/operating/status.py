@@ -182,7 +182,7 @@ def _alarms(seen: SiteStatus) -> Iterator[str]:
     for why in sorted({node.unfit_file_system or "" for node in seen.nodes} - {""}):
         yield f"NOT SAFE: data is on {why}"
     if cause := why_a_drain_stays(seen):
-        yield f"STOPPED: the drain: {cause}"
+        yield f"STOPPED: {cause}"
     if seen.clock_jump:
         jump = f"{abs(seen.clock_jump) / 3600:,.1f} hours {'on' if seen.clock_jump > 0 else 'back'}"
         yield (

@@ -82,6 +82,7 @@ class Reporter:
         janitors: list[Janitor | Presence] = [janitor, *presences]
         disks = {node: disk for disk, node in self._nodes.by_disk.items()}
         missing = view.missing_copies({d for n, d in disks.items() if n.up}, self._nodes.copies)
+        staying = {disk for node, disk in disks.items() if node.name not in view.draining}
         live, unsealed = view.live_bytes(), self._catalog.view.unsealed_bytes()
         losses, (end, holder) = _worst_losses(janitors), self._first_certificate_end()
         return SiteStatus(
@@ -112,9 +113,7 @@ class Reporter:
             unsealed_bytes=min(unsealed, live),
             unsealed_share=min(1.0, unsealed / max(1, live)),
             least_parity=view.least_parity(),
-            shards_to_drain=view.most_shards_on(
-                disk for node, disk in disks.items() if node.name in view.draining
-            ),
+            shards_to_drain=view.most_shards_on(view.volumes_on.keys() - staying),
             code=site_code(self._nodes.health(), self._nodes.copies)
             if self._settings.sealing
             else None,
