@@ -52,7 +52,8 @@ class Job:
     attempts: dict[int, int] = field(default_factory=dict)  # by member
     named: int | None = None
     opened: dict[int, int] = field(default_factory=dict)  # with `supersede`, by member
-    restarts: set[int] = field(default_factory=set)  # those that did more than go further
+    # The members and attempts for which it did more than go further.
+    restarts: set[tuple[int, int]] = field(default_factory=set)
     last_days: dict[tuple[int, int], int] = field(default_factory=dict)  # by member and attempt
 
 

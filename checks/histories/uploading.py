@@ -95,7 +95,7 @@ def _save(run: Run, call: Call, versions: Versions, job: Job) -> None:
         job.opened[member], at = claim.attempt, (member, claim.attempt)
         job.last_days[at] = max(*call.days, job.last_days.get(at, 0))
         if not claim.further_from:
-            job.restarts.add(claim.attempt)
+            job.restarts.add(at)
 
 
 def _step(key: Key) -> Step:
@@ -168,7 +168,13 @@ def _judge(
     sent = {one.key for one in run.live() if call.job in one.sent_by}
     gives_up = bool(earlier and not joined) or not sent.isdisjoint(changed)
     restart = dict.fromkeys(members, Claim(attempt, 0, gives_up))
-    if changed or (joined and (joined in job.restarts or is_replaced)):
+    restarted = {member for member, own in job.restarts if own == joined}
+    here = {one.key for one in run.live(call.site) if call.job in one.sent_by}
+    repeated = {k for k in versions if k not in new and run.attempts.get(_step(k), 0) != joined}
+    may_add = call.kind == "ingest" and repeated <= here and restarted.isdisjoint(members)
+    if restarted and may_add and run.silent:  # It joins the restart if that site has had the run.
+        may_add = run.either()
+    if changed or (joined and ((restarted and not may_add) or is_replaced)):
         return restart
     if (
         joined

@@ -122,3 +122,15 @@ def test_what_only_a_silent_site_could_tell_is_refused(make_cluster):
         lynx.ingest(run.steps([2]))
     assert lynx.ingest(run.steps([4])).attempt == 1
     assert lynx.ingest(Simulation("0001", seed=1).steps([4]), supersede=True).attempt == 2
+
+
+def test_a_variable_that_is_added_to_one_member_after_anothers_restart_hides_nothing(connect):
+    (old, new), job = versions("n014"), connect()
+    connect().ingest(of_members(old, [1, 2], range(3)))
+    job.ingest(of_members(new, [1], [1]), supersede=True)
+    added = of_members(new, [2], range(3), THIRD)
+    assert not any(job.ingest(added, supersede=True).hidden for _ in range(2))
+    assert held(job, old) >= {*of_members(old, [2], range(3)), *added}
+    assert job.ingest(same := of_members(old, [2], [1]), supersede=True).attempt == 1
+    assert held(job, old) >= {*added, *same}
+    assert held(job, old).isdisjoint(of_members(old, [2], [2]))

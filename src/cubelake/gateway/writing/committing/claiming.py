@@ -210,9 +210,10 @@ class RunUpload:
     def next_attempt(self, job: int, now: float) -> Attempt:
         return attempts.following(self._claims, self.run.base, now, job)
 
-    def has_restarted(self, own: Attempt) -> bool:
+    def has_restarted(self, own: Attempt, *, these_members: bool) -> bool:
         """Whether the job has done more in its attempt than go further than the run had."""
-        return bool(((self._claims["rank"] == own.rank) & (self._claims["job"] == own.job)).any())
+        claims = (self._claims["rank"] == own.rank) & (self._claims["job"] == own.job)
+        return bool((claims & self._is_of(self.members) if these_members else claims).any())
 
     def has_left(self, own: Attempt, terms: Terms) -> bool:
         """Whether these steps have passed from that attempt only to higher ones of the same job."""

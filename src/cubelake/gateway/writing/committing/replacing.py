@@ -154,7 +154,7 @@ class Replacer:
         if not (own and terms.supersede):
             return []
         unknown = self._sorting.unknown.keys() - self._others.digests.keys() - self._changed
-        keys = Likeness(self._changed, self._unchanged, unknown)
+        keys = Likeness(self._changed, self._unchanged, unknown, self._added_before(own))
         return [
             chosen
             for earlier, some in own.by_attempt_opened(terms.job)
@@ -162,6 +162,15 @@ class Replacer:
                 earlier, self._now
             )
         ]
+
+    def _added_before(self, upload: RunUpload) -> set[Key]:
+        """Returns the repeated keys if the job has sent them all, or else an earlier try's."""
+        view, terms = self._view, self._terms
+        keys = {one.key for one in upload.fields} & self._sent_before
+        sent = view.sent_by(terms.job_in(upload.run))
+        if sent and not _count(apart_from(saved_among(view, keys), sent)):
+            return keys
+        return {key for key in keys if view.saved_by(terms.upload, *key)}
 
     def _continue(self, upload: RunUpload) -> list[Claims]:
         """What an upload that may restart has left over is for whatever attempt is there."""

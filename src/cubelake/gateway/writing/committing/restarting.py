@@ -34,6 +34,7 @@ class Likeness(NamedTuple):
     changed: Set[Key]
     unchanged: Set[Key]
     unknown: Set[Key]  # Those of the unchanged that are lost, and may have had other bytes.
+    added: Set[Key] = frozenset()  # Those of the unchanged that this job had sent as additions.
 
 
 class Restarter:
@@ -53,7 +54,7 @@ class Restarter:
         own = None if is_over else earlier
         attempt = own or upload.next_attempt(terms.job, now)
         restart = [Chosen(upload, attempt, earlier)]
-        if own and (upload.has_restarted(own) or not upload.is_open_to(own)):
+        if own and (self._joins_its_restart(own) or not upload.is_open_to(own)):
             return restart  # The job stays in its attempt, and is refused if that was replaced.
         if any(one.key in self._keys.changed for one in self._news):
             return restart
@@ -86,6 +87,16 @@ class Restarter:
         if further and (head is None or (follows_all and self._view.format < 4)):
             return restart
         return [Chosen(later, onwards, earlier) for later in self._from_each_first(further)]
+
+    def _joins_its_restart(self, own: Attempt) -> bool:
+        """A further member may come out unchanged. A file that repeats none of it may add to it."""
+        upload, repeated = self._upload, self._keys.unchanged - self._keys.added
+        may_add = not (
+            self._terms.running
+            or any(one.key in repeated and upload.rank_of(one) != own.rank for one in upload.fields)
+            or upload.silent_writers(self._others)
+        )
+        return upload.has_restarted(own, these_members=may_add)
 
     def _starts_again(self, own: Attempt) -> bool:
         """Whether the job changes a field of its attempt, or its model goes back in time."""
