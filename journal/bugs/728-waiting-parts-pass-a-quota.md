@@ -10,7 +10,7 @@ The promise: a quota counts a project's GRIB at one site, and ingest past it get
 
 **Cause.** `Parts.commit` checks each part alone against the quota, and `projects.use` counts only committed steps. The parts stay for `abandon_after`. By reading, they are then kept aside like any fields that the catalog does not name.
 
-**Fix.** Waiting parts count in a project's use and in each check of its quota. A step's last part is checked with its step alone, so a writer that is ahead cannot keep the others from finishing. From format 4 on, the catalog notes the places of parts that it drops, and upkeep frees them at once when their volume is closed.
+**Fix.** Waiting parts count in a project's use and in each check of its quota. A step's last part is checked with its step alone, which was [too little](779-waiting-parts-block-steps-that-fit.md) to let the others finish behind a writer that is ahead. From format 4 on, the catalog notes the places of parts that it drops, and upkeep frees them at once when their volume is closed.
 
 **Cost.** Each check of a quota goes through the waiting parts. Parts that are staged at the same instant can pass it by their own size.
 

@@ -85,6 +85,7 @@ def test_lost_fields_are_restored_in_place_only_if_they_are_known_to_be_the_same
             step.put(other.field(0, param))
         with lake.step(part=part, of=2, attempt=0) as step:
             step.put(lost.field(0, param))
+        assert [one.status for one in step.receipt.steps] == ["saved"]
     assert not lake.ingest(lost.steps([1]), replace=True).hidden
     lake.ingest(other.steps([2]), replace=True)
     for param in "2t", "msl":  # Half a step has no checksum.

@@ -310,3 +310,61 @@ def test_a_published_forecast_alone_stays_so_under_another_name(shared_cluster, 
     keys = acting(shared_cluster, "read", site).keys({"expver": expver}, partial=True)
     seen = {(key["date"], key["step"]) for key in keys}
     assert seen == {("20240101", "0"), ("20240101", "6"), ("20240103", "0")}
+
+
+def is_whole_once_copied(lake, expver, earlier, later, **chosen):
+    """A run's first five forecasts have the `earlier` steps, and the next five the `later`."""
+    for day, steps in enumerate([earlier] * 5 + [later] * 5):
+        starts = [forecast(expver, 20240101 + day, step) for step in steps]
+        lake.ingest(starts, set={"class": "rd"})
+    request = {"expver": expver, "date": "all", "step": "all"}
+    lake.download(request)
+    lake.copy({"expver": expver, **chosen}, "lynx")
+    return not lake.download(request, partial=True).partial
+
+
+def test_a_run_whose_forecasts_became_longer_stays_whole_when_it_is_copied(lake):
+    assert is_whole_once_copied(lake, "m090", range(0, 25, 6), range(0, 49, 6))
+    later = {"date": "20240106/to/20240110", "step": "18/24/30/36"}
+    assert is_whole_once_copied(lake, "m094", range(0, 25, 6), range(0, 49, 6), **later)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy has one spacing for all")
+def test_a_run_whose_forecasts_became_denser_stays_whole_when_some_steps_are_copied(lake):
+    assert is_whole_once_copied(lake, "m091", range(0, 37, 6), range(0, 37, 3), step="30/33/36")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its own site knows an heir")
+def test_a_snapshot_keeps_fields_that_a_restart_at_another_site_sent_unchanged(lake):
+    run = Simulation("m092")
+    lake.ingest(run.steps([0, 1]), attempt=1, expires="6s")
+    snapshot = lake.extract(request := run.request([0], feature=BOX)).snapshot
+    lake.ingest(run.steps([0]), "lynx", attempt=2)
+    eventually(lambda: lake.download(run.request([1]), partial=True).partial)
+    assert not lake.extract(request, as_of=snapshot, partial=True).partial
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only that name is published")
+def test_a_run_that_has_two_names_is_published_whole(shared_cluster, lake):
+    run = Simulation("m093")
+    for day in 0, 1:
+        lake.ingest(run.steps([day]), project="p1", stream=f"m093-{day}")
+    lake.publish("m093-0")
+    keys = acting(shared_cluster, "read", "orca").keys({"expver": run.expver})
+    assert len({key["date"] for key in keys}) == 2
+
+
+@pytest.mark.parametrize("site", ["orca", "lynx"])
+@pytest.mark.parametrize("is_forecast", [False, True])
+def test_a_published_run_does_not_go_on_under_a_private_runs_name(lake, site, is_forecast):
+    def field(run, step):
+        expver = f"{run}{site[0]}{is_forecast:d}9"
+        return forecast(expver, 20240101, step) if is_forecast else Simulation(expver).field(step)
+
+    name = f"private-{site}-{is_forecast}"
+    lake.publish(lake.ingest(field("s", 0), project="p1").steps[0].stream)
+    lake.ingest(field("p", 0), site, project="p1", stream=name)
+    with pytest.raises(cubelake.Conflict, match="would hide a published run"):
+        lake.ingest(field("s", 6), site, stream=name)
+    lake.publish(name)
+    assert is_open(lake.ingest(field("s", 6), site, stream=name))

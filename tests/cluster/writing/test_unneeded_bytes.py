@@ -5,9 +5,9 @@ import time
 import pytest
 
 from cubelake import Conflict
-from tests.lake import COPIES, Simulation, eventually, stored_bytes
+from tests.lake import COPIES, Simulation, eventually, stored_bytes, volume_files
 
-NODE, TRIES = "kestrel-node-1", 4
+NODE, GATEWAY, TRIES = "kestrel-node-1", "kestrel-gateway-1", 4
 
 
 @pytest.fixture(scope="module")
@@ -65,3 +65,28 @@ def test_parts_that_are_given_up_take_no_room_and_spare_their_neighbours(make_cl
     lake.ingest(run.steps([1, 2]), attempt=1, part=0, of=2)
     eventually(lambda: used(cluster) < before + len(run.field(0)))
     run.check_readable(lake, [0])
+
+
+def test_parts_that_are_given_up_are_not_kept_aside_when_their_volume_is_sealed(make_cluster):
+    cluster = make_cluster(nodes=1, copies=1, gateways=1, settings={"abandon_after": 5})
+    lake, run = cluster.connect(), Simulation("u006", nside=128)
+    lake.ingest(run.steps([0]), attempt=1, part=0, of=1)
+    lake.ingest(run.steps([1, 2]), attempt=1, part=0, of=2)
+    eventually(lambda: not volume_files(cluster, NODE))
+    assert not list(cluster.data(NODE).glob("v1/aside/*/*.data"))
+    run.check_readable(lake, [0])
+
+
+def test_upkeep_goes_on_while_a_volumes_only_parts_are_dropped_in_turn(make_cluster):
+    cluster = make_cluster(nodes=1, copies=1, gateways=1, settings={"seal_after": 0.5})
+    lake, run = cluster.connect(), Simulation("u005", nside=128)
+    lake.ingest(run.steps([0, 1], ["2t"]), attempt=1, part=0, of=2)
+    (first,) = (path for path in volume_files(cluster, NODE) if path.suffix == ".data")
+    whole = first.stat().st_blocks
+    cluster.stop(GATEWAY)  # Later parts go to another volume.
+    cluster.start(GATEWAY)
+    lake.ingest(Simulation("u005").field(0), attempt=2, part=0, of=2)
+    eventually(lambda: first.stat().st_blocks < 0.75 * whole)
+    lake.ingest(Simulation("u005").field(1), attempt=2, part=0, of=2)
+    eventually(lambda: not first.exists())
+    assert "Traceback" not in cluster.processes.log(GATEWAY).read_text()

@@ -187,7 +187,8 @@ class Strays:
             elif False in sound:
                 self._scheduler.repairs.add([volume.sealed_in], urgent=True)
             return False
-        named = b"".join(slices.tobytes() for slices in view.contents(number))
+        known = *view.contents(number), view.discarded_in(number)
+        named = b"".join(slices.tobytes() for slices in known)
         call = Delete([number], view.index, "replaced", named)
         await asyncio.gather(*[node.control.ask(call, CALL_WAIT) for node in nodes.values()])
         for disk in nodes:

@@ -194,12 +194,16 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
     def _cut_to_own_steps(self, other: "Schedule") -> "Schedule":
         leads, (first, last) = unpack_set(other.packed_leads), self.lead_bounds
         leads = leads[(first <= leads) & (leads <= last)]
+        theirs = dict(other.longest_steps if len(leads) else ())
+        longest = ((at, min(own, theirs.get(at, own))) for at, own in self.longest_steps)
+        earlier = (pair for pair in other.earlier if pair[0] > self.first)
         return replace(
             other,
+            first=max(self.first, other.first),
             packed_leads=pack_set(leads) if len(leads) else self.packed_leads,
             declared=Declarations(),
-            longest_steps=self.longest_steps,
-            earlier=tuple((until, self._cut_to_own_steps(part)) for until, part in other.earlier),
+            longest_steps=tuple(longest),
+            earlier=tuple((until, self._cut_to_own_steps(part)) for until, part in earlier),
         )
 
     def beside(self, leads: Ints) -> "Schedule":

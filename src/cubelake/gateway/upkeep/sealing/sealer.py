@@ -161,6 +161,7 @@ class Sealer:
             if not (volume := view.volumes[number]).writer
             and number not in staging
             and backlog.is_free(number)
+            and volume.fields  # Its `live_fields` may be those of parts that have gone since.
             and backlog.live_fields.get(number, volume.fields)
         )
         for number in itertools.islice(ready, VOLUMES_A_LOOK):

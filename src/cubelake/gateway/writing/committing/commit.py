@@ -23,7 +23,7 @@ from cubelake.gateway.writing.committing.originals import Original, still_stand
 from cubelake.gateway.writing.committing.owners import Owners, refuse_if_taken
 from cubelake.gateway.writing.committing.replacing import Replacement, Replacer, saved_among
 from cubelake.gateway.writing.committing.restoring import Restorer
-from cubelake.gateway.writing.committing.staged import fields_of
+from cubelake.gateway.writing.committing.staged import fields_of, place_of
 from cubelake.gateway.writing.committing.steps import (
     Step,
     add_checksums_and_sizes,
@@ -66,12 +66,20 @@ class Order:
     originals: dict[UploadedField, Original] = field(default_factory=dict)  # of a copy
     is_part: bool = False  # of steps that were found saved. It must never form one alone.
     named: set[Address | None] = field(default_factory=set)  # by records that were proposed
+    restored: set[Step] = field(default_factory=set)  # whose lost fields a part has put back
 
     @property
     def least_expiry(self) -> float:
         """Of the steps that are there. A correction that names no expiry leaves theirs alone."""
         keeps = self.terms.replace and self.terms.expires is None and not self.completes
         return 0.0 if keeps else self.expires
+
+    def charge(self, view: View, site: str, new: list[UploadedField]) -> dict[str, int]:
+        """No waiting part keeps out a step that has waited too, or one of its own stream."""
+        streams = {one.stream for one in new} if view.staged else ()
+        return self.owners.charge(
+            view, site, new, lambda step: not self.completes and place_of(step)[0] not in streams
+        )
 
     def parts_in(self, view: View) -> list[list[UploadedField]]:
         staged = ((step, view.staged[step]) for step, _ in self.completes)
@@ -127,10 +135,8 @@ class Committer:
         """
         if self._is_first_here(order):  # A site that refuses it must not count as having the run.
             sorting = (await self._decide(order, saving=False)).sorting
-            order.owners.charge(
-                self._catalog.view, self._nodes.site, sorting.new, waited=bool(order.completes)
-            )
-        restored, losses, turn = set[Step](), 0, 0.0
+            order.charge(self._catalog.view, self._nodes.site, sorting.new)
+        restored, losses, turn = set(order.restored), 0, 0.0
         for _ in range(TRIES):
             decision = await self._decide(order, saving=True, turn=turn)
             receipt = await self._begin_receipt(order, decision)
@@ -155,7 +161,7 @@ class Committer:
         """Returns the receipt of a dry run, or raises as the commit would."""
         decision = await self._decide(order, saving=False)
         receipt = await self._begin_receipt(order, decision)
-        order.owners.charge(self._catalog.view, self._nodes.site, decision.sorting.new)
+        order.charge(self._catalog.view, self._nodes.site, decision.sorting.new)
         receipt.steps = planned_receipts(self._catalog.view, decision.sorting)
         return receipt
 
@@ -387,7 +393,7 @@ class Committer:
             sizes[one.address[VOLUME] if one.address else 0] += one.size
         if not order.completes and not sizes.keys() <= view.open_volumes:
             raise Unavailable("the upload's volume was closed; send the step again")
-        charges = order.owners.charge(view, self._nodes.site, new, waited=bool(order.completes))
+        charges = order.charge(view, self._nodes.site, new)
         inherited = decision.replacement.expiries_of(steps, order.least_expiry)
         record = Commit(
             appends_for(steps, order.expires, inherited),

@@ -1,7 +1,7 @@
 """Which project an upload's simulations belong to, and whether its writer may add to them."""
 
-import math
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from typing import Literal
 
@@ -59,23 +59,17 @@ class Owners:
             raise Unavailable("another writer has just begun that simulation; send it again")
 
     def charge(
-        self,
-        view: View,
-        site: str,
-        new: list[UploadedField],
-        *,
-        waited: bool = False,
-        freed: int = 0,
+        self, view: View, site: str, new: list[UploadedField], counts: Callable[[str], bool]
     ) -> dict[str, int]:
         """The bytes that each project gains. Raises OverQuota.
 
-        Waiting parts count, but for `freed` bytes of them, unless these steps have `waited` too.
+        `counts` says of each waiting step whether its parts' room is taken.
         """
         charges: Counter[str] = Counter()
         for one in new if any(self.by_keys.values()) else ():
             charges[self.project_of(one)] += one.size
         for project, more in charges.items():
-            _check_quota(view, site, project, more, math.inf if waited else freed)
+            _check_quota(view, site, project, more, counts)
         return dict(charges)
 
     def for_commit(
@@ -87,7 +81,9 @@ class Owners:
         return Ownership(owned, self.by_keys, charges) if self.by_keys else None
 
 
-def _check_quota(view: View, site: str, owner: str, more: int, left_out: float) -> None:
+def _check_quota(
+    view: View, site: str, owner: str, more: int, counts: Callable[[str], bool]
+) -> None:
     """A run in doubt counts for each project that it may turn out to be."""
     is_in_doubt = doubt.is_stand_in(owner)
     for project in doubt.projects_of(owner) if is_in_doubt else [owner]:
@@ -95,7 +91,7 @@ def _check_quota(view: View, site: str, owner: str, more: int, left_out: float) 
             continue
         doubted = (one for one in view.count_by_project() if doubt.is_stand_in(one))
         own = [project, *(one for one in doubted if project in doubt.projects_of(one))]
-        waiting = int(max(waiting_bytes(view, project) - left_out, 0))
+        waiting = waiting_bytes(view, project, counts)
         if (use := sum(map(view.use_of, own)) + waiting) + more > quota:
             raise OverQuota(
                 f"{project} keeps {use:,} bytes at {site}, and {more:,} more would pass its quota"
@@ -322,14 +318,11 @@ class _Chooser:
                     " name. Publish that run first, or leave it where it is"
                 )
             owner = Owner(project, False)
-        if (
-            named
-            and not named.published
-            and any(self._is_shown(name, one, project) for one in defaults)
-        ):
+        hidden = (self._is_shown(name, one, project, starts) for one in defaults)
+        if named and not named.published and ("published" in states or any(hidden)):
             raise Conflict(
-                f"{name!r} holds a private run at this site, and would hide a published run of that"
-                " name. Publish the private run first, or leave the other where it is"
+                f"{name!r} holds a private run at this site, and would hide a published run."
+                " Publish the private run first, or save the other under another name"
             )
         self.owners.by_name[name] = owner
         self.owners.by_keys.update(dict.fromkeys(defaults, project))
@@ -372,10 +365,12 @@ class _Chooser:
         )
         return bool(record.sites or there or here) and not (record.published or is_published)
 
-    def _is_shown(self, name: str, default: str, project: str) -> bool:
-        """Whether a run that is published under that name elsewhere is new to the name here."""
+    def _is_shown(self, name: str, default: str, project: str, starts: set[Run]) -> bool:
+        """Whether published keys are new to the name here. A forecast's go by that name alone."""
         if not project or name in self._view.streams_by_default_name(default).sources:
             return False
+        if all(one.name != default for one in starts) and self._is_published(default, project):
+            return True
         there = (one for one in self._holders.found.get(default, ()) if one.project == project)
         record = self._view.record(RunName(default, project))
         return name in record.published or any(name in one.published for one in there)

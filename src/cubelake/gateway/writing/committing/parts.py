@@ -76,6 +76,7 @@ class Parts:
         for sent, lost in sorting.lost:  # A part that waits may have left them out, as saved.
             if lost.address not in unsure:
                 await self._restorer.restore(sent, lost.address)
+                order.restored.add((lost.stream.name, lost.sequence))
         for _ in range(TRIES):
             await self._settle_those_there()
             await self._stage_or_complete()
@@ -246,21 +247,29 @@ class Parts:
                 named -= fresh[step]
 
     def _charge(self, parts: list[StagePart]) -> None:
-        """A step's last part does not wait, so those of later steps must not keep it out."""
+        """A writer that is ahead must not keep the others from finishing its steps.
+
+        So a part that joins others goes before its stream's later steps. The last does not wait.
+        """
         view, charge = self._catalog.view, self._order.owners.charge
-        waiting, last, freed = list[UploadedField](), list[UploadedField](), 0
+        if not (parts and view.quotas):
+            return
+        waiting, last = list[UploadedField](), list[UploadedField]()
         for part in parts:
-            staged = view.staged.get(part.step)
-            others = [*staged.parts.values()] if staged else []
-            replaced = [one for one in others if part.replaces(one)]
-            freed += sum(one.stored_bytes for one in replaced)
-            own = [one for one in self._waiting[part.step] if one.address]
-            if len(others := [one for one in others if one not in replaced]) + 1 < part.of:
-                waiting += own
-            else:
-                last += own + [one for one in fields_of(part.step, others) if one.address]
-        charge(view, self._nodes.site, last, waited=True)
-        charge(view, self._nodes.site, waiting, freed=freed)
+            staged = view.staged[part.step].parts.values() if part.step in view.staged else ()
+            others = [one for one in staged if not part.replaces(one)]
+            fields = self._waiting[part.step] + fields_of(part.step, others)
+            new = (one for one in fields if one.address and not view.locate(*one.key))
+            (waiting if len(others) + 1 < part.of else last).extend(new)
+        own, begun = {part.step for part in parts}, set(map(place_of, view.staged))
+        joined = dict(begun.intersection(dict(sorted(map(place_of, own))).items()))
+
+        def counts(step: str) -> bool:
+            stream, moment = place_of(step)
+            return step not in own and moment <= joined.get(stream, moment)
+
+        charge(view, self._nodes.site, last, lambda step: False)
+        charge(view, self._nodes.site, waiting, counts)
 
     async def _restore_waiting(self, own: dict[str, StagePart]) -> None:
         """Puts back what has been lost of these parts, which were sent before with these bytes."""

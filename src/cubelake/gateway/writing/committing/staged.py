@@ -5,7 +5,7 @@ import dataclasses
 import functools
 import itertools
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -54,13 +54,14 @@ async def abandon(
     await asyncio.gather(*[catalog.propose(Abandon(*step, part)) for step in steps])
 
 
-def waiting_bytes(view: View, project: str) -> int:
-    """Counts the parts that are the project's, or may turn out to be."""
+def waiting_bytes(view: View, project: str, counts: Callable[[str], bool] | None = None) -> int:
+    """Adds up the parts that are the project's, or may be, of each waiting step that `counts`."""
 
     def is_own(owner: str) -> bool:
         return project in (doubt.projects_of(owner) if doubt.is_stand_in(owner) else [owner])
 
-    own = (staged for step, staged in view.staged.items() if is_own(project_staged_for(step)))
+    steps = filter(counts, view.staged)
+    own = (view.staged[step] for step in steps if is_own(project_staged_for(step)))
     return sum(part.stored_bytes for staged in own for part in staged.parts.values())
 
 
