@@ -258,8 +258,8 @@ class Change(Entry):
     attempt: int | None = None
     only_at_site: bool = False  # a withdrawal that does not wait for the others
     names_project: bool = True  # The first step must.
+    names_params: bool = False
     added: dict[int, bytes] = {}  # A variable that was added to the step comes back with it.
-    perhaps_at: str | None = None  # its site, if an attempt may have replaced it for good
 
     @property
     def reason(self) -> str:

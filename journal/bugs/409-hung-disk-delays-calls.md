@@ -1,6 +1,6 @@
 # 409. A hung disk delays calls past their limits
 
-**Status:** refuted for the lake in the five seeds that were read. The judge's rule is at fault, and is partly mended.
+**Status:** refuted for the lake in the five seeds that were read. The judge's rule is at fault, and is open.
 
 **Found by** the simulator.
 
@@ -18,10 +18,9 @@
 
 The last three need three disks of one field, which is more than is promised. A resend must be compared with the stored bytes, so it cannot be served without them.
 
-**Fix.** None is due in the lake. The judge now looks at a write's tries. It passes one that had at most 5 s outside an outage which began once the disk was back, if no try took over 15 s and none was refused before the disk was back.
-That is narrower than [the excuse that was taken back](../open-seeds.md#three-excuses-that-were-taken-back), whose records all still fail. The rule now also times calls that were already running when the disk hung.
+**Fix.** None is due in the lake. The rule is unchanged, since every cure so far [was an excuse](../open-seeds.md#three-excuses-that-were-taken-back). Seeds 1101105, 1101409, 1101610 and 1101901 of b8db359 were not read.
 
-The records of 1302700 and 1302908 were made again on 69555ef5, and judged by this rule. The first passes. The second had 5.1 s outside its two outages, and still fails: we did not fit the margin to it.
-The last three are unchanged, since to pass them would only widen an excuse. Seeds 1101105, 1101409, 1101610 and 1101901 of b8db359 were not read.
+One more cure was tried and taken back. It passed a write that had at most 5 s outside a later outage, and an independent reader showed that it also passed one that was refused for good.
+Under it 1302700 passed, and 1302908 still failed by 0.1 s. Its stricter half stays: calls that were already running when the disk hung are timed too.
 
-**Tests.** The last two in `tests/promises/test_judge_tries.py`. That in `test_judge_open.py` shows a mistake that is left, and is expected to fail.
+**Tests.** Two in `tests/promises/test_judge_open.py` show the judge's mistakes, and are expected to fail.

@@ -11,19 +11,18 @@
 | Seed | The judge's mistake | Now |
 | --- | --- | --- |
 | 1303103 | It told extracted fields apart by their values alone, and two days had the same constant field | Fixed |
-| 1200609, 951013, 830049, 2200002 | It counted all tries of a change as one call, and a site that it needed was away for 120 s | The rule is replaced |
-| 3261 | It charges a later restart of both gateways to a hung disk, as in row 409 | The rule is replaced, and the seed was not run again |
+| 1200609, 951013, 830049, 2200002 | It counts all tries of a correction as one call, and a site that it needed was away for 120 s | Open |
+| 3261 | It charges a later restart of both gateways to a hung disk, as in row 409 | Open |
 | 870245 | The run's end leaves a bare upload one try, which met a gateway that was losing packets | Open |
 
-In 2200002, on 9a851632, a withdrawal that named no site took 131 s. Each of its six refused tries ended in about 20 s. It must hear from all three sites, and from its start one or another was down or cut off until 2.3 s before it was acknowledged.
-
-We ran that seed again, and 1303103 on 69555ef5. The other readings are from [earlier](../last-storage-seeds.md) [entries](../promise-check.md#seed-3261).
+We ran 1303103 again on 69555ef5. The other readings are from [earlier](../last-storage-seeds.md) [entries](../promise-check.md#seed-3261).
 
 **Fix.** A field is looked up by its key and its values together, so it must still have the values of a version of its own key.
-
-The record now has each refused try of a change, and the sites that the change needs. It may pass 120 s only if no try did, and those sites were all within reach for at most 10 s of it.
-In return, each refused try needs a fault that explains it. Before, a change could be refused for 119 s with no fault at all. A record without tries is judged as before.
+For the others we know no rule as strict: each that was tried lets a record pass that fails now, and [was taken back](../open-seeds.md#three-excuses-that-were-taken-back).
 
 **Cost.** None.
 
-**Tests.** `test_two_days_may_have_the_same_values` in `tests/promises/test_judge_answers.py`. Those in `test_judge_tries.py`. 870245 has none.
+In 2200002, on 9a851632, a withdrawal that named no site took 131 s. Each of its six refused tries ended in about 20 s. It must hear from all three sites, and one or another was down or cut off until 2.3 s before it was acknowledged.
+A rule that passed such a change, if its sites had been within reach for at most 10 s, was taken back as a new excuse. Its stricter half stays: each refused try needs a fault that explains it.
+
+**Tests.** `test_two_days_may_have_the_same_values` in `tests/promises/test_judge_answers.py`. Those in `test_judge_open.py` are expected to fail. 870245 has none.

@@ -15,7 +15,7 @@ CHANGES = [
 RIGHT = "step 1 kestrel, step 2 orca, backfill 0 orca, withdrawn 2 orca, step 2 kestrel"
 
 
-def rules_broken_by(heard, changes=CHANGES, added=False, perhaps_at=None, **named):
+def rules_broken_by(heard, changes=CHANGES, added=False, **named):
     own = {"expver": "q001", "generation": 1, "realization": 1, "name": None, "project": None}
     timeline = Timeline(Simulation(id=0, moves=True, restarts=True, roams=False, **own))
     for number, (kind, site, day) in enumerate(changes):
@@ -23,7 +23,6 @@ def rules_broken_by(heard, changes=CHANGES, added=False, perhaps_at=None, **name
         if kind == "withdrawal":
             what |= {"messages": {}, "only_at_site": True}
         what["added"] = {228: b""} if kind == "reinstatement" and added else {}
-        what["perhaps_at"] = perhaps_at
         timeline.add(Change(simulation=0, number=number, at=number, **what))
         timeline.sends[number].append(Send(simulation=0, change=number, end=number + 0.5))
     key = {"expver": "q001", "generation": "1", "realization": "1", "param": "167"} | named
@@ -94,23 +93,6 @@ def test_a_reinstated_step_is_announced_again():
     once = f"{heard}, backfill 1 kestrel"
     assert rules_broken_by(once, changes=changes, added=True) == broken
     assert not rules_broken_by(f"{once}, backfill 1 kestrel 228", changes=changes, added=True)
-
-
-@pytest.mark.parametrize(
-    ("then", "is_right"),
-    [
-        ("backfill 1 kestrel", True),
-        ("backfill 1 lynx 228, backfill 1 kestrel", True),
-        ("backfill 1 lynx 228", False),
-        ("backfill 1 kestrel, backfill 1 orca 228", False),
-        ("backfill 1 kestrel, backfill 1 lynx 228, backfill 1 lynx 228", False),
-    ],
-)
-def test_a_variable_that_may_have_been_replaced_comes_back_at_most_once(then, is_right):
-    changes = [(kind, "kestrel", 1) for kind in ("step", "step", "withdrawal", "reinstatement")]
-    changes[1] = "step", "orca", 2
-    heard = f"step 1 kestrel, step 2 orca, withdrawn 1 kestrel, {then}"
-    assert (not rules_broken_by(heard, changes, added=True, perhaps_at="lynx")) == is_right
 
 
 @pytest.mark.parametrize("named", [{"param": "151"}, {"param": "167/151"}, {"realization": "2"}])

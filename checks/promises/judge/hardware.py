@@ -12,7 +12,6 @@ from checks.promises.record import DISK_DEADLINE, Call, Fault, Inspection, Look,
 
 LOSSES = ("empty-two-disks", "spoil-shards", "foreign-disk")  # which may strike two disks
 MARKED_WITHIN = 10.0  # seconds from when a disk hangs
-MOMENTS = DISK_DEADLINE / 3  # so that a call which the disk may have delayed is still charged
 AT_ONCE = 2.0  # seconds, of which the client may pause for one before it tries again
 
 
@@ -42,23 +41,13 @@ def _delays(history: History, fault: Fault) -> Iterator[Finding]:
             served = is_served(history, call)
             early = call.start < fault.start + DISK_DEADLINE
             took = call.end - max(call.start, fault.start)
-            if (took <= DISK_DEADLINE and (early or served)) or _is_cut_short(history, fault, call):
+            if took <= DISK_DEADLINE and (early or served):
                 continue
             if not (
                 _needs_third_disk(history, fault, call) and _is_prompt(history, fault, call, served)
             ):
                 rule = "a disk that hangs or fails costs more than seconds"
                 yield Finding(Promise.PROGRESS, rule, f"{fault.targets}: {call}", call.start)
-
-
-def _is_cut_short(history: History, fault: Fault, call: Call) -> bool:
-    """A write met an outage within moments, once the disk was back, and none of its tries hung."""
-    refusals = call.refused_at if isinstance(call, Write) else []
-    return (
-        min(refusals, default=-math.inf) > fault.end
-        and all(b - a <= DISK_DEADLINE for a, b in pairwise([call.start, *refusals, call.end]))
-        and time_outside(call.start, call.end, _later_stops(history, fault)) <= MOMENTS
-    )
 
 
 def _later_stops(history: History, fault: Fault) -> list[tuple[float, float]]:

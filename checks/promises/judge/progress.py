@@ -2,7 +2,6 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import pairwise
 
 from checks.promises.judge.findings import Finding, Promise
 from checks.promises.judge.history import AFTERSHOCK, History
@@ -34,7 +33,6 @@ from checks.promises.record import (
 )
 
 LONGEST_WAIT = 120.0  # for one call, and for a step that is sent again and again
-CHANCE = 10.0  # the seconds, in all, that a change over that limit may have had its sites
 LEAST_SHARE = 0.5  # of each sort of call, that must be served, unless a fault forbids it
 
 
@@ -61,26 +59,10 @@ def _breaches(history: History, call: Call) -> Iterator[str]:
         yield "a call is refused, and no fault explains it"
     if silent_sites(call) and not has_a_cause(history, call):
         yield "a site is called unreachable though no fault is near"
-    if call.end - call.start > LONGEST_WAIT and not _had_no_chance(history, call):
+    if call.end - call.start > LONGEST_WAIT:
         yield "a call takes too long"
     if isinstance(call, Repeated) and not all(may_refuse(history, one) for one in call.refusals):
         yield "a change has to be made again, and no fault explains it"
-
-
-def _had_no_chance(history: History, call: Call) -> bool:
-    """No try hung, and the sites that it needs were all within reach for only a few seconds."""
-    if not (isinstance(call, Repeated) and call.needs):
-        return False
-    turns = [call.start, *(one.end for one in call.refusals), call.end]
-    outages = [
-        (fault.start, fault.end)
-        for fault in history.all(Fault)
-        if fault.outage and any(fault.may_part(call.needs[0], site) for site in call.needs)
-    ]
-    return (
-        all(end - start <= LONGEST_WAIT for start, end in pairwise(turns))
-        and time_outside(call.start, call.end, outages) <= CHANCE
-    )
 
 
 def time_outside(start: float, end: float, spans: list[tuple[float, float]]) -> float:

@@ -122,6 +122,7 @@ def _send_once(clients: Clients, simulation: Simulation, change: Change) -> str 
     lake = clients.lakes[change.site]
     selector = simulation.selector() | {"date": list(map(date_text, change.days))}
     selector |= {"site": change.site} if change.only_at_site else {}
+    selector |= {"param": list(change.messages)} if change.names_params else {}
     if change.kind == "withdrawal":
         lake.withdraw(selector, change.reason)
     elif change.kind == "reinstatement":
@@ -164,9 +165,8 @@ class Author:
         self._live: dict[int, str] = {}  # by day, its site
         self._holes: dict[int, str] = {}  # withdrawn days, before the last live one
         self._widened: set[int] = set()
-        self._added: dict[int, Change] = {}  # by day, the last added variable
-        self._standing: set[int] = set()  # the days on which that has surely not been replaced
-        self._is_unsure = False  # whether it came back, so that its day must be left alone
+        self._widened_at: dict[int, set[str]] = {}  # by day, the sites where it ever was
+        self._added: dict[int, Change] = {}  # the last added variable, if it is surely not replaced
         self._saves: dict[int, Change] = {}  # by day, the latest
         self._reinstatable: dict[int, Change] = {}  # those that were withdrawn, and not replaced
         self._restarted_at: str | None = None
@@ -185,7 +185,7 @@ class Author:
     def next_change(self) -> Change:
         if self._planned:
             return self._planned.pop(0)()
-        if len(self._live) < 3 or self._is_unsure:
+        if len(self._live) < 3:
             return self._step()
         choices: list[Callable[[], Change]] = [self._step] * 4 + [self._move] * 2
         choices += [self.withdraw, self._widen, self.precede]
@@ -246,11 +246,12 @@ class Author:
         change = self._change(
             "reinstatement", saved.site, [day], messages=saved.messages, only_at_site=alone
         )
-        if (added := self._added.get(day)) and (added.site == saved.site or not alone):
+        if (added := self._added.get(day)) and added.site == saved.site:
             change.added = added.messages  # even if it was added to an earlier version of the step
             self._widened.add(day)
-            if day not in self._standing or added.site != saved.site:
-                change.perhaps_at, self._is_unsure = added.site, True
+        elif sites := self._widened_at.get(day):
+            # An attempt may have replaced that variable, or it lies at another site.
+            change.names_params = saved.site in sites or not alone
         return change
 
     def publish(self) -> Change:
@@ -269,7 +270,7 @@ class Author:
         if not (narrow := sorted(self._live.keys() - self._widened)):
             return self._step()
         self._widened.add(day := day or self._dice.choice(narrow))
-        self._standing.add(day)
+        self._widened_at.setdefault(day, set()).add(self._live[day])
         self._added[day] = self._save("backfill", self._live[day], day, [fields.EXTRA_PARAM])
         return self._added[day]
 
@@ -305,9 +306,9 @@ class Author:
         for replaced in range(day, (self._run.last if supersede else day) + 1):
             self._reinstatable.pop(replaced, None)
         if supersede:
-            self._standing = {other for other in self._standing if other < day}
-        elif kind == "step" and day in self._standing and self._may_outrank(day, attempt):
-            self._standing.remove(day)
+            self._added.clear()
+        elif kind == "step" and day in self._added and self._may_outrank(day, attempt):
+            del self._added[day]
         if params == PARAMS:
             self._saves[day] = change
         return change

@@ -134,7 +134,7 @@ class _Answer:
         timeline, fetch, hider = self._timeline, self._fetch, version.hidden_by
         key, what = self._key(version, param), f"change {version.change.number}"
         gaps = [gap for gap in self._gaps if gap.covers(key)]
-        if version.perhaps_at or fetch.start < timeline.acknowledged(version.change):
+        if fetch.start < timeline.acknowledged(version.change):
             return
         if any(gap.names_silent(version.change.site) for gap in gaps):
             return

@@ -16,7 +16,6 @@ class Due(NamedTuple):
     change: Change
     hides: bool
     params: set[int]
-    perhaps_at: str | None = None
 
 
 def judge_subscriber(timeline: Timeline, lives: list[Follow]) -> Iterator[Finding]:
@@ -42,8 +41,8 @@ def _breaches(
                 yield "a simulation's events are not counted from 1", event.at
             if not due[event.day] or event.at < due[event.day][0][0].at:
                 yield "a change is announced again, or before it is made", event.at
-            change, hides, *_ = told = _take(due[event.day], event)
-            if rule := _wrong(timeline, event, told):
+            change, hides, _ = told = _take(due[event.day], event)
+            if rule := _wrong(timeline, event, change, hides):
                 yield rule, event.at
             if not _selects_just(timeline, life, event, told):
                 yield "an event's key selects other fields than were changed", event.at
@@ -53,8 +52,8 @@ def _breaches(
                 yield "a simulation's steps are announced out of order", event.at
             standing = standing - {event.day} if hides else standing | {event.day}
         if life.final and not life.error:
-            for change, hides, _, perhaps_at in (one for left in due.values() for one in left):
-                if not perhaps_at and timeline.acknowledged(change) < life.start:
+            for change, hides, _ in (left[0] for left in due.values() if left):
+                if timeline.acknowledged(change) < life.start:
                     what = "withdrawal" if hides else change.kind
                     yield f"a {what} of a simulation is never announced", life.start
 
@@ -69,7 +68,7 @@ def _due(timeline: Timeline) -> dict[int, deque[Due]]:
         for day, params in hidden.items():
             due[day].append(Due(change, True, params))
         for version in (one for one in timeline.versions if one.change is change):
-            due[version.day].append(Due(change, False, set(version.messages), version.perhaps_at))
+            due[version.day].append(Due(change, False, set(version.messages)))
     return due
 
 
@@ -88,7 +87,6 @@ def _selects_just(timeline: Timeline, life: Follow, event: Told, due: Due) -> bo
         param
         for one in timeline.versions
         if one.day == event.day
-        and not one.perhaps_at
         and not (one.hidden_by and one.hidden_by.at < event.at)
         and (
             one.change.number <= due.change.number or timeline.acknowledged(one.change) < life.start
@@ -99,14 +97,13 @@ def _selects_just(timeline: Timeline, life: Follow, event: Told, due: Due) -> bo
     return own.items() <= event.key.items() and selected == due.params
 
 
-def _wrong(timeline: Timeline, event: Told, due: Due) -> str | None:
-    change, hides, _, perhaps_at = due
+def _wrong(timeline: Timeline, event: Told, change: Change, hides: bool) -> str | None:
     if hides != (event.kind == "withdrawn"):
         return "a step and its withdrawal are announced out of turn"
     if hides:
         stated = change.kind == "restart" or event.reason == change.reason
         return None if stated else "a withdrawal is announced without its reason"
-    if event.site != (perhaps_at or change.site):
+    if event.site != change.site:
         return "a step is announced at the wrong site"
     hider = next(v.hidden_by for v in timeline.versions if v.change is change)
     if event.expired and not (hider and hider.at < event.at):

@@ -15,7 +15,6 @@ class Version:
     change: Change
     messages: dict[int, bytes]
     hidden_by: Change | None = None
-    perhaps_at: str | None = None  # its site, if the record cannot tell whether it came back
 
     @property
     def day(self) -> int:
@@ -36,11 +35,7 @@ class Timeline:
             if (replaced or withdrawn) and not version.hidden_by:
                 version.hidden_by = change
         self.changes.append(change)
-        own = (
-            Version(change, change.messages),
-            Version(change, change.added, None, change.perhaps_at),
-        )
-        self.versions += [version for version in own if version.messages]
+        self.versions += [Version(change, own) for own in (change.messages, change.added) if own]
 
     def acknowledged(self, change: Change | None) -> float:
         sends = self.sends[change.number] if change else []
