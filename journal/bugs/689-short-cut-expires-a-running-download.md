@@ -1,6 +1,6 @@
 # A short cut makes a running request lose the steps that have since expired
 
-**Status.** Fixed.
+**Status.** Partly fixed. It stays open for a gateway that stops, or a cut of over 30 s.
 
 **Found by.** A model testing the storage core.
 
@@ -21,4 +21,4 @@ The site is then read anew, and the expired steps are listed.
 
 **Cost.** The bytes of a request whose entry gateway dies are freed up to 30 s later.
 
-**Tests.** `tests/cluster/reading/test_expiry_behind_a_cut.py`.
+**Tests.** `tests/cluster/reading/test_expiry_behind_a_cut.py`. The test after it, of a restart, is expected to fail.

@@ -571,16 +571,17 @@ def test_a_move_is_no_news_though_its_step_was_once_noted_as_rivalled():
         assert [kind for kind, *_ in events] == ["step", "withdrawn", "step"]
 
 
-def test_a_reinstatement_at_two_sites_comes_in_the_order_of_its_steps():
+@pytest.mark.parametrize(("last", "kind"), [(4, "step"), (6, "backfill")])
+def test_a_reinstatement_at_two_sites_comes_in_the_order_of_its_steps(last, kind):
     sites = orca, lynx = Site("orca"), Site("lynx")
-    for day in range(1, 7):
+    for day in range(1, last + 1):
         sites[day % 2].save(day, day)
     for site in sites:
         site.withdraw(range(1, 5), 7)
     orca.reinstate(range(1, 5), 8)
     lynx.reinstate(range(1, 5), math.nextafter(8, 9))
     for events in heard_in_each_order(orca, lynx):
-        assert [event[:2] for event in events[-4:]] == [("backfill", date(d)) for d in range(1, 5)]
+        assert [event[:2] for event in events[-4:]] == [(kind, date(d)) for d in range(1, 5)]
 
 
 @pytest.mark.parametrize(

@@ -20,5 +20,5 @@ def test_settle_says_why_if_a_drain_needs_a_narrower_code(make_cluster, run_cli,
     cluster.up(settings={"sealing": False})
     if not is_lost:
         run_cli("drain", cluster, "kestrel-node-4")
-    said = run_cli("settle", cluster, "--timeout", "60", check=False)
+    said = run_cli("settle", cluster, "--timeout", "8", check=False)
     assert said.returncode and "`sealing`" in said.stderr

@@ -67,7 +67,10 @@ def test_lost_fields_are_listed_withhold_nothing_and_can_be_sent_again(make_clus
     eventually(lambda: not any(map(lake.status("orca").get, ["lost_fields", "missing_copies"])))
 
 
-def test_lost_fields_are_restored_in_place_only_if_they_are_known_to_be_the_same(make_cluster):
+@pytest.mark.parametrize("in_parts", [True, False])
+def test_lost_fields_are_restored_in_place_only_if_they_are_known_to_be_the_same(
+    make_cluster, in_parts
+):
     cluster = make_cluster(settings=COPIES)
     lake, lost, other = cluster.connect(), Simulation(), Simulation(seed=1)
     for part, param in enumerate(["2t", "msl"]):
@@ -80,7 +83,9 @@ def test_lost_fields_are_restored_in_place_only_if_they_are_known_to_be_the_same
     eventually(lambda: lake.status()["lost_fields"] == 8)
     with pytest.raises(cubelake.Conflict, match="different bytes"):
         lake.ingest(other.steps([2]))
-    for part, param in enumerate(["2t", "msl"]):
+    if not in_parts:
+        lake.ingest(lost.steps([0]))
+    for part, param in enumerate(["2t", "msl"] if in_parts else []):
         with pytest.raises(cubelake.Conflict), lake.step(part=part, of=2, attempt=0) as step:
             step.put(other.field(0, param))
         with lake.step(part=part, of=2, attempt=0) as step:

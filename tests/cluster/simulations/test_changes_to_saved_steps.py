@@ -107,7 +107,7 @@ def test_a_saved_step_is_whole_while_two_attempts_go_on_at_two_sites(make_cluste
             for n, site in enumerate(["orca", "lynx"] * 2)
         ]
         try:
-            answers = [lake.download(run.request([0, 1]), partial=True) for _ in range(10)]
+            answers = [lake.download(run.request([0, 1]), partial=True) for _ in range(30)]
             growing = [lake.download(everything, partial=True) for _ in range(5)]
         finally:
             stop.set()
