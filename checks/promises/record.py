@@ -113,7 +113,6 @@ class Try(NamedTuple):
 class Repeated(Call, kw_only=True):
     """The workload makes it again whenever the client gives up, until it is answered."""
 
-    needs: list[str] = []  # the sites that must answer, the one that it enters by first
     refusals: list[Try] = []
 
 

@@ -16,7 +16,7 @@ NO_CAUSE = "a change has to be made again, and no fault explains it"
 def correction(*turns):
     refusals = [r.Try(start, end, "unavailable") for start, end in pairwise(turns[:-1])]
     call = r.Mend(start=turns[0], end=turns[-1], run=0, kind="replace", day=0, site="lynx")
-    return replace(call, needs=["lynx", "orca"], refusals=refusals)
+    return replace(call, refusals=refusals)
 
 
 def down(site, start, end):

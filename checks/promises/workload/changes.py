@@ -100,9 +100,7 @@ def begin(
 
 def send(clients: Clients, dice: random.Random, simulation: Simulation, change: Change) -> Send:
     """A site that has not heard of a restart may refuse its steps, so a conflict is tried again."""
-    call = Send(simulation=simulation.id, change=change.number, needs=[change.site])
-    if not (change.only_at_site or change.kind in ("step", "backfill", "restart")):
-        call.needs += clients.lakes
+    call = Send(simulation=simulation.id, change=change.number)
     with clients.calling(call):
         while True:
             began = time.monotonic()

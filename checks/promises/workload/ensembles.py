@@ -92,9 +92,6 @@ class _Modeller:
         return [one for one in changes if home != away or one.kind not in ("copy", "free")]
 
     def make(self, change: EnsembleChange) -> None:
-        change.needs = [change.site, change.source or change.site]
-        if change.kind == "withdraw":
-            change.needs += self._clients.lakes
         insist(self._clients, self._dice, change, self._send)
 
     def read(self) -> None:

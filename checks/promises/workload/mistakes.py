@@ -142,7 +142,7 @@ class _Modeller:
                 raise Unavailable(f"{until_heard_at} has not heard of it")
 
         call = Mend(run=self._run, kind=kind, day=day, site=site, messages=messages)
-        self._insist(call, send, until_heard_at)
+        self._insist(call, send)
 
     def _withdraw(self, kind: MendKind, day: int, site: str, **terms: Any) -> None:
         def send(call: Mend) -> None:
@@ -162,12 +162,10 @@ class _Modeller:
 
         self._insist(Mend(run=self._run, kind=kind, day=day, site=site, messages=messages), send)
 
-    def _insist(self, call: Mend, send: Callable[[Mend], None], other: str | None = None) -> None:
-        call.needs = [call.site, other or call.site]
+    def _insist(self, call: Mend, send: Callable[[Mend], None]) -> None:
         insist(self._clients, self._dice, call, send)
 
     def _only(self, call: Mend) -> str | None:
-        """It is drawn for each try, so the call needs no other site."""
         return call.site if self._dice.random() < 0.6 else None
 
     def _make(self, day: int, params: list[int]) -> Messages:
