@@ -9,7 +9,7 @@ The promise: a later declaration replaces an earlier one for the dates that it g
 
 **Cause.** `is_known` in `gateway/writing/committing/declaring.py` passes over a schedule that the variable has anywhere among its declarations, even if another is in force on the upload's own dates. That spares exceptions from a job that repeats its schedule with every step.
 
-**Fix.** An upload's schedule counts as known only if it is the one in force on the upload's own days. Otherwise it is a later declaration, as the manual says.
+**Fix.** An upload's schedule counts as known only if it is the one in force on the upload's own days. Otherwise it is a later declaration, as the manual says. At first that held for files that were only sent again, which the release let pass, so those now end no exception.
 
 **Cost.** A job that writes on excepted days with its old schedule ends all of that run's exceptions, and their gaps are then listed again.
 

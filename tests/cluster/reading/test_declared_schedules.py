@@ -74,6 +74,14 @@ def test_a_job_that_repeats_its_schedule_keeps_exceptions_on_other_dates(lake):
     assert missing(lake, "date", expver="d008", date="all") == []
 
 
+def test_files_that_are_only_sent_again_end_no_exception(lake):
+    run = Simulation("d108")
+    lake.ingest(run.steps([0, 1, 3, 5], ["2t"]), schedule="1d")
+    lake.declare({"expver": "d108"}, f"date={date(2)}/to/{date(4)}, irregular")
+    lake.ingest(run.steps([0, 1, 3, 5], ["2t"]), schedule="1d")
+    assert missing(lake, "date", expver="d108", date="all") == []
+
+
 def test_an_uploads_schedule_replaces_an_exception_on_the_dates_that_it_fills(lake):
     run = Simulation("d006")
     lake.ingest(run.steps([0, 1, 5, 6], ["2t"]), schedule="1d")

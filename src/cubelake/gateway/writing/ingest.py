@@ -124,7 +124,8 @@ class Ingest:
                 await accept_grid_files(self._catalog, fields, terms)
             await self._catalog.until_visible()  # A replay proposes nothing.
             if declared:
-                await declare(self._catalog, self._nodes, declared, fields, owners)
+                again = all(step.status == "replayed" for step in receipt.steps)
+                await declare(self._catalog, self._nodes, declared, fields, owners, is_repeat=again)
             receipt.schedules = schedules_of(self._catalog.view, fields)
             if terms.running:
                 receipt.lighter_gateway = self.intake.lighter(

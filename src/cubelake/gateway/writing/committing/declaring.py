@@ -32,13 +32,19 @@ async def declare(
     parts: list[SchedulePart],
     fields: list[UploadedField],
     owners: Owners,
+    *,
+    is_repeat: bool,
 ) -> None:
-    """A schedule that holds on its days changes nothing, since a job gives it with every step."""
+    """A schedule that holds on its days changes nothing, since a job gives it with every step.
+
+    Nor does one that was given before, if the upload `is_repeat` and saved nothing.
+    """
     view, days = catalog.view, np.unique([field.moment[0] // DAY for field in fields])
 
     @cache
     def is_known(packed: bytes, own: Declarations) -> bool:
-        return not own or Schedule.unpack(packed).declared.already_hold(own, days)
+        declared = Schedule.unpack(packed).declared
+        return not own or declared.already_hold(own, days) or (is_repeat and declared.includes(own))
 
     news: defaultdict[Declarations, list[int]] = defaultdict(list)
     samples = {field.variable: field for field in fields}
