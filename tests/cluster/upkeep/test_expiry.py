@@ -159,7 +159,7 @@ def test_a_late_retry_brings_nothing_back(make_cluster, parts):
     eventually(lambda: expired_steps(lake) == 1)
     lake.withdraw(run.request([1]), reason="a slip")
     assert send(0, "brief", "1h") == ["expired"] * parts
-    assert send(1, "withdrawn", "1h") == ["replayed"] * parts
+    assert send(1, "withdrawn", "1h") == ["expired"] * parts
     with pytest.raises(cubelake.Incomplete):
         lake.extract(run.request([1], feature=BOX, param="2t"))
     assert send(0, "on purpose", "1h")[-1] == "saved"

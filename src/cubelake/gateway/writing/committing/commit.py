@@ -340,7 +340,9 @@ class Committer:
             await self._outlast(order, decision, untold)
         counts = replayed + Counter({step: len(members) for step, members in steps.items()})
         counts.update(sorting.gone.values())
-        receipt.steps = receipts(self._catalog.view, counts, {*steps, *restored})
+        receipt.steps = receipts(
+            self._catalog.view, counts, {*steps, *restored}, sorting.unreadable
+        )
         saved_in = {step.stream for step in receipt.steps if steps and step.status == "saved"}
         receipt.side_streams = sorted(saved_in - {one.stream for one in order.fields})
         if order.terms.may_replace:

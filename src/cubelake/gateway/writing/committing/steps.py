@@ -178,7 +178,9 @@ def lengthenings(view: View, replayed: Iterable[Step], expires: float) -> list[L
     return records
 
 
-def receipts(view: View, counts: Counter[Step], saved: Container[Step]) -> list[StepReceipt]:
+def receipts(
+    view: View, counts: Counter[Step], saved: Container[Step], gone: Container[Step]
+) -> list[StepReceipt]:
     """One receipt for each step of a simulation, however many streams hold its fields."""
     found: dict[tuple[str, Moment], StepReceipt] = {}
     for stream, sequences in _by_stream(view, counts):
@@ -186,7 +188,8 @@ def receipts(view: View, counts: Counter[Step], saved: Container[Step]) -> list[
         assert simulation
         numbers = numbers_of(simulation, stream.name, np.array(sequences)).tolist()
         for sequence, number in zip(sequences, numbers, strict=True):
-            step, expiry = (stream.name, sequence), stream.expiry(sequence)
+            step = stream.name, sequence
+            expiry = EXPIRED if step in gone else stream.expiry(sequence)
             own = StepReceipt(
                 simulation.name,
                 step_key(stream, sequence),
@@ -199,7 +202,7 @@ def receipts(view: View, counts: Counter[Step], saved: Container[Step]) -> list[
             if other is not own:
                 other.fields += own.fields
                 other.key = dict(sorted(other.key.items() & own.key.items()))
-                if own.status == "saved":
+                if own.status == "saved" or (step in gone and other.status == "replayed"):
                     other.status, other.sequence = own.status, own.sequence
     return [found[step] for step in sorted(found)]
 
