@@ -84,12 +84,12 @@ def test_a_waiting_part_that_conflicts_with_another_site_can_be_sent_again_mende
         receipt = lake.ingest(run.steps([0], params), part=part, of=2, attempt=1, project="-")
         return receipt.steps[0].status
 
-    run, other = Simulation("w003"), Simulation("w003", seed=1)
+    run, other = Simulation("w007"), Simulation("w007", seed=1)
     lake.ingest(run.field(0), site="lynx", attempt=1, project="-")
     assert send(other, 0, "2t", "10u") == "pending"
     with pytest.raises(Conflict):
         send(run, 1, "msl")
     with pytest.raises(Conflict):
-        send(Simulation("w003", seed=2), 0, "2t", "10u")
+        send(Simulation("w007", seed=2), 0, "2t", "10u")
     assert [send(run, 0, "2t", "10u"), send(run, 1, "msl")] == ["pending", "saved"]
     run.check_readable(lake, [0], ["2t", "msl", "10u"])
