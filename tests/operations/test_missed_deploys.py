@@ -109,16 +109,17 @@ def test_a_sqlite_catalog_moves_only_while_all_nodes_answer(make_cluster, ask):
     """The old gateway could be cut off together with the silent one, and go on answering."""
     cluster = make_cluster(nodes=3)
     cluster.connect().ingest(RUN.steps([0]))
-    silent, moved = cluster.names(role="node")[0], cluster.config
-    cluster.stop(FIRST, silent)
+    silent, before, moved = cluster.names(role="node")[0], cluster.config, cluster.config
     moved.sites["kestrel"].sqlite += ".moved"
-    install(cluster, moved)
-    cluster.start(FIRST, wait=False)
     refusal = f"all nodes answer, and waits for {silent}.".encode()
-    assert soon(lambda: refusal in download(ask, cluster, FIRST, [0]).content, 60)
-    cluster.start(silent)
-    cluster.wait_ready(FIRST)
-    RUN.check_readable(cluster.connect(), [0])
+    for config in moved, before:  # On the way back, it finds the file that it left behind.
+        cluster.stop(FIRST, silent)
+        install(cluster, config)
+        cluster.start(FIRST, wait=False)
+        assert soon(lambda: refusal in download(ask, cluster, FIRST, [0]).content, 60)
+        cluster.start(silent)
+        cluster.wait_ready(FIRST)
+        RUN.check_readable(cluster.connect(), [0])
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="it sees only that nodes are silent")

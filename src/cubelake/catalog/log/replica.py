@@ -437,7 +437,12 @@ class Replica:
     async def _claim_nodes(self) -> None:
         if self.tenure and (not self._trusted or self.tenure.is_contested()):
             self._trusted = False
-            await self.tenure.secure(self.store)
+            await self.tenure.secure(self._is_filled)
+
+    async def _is_filled(self) -> bool:
+        """True after a rescue, but not for a store that an earlier move left behind."""
+        logged, page = self.log_replicas.highest(), await self.store.read(0)
+        return bool(page.generation) and page.head >= logged
 
     def _apply_page(self, state: State, after: int, page: Page) -> None:
         if page.checkpoint > self.checkpointed:

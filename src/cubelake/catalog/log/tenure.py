@@ -7,16 +7,17 @@ accepted its claim, and nodes take the new store's first entry only once that ti
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from cubelake.catalog.log.belief import list_names
-from cubelake.catalog.stores.base import LogStore
 from cubelake.config import ETCD_AT, Settings
 from cubelake.errors import Unavailable
 from cubelake.membership.editions import OVERRULING
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import StoreClaim
 from cubelake.runtime import runtime
+
+IsFilled = Callable[[], Awaitable[bool]]  # whether this gateway's store needs no rebuild
 
 
 class Tenure:
@@ -47,12 +48,12 @@ class Tenure:
             raise Unavailable(f"none of the site's nodes answers this gateway{cause}")
         self._has_held = True
 
-    async def secure(self, store: LogStore) -> None:
+    async def secure(self, is_filled: IsFilled) -> None:
         """Claims the nodes. Raises Unavailable if they belong to another store by right."""
         nodes = self._nodes
         await nodes.look_for_restarts()
         if (highest := self._highest()) and highest.outranks(nodes.claim):
-            nodes.claim = await self._answer(highest, store)
+            nodes.claim = await self._answer(highest, is_filled)
         elif nodes.claim is None and not self._may_miss_a_claim():
             nodes.claim = StoreClaim(1, self._store, self._revision())
         await asyncio.gather(*(node.check() for node in nodes.up() if not nodes.is_claimed(node)))
@@ -62,7 +63,7 @@ class Tenure:
         nodes = self._nodes
         return len(nodes.blank()) == len(nodes.up()) < len(nodes.all)
 
-    async def _answer(self, highest: StoreClaim, store: LogStore) -> StoreClaim:
+    async def _answer(self, highest: StoreClaim, is_filled: IsFilled) -> StoreClaim:
         """Between configs of one revision, the gateway that started later has its way."""
         if highest.store == self._store:
             return highest
@@ -75,7 +76,7 @@ class Tenure:
         # A SQLite gateway needs only one node to go on answering. A rescue is the operator's word.
         silent = [name for name, node in self._nodes.all.items() if not node.up]
         is_from_sqlite = not highest.store.startswith(ETCD_AT)
-        if silent and is_from_sqlite and not (await store.read(0)).generation:
+        if silent and is_from_sqlite and not await is_filled():
             raise Unavailable(
                 f"it moves from {highest.store} only while all nodes answer, and waits for"
                 f" {list_names(silent)}. If a node is lost for good, make sure that the old gateway"
