@@ -1,6 +1,6 @@
 # A deploy that moves the catalog, and adds nodes and a gateway, stops a sound site
 
-**Status.** Fixed, except for nodes that return under old names. No data was lost.
+**Status.** Fixed, except for nodes that return under old names, or [are renamed or replaced](820-move-with-a-renamed-node-stops-site.md) in that deploy. No data was lost.
 
 **Found by.** A model testing the fixes for disks and deploys.
 

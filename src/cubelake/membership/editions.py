@@ -1,6 +1,6 @@
 """Whether a gateway has missed a change of the config that bears on its answers. No I/O."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -38,6 +38,7 @@ class Editions:
         self._stated = 0  # the site's revision in the file, which `own` may have passed
         self._known_sites: set[str] = set()  # also those that were taken out by hand
         self._siblings: set[str] = set()
+        self._nodes: set[str] = set()
         self._later: dict[str, Edition] = {}  # as heartbeats have shown them
         self.configure(config)
 
@@ -52,8 +53,8 @@ class Editions:
         if self._stated >= before:
             revisions[self._site] = max(self._stated, self.revision)
         kept = self._known_sites if revisions[self._site] == self.revision else set()
-        nodes = len(config.sites[self._site].nodes)
-        self.own = Edition(revisions, config.fingerprint(), nodes, config.written)
+        self._nodes = {node.name for node in config.sites[self._site].nodes}
+        self.own = Edition(revisions, config.fingerprint(), len(self._nodes), config.written)
         self.next_store = None
         self._known_sites = {*kept, *config.sites}
         self._siblings = {one.name for one in config.sites[self._site].gateways} - {self._gateway}
@@ -66,10 +67,14 @@ class Editions:
         elif edition:
             self._later.pop(gateway, None)
 
-    def is_to_be_recorded(self) -> bool:
-        """A config that has been set back must not erase the sign of that."""
+    def is_to_be_recorded(self, enrolled: Iterable[str] = ()) -> bool:
+        """`enrolled`: the catalog's nodes. A rebuild must know if some of them have left.
+
+        A config that has been set back must not erase the sign of that.
+        """
         recorded = self.recorded().get(self._gateway, Edition())
-        is_of_use = bool(self._siblings or self.revision)
+        has_shrunk = not self._nodes.issuperset(enrolled)
+        is_of_use = bool(self._siblings or self.revision or recorded.nodes or has_shrunk)
         return is_of_use and recorded != self.own and not self._is_revised(recorded)
 
     @property
