@@ -69,3 +69,58 @@ def test_the_last_station_is_kept_if_all_rows_begin_with_one_word(tmp_path, shar
     rows = [f"{shared},{name},{north},{east}" for name, (north, east) in places.items()]
     (path := tmp_path / "a.csv").write_text("\n".join(["group,name,lat,lon", *rows]))
     assert_read_as(path, list(places.values()))
+
+
+@pytest.mark.parametrize(
+    ("titles", "place"),
+    [
+        ("Lat (degs S),Lon (degs W)", [-33.4, -70.6]),
+        ("Lat (degs),Lon", [33.4, 70.6]),
+        ("acc_lat,acc_lon", [33.4, 70.6]),
+        ("Lat (precision 0.1),Lon (precision 0.1)", [33.4, 70.6]),
+    ],
+)
+def test_a_title_is_read_as_its_writer_meant_it(tmp_path, titles, place):
+    (path := tmp_path / "a.csv").write_text(f"name,{titles}\nA,33.4,70.6")
+    assert_read_as(path, [place])
+
+
+@pytest.mark.parametrize(
+    "titles",
+    [
+        "site_lat,site_lon,lat_s,lon_w",
+        "site_lat,site_lon,lat (south),lon (west)",
+        "site_lat,site_lon,lat_south_deg,lon_west_deg",
+        "std_lat,std_lon,y,x",
+    ],
+)
+def test_rival_columns_are_refused_however_they_are_titled(tmp_path, titles):
+    (path := tmp_path / "a.csv").write_text(f"name,{titles}\nParis,48.8,2.3,48.5,2")
+    with pytest.raises(BadRequest, match="may each be"):
+        load_feature(path)
+
+
+@pytest.mark.parametrize("last", ["Total,NA,NA,NA", "Mean,44N,2.5E,1.5", "Total,,,3e+05"])
+def test_a_closing_total_is_skipped_though_its_cells_have_letters(tmp_path, last):
+    (path := tmp_path / "a.csv").write_text(f"name,lat,lon,n\nA,48,2,1\nB,40,3,2\n{last}")
+    assert_read_as(path, [[48, 2], [40, 3]])
+
+
+@pytest.mark.parametrize(
+    ("form", "longitudes"),
+    [
+        ('[$-409]0.00"°W";0.00"°E"', [-74, 30]),
+        ('[>=0]0.00"°W";0.00"°E"', [-74, 30]),
+        ('[<0]0.00"°E";0.00"°W"', [-74, 30]),
+        ('0.00"°E";[Red]0.00"°E"', [74, -30]),
+        ('0.00"°E";"\u2212"0.00"°W"', [74, -30]),
+        ('[>180]0.00"°W";0.00"°E"', [74, -30]),
+    ],
+)
+def test_brackets_in_a_cell_format_hide_neither_side_nor_sign(tmp_path, form, longitudes):
+    book = openpyxl.Workbook()
+    for row in (["name", "lat", "lon"], ["A", 40, 74], ["B", 50, -30]):
+        book.active.append(row)
+    book.active["C2"].number_format = book.active["C3"].number_format = form
+    book.save(path := tmp_path / "a.xlsx")
+    assert_read_as(path, [[40, longitudes[0]], [50, longitudes[1]]])

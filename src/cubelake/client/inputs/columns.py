@@ -51,7 +51,7 @@ LONGITUDE = Coordinate(
 _SIDES = LATITUDE.forwards | LATITUDE.backwards | LONGITUDE.forwards | LONGITUDE.backwards
 _EVERYDAY = _words("long breite lange laenge")  # These also speak of sizes and of time.
 _GERMAN = _words("lange laenge langengrad laengengrad geolange geolaenge")
-_DEGREES = _words("d dd deg degree degrees degres grad grados gradi decimal dec")
+_DEGREES = _words("d dd deg degs degree degrees degres grad grados gradi decimal dec")
 _MINUTES = _words("m min mins minute minutes minuten minutos sec secs seconds dm dms ddm")
 _MINUTES |= _words("mm mmss ddmm dddmm ddmmss dddmmss arcmin arcsec")
 _OTHER_UNITS = _words("rad radian radians radianes bogenmass gon gons grads gradians")
@@ -62,7 +62,7 @@ _PLAIN |= _SIDES | _NEGATIVE | _POSITIVE
 _FILLING = _words("and are as if means ve the to with und y e et value values coord coordinate")
 _FILLING |= _words("nad etrs gda itrf sirgas datum greenwich equator")
 _OF_A_PLACE = {word for word in _SIDES if len(word) > 1} | {"gps"}  # a box's edge, or a device
-_PRECISION = _words("error err accuracy acc precision uncertainty sd std stdev sigma fehler")
+_PRECISION = _words("error err accuracy precision uncertainty stdev sigma fehler")
 _HEMISPHERE = _words("ns ew hem hemi hemisphere") | LATITUDE.words | LONGITUDE.words
 _MOST_OTHER_WORDS = 3
 _SECONDS = re.compile(r"(?i)(?<![a-z])(m|mm|min)\W+ss?(?![a-z])")
@@ -71,7 +71,8 @@ _DASH = re.compile(r"(?i)(?:(?<=[\w.°)\]])\s*-\s+|(?<=[)\]])-)(?!(?:for|if|is|m
 _NO_SIGN = re.compile(r"(?i)\+ ?/ ?-|- ?/ ?\+|(?<![a-z])w/(?= )")  # either sign, and "with"
 _BELOW_ZERO = re.compile(r"\(-\)|< ?0")
 _DEGREE_SIGNS = str.maketrans("\u00ba\u02da", "°°")
-_JOINED_SIDE = re.compile(r"(?i)(?<![a-z])(deg)(?=[nsew](?![a-z]))")
+_JOINED_SIDE = re.compile(r"(?i)(?<![a-z])(deg)(?=[new](?![a-z]))")
+_JOINED_SOUTH = re.compile(r"(?i)(?<![a-z])(deg)(?=s(?![a-z]))")
 _HYPHENS = str.maketrans("\u2212\u2013", "--")
 _SIGNED_SIDE = re.compile(r"(?i)(?<![\w°])([-+]) ?(?=[a-z])|(?<=[a-z]) ?=? ?([-+])(?![\w°])")
 
@@ -97,14 +98,14 @@ class Column:
 
 
 def is_header(titles: list[str]) -> bool:
-    titles = [*map(_with_degrees_apart, titles)]
+    titles = _with_degrees_apart(titles)
     north, east = (set(_likeliest(own, titles)) for own in (LATITUDE, LONGITUDE))
     return bool(north and east and not north & east)
 
 
 def coordinate_columns(titles: list[str], units: list[str], rows: Body) -> tuple[Column, Column]:
     """The latitude's and the longitude's. All rows are as wide as the header, or wider."""
-    titles, units = ([*map(_with_degrees_apart, own)] for own in (titles, units))
+    titles, units = _with_degrees_apart(titles), _with_degrees_apart(units)
     north = _only(LATITUDE, _likeliest(LATITUDE, titles), titles, rows)
     fitting = [at for at in _likeliest(LONGITUDE, titles) if _pairs(titles[at], titles[north])]
     east = _only(LONGITUDE, fitting, titles, rows)
@@ -124,9 +125,11 @@ def coordinate_columns(titles: list[str], units: list[str], rows: Body) -> tuple
     return columns[0], columns[1]
 
 
-def _with_degrees_apart(title: str) -> str:
-    """Many keyboards have º for °, and `DEGW` is a unit and a side."""
-    return _JOINED_SIDE.sub(r"\1 ", title.translate(_DEGREE_SIGNS))
+def _with_degrees_apart(titles: list[str]) -> list[str]:
+    """Many keyboards have º for °. `DEGW` is a unit and a side, and only beside such is `DEGS`."""
+    if any(map(_JOINED_SIDE.search, titles)):
+        titles = [_JOINED_SOUTH.sub(r"\1 ", _JOINED_SIDE.sub(r"\1 ", own)) for own in titles]
+    return [title.translate(_DEGREE_SIGNS) for title in titles]
 
 
 def _likeliest(coordinate: Coordinate, titles: list[str]) -> list[int]:
@@ -138,7 +141,7 @@ def _likeliest(coordinate: Coordinate, titles: list[str]) -> list[int]:
         is_short = len(others) <= _MOST_OTHER_WORDS and "name" not in others
         if named and not others and (named - _EVERYDAY or named == {"long"} or len(words) > 1):
             (plain if len(words) > 1 else bare).append(at)
-        elif (named and is_short and not others & _PRECISION) or words == [coordinate.letter]:
+        elif (named and is_short and not _is_precision(titles[at])) or words == [coordinate.letter]:
             possible.append(at)
             of_places += [at] * bool(named - _EVERYDAY)
     if plain and all(_may_be_of_another_place(titles[at]) for at in plain):
@@ -146,10 +149,17 @@ def _likeliest(coordinate: Coordinate, titles: list[str]) -> list[int]:
     return bare or plain or possible
 
 
+def _is_precision(title: str) -> bool:
+    """`lat_error` is no coordinate, but `Latitude (precision 0.01)` is."""
+    return not _PRECISION.isdisjoint(words_of(title.partition("(")[0]))
+
+
 def _may_be_of_another_place(title: str) -> bool:
     """`lat_south` may be the edge of a box, and so has no better claim than `site_lat`."""
     words = set(words_of(title.partition("(")[0]))
-    return bool(words & _OF_A_PLACE) and not words & (_DEGREES | _NEGATIVE | _POSITIVE)
+    is_backwards = not (LATITUDE.backwards | LONGITUDE.backwards).isdisjoint(words_of(title))
+    is_of_a_place = is_backwards or bool(words & _OF_A_PLACE and not words & _DEGREES)
+    return is_of_a_place and not words & (_NEGATIVE | _POSITIVE)
 
 
 def _pairs(longitude: str, latitude: str) -> bool:

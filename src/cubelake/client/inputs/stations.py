@@ -20,6 +20,7 @@ _TOTAL = re.compile(
     r"(?i)(grand )?(total(s|e|es| g[eé]n[eé]ral)?|totaal|sum(me|a)?|somm[ea]|gesamt\w*|ergebnis"
     r"|average|mean|mittelwert|moyenne|promedio|итого|合计|合計|总计|総計):?"
 )
+_NO_NAME = re.compile(r"(?i)[\W\d_].*|n/?a|nan|null|none|")  # a number, or a mark for none
 _COMMENT = re.compile(r"#+(\s|$)")
 _KEPT_AS_TEXT = re.compile(r'="(.*)"')  # how exports keep a spreadsheet from dropping zeros
 _ROUNDED = re.compile(r"\d[.,]\d+E\+\d\d")
@@ -96,7 +97,7 @@ def _may_end_in_a_total(rows: list[list[str]]) -> bool:
 
 def _is_no_total(cells: list[str], points: list[list[float]], columns: Columns) -> bool:
     """Whether a row that is called a total has a name, or a place that is no sum or mean."""
-    if sum(any(map(str.isalpha, cell)) and not cell.startswith("#") for cell in cells) > 1:
+    if sum(cell != UNSAVED and not _NO_NAME.fullmatch(cell) for cell in cells) > 1:
         return True
     try:
         place = _point(cells, columns)

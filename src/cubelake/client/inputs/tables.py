@@ -12,7 +12,10 @@ from cubelake.client.inputs.stations import Rows, has_header
 from cubelake.errors import BadRequest
 from cubelake.host.extras import naming_extras
 
-_SIDE_IN_FORMAT = re.compile(r'"[°º ]*(?:deg\w* )?([NSEW])(?:orth|outh|ast|est)?"|\\([NSEW])')
+_SIDE_IN_FORMAT = re.compile(r'"[°º˚ ]*(?:deg\w* )?([NSEW])(?:orth|outh|ast|est)?"|\\([NSEW])')
+_SIGN_IN_FORMAT = re.compile(r"(?<!_)[-\u2212\u2013(]")
+_CONDITION = re.compile(r"\[([<>=]+)([^]]*)]")
+_BRACKETED = re.compile(r"\[[^]]*]")  # a condition, a colour or a locale
 
 
 def is_frame(value: Any) -> bool:
@@ -106,12 +109,19 @@ def _shown(cell: Any) -> Any:
 
 
 def _side_shown(value: float, number_format: str) -> str | None:
-    """The side that a format shows in place of a sign. One with conditions leaves the sign."""
-    if not re.search(r"[°º.]", number_format) or re.search(r"\[[<>=]", number_format):
+    """The side that a format shows in place of a sign. A condition on other than 0 leaves it."""
+    conditions = _CONDITION.findall(number_format)
+    if not re.search(r"[°º˚.]", number_format) or any(limit != "0" for _, limit in conditions):
         return None
-    positive, negative, *_ = *number_format.split(";"), "-"
-    section = positive if value > 0 else negative
-    side = None if re.search(r"(?<!_)[-(]", section) else _SIDE_IN_FORMAT.search(section)
+    positive, negative, *_ = *map(_side_of, _BRACKETED.sub("", number_format).split(";")), None
+    if conditions and conditions[0][0] in ("<", "<="):
+        positive, negative = negative, positive
+    # Where both have one side, something else shows the sign, such as a colour.
+    return positive if value > 0 else negative if negative != positive else None
+
+
+def _side_of(section: str) -> str | None:
+    side = None if _SIGN_IN_FORMAT.search(section) else _SIDE_IN_FORMAT.search(section)
     return side[1] or side[2] if side else None
 
 
