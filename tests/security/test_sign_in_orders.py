@@ -50,7 +50,29 @@ def test_a_sign_in_that_is_revoked_by_its_listed_id_ends(cluster, provider, run_
     assert not run_cli("token", "revoke", cluster, "--id", listed["id"]).stderr
     assert not is_let_in(cluster) and is_let_in(cluster, issued)
     admin.readmit("ana")
+    time.sleep(1.2)  # The provider's times are whole seconds.
     assert is_let_in(cluster, provider.token("ana"))
+
+
+def test_a_readmission_revives_no_token_of_a_sign_in_that_was_revoked_by_id(cluster, provider):
+    assert is_let_in(cluster, stolen := provider.token("pia"))
+    [listed] = tokens_of(cluster, "pia")
+    (admin := cluster.connect()).revoke(id=listed["id"])
+    admin.readmit("pia")
+    assert not is_let_in(cluster, stolen)
+
+
+def test_a_sites_admin_cannot_readmit_whom_another_sites_admin_revoked(make_cluster):
+    cluster = make_cluster(sites=("kestrel", "orca"), nodes=1, copies=1)
+
+    def admin_of(site):
+        lake = cluster.connect(site)
+        return lake.with_token(lake.issue_token(f"admin-of-{site}", "admin", site)["token"])
+
+    here, there = admin_of("kestrel"), admin_of("orca")
+    assert not here.revoke(subject="ida")["unreached"]
+    with pytest.raises(cubelake.Forbidden, match="kestrel"):
+        there.readmit("ida")
 
 
 def test_a_sites_admin_cannot_readmit_whom_the_lakes_admin_revoked(cluster):

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Revoke
 from cubelake.config import LakeConfig
-from cubelake.errors import Forbidden, Unauthorized, Unavailable
+from cubelake.errors import BadRequest, Forbidden, Unauthorized, Unavailable
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.host.process import Background
@@ -45,7 +45,7 @@ def listed_id(identity: Identity) -> str:
 
 
 def _blockers(scope: str | None, subject: str) -> list[str]:
-    """The revocations that keep a subject from signing in."""
+    """What keeps a subject from signing in: its own revocation, and that of its sign-ins."""
     return [revocation_name(scope, None, subject), revocation_name(scope, SIGN_IN + subject, None)]
 
 
@@ -167,8 +167,8 @@ class Access:
     def is_revoked(self, identity: Identity) -> bool:
         revoked = self._catalog.view.revoked
         for scope in {None, identity.site}:
-            name = revocation_name(scope, None, identity.subject)
-            since = revoked.get(name, -1.0)
+            names = _blockers(scope, identity.subject)[: 2 if identity.signed_in else 1]
+            since = max(revoked.get(name, -1.0) for name in names)
             if identity.issued <= since or revocation_name(scope, identity.id, None) in revoked:
                 return True
         # The provider goes on giving new tokens, so these are refused whenever it gave them.
@@ -200,6 +200,11 @@ class Access:
     ) -> list[str]:
         """Returns the sites that could not be told yet. They are told when they return."""
         nodes, name = self._nodes, revocation_name(scope, token_id, subject)
+        if (token_id or "").startswith(SIGN_IN) and self._has_older_gateways():
+            raise BadRequest(
+                "some gateways run an older release, and would go on accepting this sign-in."
+                " Nothing was revoked: revoke it by its subject"
+            )
         # Never behind the site's clocks, each of which was read at most a round trip earlier.
         latest = nodes.now() + max((node.round_trip for node in nodes.up()), default=0.0)
         # The clocks may have been ahead when one of the subject's tokens was issued.
@@ -208,12 +213,21 @@ class Access:
         earlier.append(readmission_name(revocation_name(scope, None, blocked)))
         return await self._announce({name: await self._after_revocations(earlier, latest)})
 
+    def _has_older_gateways(self) -> bool:
+        links = (link for own in self._gateways.by_site.values() for link in own)
+        return any(link.presence and link.presence.reads_format < 4 for link in links)
+
     async def readmit(self, scope: str | None, subject: str) -> list[str]:
         """Lets a revoked subject sign in again. Returns the sites that could not be told yet."""
         await self._catalog.sync()
         if scope and self._blocks(None, subject):
             raise Forbidden(
                 f"{subject!r} was revoked for the whole lake: ask an admin of all of it"
+            )
+        blocking = [site for site in self._routes.sites if self._blocks(site, subject)]
+        if scope and blocking and scope not in blocking:
+            raise Forbidden(
+                f"{subject!r} was revoked at {blocking[0]}: ask its admin, or one of the whole lake"
             )
         scopes = [scope] if scope else [None, *self._routes.sites]
         names = [name for own in scopes for name in _blockers(own, subject)]
