@@ -69,3 +69,18 @@ def test_a_sum_at_a_ragged_edge_covers_its_polygon_or_is_marked(lake):
     west, south, east, north = np.radians(strip.bounds)
     area = 6371229**2 * (east - west) * (np.sin(north) - np.sin(south))
     assert result.partial or result.series()[0].values.item() == pytest.approx(area, rel=0.01)
+
+
+def test_a_deposition_that_the_model_empties_is_refused(lake):
+    keys = {"expver": "0007", "tablesVersion": 32, "paramId": 223020}
+    totals = {12: 12, 24: 24, 36: 12, 48: 24}
+    lake.ingest([field(0, keys | {"stepRange": f"0-{at}"}, totals[at]) for at in totals])
+    with pytest.raises(cubelake.BadRequest, match="falls by"):
+        lake.extract({"expver": "0007", "step": "all"}, feature=POINT, reduce="daily-total")
+
+
+def test_an_eastward_flux_may_fall(lake):
+    keys = {"expver": "0008", "tablesVersion": 32, "paramId": 233022}
+    lake.ingest([field(0, keys | {"stepRange": f"0-{at}"}, -at) for at in (24, 48)])
+    request = {"expver": "0008", "step": "all", "feature": POINT}
+    assert outcome(lambda: by_day(lake, request, "daily-total")) == {1: -24, 2: -24}

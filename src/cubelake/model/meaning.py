@@ -40,7 +40,11 @@ _ONE_WAY = re.compile(
 _TWO_WAYS = re.compile(
     r"evapo|sublima|transpir|condens|(heat|latent|sensible|momentum|moisture).*flux|stress"
     r"|\bnet\b(?! (short|solar))|dissipation|[dn]i?vergence|exchange|tendency|transport|budget"
-    r"|respiration|primary production|uptake|downdra(ught|ft)|(dioxide|methane).*flux|flux of"
+)
+# Balances too, but a process of format 3 takes their totals for ones that cannot fall.
+_TWO_WAYS_FROM_FORMAT_4 = re.compile(
+    r"respiration|primary production|uptake|downdra(ught|ft)|(east|north)ward.*flux"
+    r"|(carbon dioxide|methane).*flux|flux of carbon dioxide"
 )
 _DIFFERENCE = re.compile(r"anomal|difference|deviation|spread|tendency|depression|\b(bias|error)\b")
 _SPREADS = {"sd", "spread", "es", "taes", "ses"}  # as values of the keys `derived` and `type`
@@ -58,6 +62,7 @@ class Meaning:
     accrual: Accrual
     is_difference: bool  # between two values, as a spread is, so that 1 K is 1 °C
     never_negative: bool  # as rain is, so that its running total cannot fall
+    needs_format_4: bool  # for its running total, which an older process takes for one of rain
 
 
 def meaning_of(variable: Variable) -> Meaning:
@@ -92,9 +97,11 @@ def _meaning(dating: Dating, step_type: str, name: str, units: str, *values: str
         # The spread or percentile of two days' rain does not follow from those of each day.
         statistic, accrual = "other" if statistic == "total" else statistic, "none"
     one_way = statistic == "total" or (statistic == "mean" and bool(_ONE_WAY.search(name)))
-    never_negative = one_way and not (is_difference or _TWO_WAYS.search(name))
+    one_way = one_way and not (is_difference or _TWO_WAYS.search(name))
+    is_new = one_way and bool(_TWO_WAYS_FROM_FORMAT_4.search(name))
     along_grid = key["components"] == "grid"
-    return Meaning(dating, statistic, quantity, along_grid, accrual, is_difference, never_negative)
+    signs = is_difference, one_way and not is_new, is_new
+    return Meaning(dating, statistic, quantity, along_grid, accrual, *signs)
 
 
 def _statistic(step_type: str, dating: Dating) -> Statistic:
@@ -118,7 +125,7 @@ def _quantity(name: str, units: str) -> Quantity:
 def _accrual(
     statistic: Statistic, step_type: str, stream: str | None, name: str, units: str
 ) -> Accrual:
-    piles_up = _ONE_WAY.search(name) or _TWO_WAYS.search(name)
+    piles_up = any(own.search(name) for own in (_ONE_WAY, _TWO_WAYS, _TWO_WAYS_FROM_FORMAT_4))
     is_amount = statistic == "total" or (piles_up and _AMOUNT_UNITS.fullmatch(units.lower()))
     if is_amount and (stream in DAILY_MEAN_STREAMS or step_type == MEAN_OF_DAILY_TOTALS):
         return "per_day"

@@ -36,9 +36,9 @@ class UnstructuredGrid(ScatteredGrid):
 
     @cached_property
     def spans_the_globe(self) -> bool:
-        """It has cells all round, and beyond 60° towards both poles."""
+        """It has cells all round, not only in the Arctic, and beyond 60° towards both poles."""
         _, latitude, longitude = self._cells
-        is_round = len(np.unique(longitude // 30 % 12)) == 12
+        is_round = len(np.unique(longitude[np.abs(latitude) < 45] // 30 % 12)) == 12
         return bool(is_round and latitude.min() < -60 and latitude.max() > 60)
 
     def everything(self) -> FoundCells:

@@ -126,7 +126,7 @@ def make_plan(basis: Basis) -> ReductionPlan:
     is_new = reduction.blended or any(step.stage.needs_format_3 for step in steps)
     pooled = (stage.over for stage in reduction.stages if stage.over in MEMBER_KEYS)
     mixed = (members.are_mixed(over, (own for own, _ in known_variables(basis))) for over in pooled)
-    if planner.has_new_totals or any(mixed):
+    if planner.needs_format_4 or any(mixed):
         return ReductionPlan(phases[0], local, tracks, 4)
     return ReductionPlan(phases[0], local, tracks, 3 if is_new or planner.has_new_factors else 2)
 
@@ -137,7 +137,7 @@ class _Planner:
     def __init__(self, basis: Basis, stored: list[InputSeries]) -> None:
         self._reduction, self._basis = basis.reduction, basis
         self.has_new_factors = False  # that a process of format 2 would not use
-        self.has_new_totals = False  # which a process of format 3 would take otherwise
+        self.needs_format_4 = False  # A process of format 3 would take totals or members otherwise.
         asked = _range_asked(basis, stored)
         self._by_period = cache(lambda times, at: periods.by_period(times, self._stage(at), asked))
         self._baselines = cache(
@@ -238,7 +238,9 @@ class _Planner:
             self._successive[alike], has_new_totals = successive(
                 track, unit, stage.utc_offset, spans
             )
-            self.has_new_totals |= has_new_totals
+            self.needs_format_4 |= has_new_totals
+        if track.meaning.needs_format_4:
+            self.needs_format_4 |= bool((self._successive[alike].sizes > 1).any())
         return self._successive[alike]
 
     def _in_succession(self, track: InputSeries) -> Made:
@@ -282,7 +284,8 @@ class _Planner:
     ) -> list[Made]:
         """Without `lone_rows`, a time that lacks a member gives no row."""
         firsts, made = dict(zip(tracks, _firsts(tracks), strict=False)), []
-        for variable, own, due in teams:
+        for variable, own, due, needs_format_4 in teams:
+            self.needs_format_4 |= needs_format_4
             by_run = not self._reduction.first_period and all(
                 track.variable.axes == variable.axes for track in own
             )
@@ -290,6 +293,8 @@ class _Planner:
             if not lone_rows and (kept := grouping.sizes == due).sum() < len(kept):
                 takes = grouping.takes[kept.repeat(grouping.sizes)]
                 grouping = Grouping(grouping.times[kept], takes, grouping.sizes[kept], {})
+            if not lone_rows:
+                grouping = members.of_one_run([track.times for track in own], grouping)
             starts, counts = np.array([(firsts[track], len(track.times)) for track in own]).T
             grouping = grouping._replace(takes=aranges(starts, counts)[grouping.takes])
             sites = frozenset().union(*(track.sites for track in own))

@@ -18,6 +18,7 @@ from cubelake.reductions.planning.tracks import Grouping, InputSeries, Times, wi
 
 # These tell quantities apart, even if each member has one of them.
 _OWN_KEYS = {"param", "levtype", "levelist", "experiment", *MEMBER_KEYS, *SOFT_KEYS} - {"gridspec"}
+OTHER_RUN = "the join takes the wind's components from two runs: ask for each run by itself"
 Member = tuple[str | None, ...]  # its number and its role, or else its model or realization
 
 
@@ -27,6 +28,7 @@ class Team(NamedTuple):
     variable: Variable
     tracks: list[InputSeries]
     due: int  # members, for a row to be whole
+    needs_format_4: bool = False  # An older process would pool it with another.
 
 
 def ensembles(tracks: list[InputSeries], stage: Stage, known: Iterable[Variable]) -> list[Team]:
@@ -67,7 +69,17 @@ def _ensembles_of(
 
     keys = [track.variable.key for track in tracks]
     is_one_role = len({member(key)[1:] for key in [*keys, *known]}) == 1
-    dropped = {*naming[: 1 if is_one_role else 2]} | _following(list(map(member, keys)), keys)
+    following = _following(list(map(member, keys)), keys)
+    # An `expver` that has several members is an ensemble of its own, whatever their numbers.
+    are_apart = stage.over == "number" and "expver" in following
+    are_apart &= len({key.get("expver") for key in keys}) < len(set(map(member, keys)))
+    if are_apart:
+        by_run: dict[str | None, list[InputSeries]] = {}
+        for track in tracks:
+            by_run.setdefault(track.variable.key.get("expver"), []).append(track)
+        each = (team for own in by_run.values() for team in _ensembles_of(stage, own, known))
+        return [team._replace(needs_format_4=True) for team in each]
+    dropped = {*naming[: 1 if is_one_role else 2]} | following
     kept = {name for track in tracks for name in track.variable.key} - dropped
     every, names = sorted(kept), sorted(kept - {"param", *SOFT_KEYS})
     teams: dict[object, list[InputSeries]] = {}
@@ -148,6 +160,18 @@ def side_by_side(members: Sequence[Times], due: int, *, by_run: bool) -> Groupin
     whole = np.logical_and.reduceat(every.whole[takes], starts) & (sizes >= due)
     steps = np.minimum.reduceat(every.steps[takes], starts)
     return Grouping(replace(every[takes[starts]], steps=steps, whole=whole), takes, sizes, {})
+
+
+def of_one_run(parts: Sequence[Times], pairs: Grouping) -> Grouping:
+    """Marks the rows for which a join has taken each of a wind's components from another run."""
+    runs = [times.runs for times in parts if times.runs is not None]
+    if len(runs) != 2:
+        return pairs
+    one, other = np.concatenate(runs)[pairs.takes].reshape(-1, 2).T
+    if (one == other).all():
+        return pairs
+    whole = pairs.times.whole & (one == other)
+    return pairs._replace(times=replace(pairs.times, whole=whole, cause=OTHER_RUN))
 
 
 def _following(members: list[Member], keys: list[dict[str, str]]) -> set[str]:

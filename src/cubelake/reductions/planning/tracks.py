@@ -44,13 +44,20 @@ class Times:
 
     def __getitem__(self, which: Ints | Flags) -> "Times":
         rows = self.moments[which], self.begin[which], self.end[which]
-        return self.with_rows(*rows, self.steps[which], self.whole[which])
+        runs = None if self.runs is None else self.runs[which]
+        return self.with_rows(*rows, self.steps[which], self.whole[which], runs)
 
     def with_rows(
-        self, moments: Moments, begin: Ints, end: Ints, steps: Ints, whole: Flags
+        self,
+        moments: Moments,
+        begin: Ints,
+        end: Ints,
+        steps: Ints,
+        whole: Flags,
+        runs: Ints | None = None,
     ) -> "Times":
         shared = self.history, self.utc_offset, self.unit, self.cause, self.changes_grid
-        return Times(moments, begin, end, steps, whole, *shared)
+        return Times(moments, begin, end, steps, whole, *shared, runs)
 
     @property
     def are_instants(self) -> bool:
