@@ -13,7 +13,6 @@ def lake(make_module_cluster):
     return make_module_cluster(sites=("kestrel",), nodes=1, copies=1).connect()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they count as one running total")
 @pytest.mark.parametrize("is_running", [False, True])
 def test_a_join_takes_no_shorter_totals_where_the_first_run_has_longer_ones(lake, is_running):
     case = {"case": f"spans{is_running:d}"}

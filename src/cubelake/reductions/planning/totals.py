@@ -50,6 +50,8 @@ def successive(
     elif not times.are_instants:
         rows = rows[times.end > times.begin]
     rows = rows[_order(times.end[rows], times.begin[rows], times.moments.base[rows])]
+    replaced = _covered_by_preferred(times[rows], unit, utc_offset)
+    rows = rows[~replaced]
     own = times[rows]
     continues = np.zeros(len(rows), bool)
     continues[1:] = _same(own.moments.base) & _same(own.begin) & ~_same(own.end)
@@ -84,9 +86,33 @@ def successive(
         covered = np.stack([result.end, result.begin], axis=1) - own.begin[at, None]
         signs *= covered / (result.end - result.begin)[:, None]
     takes = rows[np.stack([at, at - ~mixed], axis=1)[used]]
-    return Grouping(result, takes, 1 + continues[at], {SIGNS: signs[used]}), is_new or bool(
-        mixed.any()
-    )
+    is_new |= bool(mixed.any() or replaced.any())
+    return Grouping(result, takes, 1 + continues[at], {SIGNS: signs[used]}), is_new
+
+
+def _covered_by_preferred(own: Times, unit: Unit | None, utc_offset: int) -> Flags:
+    """Flags a joined run's rows that lie within those of a preferred run with the same start.
+
+    A row that spans periods, or is the long first one of a running total, replaces no others.
+    """
+    covered, runs = np.zeros(len(own), bool), own.runs
+    if runs is None or own.are_instants:
+        return covered
+    base = own.moments.base
+    ends = (np.unique(base, return_inverse=True)[1] << 40) + own.end - base  # by start, then by end
+    for run in np.unique(runs)[:-1]:
+        rows, later = np.flatnonzero(runs == run), np.flatnonzero(runs > run)
+        begin, end = own.begin[rows], own.end[rows]
+        continues = np.append(False, _same(base[rows]) & _same(begin))
+        begin = np.where(continues, np.roll(end, 1), begin)
+        is_long = ~continues & np.roll(continues, -1) & (end - begin > np.roll(end, -1) - end)
+        if unit:
+            is_long |= end + utc_offset > start_of(begin + utc_offset, unit, 1)
+        order = ends[rows].argsort()
+        at = order[ends[rows][order].searchsorted(ends[later]).clip(max=len(rows) - 1)]
+        within = (own.begin[rows[at]] <= own.begin[later]) & (own.end[later] <= end[at])
+        covered[later] |= within & (base[rows[at]] == base[later]) & ~is_long[at]
+    return covered
 
 
 def _only_subtracted(
