@@ -6,6 +6,7 @@ from typing import NamedTuple
 from checks.histories.calls import Call, Key
 from checks.histories.findings import Disagreement
 from checks.histories.model import Held, Run
+from checks.histories.uploading import is_behind_the_cut
 
 
 class Scene(NamedTuple):
@@ -48,7 +49,15 @@ def _repeated_a_silent_site(scene: Scene) -> bool:
 def _supersede_looks_like_a_job_that_moved(scene: Scene) -> bool:
     last, run = scene.history[-1], scene.before
     holders = {one.site for one in run.live() if one.key.day >= min(last.days)}
-    return holders == {run.silent} and last.supersede and last.attempt is None
+    theirs = {one.key for one in run.live(run.silent) if one.key.day >= min(last.days)}
+    repeats = holders == {run.silent} and last.again and not theirs.isdisjoint(last.keys)
+    return repeats and last.supersede and last.attempt is None
+
+
+def _joins_a_step_of_a_silent_site(scene: Scene) -> bool:
+    last = scene.history[-1]
+    alone = any(is_behind_the_cut(scene.before, (key.member, key.day)) for key in last.keys)
+    return alone and last.kind in ("ingest", "step") and last.attempt is None and not last.supersede
 
 
 CASES = [
@@ -61,9 +70,16 @@ CASES = [
     ),
     Case(
         "supersede takes steps that only a silent site has for a job that has moved",
-        ("a field is not readable", "a receipt names another attempt", "ingest gets", "step gets"),
+        "a receipt names another attempt",
         _supersede_looks_like_a_job_that_moved,
         "ingest site=orca; cut site=orca; ingest days=2 site=lynx supersede again",
+    ),
+    Case(
+        "an upload with no number raises the attempt of a step that only a silent site has",
+        "a receipt names another attempt",
+        _joins_a_step_of_a_silent_site,
+        "ingest days=1 site=orca; ingest days=3 site=orca; ingest days=2 site=lynx attempt=2;"
+        "cut site=orca; ingest days=3 site=lynx again",
     ),
 ]
 

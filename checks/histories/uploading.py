@@ -59,7 +59,8 @@ def _save(run: Run, call: Call, versions: Versions, job: Job) -> None:
             raise Refused("Conflict")
     taken = [step for step in claimed if run.attempts.get(step, 0) < own[step]]
     joining = [step for step in steps if step not in claimed and not _has_fields(run, step)]
-    _mind_earlier_attempts(run, {step: own[step] for step in joining})
+    unheard = [step for step in steps if step not in claimed and is_behind_the_cut(run, step)]
+    _mind_earlier_attempts(run, {step: own[step] for step in joining + unheard})
     if not call.replace and any(_step(key) not in taken for key in changed):
         raise Refused("Conflict")
     if call.kind == "step":
@@ -102,11 +103,14 @@ def _step(key: Key) -> Step:
     return key.member, key.day
 
 
+def is_behind_the_cut(run: Run, step: Step) -> bool:
+    there = (one for one in run.held if one.state in ("live", "withdrawn"))
+    return {one.site for one in there if _step(one.key) == step} == {run.silent}
+
+
 def _has_fields(run: Run, step: Step) -> bool:
     there = [
-        one
-        for one in run.held
-        if _step(one.key) == step and one.state in ("live", "withdrawn") and one.site != run.silent
+        one for one in run.held if _step(one.key) == step and one.state in ("live", "withdrawn")
     ]
     if there and all(one.state != "live" and one.least <= run.now for one in there):
         return run.either()
@@ -172,8 +176,7 @@ def _judge(
     here = {one.key for one in run.live(call.site) if call.job in one.sent_by}
     repeated = {k for k in versions if k not in new and run.attempts.get(_step(k), 0) != joined}
     may_add = call.kind == "ingest" and repeated <= here and restarted.isdisjoint(members)
-    if restarted and may_add and run.silent:  # It joins the restart if that site has had the run.
-        may_add = run.either()
+    may_add = may_add and not run.has_had_the_run(run.silent)
     if changed or (joined and ((restarted and not may_add) or is_replaced)):
         return restart
     if (

@@ -1,6 +1,6 @@
 # An upload with no number raises the attempt of a silent site's step
 
-**Status.** Fixed for steps before the job's attempt began. Later ones join it by rule.
+**Status.** Fixed for steps before the job's attempt began. Open for later ones, which join it.
 
 **Found by** random histories, once the allowances that had hidden it were taken out of [the reference model](../../checks/histories/README.md).
 
@@ -12,8 +12,8 @@ only a silent site has from one that nobody has, and gave both to the job's atte
 **Fix.** While a site of the run is silent, a step from before the job's attempt began is refused.
 A later step still joins that attempt, with any fields that the silent site has, and hides none.
 Refusing those too would stop every restarted job while another site of its run is down. Leaving
-them in attempt 0 would let the job's next named upload hide them. The manual now states this, and
-the reference model follows it.
+them in attempt 0 would let the job's next named upload hide them. The manual now states this. The
+reference model does not allow it, so it is a case in `checks/histories/known.py`.
 
 **Cost.** Such an earlier step waits for the site, or names its attempt.
 
