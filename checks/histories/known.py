@@ -39,7 +39,7 @@ def _repeated_a_silent_site(scene: Scene) -> bool:
         (one.key, one.version) == (other.key, other.version)
         and one.batch > other.batch
         and was_silent(other.site, one.batch)
-        and (step_of(one) != step_of(other) or "expired" in (one.state, other.state))
+        and step_of(one) != step_of(other)
         for one in held
         if one.key in scene.found.keys
         for other in held
