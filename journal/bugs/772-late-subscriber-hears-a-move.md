@@ -7,8 +7,8 @@
 **How it showed.** A step was copied to another site and withdrawn at its own, where one of its two fields was then reinstated. After the copy had expired, a new subscriber got the step, a withdrawal of both fields, and a backfill of the one. While the copy lived, it got only the step.
 The promise: each step is told once, and a copy or a move is not announced (B4, U5).
 
-**Cause.** Not traced. The expired copy seems no longer to count as having held the fields when they were withdrawn.
+**Cause.** A log holds a field only if it can still read it, or hides it later (`Log.holding`). A catalog does not keep when a step expired, so the merge cannot tell this from a copy that had expired before the withdrawal. There the withdrawal must be told. In doubt it tells it, and the subscriber ends with the right fields.
 
-**Fix.** None yet. Judge a withdrawal by the copies that were live at its time.
+**Fix.** None yet. A withdrawal would have to record that another site still served its fields, or a step its time of expiry.
 
 **Tests.** `tests/cluster/simulations/test_hearing_of_a_move.py`.

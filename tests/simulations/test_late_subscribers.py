@@ -1,5 +1,7 @@
 """What late and resumed subscribers hear of a run that several sites have written."""
 
+import pytest
+
 from tests.simulations.test_model_histories import python
 
 HISTORIES = (
@@ -36,6 +38,11 @@ HISTORIES = (
     # A copy is reinstated beside the same bytes, which its source has saved again.
     "ingest days=3 site=orca; copy site=kestrel; withdraw;"
     "ingest params=167 days=3 site=orca again; reinstate; ingest days=3 site=orca attempt=1",
+    # One call reinstates an original and its copy, and the original then expires.
+    "ingest members=1 days=4 site=orca expires=1; copy site=lynx; withdraw; reinstate; wait",
+    # A field is reinstated beside the same bytes at another site, and both are superseded.
+    "ingest days=4 site=orca; withdraw; ingest days=4 site=lynx again; reinstate;"
+    "ingest days=4 site=lynx supersede",
 )
 
 
@@ -45,3 +52,13 @@ def test_each_version_of_a_field_comes_and_goes_in_its_turn():
     assert done.stdout.endswith(f"0 of {len(calls)} histories disagree\n"), (
         done.stdout + done.stderr
     )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as another version")
+def test_a_field_that_is_reinstated_beside_the_same_bytes_is_not_withdrawn_with_those():
+    history = (
+        "ingest days=2 site=orca; withdraw; ingest days=2 site=lynx again;"
+        "reinstate; withdraw site=lynx"
+    )
+    done = python("-m", "checks.histories", "--strict", "--shrink", "0", f"--calls={history}")
+    assert done.stdout.endswith("0 of 1 histories disagree\n"), done.stdout + done.stderr

@@ -17,13 +17,11 @@ import xxhash
 from cubelake.gateway.following.calls import Entry, Epoch
 from cubelake.gateway.following.naming import Key, narrowed, split
 from cubelake.gateway.following.position import Position
-from cubelake.gateway.following.site_log import Log
+from cubelake.gateway.following.site_log import AT_ONCE, Log
 from cubelake.gateway.following.told import News, Told
 from cubelake.model.moments import Moment
 from cubelake.protocol.api import Event, EventKind
 from cubelake.simulations.record import RunName, Versions
-
-AT_ONCE = 1e-3  # seconds between the stamps of one call's orders to several sites, at most
 
 
 @dataclass(frozen=True)

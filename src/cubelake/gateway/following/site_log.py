@@ -1,6 +1,7 @@
 """One site's log of a simulation, as far as a subscriber has heard it. No I/O."""
 
 import itertools
+import math
 from collections import Counter, defaultdict, deque
 from collections.abc import Collection, Iterator
 from typing import NamedTuple
@@ -17,6 +18,7 @@ from cubelake.model.moments import Moment, Moments
 Variables = frozenset[int]  # by their hashes
 NONE = Variables()
 HIDES = Act.WITHDRAW, Act.SUPERSEDE
+AT_ONCE = 1e-3  # seconds between the stamps of one call's orders to several sites, at most
 
 
 class Deed(NamedTuple):
@@ -140,6 +142,13 @@ class Log:
     def hidden_next(self, moment: Moment, variables: Variables, after: int = 0) -> Variables:
         deeds = self.next_deeds(moment, variables, after)
         return NONE.union(*(one.variables for one in deeds if one.act in HIDES))
+
+    def reinstated_at(self, moment: Moment, at: float) -> Variables:
+        """The heard and standing fields that the call of that time is known to have reinstated."""
+        deeds, stamps = self.deeds.get(moment, ()), Stamps(self.source.stamps)
+        heard = (one for one in deeds if one.act == Act.REINSTATE and self.heard.has(one.number))
+        own = (one for one in heard if abs((stamps.of(one.number)[0] or math.inf) - at) < AT_ONCE)
+        return NONE.union(*(one.variables for one in own)) & self.standing.get(moment, NONE)
 
     def copies(self, moment: Moment) -> Variables:
         """The fields that were last heard to be saved as copies."""

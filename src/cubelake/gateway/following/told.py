@@ -120,7 +120,7 @@ class Told:
             if new == own and self._came_too_late(log, moment, deed):
                 new = own = self._pass_over(log, moment, deed._replace(variables=own))
         else:
-            new = own - self._covered(log, moment, deed)
+            new = own - self._covered(log, moment, deed) - self._came_back(log, entry, moment, deed)
             if entry.expired and not self._readers(log, entry, new):
                 new = new.difference(*(other.holding(moment) for other in self._others(log)))
             if not new and own <= self._of_new_version(moment, deed):
@@ -145,6 +145,13 @@ class Told:
         doubted = deed.variables if deed.act == Act.SAVE else NONE
         held = ((k, k.holding(moment) - (doubted & k.copies(moment))) for k in self._others(log))
         return NONE.union(*(own - other.hidden_next(moment, own & new) for other, own in held))
+
+    def _came_back(self, log: Log, entry: Entry, moment: Moment, deed: Deed) -> Variables:
+        """The fields that one call reinstated here and elsewhere. Those may have expired since."""
+        if deed.act != Act.REINSTATE or not entry.saved_at:
+            return NONE
+        told = (other.reinstated_at(moment, entry.saved_at) for other in self._others(log))
+        return NONE.union(*told) - self._of_new_version(moment, deed)
 
     def _came_too_late(self, log: Log, moment: Moment, copy: Deed) -> bool:
         """Whether the copy was on its way when its original was withdrawn, and followed that."""

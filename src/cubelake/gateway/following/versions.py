@@ -69,16 +69,22 @@ class Versions:
         ]
 
     def _originals(self) -> Saved:
-        found, begin = {}, {Act.SAVE} if self._is_copied else {Act.SAVE, Act.REINSTATE}
+        found = {}
         for place, (log, deeds) in enumerate(self._deeds.items()):
             at = -math.inf
-            for deed in (one for one in deeds if one.act in begin):
+            for deed in (one for one in deeds if self._begins(log, one)):
                 at = max(at, deed.at)
                 lasts, is_superseded = self._fate(log, deed)
                 found[log, deed.number] = Version(at, lasts, place, deed.number, at, is_superseded)
         # An attempt that was cut off may have saved its field after the one that replaces it.
         last = max((one.turn for one in found.values() if one.is_superseded), default=-math.inf)
         return found | {k: v._replace(turn=max(v.turn, last)) for k, v in found.items() if v.lasts}
+
+    def _begins(self, log: Log, deed: Deed) -> bool:
+        """A reinstated field that is superseded next goes together with what the others hold."""
+        if deed.act == Act.REINSTATE and not self._is_copied:
+            return next(self._after(log, deed), None) != Act.SUPERSEDE
+        return deed.act == Act.SAVE
 
     def _told_in_place_of(self, log: Log, saved: Deed) -> Version | None:
         """If an original has expired, one that another site has saved since is told in its place.

@@ -1,0 +1,20 @@
+# A reinstated copy is announced once its original has expired
+
+**Status.** Fixed. The merge by fields caused it: commit 69555ef5 gives no such event.
+
+**Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
+
+**How it showed.** A step was copied, and withdrawn and reinstated at both sites. A subscriber heard
+of that. Once the original had expired, it resumed from its last event, and got the step again as a
+backfill. The promise: a field is told once, and a copy is not announced.
+
+**Cause.** The event's position had passed only the first site's reinstatement. The second site's was
+no news only while the first could still read the field.
+
+**Fix.** It is also no news if the same call's reinstatement was heard in another log, and the field
+has one version. The orders' times show that. An earlier call does not count, since the subscriber
+may then have been told that the field had expired.
+
+**Cost.** None. If the other site no longer sends that time, the field still comes again.
+
+**Tests.** `tests/simulations/test_late_subscribers.py`.
