@@ -314,7 +314,7 @@ def _mind_earlier_attempts(run: Run, joining: dict[Step, int]) -> None:
             began_later = day < min(days, default=0)
             if began_later and any(_step(one.key) == (member, day) for one in run.live(run.silent)):
                 raise Refused("Unavailable")
-            if max(days, default=0) > day and run.either():
+            if began_later and run.either():
                 raise Refused("Unavailable")
 
 

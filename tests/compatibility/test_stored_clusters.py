@@ -108,7 +108,7 @@ def check_events(lake, name, events, stored):
             now, then = (sorted(map(canonical, one)) for one in found)
             assert now == then
             if not then:  # The step has expired.
-                assert set(key["param"].split("/")) <= {"151", "167"} and "number" not in key
+                assert set(key["param"].split("/")) == {"151", "167"} and "number" not in key
 
 
 def check_histories(lake, stored):

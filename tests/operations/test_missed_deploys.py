@@ -88,8 +88,7 @@ def test_one_deploy_can_move_the_catalog_and_add_nodes(make_cluster, ask):
     move_and_add_nodes(cluster)
     ask(cluster, FIRST, "POST", "/v1/admin/reload", {})
     eventually(lambda: cluster.processes.log(FIRST).read_text().count("listening at") == 2)
-    eventually(lambda: soon(lambda: ask(cluster, FIRST, "GET", "/v1/health")))
-    assert soon(lambda: ask(cluster, FIRST, "GET", "/v1/health").status == 200)
+    cluster.wait_ready(FIRST)
     cluster.connect().ingest(RUN.steps([1]))
     RUN.check_readable(cluster.connect(), range(2))
 
@@ -100,7 +99,8 @@ def test_a_gateway_that_was_down_takes_up_a_move_with_new_nodes(make_cluster, as
     cluster.stop(FIRST)
     move_and_add_nodes(cluster)
     cluster.start(FIRST, wait=False)
-    cluster.wait_ready(FIRST)
+    eventually(lambda: soon(lambda: ask(cluster, FIRST, "GET", "/v1/health")))
+    assert soon(lambda: ask(cluster, FIRST, "GET", "/v1/health").status == 200)
     cluster.connect().ingest(RUN.steps([1]))
     RUN.check_readable(cluster.connect(), range(2))
 
