@@ -1,6 +1,6 @@
 # A job of a lower attempt changes a step that has joined a higher one
 
-**Status.** Fixed. The fixes of [208](208-unnamed-jobs-mix.md) and [700](700-supersede-lets-a-replaced-job-write.md) left it.
+**Status.** Partly fixed. The fixes of [208](208-unnamed-jobs-mix.md) and [700](700-supersede-lets-a-replaced-job-write.md) left it.
 
 **Found by** random histories, compared with [the reference model](../../checks/histories/README.md), and then shown on real processes.
 
@@ -12,7 +12,7 @@ the two jobs. Had it named `attempt=0`, it would have been refused. The promise:
 **Cause.** `refuse_if_replaced` heeded only the claims that hide fields, and a step that joins an
 attempt has one that hides none.
 
-**Fix.** It heeds every claim, as the check of a named attempt does.
+**Fix.** It heeds every claim, as the check of a named attempt does. For `replace` that [refused sound corrections](826-sound-correction-refused.md), and was undone, so a replaced job that passes it can still change such a step.
 
 **Cost.** Two writers may share a run by variable. If one connects anew after some step was redone,
 it joins the higher attempt, and the other gets `Conflict` for the steps that it reaches second. The

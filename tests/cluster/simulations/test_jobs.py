@@ -6,6 +6,7 @@ import eccodes
 import pytest
 
 import cubelake
+from tests.client.test_grid_file_versions import outcome
 from tests.cluster.simulations.test_attempts import hidden, versions
 from tests.cluster.simulations.test_simulations import date, everything, send
 from tests.lake import Simulation, eventually
@@ -156,11 +157,28 @@ def test_a_job_changes_no_step_that_has_joined_a_higher_attempt(connect):
     first.ingest(old.steps(range(2)))
     second.ingest(new.steps([1]), attempt=2)
     assert second.ingest(new.steps([2])).attempt == 2
-    for late, replace in (old.steps([2], THIRD), False), (old.steps([2]), True):
-        with pytest.raises(cubelake.Conflict, match="replaced this job's attempt 0"):
-            first.ingest(late, replace=replace)
+    with pytest.raises(cubelake.Conflict, match="replaced this job's attempt 0"):
+        first.ingest(old.steps([2], THIRD))
     assert not first.ingest(new.steps([2], THIRD), attempt=2).hidden
     new.check_readable(first, [1, 2])
+
+
+def correct_a_step_that_has_joined(connect, expver):
+    """From a connection that wrote the run before another redid one earlier step."""
+    (old, new), first, second = versions(expver), connect(), connect()
+    first.ingest(old.steps(range(2)))
+    second.ingest(new.steps([1]), attempt=2)
+    second.ingest(new.steps([2]))
+    return outcome(lambda: first.ingest(old.steps([2]), replace=True))
+
+
+def test_an_older_connection_may_correct_a_step_that_no_restart_took(connect):
+    assert hidden(correct_a_step_that_has_joined(connect, "j141")) == [("orca", 1, 2, date(2))]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it makes a sound correction's calls")
+def test_a_replaced_job_that_passes_replace_is_kept_out_of_a_step_that_has_joined(connect):
+    assert isinstance(correct_a_step_that_has_joined(connect, "j142"), cubelake.Conflict)
 
 
 def test_one_restart_is_one_attempt_for_all_its_members(connect):

@@ -34,10 +34,7 @@ class RunUpload:
         for one in fields:
             steps[self._member[one.variable]].add(one.moment)
         self._steps = {member: Moments.of(sorted(steps[member])) for member in sorted(steps)}
-        self._ranks: dict[tuple[int, Moment], complex] = {}
-        for member, moments in self._steps.items():
-            ranks = attempts.ranks_at(self._claims, member, moments.sortable()).tolist()
-            self._ranks |= zip(((member, at) for at in moments.pairs()), ranks, strict=True)
+        self._ranks = self._ranks_by(self._claims)
 
     @property
     def members(self) -> list[int]:
@@ -125,12 +122,17 @@ class RunUpload:
 
         return self._parted_by(continued)
 
-    def refuse_if_replaced(self, attempt: Attempt, unchanged: Set[Key]) -> None:
-        """Keeps a job's new fields out of the steps that a later job has taken."""
+    def refuse_if_replaced(self, attempt: Attempt, unchanged: Set[Key], *, corrects: bool) -> None:
+        """Keeps a job's new fields out of the steps that a later job has taken.
+
+        An upload that `corrects` may change a step that only joined a higher attempt, since any
+        connection that has once written the run stays in the attempt that it had then.
+        """
         if self.is_open_to(attempt):
             return
+        ranks = self._ranks_by(attempts.replacing(self._claims)) if corrects else self._ranks
         for one in (one for one in self.fields if one.key not in unchanged):
-            if _is_lower(attempt.rank, rank := self.rank_of(one)):
+            if _is_lower(attempt.rank, rank := ranks[self._member[one.variable], one.moment]):
                 raise Conflict(
                     f"{self._replaced(one, attempt, rank)}. If this upload is meant for that"
                     " attempt, name its `attempt`, or connect anew"
@@ -241,6 +243,13 @@ class RunUpload:
     def _ranked(self, rank: complex) -> Attempt:
         among = attempts.is_in_forecast(self._claims, self.run.base)
         return attempts.highest(self._claims, among & (self._claims["rank"] == rank))
+
+    def _ranks_by(self, claims: Claims) -> dict[tuple[int, Moment], complex]:
+        found: dict[tuple[int, Moment], complex] = {}
+        for member, moments in self._steps.items():
+            ranks = attempts.ranks_at(claims, member, moments.sortable()).tolist()
+            found |= zip(((member, at) for at in moments.pairs()), ranks, strict=True)
+        return found
 
     def _replaced(self, one: UploadedField, attempt: Attempt, rank: complex) -> str:
         return (

@@ -180,7 +180,7 @@ class Replacer:
         # Without `replace`, other bytes are refused anyway, and for a plainer reason.
         passed = self._unchanged if terms.replace else self._unchanged | self._changed
         for attempt, own in upload.by_attempt_continued(terms):
-            own.refuse_if_replaced(attempt, passed)
+            own.refuse_if_replaced(attempt, passed, corrects=terms.replace)
             claims, number = own.claims_to_continue(attempt, self._others)
             rows.append(claims)
             found.attempt = max(found.attempt, number)
