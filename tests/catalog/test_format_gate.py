@@ -1,8 +1,6 @@
 """Nothing is written that an older process would misread, and nothing newer is passed over."""
 
 import asyncio
-from functools import partial
-from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -13,8 +11,7 @@ from cubelake.catalog.older_formats import as_written_in, format_needed
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.tables import Tables
 from cubelake.errors import CubelakeError, Unavailable
-from cubelake.membership.nodes import Nodes
-from cubelake.node.calls import Pulse, StoreClaim
+from cubelake.node.calls import Pulse
 from cubelake.transport.call import encode_call, without_format
 from tests.catalog.test_replica import LogReplicas, gateway
 
@@ -23,44 +20,41 @@ class Novel(records.Record):
     pass
 
 
-def test_a_site_leaves_format_1_before_it_serves_and_then_writes_format_2(tmp_path):
+def test_a_site_leaves_format_1_before_it_serves_and_then_writes_format_4(tmp_path):
     async def main():
         log_replicas = LogReplicas(format=1)
         async with gateway(tmp_path / "catalog", log_replicas) as replica:
-            assert (await replica.sync()).format == 2
+            assert (await replica.sync()).format == 4
             assert msgspec.msgpack.decode(log_replicas.checkpoint.state)["rest"][0] == 1
             await replica.propose(records.Drain("a", True))
-            assert {entry[0] for entry in log_replicas.entries.values()} == {2}
+            assert {entry[0] for entry in log_replicas.entries.values()} == {4}
             await replica.checkpoint()
-            assert msgspec.msgpack.decode(log_replicas.checkpoint.state)["rest"][0] == 2
-            with pytest.raises(Unavailable, match="needs format 3"):
-                await replica.propose(records.Retire([]))
-            with pytest.raises(Unavailable, match="needs format 4"):
+            assert msgspec.msgpack.decode(log_replicas.checkpoint.state)["rest"][0] == 4
+            with pytest.raises(Unavailable, match="needs format 5"):
                 await replica.propose(Novel())
 
     asyncio.run(main())
 
 
 def test_a_later_type_is_noticed_inside_a_record():
-    assert format_needed(records.Commit([], [records.Lengthen("a", 1, 2, 3.0)], {})) == 2
-    assert format_needed(records.Commit([], [], {}, at=1.0)) == 2
-    assert format_needed(records.Commit([], [], {}, copied=True)) == 3
-    assert format_needed(records.Commit([], [Novel()], {})) == 4
+    assert format_needed(records.Commit([], [records.Lengthen("a", 1, 2, 3.0)], {})) == 4
+    assert format_needed(records.Commit([], [], {}, at=1.0)) == 4
+    assert format_needed(records.Commit([], [], {}, copied=True)) == 4
+    assert format_needed(records.Commit([], [Novel()], {})) == 5
 
 
 def test_a_later_field_needs_the_newest_format_if_it_is_set_and_is_left_out_before():
     class Drain(records.Drain):
         why: str = ""
 
-    assert format_needed(Drain("a", True)) == 2
-    assert format_needed(Drain("a", True, "old")) == 4
-    for version in 2, 3:
-        assert as_written_in(version, [Drain("a", True)]) == [["Drain", "a", True]]
+    assert format_needed(Drain("a", True)) == 4
+    assert format_needed(Drain("a", True, "old")) == 5
+    assert as_written_in(4, [Drain("a", True)]) == [["Drain", "a", True]]
 
 
 @pytest.mark.parametrize(
     ("version", "record"),
-    [(5, ["Drain", "a", True]), (2, ["Drain", "a", True, "more"]), (2, ["Unheard", 1])],
+    [(6, ["Drain", "a", True]), (2, ["Drain", "a", True, "more"]), (2, ["Unheard", 1])],
 )
 def test_an_entry_that_is_not_wholly_understood_is_refused(version, record):
     with pytest.raises(CubelakeError, match="this release"):
@@ -75,29 +69,9 @@ def test_a_checkpoint_with_an_unknown_table_is_refused():
 
 
 def test_a_call_of_a_newer_format_cannot_be_read_as_an_older_one():
-    unmarked = memoryview(msgspec.msgpack.encode(Pulse(1)))
-    assert msgspec.msgpack.decode(without_format(unmarked), type=Pulse) == Pulse(1)
     with pytest.raises(msgspec.DecodeError):
         msgspec.msgpack.decode(encode_call(Pulse(2)), type=Pulse)
     head = without_format(memoryview(encode_call(Pulse(2))))
     assert msgspec.msgpack.decode(head, type=Pulse) == Pulse(2)
-    with pytest.raises(Unavailable, match="format 5"):
-        without_format(memoryview(encode_call(Pulse(5))))
-
-
-@pytest.mark.parametrize("site_format", [2, 3])
-def test_a_heartbeat_has_newer_fields_only_once_every_node_can_read_them(site_format):
-    async def ask(call, timeout):
-        return msgspec.to_builtins(call)
-
-    register = SimpleNamespace(
-        pulse=lambda accepted: Pulse(site_format), damaged_strays=lambda _: []
-    )
-    clock = SimpleNamespace(expiry_limit=lambda: 5.0)
-    nodes = SimpleNamespace(_register=register, clock=clock, _time_for_nodes=4.0)
-    nodes.claim, nodes.claim_for = StoreClaim(1, "etcd", 0), partial(Nodes.claim_for, nodes)
-    node = SimpleNamespace(refusal=None, serial="s", vitals=True, pulse=SimpleNamespace(ask=ask))
-    node.reads_format = 3
-    sent = asyncio.run(Nodes._pulse(nodes, node, "lake", 1))
-    newer = sent.keys() - {"type", "format", "index", "accepted", "lake", "now"}
-    assert newer == ({"expiry_limit", "damaged_strays"} if site_format == 3 else set())
+    with pytest.raises(Unavailable, match="format 6"):
+        without_format(memoryview(encode_call(Pulse(6))))

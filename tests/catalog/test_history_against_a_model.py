@@ -8,8 +8,8 @@ import random
 import pytest
 
 from cubelake.catalog import records
+from cubelake.catalog.frozen.migration import supersedes
 from cubelake.catalog.rules.apply import apply
-from cubelake.catalog.rules.migration import supersedes
 from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.veils import ranges_of

@@ -6,8 +6,8 @@ from types import SimpleNamespace
 
 import pytest
 
+from cubelake.catalog.frozen.migration import records_of
 from cubelake.catalog.records import Learn, NoteRivals, Open, Restart, Upgrade
-from cubelake.catalog.rules.migration import records_of
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.gateway.coordinator import agreement, answer

@@ -226,7 +226,7 @@ class Restart(Record):
     """A simulation begins again at `start`, and what any site held from there on is superseded.
 
     Its site commits it with the first new steps. Other sites take it as a record of its own.
-    Only format 2 has it: see rules/migration.py.
+    Only format 2 has it: see frozen/migration.py.
     """
 
     name: str  # the default name

@@ -13,8 +13,9 @@ from cachetools import LRUCache
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
+from cubelake.catalog.frozen import migration
 from cubelake.catalog.records import MoveCursor, NoteRepeat, NoteRivals, Owner, Reach, Restart
-from cubelake.catalog.rules import filling, forgetting, migration, scheduling
+from cubelake.catalog.rules import filling, forgetting, scheduling
 from cubelake.catalog.simulations import (
     changes,
     cursors,

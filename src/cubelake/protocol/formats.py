@@ -4,5 +4,5 @@ A site moves to a newer format only once all its processes read it. See docs/for
 """
 
 FIRST_FORMAT = 1  # A stored lake may have it, and is migrated before it serves.
-OLDEST_FORMAT = 2  # in which a site serves, and processes speak
-NEWEST_FORMAT = 4
+OLDEST_FORMAT = 4  # in which a site serves, and processes speak
+NEWEST_FORMAT = 5

@@ -315,7 +315,7 @@ class Replica:
                     one.answer.set_result(outcome)
 
     def _opening(self) -> list[Record]:
-        """Returns the records that begin this gateway's first entry. They migrate format 1."""
+        """Returns the records that begin this gateway's first entry. They migrate an old lake."""
         era = records.BeginEra(new_era())
         return [era] if self.format >= OLDEST_FORMAT else [records.Upgrade(OLDEST_FORMAT), era]
 
@@ -427,7 +427,7 @@ class Replica:
                 self._compared_at = began
 
             # 6. Use a new generation only once the nodes have its checkpoint, and a lake of
-            # format 1 only once it is migrated. One entry does both.
+            # formats 1 to 3 only once it is migrated. One entry does both.
             if _is_open(state):
                 if self.tenure:
                     self.tenure.require_current()

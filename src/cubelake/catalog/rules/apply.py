@@ -3,9 +3,10 @@
 from cubelake.catalog import records as r
 from cubelake.catalog.entries import decode_entry
 from cubelake.catalog.eras import ERAS_KEPT, Era
+from cubelake.catalog.frozen import migration
+from cubelake.catalog.frozen.apply import apply_frozen
 from cubelake.catalog.rules import (
     commits,
-    migration,
     revising,
     scheduling,
     staging,
@@ -13,7 +14,7 @@ from cubelake.catalog.rules import (
     volumes,
 )
 from cubelake.catalog.rules.forgetting import forget
-from cubelake.catalog.simulations import cursors, elsewhere, hiding, projects, recording, sparing
+from cubelake.catalog.simulations import cursors, elsewhere, projects, recording, sparing
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Known
 from cubelake.errors import CubelakeError
@@ -41,21 +42,17 @@ def apply_entry(state: State, entry: bytes) -> list[int]:
 
 def apply(state: State, record: r.AnyRecord) -> int:
     tables = state.tables
+    if tables.format < 5 and (outcome := apply_frozen(state, record)) is not None:
+        return outcome
     match record:
         case r.Commit():
             return commits.commit(state, record)
-        case r.Restart():
-            return migration.apply_restart(state, record)
-        case r.Withdraw():
-            hiding.hide(state, record.selections, "withdrawn", record.reason, at=record.at)
         case r.AddFacts():
             recording.add_facts(state, record)
         case r.NoteSent():
             sparing.note_sent(tables, record)
         case r.Learn():
             recording.learn(state, record.news)
-        case r.Publish():
-            projects.publish(state, record.simulations)
         case r.SetQuota():
             projects.set_quota(tables, record.project, record.bytes)
         case r.AcceptGridFile():

@@ -8,7 +8,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog import records as r
-from cubelake.catalog.rules import filling, migration, revising, scheduling, staging
+from cubelake.catalog.frozen import migration
+from cubelake.catalog.rules import filling, revising, scheduling, staging
 from cubelake.catalog.rules.forgetting import forgotten_steps
 from cubelake.catalog.simulations import (
     elsewhere,

@@ -11,7 +11,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.simulations import epochs, numbering, older_hiding, stamps
+from cubelake.catalog.frozen import older_hiding
+from cubelake.catalog.simulations import epochs, numbering, stamps
 from cubelake.catalog.simulations.field_states import change_fields, steps_in, variables_in
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import HIDDEN, NO_STREAMS

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.rules.migration import records_of
+from cubelake.catalog.frozen.migration import records_of
 from cubelake.errors import Conflict, Missing
 from cubelake.gateway.reading.calls import Opened, ResultHistory, RunHistory
 from cubelake.gateway.reading.packing import unpack

@@ -6,9 +6,9 @@ A site that missed one would save the restarted job's steps as the old job's, an
 import asyncio
 from collections.abc import Iterable
 
+from cubelake.catalog.frozen.migration import records_of
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Learn, Restart
-from cubelake.catalog.rules.migration import records_of
 from cubelake.catalog.view import View
 from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.simulations.calls import ListRestarts, Span

@@ -1,9 +1,9 @@
 """What a site does when it takes up a newer format, and the rules that only format 2 has.
 
-No site serves in format 1: the first gateway to open such a lake moves it to format 2.
+No site serves in formats 1 to 3: the first gateway to open such a lake moves it to format 4.
 
 A site of format 2 recorded restarts in place of attempts. Those rules must stay exactly as they
-were: stored logs hold such entries, and older gateways go on making them until all are upgraded.
+were, since stored logs hold such entries.
 """
 
 import math
@@ -13,9 +13,10 @@ from collections.abc import Iterable
 import numpy as np
 from msgspec.structs import replace
 
+from cubelake.catalog.frozen import older_hiding
 from cubelake.catalog.records import Restart
 from cubelake.catalog.rules import scheduling
-from cubelake.catalog.simulations import epochs, hiding, numbering, older_hiding
+from cubelake.catalog.simulations import epochs, hiding, numbering
 from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import NO_STREAMS

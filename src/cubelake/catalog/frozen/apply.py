@@ -1,0 +1,20 @@
+"""The records that had another effect before format 5, or that only earlier formats have."""
+
+from cubelake.catalog import records as r
+from cubelake.catalog.frozen import migration
+from cubelake.catalog.simulations import hiding, projects
+from cubelake.catalog.state.indexed import State
+
+
+def apply_frozen(state: State, record: r.AnyRecord) -> int | None:
+    """Returns the record's outcome, or None if the present rule holds for it."""
+    match record:
+        case r.Restart():
+            return migration.apply_restart(state, record)
+        case r.Withdraw():
+            hiding.hide(state, record.selections, "withdrawn", record.reason, at=record.at)
+        case r.Publish():
+            projects.publish(state, record.simulations)
+        case _:
+            return None
+    return True
