@@ -74,7 +74,7 @@ class RunRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     # The last stamps of facts that may hide fields at other sites. No answer joins what one site
     # holds with what another holds before both have seen them.
     urgent: Versions = {}
-    writers: frozenset[str] = frozenset()  # as stand-ins. Only older stored entries name any.
+    writers: frozenset[str] = frozenset()  # that own an open run. Old entries name stand-ins.
     reserved: bool = False  # whether a site has asked the others to keep the keys for this owner
     agreed: bool = False  # whether they all did, and none had the keys for another project
 

@@ -186,6 +186,7 @@ def _terms(request: web.Request, query: IngestQuery, writer: tokens.Identity) ->
         _remembered(request),
         is_open and writer.sees != (),
         is_open,
+        writer=writer,
     )
 
 

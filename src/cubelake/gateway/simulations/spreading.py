@@ -79,6 +79,13 @@ class Spreader:
         told = await answers_from(asked, lambda site: self.relay(runs, self._nodes.site, site))
         return [site for site in asked if site not in told]
 
+    async def look_up(self, runs: Sequence[RunName]) -> list[RunRecord]:
+        """Returns the records. It asks the other sites for those that have not come here yet."""
+        view, here = await self._catalog.current(), self._nodes.site
+        if unknown := [run for run in runs if not view.record(run).sites]:
+            await answers_from(self._asker.others, lambda site: self.relay(unknown, site, here))
+        return [self._catalog.view.record(run) for run in runs]
+
     async def relay(self, runs: Sequence[RunName], source: str, target: str) -> None:
         await relay(self._asker.ask, runs, source, target)
 

@@ -17,7 +17,7 @@ from cubelake.grib.naming.streams import is_operational_forecast, simulation_nam
 from cubelake.model.field import GRID_FILE_KEY, key_text
 from cubelake.model.moments import Moment
 from cubelake.model.slices import Address
-from cubelake.security.tokens import Projects
+from cubelake.security.tokens import Identity, Projects
 from cubelake.simulations.attempts import Attempt
 
 
@@ -44,6 +44,7 @@ class Terms:
     waives_projects: bool = False  # The writer is in some, and has said that it means none.
     means_open: bool = False  # It has said so, whether it is in any or not.
     has_rescued: bool = False  # whether it brings back fields that a rescue saved as files
+    writer: Identity | None = None  # None for a copy
 
     @property
     def may_replace(self) -> bool:

@@ -376,11 +376,10 @@ class Committer:
     def _is_pressing(self, added: AddFacts) -> bool:
         """Whether other sites should hear of the facts before the writer does.
 
-        That a project's simulation has begun is such a fact, since it may move behind a cut. So
+        That a run has begun, and whose it is, is such a fact, since it may move behind a cut. So
         is a correction, since another site may be saving a copy of the old field.
         """
-        run = added.facts.run
-        begins = bool(run.project) and not self._catalog.view.record(run).sites
+        begins = not self._catalog.view.record(added.facts.run).sites
         return added.urgent or begins or bool(added.facts.withdrawals)
 
     def _record(
@@ -420,6 +419,9 @@ class Committer:
             record.heirs = heirs_among(steps, decision.sorting)
             older = (view.format_of(site) < 4 for site in self._comparer.others)
             record.unchecked = bool(decision.others.silent) or any(older)
+        if steps:
+            owned = order.owners.first_writers(view, order.terms)
+            record.facts = [*(AddFacts(one, self._nodes.site, 0.0) for one in owned), *record.facts]
         lost = decision.replacement.given_up.items()
         record.given_up = selections_of(Place(s.stream.name, s.sequence, n) for (n, _), s in lost)
         return record

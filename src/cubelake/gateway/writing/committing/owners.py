@@ -1,7 +1,7 @@
 """Which project an upload's simulations belong to, and whether its writer may add to them."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field, replace
 from typing import Literal
 
@@ -10,6 +10,7 @@ from cubelake.catalog.records import OPEN, Owner, Ownership
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, Conflict, Forbidden, OverQuota, Unavailable
 from cubelake.gateway.other_sites.summaries import Summaries
+from cubelake.gateway.simulations.access import SUBJECT, owners_of
 from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.simulations.owning import Holders, Registry, check_may_begin, names_of_start
 from cubelake.gateway.writing.committing.staged import waiting_bytes
@@ -18,7 +19,7 @@ from cubelake.grib.naming.streams import run_name
 from cubelake.model.field import GRID_FILE_KEY
 from cubelake.security.tokens import NO_PROJECT, Projects, is_member
 from cubelake.simulations import doubt
-from cubelake.simulations.record import RunName
+from cubelake.simulations.record import RunName, RunRecord
 
 Defaults = dict[str, list[str]]  # the default names of the runs in each stream of an upload
 Forecasts = dict[str, set[Run]]  # the starts of operational forecasts in each stream of an upload
@@ -40,6 +41,7 @@ class Owners:
     by_name: dict[str, Owner] = field(default_factory=dict)  # of each stream asked for
     by_keys: dict[str, str] = field(default_factory=dict)  # the project of each default name
     begins: list[RunName] = field(default_factory=list)  # projects' runs that no site has shown
+    elsewhere: Collection[str] = ()  # the default names that other sites have shown
 
     def project_of(self, one: UploadedField) -> str:
         return self.by_name.get(one.stream, OPEN).project
@@ -47,6 +49,18 @@ class Owners:
     def by_run(self, view: View, fields: list[UploadedField]) -> dict[Run, list[UploadedField]]:
         runs = by_run(view, fields).items()
         return {run._replace(project=self.by_keys.get(run.name, "")): own for run, own in runs}
+
+    def first_writers(self, view: View, terms: Terms) -> list[RunRecord]:
+        """Returns facts that record the owners of open runs, and of those that may turn out so."""
+        facts = []
+        for name, project in self.by_keys.items():
+            record = view.record(RunName(name))
+            owners = owners_of(record)
+            if terms.writer and not (owners or name in self.elsewhere):
+                owners = frozenset([SUBJECT + terms.writer.subject])
+            if owners - record.writers and (not project or doubt.is_stand_in(project)):
+                facts.append(RunRecord(record.run, writers=owners))
+        return facts
 
     def check(self, view: View) -> None:
         """Raises Unavailable if another project's writer has begun the simulation meanwhile."""
@@ -113,9 +127,8 @@ async def find_owners(
     view = catalog.view
     samples = list({(one.stream, one.variable): one for one in fields}.values())
     known = all(view.owner_by_name(one.stream) and view.streams_of(one.variable) for one in samples)
-    is_all_open = not (terms.project or view.has_projects or (not known and view.had_projects))
-    is_alone = registry.is_alone and (known or not _why_name_project(view, terms))
-    if is_all_open and (is_alone or (known and _goes_on_openly(view, samples, terms))):
+    is_all_open = known and not (terms.project or view.has_projects)
+    if is_all_open and (registry.is_alone or _goes_on_openly(view, samples, terms)):
         return Owners()
     defaults = _default_names(view, samples)
     if not known:
@@ -268,7 +281,7 @@ class _Chooser:
 
     def __init__(self, view: View, terms: Terms, holders: Holders, summaries: Summaries) -> None:
         self._view, self._terms, self._holders, self._summaries = view, terms, holders, summaries
-        self.owners = Owners()
+        self.owners = Owners(elsewhere=holders.found.keys())
 
     def choose(self, defaults: Defaults, forecasts: Forecasts) -> Owners:
         for name, own in defaults.items():
