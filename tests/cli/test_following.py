@@ -85,13 +85,11 @@ def follow_forecasts(cluster, folder, output, *options):
     return job.returncode, [json.loads(line)["fields"] for line in receipts.splitlines()]
 
 
-@pytest.mark.parametrize(
-    ("expver", "steps", "options"), [("f006", [6, 12], []), ("f009", [6], ["--fields", "2"])]
-)
+@pytest.mark.parametrize(("expver", "steps"), [("f006", [6, 12]), ("f009", [6])])
 def test_a_forecasts_last_step_is_saved_when_the_next_forecast_begins(
-    shared_cluster, tmp_path, expver, steps, options
+    shared_cluster, tmp_path, expver, steps
 ):
-    run = Simulation(expver)
+    run, options = Simulation(expver), ["--fields", "2"]
     output = [*(forecast(run, 0, step) for step in steps), forecast(run, 1, 6, ["2t"])]
     assert follow_forecasts(shared_cluster, tmp_path, output, *options) == (1, [2] * len(steps))
 
@@ -106,6 +104,14 @@ def test_half_a_step_is_not_saved_because_the_next_forecast_begins(
     assert follow_forecasts(shared_cluster, tmp_path, output, *options) == (1, [2, 2])
     (kept,) = tmp_path.iterdir()
     assert kept.read_bytes() == half + output[-1]
+
+
+def test_half_a_step_is_not_saved_because_it_is_as_large_as_step_0(shared_cluster, tmp_path):
+    run = Simulation("f013")
+    output = [forecast(run, day, step, ["2t"]) for day, step in [(0, 0), (0, 6), (1, 0)]]
+    assert follow_forecasts(shared_cluster, tmp_path, output) == (1, [1])
+    (kept,) = tmp_path.iterdir()
+    assert kept.read_bytes() == b"".join(output[1:])
 
 
 def test_two_forecasts_may_be_written_field_by_field_in_turn(shared_cluster, tmp_path):

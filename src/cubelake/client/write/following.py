@@ -38,12 +38,12 @@ def follow(
     have `whole` fields together. After an error, the steps that had begun are not saved.
     """
     begun: dict[str, _Begun] = {}  # by simulation
-    fields, most = Counter[str](), Counter[str]()  # in those steps, and in any saved one
+    fields = Counter[str]()  # in those steps, with 0 for a simulation that has only saved ones
     left = set[str]()  # forecasts that have had no field since the next one began
 
     def save(name: str) -> Receipt:
         own = begun.pop(name)
-        most[name] = max(most[name], fields.pop(name))
+        fields[name] = 0
         own.ending.close()
         assert own.step.receipt
         return own.step.receipt
@@ -55,12 +55,7 @@ def follow(
     def end_forecasts(earlier: list[str]) -> Iterator[Receipt]:
         """The job of an earlier forecast may have ended or died, or may run beside the next."""
         yield from map(save, known_to_be_whole())
-        running = begun.keys() - left
-        for name in filter(running.__contains__, earlier):
-            if 0 < most[name] <= fields[name] and (whole is None or len(running) > 1):
-                yield save(name)
-            else:
-                left.add(name)
+        left.update(begun.keys() & earlier)
 
     try:
         for offset, field in _fields_in(pipe):
@@ -69,7 +64,7 @@ def follow(
             except BadGrib as error:
                 raise BadGrib(f"at byte {offset}: {error}") from error
             prefix = name.removesuffix(run_name("", base))
-            if name not in begun and name not in most:
+            if name not in fields:
                 earlier = [one for one in begun if one == run_name(prefix, begun[one].moment[0])]
                 yield from end_forecasts(earlier) if earlier else ()
             left.discard(name)
