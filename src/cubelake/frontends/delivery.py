@@ -125,6 +125,8 @@ def _headers(product: Product) -> dict[str, str]:
         headers["X-Derived"] = "true"
     if product.snapshot:
         headers["X-Snapshot"] = product.snapshot
+    if product.inferred:
+        headers["X-Inferred"] = ",".join(product.inferred)
     if product.missing:  # GRIB has no place of its own for them.
         listed = json.dumps(msgspec.to_builtins(product.missing))
         headers["X-Missing"] = listed if len(listed) <= MOST_HEADER_BYTES else '"too many to list"'

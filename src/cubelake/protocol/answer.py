@@ -182,6 +182,7 @@ class End(msgspec.Struct, tag="end"):
     site_bytes: int = 0  # received from other sites
     read_bytes: int = 0  # read by storage nodes
     snapshot: str | None = None  # for `as_of`
+    inferred: list[str] = []  # the keys whose due values no declaration gave
 
 
 class Failure(msgspec.Struct, tag="failure"):

@@ -108,6 +108,7 @@ def extract(
         err=True,
     )
     warn_missing(result.missing)
+    _print_inferred(result.inferred)
     _print_snapshot(result.snapshot)
     if output:
         click.echo(f"Wrote {result.save(output, progress)}", err=True)
@@ -115,6 +116,12 @@ def extract(
         click.echo(f"Wrote {result.plot(plot)}", err=True)
     if not (output or plot):
         (_print_summary if sys.stdout.isatty() else _print_csv)(result)
+
+
+def _print_inferred(keys: list[str]) -> None:
+    if keys:
+        names = ", ".join(keys)
+        click.echo(f"Inferred from what is stored, as no schedule declares it: {names}", err=True)
 
 
 def _print_snapshot(snapshot: str | None) -> None:
@@ -189,5 +196,6 @@ def download(
         )
     assert not isinstance(got, bytes)
     warn_missing(got.missing)
+    _print_inferred(got.inferred)
     _print_snapshot(got.snapshot)
     click.echo(f"Wrote {counted(got.fields, 'field')}, {size_text(got.bytes)}: {output}", err=True)

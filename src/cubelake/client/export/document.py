@@ -25,6 +25,7 @@ def write_document(result: Extraction, path: Path, progress: Progress | None) ->
     head: dict[str, Any] = {
         "partial": result.partial,
         "missing": msgspec.to_builtins(result.missing),
+        "inferred": result.inferred,
     }
     head |= {"request": result.request, "snapshot": result.snapshot}
     head |= {"stations": result.stations} | ({"ids": result.ids} if result.ids else {})

@@ -19,7 +19,7 @@ def partial_mark(result: Extraction) -> dict[str, str]:
     return {
         "partial": "true" if result.partial else "false",
         "missing": msgspec.json.encode(result.missing).decode(),
-    }
+    } | ({"inferred": ",".join(result.inferred)} if result.inferred else {})
 
 
 def provenance(result: Extraction) -> dict[str, str]:

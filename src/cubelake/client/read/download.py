@@ -2,7 +2,7 @@
 
 import io
 import os
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import BinaryIO
 
@@ -30,6 +30,7 @@ class Download:
     bytes: int
     missing: list[Missing]
     snapshot: str | None = None
+    inferred: list[str] = field(default_factory=list)
 
     @property
     def partial(self) -> bool:
@@ -45,6 +46,7 @@ class GribBytes(bytes):
     lengths: list[int]
     missing: list[Missing]
     snapshot: str | None
+    inferred: list[str]
 
     @property
     def partial(self) -> bool:
@@ -61,7 +63,7 @@ def download_bytes(source: ByteSource, progress: Progress | None) -> GribBytes:
     arrived = spool.getbuffer()
     grib = GribBytes(b"".join(arrived[start:stop] for start, stop in _joined(places)))
     grib.lengths = places[:, LENGTH].tolist()
-    grib.missing, grib.snapshot = end.missing, end.snapshot
+    grib.missing, grib.snapshot, grib.inferred = end.missing, end.snapshot, end.inferred
     return grib
 
 
@@ -82,7 +84,8 @@ def download_file(
                         ordered.write(spool.read(min(COPY_BYTES, stop - at)))
     if is_in_order:
         arrivals.replace(draft)  # Windows renames no file that is open.
-    return Download(path, len(places), int(places[:, LENGTH].sum()), end.missing, end.snapshot)
+    size = int(places[:, LENGTH].sum())
+    return Download(path, len(places), size, end.missing, end.snapshot, end.inferred)
 
 
 def _spool(source: ByteSource, spool: BinaryIO, progress: Progress | None) -> tuple[Ints, End]:

@@ -25,6 +25,7 @@ class Keys(Iterator[dict[str, str]]):
         self.streams = ledger.streams
         self.missing = ledger.end.missing
         self.snapshot = ledger.end.snapshot
+        self.inferred = ledger.end.inferred
         self.partial = bool(self.missing)
         self._series = merge(ledger.fragments())
         self._keys = (key for series in self._series for key in series.keys())  # noqa: SIM118

@@ -30,6 +30,7 @@ class Extraction:
             self._series = reduced
         self.missing: list[Missing] = ledger.end.missing
         self.snapshot = ledger.end.snapshot  # with `as_of`, the same request gets the same answer
+        self.inferred = ledger.end.inferred  # the keys whose due values no writer declared
         self.bytes_moved = bytes_moved  # from the gateway to this client
         self.whole_bytes = ledger.whole_bytes  # about the size of the same fields as GRIB
         self.site_bytes = ledger.end.site_bytes  # between sites

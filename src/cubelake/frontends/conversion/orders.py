@@ -52,5 +52,6 @@ class Product(msgspec.Struct):
     site_bytes: int = 0
     read_bytes: int = 0
     snapshot: str | None = None
+    inferred: list[str] = []
     derived: bool = False  # GRIB that was packed anew
     checksums: list[int] = []  # of each chunk of the file

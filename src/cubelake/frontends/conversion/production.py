@@ -27,21 +27,24 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
     path = Path(assignment.folder, "answer" + MEDIA[form][1])
     try:
         if form == "grib" and changes_the_grid(query):
-            fields, missing, snapshot = write_regridded(lake, query, path, assignment.most_bytes)
+            fields, read = write_regridded(lake, query, path, assignment.most_bytes)
             return Product(
                 str(path),
                 form,
                 path.stat().st_size,
                 fields,
-                missing,
-                snapshot=snapshot,
+                read.missing,
+                snapshot=read.snapshot,
+                inferred=read.inferred,
                 derived=True,
             )
         if form == "grib":
             saved = lake.download(query, path)
             assert isinstance(saved, Download)
             facts = saved.bytes, saved.fields, saved.missing, saved.bytes
-            return Product(str(path), form, *facts, snapshot=saved.snapshot)
+            return Product(
+                str(path), form, *facts, snapshot=saved.snapshot, inferred=saved.inferred
+            )
         result = lake.extract(query, most_values=assignment.most_bytes // BYTES_A_VALUE)
         _write(result, form, assignment.order, path)
     except (OSError, BadRequest) as error:
@@ -52,7 +55,9 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
     moved = result.whole_bytes, result.site_bytes, result.read_bytes, result.snapshot
     used = deliveries(result.basis.site_results, result.basis.omitted) if result.basis else None
     fields = len(result) if used is None else sum(len(own.rows) for own in used)
-    return Product(str(path), form, path.stat().st_size, fields, result.missing, *moved)
+    return Product(
+        str(path), form, path.stat().st_size, fields, result.missing, *moved, result.inferred
+    )
 
 
 def _read(order: Order) -> tuple[Query, Format]:

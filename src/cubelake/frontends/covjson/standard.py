@@ -34,6 +34,7 @@ def collection(result: Result, crop: Crop) -> Json:
         "type": "CoverageCollection",
         "cubelake:partial": result.partial,
         "cubelake:missing": msgspec.to_builtins(result.missing),
+        "cubelake:inferred": result.inferred,
     }
     if not len(result):
         return head | {"coverages": []}

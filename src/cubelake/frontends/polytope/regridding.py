@@ -9,11 +9,12 @@ import numpy as np
 
 from cubelake import grib
 from cubelake.client.lake import Lake
+from cubelake.client.read.download import Download
 from cubelake.client.result import Result
 from cubelake.client.results.blending import Blender
 from cubelake.client.results.ledger import placed_differently
 from cubelake.client.results.series import Series
-from cubelake.errors import BadRequest, Missing, TooLarge, Unavailable
+from cubelake.errors import BadRequest, TooLarge, Unavailable
 from cubelake.geometry.areas import Box
 from cubelake.geometry.arrays import batches
 from cubelake.geometry.grids.base import FoundCells
@@ -47,8 +48,8 @@ def changes_the_grid(query: Query) -> bool:
 
 def write_regridded(
     lake: Lake, query: Query, path: Path, most_bytes: int
-) -> tuple[int, list[Missing], str | None]:
-    """Returns how many fields were written, what is missing, and the snapshot."""
+) -> tuple[int, Download | Result]:
+    """Returns how many fields were written, and the answer that they were made from."""
     request = parse_request(query.request)
     if request.reduce:
         raise BadRequest("GRIB holds no statistics: `reduce` needs a `feature`")
@@ -72,7 +73,7 @@ def write_regridded(
         read = lake.extract(query, most_values=most_values)
         messages = _from_cells(lake, query, selector, box, read)
     with path.open("wb") as file:
-        return sum(bool(file.write(message)) for message in messages), read.missing, read.snapshot
+        return sum(bool(file.write(message)) for message in messages), read
 
 
 def _from_cells(

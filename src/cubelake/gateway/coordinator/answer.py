@@ -145,7 +145,8 @@ class Answer:
         read_bytes = sum(stream.read_bytes for stream in streams.values())
         marks = self.marks()
         snapshot = snapshot_text(marks) if all(marks.values()) else None
-        return End(list(streams), ruling.missing, ruling.omitted, site_bytes, read_bytes, snapshot)
+        moved = site_bytes, read_bytes
+        return End(list(streams), ruling.missing, ruling.omitted, *moved, snapshot, ruling.inferred)
 
     def marks(self) -> dict[str, str]:
         """Its snapshot, by site."""

@@ -46,6 +46,7 @@ class Ruling:
     hints: list[str] = field(default_factory=list)
     last_known: list[LastKnownVariable] = field(default_factory=list)  # of the silent sites
     heard: dict[str, float] = field(default_factory=dict)  # when each of those last was
+    inferred: list[str] = field(default_factory=list, compare=False)  # A whole answer may have any.
 
 
 WHOLE = Ruling()
@@ -73,7 +74,9 @@ def rule(
     for site in evidence.silent:
         if not any(entry.site == site for entry in missing):
             missing = missing + seams(results, list(histories.values()), site, heard[site])
-    return Ruling(missing, verdict.omitted, first.duplicates, hints, last_known, heard)
+    return Ruling(
+        missing, verdict.omitted, first.duplicates, hints, last_known, heard, first.inferred
+    )
 
 
 def _off_grid(verdict: query.Verdict, results: list[SiteResult]) -> list[str]:
@@ -89,6 +92,7 @@ def _off_grid(verdict: query.Verdict, results: list[SiteResult]) -> list[str]:
 class _Whole(NamedTuple):
     said: bytes  # by the sites
     size: int
+    ruling: Ruling
 
 
 class Judge:
@@ -109,9 +113,8 @@ class Judge:
         lapsed = any(history.lapsed for history in evidence.histories.values())
         key = _key(evidence.request, evidence.projects, evidence.listing, evidence.whole)
         said = b"" if evidence.silent or lapsed or any(evidence.gaps.values()) else _said(evidence)
-        whole = _Whole(said, len(key) + len(said))
-        if self._whole.get(key) == whole:
-            return WHOLE
+        if (known := self._whole.get(key)) and known.said == said:
+            return known.ruling
         request = evidence.request
         by_site = {
             name: await self._summaries.last_known(name, request, evidence.projects)
@@ -119,8 +122,8 @@ class Judge:
         }
         heard = {name: self._last_heard(name, request) for name in evidence.silent}
         ruling = await self._threads.run_mostly_short(rule, evidence, by_site, heard)
-        if said and ruling == WHOLE and whole.size < KEPT_BYTES // 4:
-            self._whole[key] = whole
+        if said and ruling == WHOLE and (size := len(key) + len(said)) < KEPT_BYTES // 4:
+            self._whole[key] = _Whole(said, size, ruling)
         return ruling
 
     def _last_heard(self, site: str, request: query.Request) -> float:

@@ -30,6 +30,7 @@ from cubelake.query.completeness.reasons import Place
 from cubelake.query.completeness.runs import LiveSpan, live_spans
 from cubelake.query.completeness.timetable import Timetable
 from cubelake.query.completeness.unbroken import is_unbroken
+from cubelake.query.completeness.undeclared import undeclared_keys
 from cubelake.query.joins import as_joined, ranked, unjoined
 from cubelake.query.limits import A_MOMENT, A_SERIES
 from cubelake.query.match.candidates import Candidate, RowCodes, Terms, VariableStock
@@ -48,6 +49,7 @@ from cubelake.query.match.table import Column, SeriesTable, Stock
 from cubelake.query.match.timelines import Timelines
 from cubelake.query.parse.spelling import canonical_key
 from cubelake.query.request import Request, StepPart
+from cubelake.query.schedules.declared import SIBLING_KEYS
 from cubelake.query.selection import ALL, Axis, KeyValues
 
 
@@ -57,6 +59,7 @@ class Verdict:
     omitted: list[Omission]
     duplicates: list[Duplicate]
     hints: list[str] = field(default_factory=list)  # for `incomplete`
+    inferred: list[str] = field(default_factory=list)  # keys whose due values nobody declared
 
 
 def _effort(request: Request, results: list[SiteResult], unheard_series: int) -> float:
@@ -112,6 +115,7 @@ def judge(
     sorting, ledger = RowCodes(request, table), RowLedger(table, timelines)
     families, runs = Families(request, sorting, timelines), live_spans(table, results)
     declarations: list[tuple[dict[str, str], str]] = []
+    undeclared = set[str]()
     for part in request.parts:
         judged = _PartJudge(
             request, part, sorting, families, runs, sorted(unreachable), timelines, ledger, listing
@@ -122,14 +126,18 @@ def judge(
             judged.keep_everything()
         missing += judged.missing
         inferred |= judged.inferred
+        undeclared |= judged.undeclared
         declarations += judged.declarations
         if listing or not judged.spelled:
             # A silent site may have begun any stream since it was last heard.
             missing += [Missing(asked.selector(part), "unreachable", None, s) for s in unreachable]
+    left_out = set(SIBLING_KEYS).difference(asked.keys, asked.pooled)  # One value is no `all`.
+    undeclared -= {name for name in left_out & undeclared if len(table.column(name).values) == 1}
     absent = any(entry.reason == "absent" for entry in missing)
     hints = near_misses(asked, results) + [INFERRED] * inferred if absent else []
     hints += commands(declarations) if absent else []
-    return Verdict(merge_missing(missing), ledger.omissions(), ledger.duplicates, hints)
+    omitted = ledger.omissions()
+    return Verdict(merge_missing(missing), omitted, ledger.duplicates, hints, sorted(undeclared))
 
 
 class _PartJudge:
@@ -159,6 +167,7 @@ class _PartJudge:
         self.traits = datings, families.stocks.codes, families.beside.codes, runs.codes
         self.halves = Column(np.zeros(self.table.size, np.int64), [b""])
         self.missing: list[Missing] = []
+        self.undeclared = set[str]()
         self.inferred = False  # whether something is missing that the request did not spell out
         # Whether the keys asked for are the same whatever the silent sites hold.
         self.spelled = not any(v.every or v.spans for v in request.keys.values())
@@ -258,6 +267,8 @@ class _PartJudge:
             if len(coverage.holes) and coverage.lacking and has_room and not self.silent:
                 declaration = declaration_for(series, variable, coverage.holes, covered)
             self.coverages[facts] = coverage, declaration
+            if coverage.delivers or coverage.lacking or coverage.expired:
+                self.undeclared |= undeclared_keys(asked, series, self.table.names)
         return self.coverages[facts]
 
     def _report_gaps(

@@ -124,6 +124,11 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
         return self.last < self.first
 
     @property
+    def is_forecast(self) -> bool:
+        """Whether it has been saved with more than one lead."""
+        return len(self.packed_leads) > 8
+
+    @property
     def lead_bounds(self) -> Ints:
         return np.array(inferred_steps(self.packed_leads, False).bounds)
 
