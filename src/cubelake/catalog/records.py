@@ -16,6 +16,7 @@ from cubelake.model.moments import Moment
 from cubelake.node.calls import ShardInfo
 from cubelake.security.tokens import Identity
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord
+from cubelake.simulations.versions import Version
 
 # Rows of `StagePart.fields` and of `Append.extents`. See state/extents.py.
 STAGED_FIELD = np.dtype([(n, "<i8") for n in ("variable", "volume", "column", "position", "size")])
@@ -148,6 +149,14 @@ class Drop(Record):
     volume: int
 
 
+class CopiedFields(NamedTuple):
+    """Fields of a new step that keep the version which they have at another site."""
+
+    sequence: int
+    variables: frozenset[int] | None  # None for all
+    version: Version | None  # None if that site is still in format 4
+
+
 class Append(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     """New steps for one stream."""
 
@@ -161,6 +170,7 @@ class Append(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     # The fields whose very bytes another site served: a step, and its variables unless it is all.
     mirrored: list[tuple[int, frozenset[int] | None]] = []
     parts: list[tuple[int, int]] = []  # a sequence, and the checksum of one writer's part of it
+    copies: list[CopiedFields] = []
 
 
 class Lengthen(Record):
@@ -339,6 +349,22 @@ class Withdraw(Record):
     at: float = 0.0
 
 
+class Keep(Record):
+    """Another site is about to release these fields, and relies on this site's copies."""
+
+    fields: tuple[FieldSelection, ...]  # They must still be readable.
+    mark: str  # of the history whose streams those are
+    lengthen: list[Lengthen]
+
+
+class Release(Record):
+    """Frees this site's copies of fields that others keep. See simulations/releasing.py."""
+
+    fields: tuple[FieldSelection, ...]
+    mark: str  # from before any other site was asked to keep them
+    at: float
+
+
 class Learn(Record):
     """Facts for a simulation's record that another site has stamped."""
 
@@ -488,6 +514,8 @@ AnyRecord = (
     | Withdraw
     | AddFacts
     | Learn
+    | Keep
+    | Release
     | Publish
     | SetQuota
     | AcceptGridFile

@@ -13,7 +13,7 @@ from collections.abc import Iterable
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.frozen import older_hiding
+from cubelake.catalog.frozen import first_versions, older_hiding
 from cubelake.catalog.records import Restart
 from cubelake.catalog.rules import scheduling
 from cubelake.catalog.simulations import epochs, hiding, numbering
@@ -49,6 +49,8 @@ def upgrade(state: State, newer: int) -> None:
         _give_fields_their_states(state)
         _mark_as_unchecked(tables)
         tables.format_before = tables.format if tables.runs else 0
+    if tables.format < 5 <= newer:
+        first_versions.migrate(state)
     tables.format = max(tables.format, newer)
     _drop_unmoved_cursors(tables)
 

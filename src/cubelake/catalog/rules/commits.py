@@ -20,6 +20,7 @@ from cubelake.catalog.simulations import (
     projects,
     recording,
     stamps,
+    versioning,
 )
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.indexed import State
@@ -133,6 +134,9 @@ def _add_to_simulations(
     """Logs the new steps for subscribers, and gives new variables their owner and schedule."""
     tables = state.tables
     _log_steps(state, record)
+    for append in record.appends if tables.format >= 5 else ():
+        stream = tables.streams[append.stream]
+        versioning.name_steps(state, stream, append.after, append.copies, state.mark().era)
     _remember_uploads(tables, [record.upload, *(part.upload for part in parts)], record.appends)
     for name, variables in newcomers.items():
         owner = (record.ownership or r.Ownership()).of_stream(name)

@@ -5,7 +5,7 @@ import copy
 import math
 import struct
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from operator import attrgetter
 
 import msgspec
@@ -27,9 +27,11 @@ from cubelake.catalog.state.extents import (
 )
 from cubelake.catalog.state.schema import NO_TRACK, TRACK, Schema
 from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding, Ranges, Variables, Veils
+from cubelake.catalog.state.versions import NO_VERSIONS, StreamVersions
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Beat, Moment, Moments
 from cubelake.model.slices import Address, table_of
+from cubelake.simulations.versions import Origin, Version
 
 # A stretch of evenly spaced steps, from the sequence `first` on: as an array, and one at a time.
 STRETCH_ROW = np.dtype(
@@ -98,6 +100,9 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     unchecked: tuple[tuple[int, int, float], ...] = ()
     heirs: dict[int, tuple[tuple[str, int], ...]] = {}  # by sequence, the new steps of a Heir
     parts: bytes = b""  # PART rows, from the first that has `first_kept`
+    # From format 5 on.
+    versions: StreamVersions = NO_VERSIONS
+    kept_at: int = 0  # the last entry at which another site came to rely on any of its fields
 
     @property
     def source(self) -> str:
@@ -111,6 +116,15 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         savings = np.frombuffer(self.savings, SAVING)
         later = savings[np.searchsorted(savings["entry"], entry, "right") :]
         return int(later["first"][0]) - 1 if len(later) else self.last
+
+    def version(self, variable: int | None, sequence: int) -> Version:
+        return self.versions.at(variable, sequence)
+
+    def versions_of(
+        self, variable: int | None, sequences: Ints
+    ) -> Iterator[tuple[Origin, Ints, Ints]]:
+        """Yields each origin of these fields, with its share of the steps and their numbers."""
+        return self.versions.of(variable, sequences)
 
     def checksum(self, sequence: int) -> int:
         at = len(self.checksums) - 4 * (self.last + 1 - sequence)
@@ -206,11 +220,12 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         return self.unhidden(variable, own[self.are_live(own)])
 
     def alike(self, variables: Iterable[int]) -> list[list[int]]:
-        """Groups those of the variables that it has, by their tracks and hidings."""
+        """Groups those of the variables that it has, by their tracks, hidings and versions."""
         groups: defaultdict[tuple[int, ...], list[int]] = defaultdict(list)
         for variable in variables:
             if place := self.schema.column_of(variable):
-                groups[place.track, *self.veiled_with(variable)].append(variable)
+                kind = *self.veiled_with(variable), *self.versions.groups_of(variable)
+                groups[place.track, *kind].append(variable)
         return list(groups.values())
 
     def moment(self, sequence: int) -> Moment:

@@ -195,6 +195,8 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     # By volume, the places of parts that were dropped. Some may have been staged again.
     discarded: dict[int, frozenset[tuple[int, int]]] = {}
     spaced: set[int] = set()  # the variables that have taken their originals' spacing
+    # The last order of each site that had been applied to a run, from each of some entries on.
+    orders_applied: dict[RunName, tuple[tuple[int, Versions], ...]] = {}
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

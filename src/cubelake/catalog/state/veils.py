@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 
 from cubelake.model.arrays import Ints, aranges
+from cubelake.simulations.orders import OrderName
 
 Ranges = tuple[tuple[int, int], ...]  # of sequences: first and last, ascending
 Variables = frozenset[int] | None  # None for whole steps
@@ -24,7 +25,12 @@ Veils = tuple[tuple[Variables, bytes], ...]  # int32 codes, by sequence
 
 # A code is a hiding's number, counted from 1, times KINDS, plus its kind. 0 is no hiding.
 SHOWN, WITHDRAWN, SUPERSEDED, KINDS = 0, 1, 2, 4
-_KIND = {"reinstated": SHOWN, "withdrawn": WITHDRAWN, "superseded": SUPERSEDED}
+_KIND = {
+    "reinstated": SHOWN,
+    "withdrawn": WITHDRAWN,
+    "superseded": SUPERSEDED,
+    "released": SUPERSEDED,
+}
 
 
 def ranges_of(sequences: Ints) -> Ranges:
@@ -46,7 +52,7 @@ class Hiding(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkn
     steps: Ranges
     variables: Variables  # None only before format 4
     entry: int
-    kind: Literal["withdrawn", "superseded", "reinstated"]
+    kind: Literal["withdrawn", "superseded", "reinstated", "released"]
     reason: str
     rivalled: Ranges = ()  # steps of the stream for which another site had other bytes then
     at: float = 0.0  # the stamp of the order that made it, which other sites can compare
@@ -54,6 +60,7 @@ class Hiding(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unkn
     # of their fields is in.
     leaves: int = SHOWN
     again: bool = False  # whether the fields were hidden already, so that answers lose nothing
+    order: OrderName | None = None  # that made it, which is the same at every site
 
     def has_step(self, sequence: int) -> bool:
         at = bisect.bisect_right(self.steps, (sequence, math.inf))

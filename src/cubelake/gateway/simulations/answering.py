@@ -102,6 +102,8 @@ class Answerer:
                 if call.places or compared.sent or not digest:
                     compared.places[at] = Place(saved.stream.name, saved.sequence, number)
                     compared.expiries[at] = expiry
+                if view.format >= 5:
+                    compared.versions[at] = saved.stream.version(number, saved.sequence)
             if view.format >= 4:
                 keys = {
                     (n, when): at

@@ -14,6 +14,7 @@ from cubelake.query import Request
 from cubelake.security.tokens import Projects
 from cubelake.simulations.copies import Keys
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
+from cubelake.simulations.versions import Version
 from cubelake.transport import Call
 
 Key = tuple[int, Moment]  # a variable's number here, and a moment
@@ -109,6 +110,7 @@ class Compared(msgspec.Struct):
     # From format 4 on: the withdrawn versions of the fields asked, each with its digest.
     withdrawn: list[tuple[int, Place, bytes]] = []
     standing: Standing | None = None  # if asked for
+    versions: dict[int, Version] = {}  # of the fields that it can read or has lost
 
 
 class Compare(Call[Compared]):

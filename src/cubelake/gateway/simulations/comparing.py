@@ -43,6 +43,7 @@ from cubelake.query import parse_request
 from cubelake.runtime import runtime
 from cubelake.simulations.attempts import member_of
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
+from cubelake.simulations.versions import Version
 
 ABSENCE_HOLDS = 60.0  # seconds, unless the other site says sooner that it writes the simulation
 ABSENCES_KEPT = 10_000
@@ -68,6 +69,7 @@ class Elsewhere:
     last_heard: dict[tuple[Run, str], list[Variable]] = field(default_factory=dict)  # if silent
     heads: dict[Run, Moment] = field(default_factory=dict)
     digests: dict[Key, dict[str, bytes]] = field(default_factory=dict)  # by site
+    versions: dict[tuple[Key, str], Version] = field(default_factory=dict)  # readable or lost
     latest: dict[tuple[Run, int], Moment] = field(default_factory=dict)  # of each variable
     standings: dict[Run, list[Standing]] = field(default_factory=dict)  # if asked `ahead`
     on_other_grids: set[Key] = field(default_factory=set)  # as in those
@@ -279,6 +281,7 @@ class Comparer:
         for at, digest in compared.digests.items():
             found.digests.setdefault(keys[at], {})[name] = digest
         found.places |= {(keys[at], name): place for at, place in compared.places.items()}
+        found.versions |= {(keys[at], name): one for at, one in compared.versions.items()}
         found.expiries |= {(keys[at], name): when for at, when in compared.expiries.items()}
         for number, last in zip(numbers, compared.latest, strict=True):
             if last and last >= found.latest.get((span.run, number), last):

@@ -1,0 +1,18 @@
+"""Gives versions to the fields that were saved before format 5."""
+
+from cubelake.catalog.records import CopiedFields
+from cubelake.catalog.simulations.versioning import name_steps
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.veils import sequences_in
+
+
+def migrate(state: State) -> None:
+    """Nothing was kept of a copy's original, so every copy is untraced."""
+    for stream in state.tables.streams.values():
+        copies = [
+            CopiedFields(step, variables, None)
+            for variables, steps in ((None, stream.copied), *stream.mirrored)
+            for step in sequences_in(steps).tolist()
+        ]
+        if stream.last:
+            name_steps(state, stream, 0, copies, era=0)
