@@ -10,7 +10,7 @@ that a copy holds, so one site sends another only what is newer.
 import bisect
 import math
 from operator import attrgetter
-from typing import Literal, NamedTuple
+from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
 import numpy as np
@@ -19,6 +19,7 @@ from msgspec.structs import replace
 from cubelake.simulations import attempts, schedules
 from cubelake.simulations.attempts import claims_in
 from cubelake.simulations.copies import Copies
+from cubelake.simulations.orders import Order
 
 Versions = dict[str, float]  # a stamp for each site
 _STAMP = attrgetter("stamp")
@@ -61,7 +62,13 @@ class Withdrawal(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
     copies: Copies | None = None  # that are hidden too, wherever they were on their way to
 
 
-class RunRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+Stamped = TypeVar("Stamped", bound=Withdrawal | Order)
+BySite = dict[str, tuple[Stamped, ...]]
+
+
+class RunRecord(
+    msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, omit_defaults=True
+):
     """A whole record, or the part of one that is news. Its members are never changed in place."""
 
     run: RunName
@@ -69,7 +76,7 @@ class RunRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     published: frozenset[str] = frozenset()  # names under which everyone may read it
     schedule: bytes = b""  # as declared: see schedules.py
     claims: bytes = b""  # see attempts.py
-    withdrawals: dict[str, tuple[Withdrawal, ...]] = {}  # by the site that took the order
+    withdrawals: dict[str, tuple[Withdrawal, ...]] = {}  # the orders of formats 3 and 4
     seen: Versions = {}
     # The last stamps of facts that may hide fields at other sites. No answer joins what one site
     # holds with what another holds before both have seen them.
@@ -77,6 +84,7 @@ class RunRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     writers: frozenset[str] = frozenset()  # that own an open run. Old entries name stand-ins.
     reserved: bool = False  # whether a site has asked the others to keep the keys for this owner
     agreed: bool = False  # whether they all did, and none had the keys for another project
+    orders: dict[str, tuple[Order, ...]] = {}  # by the site that took each
 
     def lacks(self, versions: Versions) -> bool:
         return is_behind(self.seen, versions)
@@ -91,22 +99,19 @@ def merge(one: RunRecord, other: RunRecord, site_format: int = 4) -> RunRecord:
     claims = one.claims
     if other.claims:
         claims = attempts.merged(claims_in(one.claims), claims_in(other.claims)).tobytes()
-    withdrawals = {
-        site: _in_order(one.withdrawals.get(site, ()), other.withdrawals.get(site, ()))
-        for site in sorted({*one.withdrawals, *other.withdrawals})
-    }
     return RunRecord(
         one.run,
         one.sites | other.sites,
         one.published | other.published,
         schedules.merge(one.schedule, other.schedule, site_format),
         claims,
-        withdrawals,
+        _united(one.withdrawals, other.withdrawals),
         _latest(one.seen, other.seen),
         _latest(one.urgent, other.urgent),
         one.writers | other.writers,
         one.reserved or other.reserved,
         one.agreed or other.agreed,
+        _united(one.orders, other.orders),
     )
 
 
@@ -114,7 +119,12 @@ def _latest(one: Versions, other: Versions) -> Versions:
     return {site: max(one.get(site, 0.0), other.get(site, 0.0)) for site in sorted({*one, *other})}
 
 
-def _in_order(one: tuple[Withdrawal, ...], other: tuple[Withdrawal, ...]) -> tuple[Withdrawal, ...]:
+def _united(one: BySite[Stamped], other: BySite[Stamped]) -> BySite[Stamped]:
+    sites = sorted({*one, *other})
+    return {site: _in_order(one.get(site, ()), other.get(site, ())) for site in sites}
+
+
+def _in_order(one: tuple[Stamped, ...], other: tuple[Stamped, ...]) -> tuple[Stamped, ...]:
     if not (one and other) or one[-1].stamp < other[0].stamp:
         return one + other
     return tuple(sorted({*one, *other}, key=_STAMP))
@@ -126,25 +136,43 @@ def news_since(record: RunRecord, seen: Versions, most: int | None = None) -> Ru
     The result's own `seen` says how far it goes.
     """
     claims, parts = claims_in(record.claims), []
-    withdrawals, reached = {}, {}
+    reached = {}
     for site, last in record.seen.items():
         if last <= (after := seen.get(site, 0.0)):
             continue
         newer = (claims["site"] == attempts.code_of(site)) & (claims["stamp"] > after)
-        orders = record.withdrawals.get(site, ())
-        orders = orders[bisect.bisect_right(orders, after, key=_STAMP) :][:most]
-        stamps = np.sort(np.append(claims["stamp"][newer], [*map(_STAMP, orders)]))
+        ordered = [
+            *map(_STAMP, _between(record.withdrawals.get(site, ()), after, last)[:most]),
+            *map(_STAMP, _between(record.orders.get(site, ()), after, last)[:most]),
+        ]
+        stamps = np.sort(np.append(claims["stamp"][newer], ordered))
         reached[site] = float(stamps[most - 1]) if most and len(stamps) >= most else last
         parts.append(attempts.chosen(claims, newer & (claims["stamp"] <= reached[site])))
-        if orders := orders[: bisect.bisect_right(orders, reached[site], key=_STAMP)]:
-            withdrawals[site] = orders
-    packed = attempts.merged(claims[:0], attempts.joined(parts)).tobytes()
-    return replace(record, claims=packed, withdrawals=withdrawals, seen=reached)
+    return replace(
+        record,
+        claims=attempts.merged(claims[:0], attempts.joined(parts)).tobytes(),
+        withdrawals=given_between(record.withdrawals, seen, reached),
+        orders=given_between(record.orders, seen, reached),
+        seen=reached,
+    )
+
+
+def given_between(orders: BySite[Stamped], after: Versions, until: Versions) -> BySite[Stamped]:
+    return {
+        site: own
+        for site, last in until.items()
+        if (own := _between(orders.get(site, ()), after.get(site, 0.0), last))
+    }
+
+
+def _between(orders: tuple[Stamped, ...], after: float, until: float) -> tuple[Stamped, ...]:
+    start, stop = (bisect.bisect_right(orders, stamp, key=_STAMP) for stamp in (after, until))
+    return orders[start:stop]
 
 
 def is_news(record: RunRecord, news: RunRecord, site_format: int = 4) -> bool:
     """Whether merging the news would change the record."""
-    known, told = (replace(one, claims=b"", withdrawals={}) for one in (record, news))
+    known, told = (replace(one, claims=b"", withdrawals={}, orders={}) for one in (record, news))
     return merge(known, told, site_format) != known
 
 
@@ -169,11 +197,16 @@ def stamped(
     for order in facts.withdrawals.get(site, ()):
         stamp = math.nextafter(stamp, math.inf)
         orders.append(replace(order, stamp=stamp))
-    seen = {site: stamp} if rows or orders else {}
+    named = []
+    for unnamed in facts.orders.get(site, ()):
+        stamp = math.nextafter(stamp, math.inf)
+        named.append(replace(unnamed, stamp=stamp, site=site))
+    seen = {site: stamp} if rows or orders or named else {}
     return replace(
         facts,
         claims=b"".join(row.tobytes() for row in rows),
         withdrawals={site: tuple(orders)} if orders else {},
+        orders={site: tuple(named)} if named else {},
         seen=seen,
         urgent=seen if urgent else {},
     )

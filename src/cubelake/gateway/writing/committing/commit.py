@@ -19,7 +19,12 @@ from cubelake.gateway.simulations.outlasting import Outlaster
 from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.writing.committing import correcting
-from cubelake.gateway.writing.committing.originals import Original, still_stand
+from cubelake.gateway.writing.committing.originals import (
+    Original,
+    note_copies,
+    still_stand,
+    versions_kept,
+)
 from cubelake.gateway.writing.committing.owners import Owners, refuse_if_taken
 from cubelake.gateway.writing.committing.replacing import Replacement, Replacer, saved_among
 from cubelake.gateway.writing.committing.restoring import Restorer
@@ -380,7 +385,7 @@ class Committer:
         is a correction, since another site may be saving a copy of the old field.
         """
         begins = not self._catalog.view.record(added.facts.run).sites
-        return added.urgent or begins or bool(added.facts.withdrawals)
+        return added.urgent or begins or bool(added.facts.withdrawals or added.facts.orders)
 
     def _record(
         self,
@@ -419,6 +424,9 @@ class Committer:
             record.heirs = heirs_among(steps, decision.sorting)
             older = (view.format_of(site) < 4 for site in self._comparer.others)
             record.unchecked = bool(decision.others.silent) or any(older)
+        if view.format >= 5:
+            copies = [one.key for one in order.originals] or decision.mirrored
+            note_copies(record.appends, steps, versions_kept(copies, decision.others))
         if steps:
             owned = order.owners.first_writers(view, order.terms)
             record.facts = [*(AddFacts(one, self._nodes.site, 0.0) for one in owned), *record.facts]
