@@ -55,6 +55,8 @@ await_health() {
   done
 }
 
+create() { at "$1" cubelake site create "$lake/lake.yaml" "site$1-gateway-10.9.0.$1" > /dev/null; }
+
 load() {
   at "$1" cubelake bench load "$lake" --site "site$1" --oracle "$folder/oracle" --nside "$nside" ${LOAD:-}
 }
@@ -125,6 +127,7 @@ mkdir -p "$folder"/{logs,records}
 for n in 1 2 3; do
   for name in $(processes $n); do serve $n "$name"; done
 done
+[[ -e $folder/created ]] || { everywhere create && touch "$folder/created"; }
 everywhere await_health
 
 if [[ ! -e $folder/loaded && $1 != copy:* ]]; then

@@ -11,10 +11,10 @@ from cubelake.host.files import write_whole
 
 FORMAT_VERSION = 1
 # Earlier releases refuse a key that they do not know, and read the same file during an upgrade.
-# So `revisions` and `written` are saved among `routes`, of which they look up only their own.
+# So `revisions`, `moves` and `written` are saved among `routes`, where they look up only their own.
 # A comment would not outlive a tool that rewrites the file.
-REVISION_OF, WRITTEN = "revision of ", "written at"
-ETCD_AT = "etcd at "  # begins the name of such a store
+BY_SITE = {"revisions": "revision of ", "moves": "catalog move of "}
+WRITTEN = "written at"
 
 
 class Section(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
@@ -78,7 +78,7 @@ class SiteConfig(Section):
     def store(self) -> str:
         """Says where the catalog is kept. Gateways that agree on this share one store."""
         if self.members:
-            return ETCD_AT + ", ".join(sorted(f"{m.host}:{m.port}" for m in self.members))
+            return "etcd at " + ", ".join(sorted(f"{m.host}:{m.port}" for m in self.members))
         return f"{self.sqlite} on {self.gateways[0].host}"
 
     def processes(self) -> list[GatewayConfig | NodeConfig | MemberConfig]:
@@ -193,7 +193,13 @@ class LakeConfig(Section):
     sign_in: SignInConfig | None = None
     # By site. A gateway serves nothing once it knows of a higher one: see membership/editions.py.
     revisions: dict[str, int] = {}
+    moves: dict[str, int] = {}  # by site, the revision with which its catalog last moved
     written: int = 0  # when `federation init` last changed it, in seconds since 1970
+
+    @property
+    def serial(self) -> int:
+        """It is higher in each config than in the one that it was made from."""
+        return max([self.written, *self.revisions.values()])
 
     def url(self, gateway: GatewayConfig) -> str:
         return f"{'https' if self.tls else 'http'}://{gateway.host}:{gateway.port}"
@@ -250,15 +256,19 @@ def _migrated(document: object) -> object:
 
 def _with_revisions(document: object) -> object:
     if isinstance(document, dict) and isinstance(routes := document.get("routes"), dict):
-        for key in [key for key in routes if str(key).startswith(REVISION_OF)]:
-            revision = msgspec.convert(routes.pop(key), int, strict=False)
-            document.setdefault("revisions", {})[key.removeprefix(REVISION_OF)] = revision
+        for name, prefix in BY_SITE.items():
+            for key in [key for key in routes if str(key).startswith(prefix)]:
+                revision = msgspec.convert(routes.pop(key), int, strict=False)
+                document.setdefault(name, {})[key.removeprefix(prefix)] = revision
         document["written"] = msgspec.convert(routes.pop(WRITTEN, 0), int, strict=False)
     return document
 
 
 def save_config(config: LakeConfig, path: Path) -> None:
-    revisions = {REVISION_OF + site: str(number) for site, number in config.revisions.items()}
-    routes = config.routes | revisions | ({WRITTEN: str(config.written)} if config.written else {})
-    saved = msgspec.structs.replace(config, routes=routes, revisions={}, written=0)
+    routes = dict(config.routes)
+    for name, prefix in BY_SITE.items():
+        routes |= {prefix + site: str(number) for site, number in getattr(config, name).items()}
+    if config.written:
+        routes[WRITTEN] = str(config.written)
+    saved = msgspec.structs.replace(config, routes=routes, revisions={}, moves={}, written=0)
     write_whole(path, msgspec.yaml.encode(saved))

@@ -14,7 +14,6 @@ from cubelake.config import NodeConfig, Settings
 from cubelake.errors import Unavailable
 from cubelake.flow.hedging import HedgeBudget
 from cubelake.gateway.writing.deposits import permit
-from cubelake.membership.editions import Edition
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import Enrolled
@@ -136,68 +135,12 @@ def test_a_retired_node_is_awaited_if_disks_have_changed_places(serial):
     assert (log_replicas.doubt(standings, state) is None) == (serial == "own")
 
 
-def enrol(state, names):
-    state.tables.disks = {name: Enrolled(name, name, 1) for name in names.split()}
-    state.tables.format = 4
-
-
-@pytest.mark.parametrize(
-    ("down", "outcome"),
-    [("", "a1 b1 c1 d1"), ("d1", "a1 b1 c1 e1"), ("d1 e1", "waits for d1, e1")],
-)
-def test_an_entry_needs_a_node_that_the_catalog_knows(monkeypatch, down, outcome):
-    asked = []
-
-    async def call(peer, *_):
-        asked.append(peer.name)
-
-    monkeypatch.setattr(Peer, "call", call)
-    log_replicas, state = site_of("a1 b1 c1 d1 e1", down)
-    enrol(state, "d1 e1")
-    saving = log_replicas.save_entry(1, Mark(0, 0), b"entry")
-    if outcome.startswith("waits"):
-        with pytest.raises(Unavailable, match=outcome):
-            asyncio.run(saving)
-    else:
-        asyncio.run(saving)
-        assert asked == outcome.split()
-
-
-@pytest.mark.parametrize(
-    ("known", "format", "first", "is_doubted"),
-    [
-        ("a1 b1", 4, {}, False),
-        ("a1 b1", 3, {}, True),
-        ("", 4, {}, True),
-        ("a1 b1 c1", 4, {}, True),
-        ("a1 b1", 4, {"up": False}, True),
-        ("a1 b1", 4, {"blank": True}, True),
-        ("a1 b1", 4, {"restored": True}, True),
-        ("a1 b1", 4, {"serial": "another"}, True),
-    ],
-)
-def test_a_rebuild_needs_no_records_from_new_nodes(known, format, first, is_doubted):
+@pytest.mark.parametrize(("blank", "is_doubted"), [("d1", False), ("c1 d1", True)])
+def test_a_rebuild_takes_no_blank_node_for_a_new_one(blank, is_doubted):
     log_replicas, state = site_of(names := "a1 b1 c1 d1")
-    enrol(state, known)
-    state.tables.format = format
+    state.tables.disks = {name: Enrolled(name, name, 1) for name in ("a1", "b1")}
     standings = [
-        ReplicaStanding(name, name[0], True, blank=name > "b1", serial=name)
-        for name in names.split()
-    ]
-    standings[0] = standings[0]._replace(**first)
-    assert bool(log_replicas.doubt_rebuild(standings, state)) == is_doubted
-
-
-@pytest.mark.parametrize(("last_had", "is_doubted"), [(None, True), (4, True), (2, False)])
-def test_new_nodes_do_not_vouch_for_those_that_they_have_just_replaced(last_had, is_doubted):
-    log_replicas, state = site_of(names := "a1 b1 c1 d1")
-    enrol(state, "a1 b1 e1 f1")
-    state.tables.site = "kestrel"
-    if last_had:
-        editions = Edition({"kestrel": 1}, nodes=4), Edition({"kestrel": 2}, nodes=last_had)
-        state.tables.editions = dict(zip("gh", editions, strict=True))
-    standings = [
-        ReplicaStanding(name, name[0], True, blank=name > "b1", serial=name)
+        ReplicaStanding(name, name[0], True, blank=name in blank, serial=name)
         for name in names.split()
     ]
     assert bool(log_replicas.doubt_rebuild(standings, state)) == is_doubted

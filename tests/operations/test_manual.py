@@ -138,7 +138,7 @@ def test_the_manual(operator):
     follow(*blocks("Replacing a catalog member"))
     follow(*blocks("Losing the whole catalog"))
     operator.edit("k3.example.org", "k5.example.org")
-    follow(*blocks("Moving a catalog member"))
+    follow(*blocks("Moving the catalog"))
     operator.hosts += operator.local(*blocks("Adding a site", "yaml"))
     follow(*blocks("Adding a site"))
     write_and_read("orca")

@@ -45,26 +45,6 @@ def download(ask, cluster, gateway, days):
     return ask(cluster, gateway, "POST", "/v1/download", {"request": RUN.request(days)})
 
 
-def test_a_site_has_one_catalog_while_its_gateways_name_two_stores(make_cluster, ask, health):
-    cluster = make_cluster(gateways=2)
-    assert ask(cluster, FIRST, "POST", "/v1/ingest", RUN.steps([0])).status == 200
-    moved = cluster.config
-    moved.sites["kestrel"].sqlite += ".moved"
-    restart_with_own_config(cluster, SECOND, moved)
-    eventually(lambda: health(cluster, SECOND) == 200)
-    assert ask(cluster, SECOND, "POST", "/v1/ingest", RUN.steps([1])).status == 200
-    for refused in (
-        download(ask, cluster, FIRST, [0, 1]),
-        ask(cluster, FIRST, "POST", "/v1/ingest", RUN.steps([2])),
-    ):
-        assert refused.status == 503 and b"has moved" in refused.content
-
-    save_config(moved, cluster.config_path)
-    eventually(lambda: health(cluster, FIRST) == 200)
-    assert ask(cluster, FIRST, "POST", "/v1/ingest", RUN.steps([2])).status == 200
-    RUN.check_readable(cluster.connect(), range(3))
-
-
 def test_a_gateway_that_missed_a_new_site_answers_nothing_without_it(make_cluster, ask):
     cluster = make_cluster(nodes=1)
     cluster.connect().ingest(RUN.steps([0]))

@@ -5,6 +5,8 @@ from pathlib import Path
 
 import pytest
 
+from cubelake.catalog.log.creating import CreationOrder
+from cubelake.errors import Unavailable
 from tests.lake import Simulation
 from tests.operations.test_missed_deploys import ORCA, soon
 from tests.operations.test_out_of_step import FIRST, download
@@ -12,16 +14,45 @@ from tests.operations.test_out_of_step import FIRST, download
 RUN = Simulation()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it starts as a new, empty site")
+def folders_of_kestrel(cluster):
+    names = cluster.names("kestrel")
+    return [*map(cluster.data, names), Path(cluster.config.sites["kestrel"].sqlite).parent]
+
+
 def test_a_site_whose_folders_are_all_missing_calls_nothing_absent(make_cluster, ask):
     cluster = make_cluster(sites=["kestrel", "orca"], nodes=1)
     cluster.connect("kestrel").ingest(RUN.steps([0]))
     cluster.connect("orca").ingest(RUN.steps([1]))
-    site = cluster.config.sites["kestrel"]
-    cluster.stop(FIRST, node := site.nodes[0].name)
-    shutil.rmtree(cluster.data(node))
-    for path in Path(site.sqlite).parent.glob(f"{Path(site.sqlite).name}*"):
-        path.unlink()
-    cluster.start(node)
+    cluster.stop(*(names := cluster.names("kestrel")))
+    for folder in folders_of_kestrel(cluster):
+        folder.rename(f"{folder}.unmounted")
+    cluster.start(*names, wait=False)
+    assert soon(lambda: b"mount its disks" in download(ask, cluster, FIRST, [0]).content, 60)
+    for gateway in FIRST, ORCA:
+        refused = download(ask, cluster, gateway, [0, 1])
+        assert refused.status != 200 and b"absent" not in refused.content
+    assert ask(cluster, FIRST, "POST", "/v1/ingest", RUN.steps([2])).status == 503
+
+    cluster.stop(*names)
+    for folder in folders_of_kestrel(cluster):
+        shutil.rmtree(folder)
+        Path(f"{folder}.unmounted").rename(folder)
+    RUN.check_readable(cluster.up().connect("orca"), [0, 1])
+
+
+def test_only_an_order_begins_such_a_site_anew(make_cluster, run_cli):
+    cluster = make_cluster(nodes=1)
+    create = ("site", "create", cluster.config_path, FIRST)
+    assert "exists already" in run_cli(*create, check=False).stderr
+    cluster.down()
+    shutil.rmtree(cluster.folder / "data")
+    with pytest.raises(Unavailable, match=r"finds no data.*site create"):
+        cluster.up()
+
     cluster.start(FIRST, wait=False)
-    assert not soon(lambda: b"absent" in download(ask, cluster, ORCA, [0, 1]).content, 30)
+    assert "does not serve" in run_cli(*create, "--wait", 0, check=False).stderr
+    assert not CreationOrder(cluster.config, FIRST).is_given()
+    cluster.start(*cluster.names(), wait=False)
+    assert run_cli(*create).stdout == "kestrel serves.\n"
+    cluster.connect().ingest(RUN.steps([0]))
+    RUN.check_readable(cluster.connect(), [0])

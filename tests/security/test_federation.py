@@ -277,8 +277,6 @@ def test_a_domain_that_one_node_names_is_that_of_its_whole_machine(tmp_path):
     [
         ("nodes: [", "nodes: [c.test, ", 0),
         ("sites:", "sites:\n  lynx: {gateways: [c.test], nodes: [c.test], copies: 1}", 0),
-        ("[a.test, b.test, 10.0.0.3]", "[]", 1),
-        ("10.0.0.3", "10.0.0.4", 1),
         ("orca:", "lynx:", 1),
         ("gateways: [a.test]", "gateways: [b.test]", 1),
         ("nodes: [a.test,", "nodes: [c.test,", 1),
@@ -298,14 +296,14 @@ def test_a_revision_outlives_a_yaml_tool_and_rises_from_a_restored_folder(tmp_pa
     path = tmp_path / "out" / "lake.yaml"
     backup = path.read_bytes()
     for host in "10.0.0.4", "10.0.0.5":
-        last = init(tmp_path, HOSTS.replace("10.0.0.3", host)).config.revisions
+        last = init(tmp_path, HOSTS.replace("[a.test]", f"[{host}]")).config.revisions
     path.write_bytes(msgspec.yaml.encode(msgspec.yaml.decode(path.read_bytes())))
     assert load_config(path).revisions == last
 
     path.write_bytes(backup)
     later = time.time() + 60
     monkeypatch.setattr(time, "time", lambda: later)
-    restored = init(tmp_path, HOSTS.replace("10.0.0.3", "10.0.0.6")).config.revisions
+    restored = init(tmp_path, HOSTS.replace("[a.test]", "[10.0.0.6]")).config.revisions
     assert restored["orca"] > last["orca"]
 
 

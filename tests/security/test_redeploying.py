@@ -5,6 +5,7 @@ import shutil
 import msgspec
 import pytest
 
+from cubelake.config import load_config
 from cubelake.errors import BadRequest
 from tests.security.test_federation import init
 
@@ -18,15 +19,17 @@ def site(machines, gateways=1):
 
 
 def test_a_site_whose_machines_get_new_names_does_not_start_empty(tmp_path):
+    catalog = {"catalog": list("abc")}
+
     def folders(machines):
-        config = init(tmp_path, hosts(orca=site(machines))).config
+        config = init(tmp_path, hosts(orca=site(machines) | catalog)).config
         return [node.data for node in config.sites["orca"].nodes]
 
     before = folders(["o1", "o2", "o3"])
     with pytest.raises(BadRequest, match="none of its nodes' folders"):
         folders(renamed := ["o1.test", "o2.test", "o3.test"])
     nodes = [{"host": host, "data": data} for host, data in zip(renamed, before, strict=True)]
-    config = init(tmp_path, hosts(orca=site(renamed) | {"nodes": nodes})).config
+    config = init(tmp_path, hosts(orca=site(renamed) | catalog | {"nodes": nodes})).config
     assert [node.data for node in config.sites["orca"].nodes] == before
 
 
@@ -50,7 +53,6 @@ def test_a_restored_folder_gives_running_processes_the_ports_that_they_have(tmp_
     assert ports(orca=site(list("def"), gateways=3)) == running
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the machines know their order")
 def test_a_restored_folder_keeps_the_ports_of_nodes_that_share_a_machine(tmp_path):
     def ports(*disks):
         nodes = ["a", *({"host": "a", "name": disk} for disk in disks)]
@@ -61,6 +63,46 @@ def test_a_restored_folder_keeps_the_ports_of_nodes_that_share_a_machine(tmp_pat
     shutil.copytree(tmp_path / "out", tmp_path / "backup")
     ports("one", "two")
     running = ports("two")
+    on_machine = (tmp_path / "out" / "machines" / "a" / "lake.yaml").read_text()
     shutil.rmtree(tmp_path / "out")
     (tmp_path / "backup").rename(tmp_path / "out")
+    fetch(tmp_path, a=on_machine, unreached="")
     assert ports("two") == running
+
+
+def fetch(folder, **configs):
+    """As the manual's `deploy` does."""
+    (installed := folder / "out" / "installed").mkdir()
+    for host, text in configs.items():
+        (installed / f"{host}.yaml").write_text(text)
+
+
+def test_a_fetched_config_brings_no_text_into_a_unit(tmp_path):
+    bundle = init(tmp_path, text := hosts(orca=site(list("abc")))).bundles["a"]
+    fetch(tmp_path, a=(bundle / "lake.yaml").read_text().replace("/var/lib", "/etc /var/lib"))
+    with pytest.raises(BadRequest, match=r"cannot use the config .*a\.yaml"):
+        init(tmp_path, text)
+
+
+def test_a_site_that_comes_back_has_its_ports_and_folders(tmp_path):
+    both = hosts(kestrel=site(list("abc")), orca=site(list("def")))
+    before = init(tmp_path, f"first_port: 7401\n{both}").config
+    for _ in range(2):
+        init(tmp_path, hosts(orca=site(list("def"))))
+    assert init(tmp_path, both).config.sites == before.sites
+
+
+@pytest.mark.parametrize(
+    ("first", "then"),
+    [
+        ({}, {"catalog": []}),
+        ({}, {"catalog": list("abd")}),
+        ({"catalog": []}, {}),
+        ({"catalog": []}, {"catalog": [], "gateways": ["b"]}),
+    ],
+)
+def test_a_deploy_moves_no_catalog(tmp_path, first, then):
+    before = init(tmp_path, hosts(orca=site(list("abc")) | first)).config
+    with pytest.raises(BadRequest, match="cubelake catalog move HOSTS DIR orca"):
+        init(tmp_path, hosts(orca=site(list("abc")) | then))
+    assert load_config(tmp_path / "out" / "lake.yaml") == before

@@ -38,6 +38,8 @@ COMMANDS = {
     "serve": "operating.serve:serve",
     "health": "operating.health:health",
     "federation": "operating.federation:federation",
+    "site": "operating.site:site",
+    "catalog": "operating.moving:catalog",
     "reload": "operating.reload:reload",
     "token": "operating.federation:token",
     "verify": "trying.verify:verify",

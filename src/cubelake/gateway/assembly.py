@@ -5,12 +5,11 @@ import contextlib
 import logging
 from pathlib import Path
 
+from cubelake.catalog.log.creating import CreationOrder
 from cubelake.catalog.log.lockout import Lockout
-from cubelake.catalog.log.moving import may_forget
 from cubelake.catalog.log.siblings import STORE_READ_EVERY, Siblings
 from cubelake.catalog.log.tenure import Tenure
-from cubelake.catalog.stores import open_store
-from cubelake.config import LakeConfig, load_config
+from cubelake.config import load_config
 from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.flow.threads import Threads
 from cubelake.flow.workshop import Workshop
@@ -90,13 +89,10 @@ class Gateway:
         )
         self.catalog, self.nodes, section = catalog, nodes, config.sites[site]
         self.gateways = gateways = Gateways(config, name, credentials, background, self._greeting)
-        self._store, self._config_text = section.store, b""
-        self._moved: LakeConfig | None = None  # a config that names another catalog store
-        self.must_restart = asyncio.Event()  # to take that up
+        self._config_text = b""
         self.is_listening = False  # for clients
-        catalog.tenure = self._tenure = Tenure(
-            nodes, section.store, lambda: gateways.editions.revision, settings
-        )
+        catalog.tenure = self._tenure = Tenure(nodes, config, lambda: gateways.editions.revision)
+        catalog.creation = CreationOrder(config, name)
         catalog.lockout = Lockout(catalog.store, catalog.log_replicas, lambda: gateways.siblings)
         gateways.editions.recorded = lambda: catalog.view.editions
         catalog.require_standing = gateways.editions.require_latest
@@ -210,7 +206,6 @@ class Gateway:
         repeat(self._reconciler.look_for_rivals, 2 * beat)
         repeat(self._reconciler.recheck_rivals, 10 * beat)
         repeat(self._reload_if_behind, beat)
-        repeat(self._restart_if_moved, beat)
         repeat(lambda: record_edition(catalog, gateways), beat)
         repeat(self.access.spread_revocations, 2 * beat)
         repeat(self.access.record_postdated, 2 * beat)
@@ -230,44 +225,32 @@ class Gateway:
         if (entry.site, entry.role) != (self.site_name, "gateway"):
             raise BadRequest(f"the config no longer has {name} as a gateway of {self.site_name}")
         site = config.sites[self.site_name]
+        if site.store != self._tenure.store:
+            raise Conflict(
+                f"the config puts the catalog in {site.store}, and {name} started with"
+                f" {self._tenure.store}. After `cubelake catalog move`, restart it"
+            )
         self.access.configure(config, self.background)
         self.nodes.configure(site)
-        if site.store == self._store:
-            self._moved = None
-            self.gateways.configure(config)
-        else:  # Its revision must not be claimed for the old store.
-            self._moved, self.gateways.editions.next_store = config, site.store
-            self.background.spawn(self._restart_if_moved())
+        self.gateways.configure(config)
         return config.fingerprint()
-
-    async def _restart_if_moved(self) -> None:
-        if config := self._moved:
-            # New nodes cannot vouch for the log before a checkpoint, and no janitor leads now.
-            if self.catalog.ready and self.nodes.blank():
-                with contextlib.suppress(Unavailable, Conflict):  # The next store may have it all.
-                    await self.catalog.checkpoint()
-            store = open_store(config, self.site_name, self.gateways.name)
-            try:
-                if await may_forget(self.catalog, store) and self._moved is config:
-                    log.warning("restarting, since the catalog has moved")
-                    self.must_restart.set()
-            finally:
-                await store.close()
 
     async def _reload_if_behind(self) -> None:
         """The order to reload may have been missed, or refused for want of a catalog."""
         is_behind = self._tenure.is_contested() or self.gateways.editions.is_outdated
         if is_behind or not (self.catalog.ready and self.gateways.knows_all_nodes()):
-            with contextlib.suppress(BadRequest, OSError):  # Status shows the disagreement.
+            with contextlib.suppress(BadRequest, Conflict, OSError):  # Status shows it.
                 if (text := self._config_path.read_bytes()) != self._config_text:
                     self._config_text = text
                     self.reload()
 
     def require_healthy(self) -> None:
         """Raises Unavailable unless this gateway can serve. It waits for nothing."""
-        if not all(node.tried.is_set() for node in self.nodes.all.values()) or self.nodes.unnamed():
+        if not all(node.tried.is_set() for node in self.nodes.all.values()):
             raise Unavailable("starting")
         self.catalog.require_working()
+        if self.nodes.unnamed():
+            raise Unavailable("starting")
         self.gateways.editions.require_latest()
         self.isolation.require_over()
 

@@ -49,8 +49,8 @@ async def _freeze_each_catalog(catalog: Replica) -> None:
 
 async def serve(
     config_path: Path, name: str, add_routes: Callable[[web.Application], None]
-) -> bool:
-    """Returns whether to start again. `add_routes` brings the front ends."""
+) -> None:
+    """`add_routes` brings the front ends."""
     log_as(name)
     sys.setswitchinterval(0.0005)  # Ingest threads must not hold up the event loop.
     gateway = Gateway(config_path, name)
@@ -87,10 +87,9 @@ async def serve(
     gateway.background.spawn(_freeze_each_catalog(gateway.catalog))
     gc.set_threshold(20_000, 20, 100)
     log.info("listening at %s", config.url(section))
-    stopped = await until_stopped(gateway.must_restart)
+    await until_stopped()
     for listener in listeners:
         listener.close()
     await runner.cleanup()
     peers.close()  # Last, so that no successor answers siblings while this one acknowledges.
     await gateway.stop()
-    return not stopped.is_set()

@@ -73,18 +73,12 @@ def halt(reason: str) -> NoReturn:
     runtime().exit(os.EX_SOFTWARE)
 
 
-async def until_stopped(ended: asyncio.Event | None = None) -> asyncio.Event:
-    """Waits for a signal to stop, or for `ended`. Returns an event that such a signal sets."""
-    stopped, over = asyncio.Event(), ended or asyncio.Event()
-
-    def stop() -> None:
-        stopped.set()
-        over.set()
-
+async def until_stopped() -> None:
+    """Waits for a signal to stop."""
+    stopped = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(number, stop)
-    await over.wait()
-    return stopped
+        asyncio.get_running_loop().add_signal_handler(number, stopped.set)
+    await stopped.wait()
 
 
 class Pacer:

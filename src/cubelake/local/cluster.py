@@ -5,12 +5,13 @@ import fcntl
 import os
 import signal
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
 import msgspec
 
+from cubelake.catalog.log.creating import NO_DATA, CreationOrder
 from cubelake.config import GatewayConfig, LakeConfig, load_config, save_config
 from cubelake.errors import BadRequest, CubelakeError, NotFound, Unavailable
 from cubelake.host.file_systems import IN_LOCAL_CLUSTER
@@ -111,6 +112,8 @@ class LocalCluster:
         self.folder.mkdir(parents=True, exist_ok=True)
         if config != before:
             self._write_credentials(config)
+            for site in config.sites.keys() - (before.sites if before else {}).keys():
+                self._new_site_mark(site).touch()
             save_config(config, self.config_path)
         return self
 
@@ -128,13 +131,14 @@ class LocalCluster:
             old_gateways = self._running_gateways()
             names = self.names()
             down = [name for name in names if self.pid(name) is None]
+            created = self._created_sites() if down == names else []
             try:
                 self.links.restore(dict(links))
                 for name in down:
                     self._spawn(name)
                 if self.config != before:
                     self._reload(old_gateways)
-                self.wait_ready(*names, timeout=timeout)
+                self.wait_ready(*names, timeout=timeout, created=created)
             except BaseException:
                 if down == names:
                     self.processes.end(self.processes.names())
@@ -172,15 +176,20 @@ class LocalCluster:
         for name in self._known(names):
             self.processes.send(name, signal.SIGCONT)
 
-    def wait_ready(self, *names: str, timeout: float = START_TIMEOUT) -> None:
-        """Until gateways are healthy and the others listen. Paused processes are passed over."""
+    def wait_ready(
+        self, *names: str, timeout: float = START_TIMEOUT, created: Container[str] = ()
+    ) -> None:
+        """Until gateways are healthy and the others listen. Paused processes are passed over.
+
+        It fails at once if one of the sites `created` finds no data.
+        """
         config, deadline = self.config, time.monotonic() + timeout
         waiting = list(names)
         while True:
             for name in names:
                 if self.pid(name) is None:
                     raise self.failure(name, "exited")
-            waiting = [name for name in waiting if not self._is_ready(config, name)]
+            waiting = [name for name in waiting if not self._is_ready(config, name, created)]
             if not waiting:
                 return self.wait_acquainted(*names)
             if time.monotonic() > deadline:
@@ -258,14 +267,30 @@ class LocalCluster:
 
     def _spawn(self, name: str, env: Mapping[str, str] = {}) -> None:
         config = self.config
-        site, _, section = config.locate(name)
+        site, role, section = config.locate(name)
         Path(section.data).mkdir(parents=True, exist_ok=True)
+        if role == "gateway" and self._new_site_mark(site).exists():
+            CreationOrder(config, name).give()
+            self._new_site_mark(site).unlink(missing_ok=True)
         if sqlite := config.sites[site].sqlite:
             Path(sqlite).parent.mkdir(parents=True, exist_ok=True)
         env = {**env, IN_LOCAL_CLUSTER: "1"}
         self.processes.spawn(name, ["cubelake", "serve", str(self.config_path), name], env)
 
-    def _is_ready(self, config: LakeConfig, name: str) -> bool:
+    def _new_site_mark(self, site: str) -> Path:
+        """It is there until one of the site's gateways starts, which then creates the site."""
+        return self.folder / f"new-site.{site}"
+
+    def _created_sites(self) -> list[str]:
+        config = self.config
+        return [
+            name
+            for name, site in config.sites.items()
+            if not self._new_site_mark(name).exists()
+            and not any(CreationOrder(config, one.name).is_given() for one in site.gateways)
+        ]
+
+    def _is_ready(self, config: LakeConfig, name: str, created: Container[str]) -> bool:
         section = config.locate(name).section
         if self.processes.is_paused(name):
             return True
@@ -273,7 +298,9 @@ class LocalCluster:
             return is_listening(section.port, section.host)
         try:
             call_gateway(config, section, "GET", "/v1/health", timeout=2)
-        except CubelakeError:
+        except CubelakeError as error:
+            if NO_DATA in str(error) and config.locate(name).site in created:
+                raise
             return False
         return True
 

@@ -57,6 +57,7 @@ def lay_out(folder: Path, shape: Shape, before: LakeConfig | None) -> LakeConfig
         routes=before.routes if before else {},
         sign_in=before.sign_in if before else None,
         revisions=before.revisions if before else {},
+        moves=before.moves if before else {},
         written=before.written if before else 0,
     )
 

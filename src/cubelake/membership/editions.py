@@ -1,6 +1,6 @@
 """Whether a gateway has missed a change of the config that bears on its answers. No I/O."""
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -33,12 +33,10 @@ class Editions:
     def __init__(self, gateway: str, config: LakeConfig) -> None:
         self.own = Edition()
         self.recorded: Callable[[], Mapping[str, Edition]] = dict  # in the catalog, by gateway
-        self.next_store: str | None = None  # of a config that awaits the gateway's restart
         self._gateway, self._site = gateway, config.locate(gateway).site
         self._stated = 0  # the site's revision in the file, which `own` may have passed
         self._known_sites: set[str] = set()  # also those that were taken out by hand
         self._siblings: set[str] = set()
-        self._nodes: set[str] = set()
         self._later: dict[str, Edition] = {}  # as heartbeats have shown them
         self.configure(config)
 
@@ -53,9 +51,8 @@ class Editions:
         if self._stated >= before:
             revisions[self._site] = max(self._stated, self.revision)
         kept = self._known_sites if revisions[self._site] == self.revision else set()
-        self._nodes = {node.name for node in config.sites[self._site].nodes}
-        self.own = Edition(revisions, config.fingerprint(), len(self._nodes), config.written)
-        self.next_store = None
+        nodes = len(config.sites[self._site].nodes)
+        self.own = Edition(revisions, config.fingerprint(), nodes, config.written)
         self._known_sites = {*kept, *config.sites}
         self._siblings = {one.name for one in config.sites[self._site].gateways} - {self._gateway}
         self._later = {name: one for name, one in self._later.items() if self._is_later(one)}
@@ -67,19 +64,15 @@ class Editions:
         elif edition:
             self._later.pop(gateway, None)
 
-    def is_to_be_recorded(self, enrolled: Iterable[str] = ()) -> bool:
-        """`enrolled`: the catalog's nodes. A rebuild must know if some of them have left.
-
-        A config that has been set back must not erase the sign of that.
-        """
+    def is_to_be_recorded(self) -> bool:
+        """A config that has been set back must not erase the sign of a later one."""
         recorded = self.recorded().get(self._gateway, Edition())
-        has_shrunk = not self._nodes.issuperset(enrolled)
-        is_of_use = bool(self._siblings or self.revision or recorded.nodes or has_shrunk)
+        is_of_use = bool(self._siblings or self.revision or recorded.nodes)
         return is_of_use and recorded != self.own and not self._is_revised(recorded)
 
     @property
     def is_outdated(self) -> bool:
-        return bool(self.next_store or self._all_later())
+        return bool(self._all_later())
 
     def lacks_nodes(self) -> bool:
         """Whether a sibling has recorded further nodes. None can leave without a new revision."""
@@ -89,11 +82,6 @@ class Editions:
 
     def require_latest(self) -> None:
         """An outdated gateway may lack a site, use a node that has left, or honour old grants."""
-        if self.next_store:
-            raise Unavailable(
-                f"{self._gateway} keeps the catalog in memory until the nodes can rebuild it in"
-                f" {self.next_store}. If too many are lost for good, see `cubelake rescue`"
-            )
         for gateway, edition in self._all_later().items():
             if self._site not in edition.revisions:
                 raise Unavailable(

@@ -48,6 +48,7 @@ class Nodes:
         self.copies = self.least_copies = 1  # of a field
         self.log_copies = self.log_quorum = 1  # of an entry of the catalog's log
         self.claim: StoreClaim | None = None  # that heartbeats make. See catalog/log/tenure.py.
+        self.successors_claim: StoreClaim | None = None  # that they make instead, after a move
         self.gone_since: dict[str, float] = {}  # by disk, as of the last heartbeat
         self.arrived = asyncio.Event()  # a node has come up; whoever waits for that clears it
         self._credentials = credentials
@@ -309,7 +310,7 @@ class Nodes:
         accepted = "" if node.refusal else node.serial
         pulse = self._register.pulse(node.vitals)
         call = replace(pulse, accepted=accepted, lake=lake, now=self._time_for_nodes)
-        call.claim = self.claim_for(node)
+        call.claim = self.successors_claim or self.claim_for(node)
         if call.history != NO_HISTORY and not self._recogniser.may_note_era(node):
             call.history = NO_HISTORY
         if call.format >= 3:  # An older node refuses a heartbeat with these.

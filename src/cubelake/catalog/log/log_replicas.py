@@ -106,7 +106,7 @@ class LogReplicas:
         """As `doubt`, for a state that was made without the store, from the nodes' records."""
         members = [one for one in self._with_retirements(standings, state) if not one.retired]
         unheard = [one for one in members if one.blank or not one.up]
-        if self.quorum.is_met_by(unheard) and not _only_newcomers_are_blank(members, state):
+        if self.quorum.is_met_by(unheard):
             return (
                 f"{len(members) - len(unheard)} nodes answer with their records, which is too few:"
                 f" it waits for those of {list_names([one.name for one in unheard])}. {WAY_ON}"
@@ -145,7 +145,7 @@ class LogReplicas:
             if silent := [one.name for one in standings if not one.up]:
                 raise Unavailable(
                     f"{len(heard)} nodes answer with their records, and {len(standings)} must to"
-                    f" show that the site is new: it waits for {list_names(silent)}. {WAY_ON}"
+                    f" show that the site has no data: it waits for {list_names(silent)}. {WAY_ON}"
                 )
             return Recovered(Checkpoint(0, 0, b""), [])
         history = longest_history(list(heard.values()))
@@ -251,31 +251,23 @@ class LogReplicas:
         retired = retired if retired and self._can_spare(retired) else frozenset()
         return [node for node in self._nodes.all.values() if node.name not in retired]
 
-    def _enrolled(self) -> set[NodeLink]:
-        """The members that the catalog knows, or all of them if it knows none."""
-        names, members = {disk.node for disk in self._view().disks.values()}, self._members()
-        return {node for node in members if node.name in names} or set(members)
-
     async def _spread(self, call: SaveLog, body: bytes) -> None:
         """Syncs it on `log_copies` nodes, or all that answer, but at least the quorum.
 
-        One of them is known to the catalog, so that a rebuild need not hear from new nodes.
         A node that lags far behind the fastest gets a stand-in, so a hung disk holds up no commit.
         """
         claim = self._nodes.claim  # A later one is for a log that has been read anew.
         await self._nodes.recheck()
-        wanted, enrolled = self._nodes.log_copies, self._enrolled()
+        wanted = self._nodes.log_copies
         candidates = self._in_turn(call.index // ENTRIES_A_TURN)
         saved: list[NodeLink] = []
         prompt: list[NodeLink] = []  # asked, and not yet overdue
         running: dict[asyncio.Future[Any], NodeLink] = {}
         finishes: list[float] = []
         try:
-            while len(saved) < wanted or enrolled.isdisjoint(saved):
+            while len(saved) < wanted:
                 counted, best = saved + prompt, self._best_first(candidates)
                 chosen = spread(best, counted, wanted - len(counted))
-                if enrolled.isdisjoint(counted + chosen):
-                    chosen += [node for node in best if node in enrolled][:1]
                 for node in chosen:
                     own = replace(call, claim=self._nodes.claim_for(node) and claim)
                     saving = node.race(node.log.call(own, [body], SAVE_WAIT), finishes)
@@ -297,11 +289,6 @@ class LogReplicas:
         finally:
             abandon(running)
         self._require_quorum(saved)
-        if enrolled.isdisjoint(saved):
-            awaited = list_names(sorted(node.name for node in enrolled))
-            raise Unavailable(
-                f"only new nodes could sync the change: it waits for {awaited}. {WAY_ON_WITHOUT}"
-            )
 
     def _require_quorum(self, saved: list[NodeLink]) -> None:
         if not (quorum := self.quorum).is_met_by(saved):
@@ -329,32 +316,6 @@ class LogReplicas:
                 node.lag,
             ),
         )
-
-
-def _only_newcomers_are_blank(members: Sequence[ReplicaStanding], state: State) -> bool:
-    """Whether all answer, and those that the state knows have their own disks and records.
-
-    From format 4 on, one of these would have the entry that follows the state, unless a node
-    that has left since had it.
-    """
-    disks = state.tables.disks
-    names = {disk.node for disk in disks.values()}
-    known = [one for one in members if one.name in names]
-    return (
-        state.tables.format >= 4
-        and bool(known)
-        and (names <= {one.name for one in members} | state.tables.retired or _counts(state, known))
-        and all(one.up for one in members)
-        and all(one.serial in disks and disks[one.serial].node == one.name for one in known)
-        and not any(one.blank or one.restored for one in known)
-    )
-
-
-def _counts(state: State, known: Sequence[ReplicaStanding]) -> bool:
-    """Whether the state's last config had just these nodes, so that the others had left by then."""
-    site = state.tables.site
-    configs = [(e.revisions.get(site, 0), e.nodes) for e in state.tables.editions.values()]
-    return max(configs, default=(0, 0))[1] == len(known)
 
 
 def longest_history(dumps: list[LogDump]) -> LogHistory:

@@ -1,27 +1,30 @@
-"""When a gateway may start again for another store, and so forget the catalog that it holds."""
+"""A gateway's part in `cubelake catalog move`."""
 
-import asyncio
-
+from cubelake.catalog.log.belief import list_names
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.stores.base import LogStore
-from cubelake.errors import Unavailable
-
-READ_WAIT = 5.0
+from cubelake.errors import Conflict, Unavailable
+from cubelake.protocol.moves import MoveOrder
 
 
-async def may_forget(catalog: Replica, successor: LogStore) -> bool:
-    """Whether the nodes or the next store have all of it. Otherwise a rescue needs this copy."""
-    if not catalog.state.generation:
-        return True
-    index = catalog.state.index
+async def obey_move(catalog: Replica, order: MoveOrder) -> None:
+    """The gateway goes on running afterwards, since a rescue may need the catalog in its memory."""
+    assert catalog.tenure
+    if order.stage == "prepare":
+        await _give_nodes_a_checkpoint(catalog)
+    else:
+        await catalog.tenure.hand_over(order.store, order.revision)
+
+
+async def _give_nodes_a_checkpoint(catalog: Replica) -> None:
+    try:
+        await catalog.sync()
+    except Unavailable:
+        return  # A catalog that is lost may move too.
+    await catalog.checkpoint()
     await catalog.log_replicas.refresh()
     standings = await catalog.log_replicas.hear()
-    is_logged = any(one.logged >= index for one in standings)
-    if is_logged and not catalog.log_replicas.doubt_rebuild(standings, catalog.state):
-        return True
-    try:
-        async with asyncio.timeout(READ_WAIT):
-            page = await successor.read(index)
-    except (Unavailable, TimeoutError):
-        return False
-    return bool(page.generation) and page.head >= index
+    if lacking := [one.name for one in standings if one.blank or not one.up]:
+        raise Conflict(
+            f"a catalog moves only while all nodes answer, and it waits for {list_names(lacking)}."
+            " Bring them back, or take them out of the site first"
+        )

@@ -5,6 +5,7 @@ import logging
 from collections.abc import Callable
 
 from cubelake.catalog.eras import Mark
+from cubelake.catalog.log.creating import CreationOrder
 from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.rules.apply import HalfApplied, apply_entry
 from cubelake.catalog.state import checkpoints
@@ -52,7 +53,11 @@ def new_generation() -> int:
 
 
 async def rebuild_store(
-    store: LogStore, page: Page, log_replicas: LogReplicas, served: Callable[[], Mark]
+    store: LogStore,
+    page: Page,
+    log_replicas: LogReplicas,
+    served: Callable[[], Mark],
+    creation: CreationOrder | None,
 ) -> None:
     """Refills a store that is empty or behind the nodes. A new site starts this way too."""
     recovered = await log_replicas.recover()
@@ -69,8 +74,10 @@ async def rebuild_store(
             " stop the nodes of the one that is not wanted"
         )
     if not recovered.checkpoint.generation:
+        if creation:
+            creation.require()
         state.tables.format = log_replicas.common_format()
-        state.tables.is_new = state.tables.format >= 4
+        state.tables.is_new = True
     # Two beyond, to pass an entry that was decided and reached only a silent node.
     state.generation, state.index = new_generation(), state.index + 2
     # The store may still work for another gateway, whose commits since then were not recovered.

@@ -20,6 +20,7 @@ from cubelake.catalog import records
 from cubelake.catalog.entries import decode_entry, encode_entry
 from cubelake.catalog.eras import new_era
 from cubelake.catalog.log.belief import ReplicaStanding
+from cubelake.catalog.log.creating import CreationOrder
 from cubelake.catalog.log.lockout import Lockout
 from cubelake.catalog.log.log_replicas import LogReplicas
 from cubelake.catalog.log.rebuilding import rebuild_store, replay, snapshot
@@ -96,6 +97,7 @@ class Replica:
         self.witness: Witness | None = None
         self.tenure: Tenure | None = None
         self.lockout: Lockout | None = None
+        self.creation: CreationOrder | None = None
         self.explain_silence: Callable[[], Awaitable[str | None]] | None = None  # of the store
         self.require_standing: Callable[[], None] = lambda: None  # to change the catalog
         self._read_wait = read_wait
@@ -404,7 +406,9 @@ class Replica:
             if is_same and page.head < after:
                 self._refuted = page.generation  # Remembered, as others may bring its head here.
             if page.head < logged or page.generation in (0, self._refuted):
-                await rebuild_store(self.store, page, self.log_replicas, lambda: self.state.mark())
+                await rebuild_store(
+                    self.store, page, self.log_replicas, lambda: self.state.mark(), self.creation
+                )
                 continue
             if not page.is_coherent(after if is_same else None):
                 self._refute(page.generation, "its entries do not match its counts")
@@ -440,7 +444,7 @@ class Replica:
             await self.tenure.secure(self._is_filled)
 
     async def _is_filled(self) -> bool:
-        """True after a rescue, but not for a store that an earlier move left behind."""
+        """False for an empty store, and for one that an earlier move left behind."""
         logged, page = self.log_replicas.highest(), await self.store.read(0)
         return bool(page.generation) and page.head >= logged
 
@@ -461,6 +465,8 @@ class Replica:
             return False
         self._require_no_doubt(state, standings)  # That entry may have taken a retired node back.
         self.log_replicas.refuse_forked(standings, state)
+        if self.creation:
+            self.creation.remove()
         self._trusted = self._owes_era = True
         self._believed = state
         return True

@@ -4,15 +4,15 @@ Heartbeats carry a claim on behalf of a store. A node keeps the highest that it 
 no entry under a lower one. So a store that takes over ends the old one's changes before it reads
 the nodes' log. The old one's reads end too: a gateway answers only while some node has lately
 accepted its claim, and nodes take the new store's first entry only once that time has passed.
+
+Only `cubelake catalog move` lets an empty store take over. A config that merely names one does not.
 """
 
 import asyncio
 from collections.abc import Awaitable, Callable
 
-from cubelake.catalog.log.belief import list_names
-from cubelake.config import ETCD_AT, Settings
+from cubelake.config import LakeConfig
 from cubelake.errors import Unavailable
-from cubelake.membership.editions import OVERRULING
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import StoreClaim
 from cubelake.runtime import runtime
@@ -21,19 +21,20 @@ IsFilled = Callable[[], Awaitable[bool]]  # whether this gateway's store needs n
 
 
 class Tenure:
-    def __init__(
-        self, nodes: Nodes, store: str, revision: Callable[[], int], settings: Settings
-    ) -> None:
-        """`store` is the name of this gateway's, and `revision` gives that of its config."""
+    def __init__(self, nodes: Nodes, config: LakeConfig, revision: Callable[[], int]) -> None:
+        """`config` is the one that the gateway started with. `revision` gives its latest's."""
         self.has_taken_over = False  # from another store, whose entries only the nodes have
-        self._nodes, self._store, self._revision = nodes, store, revision
-        self._lease = settings.lease
+        self.store = config.sites[nodes.site].store
+        self._nodes, self._revision = nodes, revision
+        self._moved_in = config.moves.get(nodes.site, 0)  # a revision
+        self._lease = config.settings.lease
         self._has_held = False
+        self._successor: str | None = None
 
     def is_contested(self) -> bool:
         """Whether a node has a higher claim, so that the store may have been left behind."""
         highest = self._highest()
-        return highest is not None and highest.outranks(self._nodes.claim)
+        return bool(self._successor or (highest and highest.outranks(self._nodes.claim)))
 
     def is_current(self) -> bool:
         """Whether no other store can have acknowledged a change by now."""
@@ -43,6 +44,7 @@ class Tenure:
 
     def require_current(self) -> None:
         if not self.is_current():
+            self._require_no_successor()
             refused = [node for node in self._nodes.all.values() if node.refusal]
             cause = "".join(f". {node.name} is not used: {node.refusal}" for node in refused[:1])
             raise Unavailable(f"none of the site's nodes answers this gateway{cause}")
@@ -52,11 +54,29 @@ class Tenure:
         """Claims the nodes. Raises Unavailable if they belong to another store by right."""
         nodes = self._nodes
         await nodes.look_for_restarts()
+        self._require_no_successor()
         if (highest := self._highest()) and highest.outranks(nodes.claim):
             nodes.claim = await self._answer(highest, is_filled)
         elif nodes.claim is None and not self._may_miss_a_claim():
-            nodes.claim = StoreClaim(1, self._store, self._revision())
+            nodes.claim = StoreClaim(1, self.store, self._revision())
         await asyncio.gather(*(node.check() for node in nodes.up() if not nodes.is_claimed(node)))
+
+    async def hand_over(self, store: str, revision: int) -> None:
+        """Stops serving, and claims the nodes for the other store, which outlasts a restart."""
+        self._successor = store
+        if highest := self._highest():
+            self._nodes.successors_claim = StoreClaim(highest.term + 1, store, revision)
+            await asyncio.gather(*(node.check() for node in self._nodes.up()))
+
+    def _require_no_successor(self) -> None:
+        if self._successor:
+            raise self._left_behind(self._successor)
+
+    def _left_behind(self, store: str) -> Unavailable:
+        return Unavailable(
+            f"the site has moved it to {store}, and this gateway started with {self.store}."
+            " Deploy, and restart the gateway"
+        )
 
     def _may_miss_a_claim(self) -> bool:
         """New nodes cannot tell whether the silent ones belong to another store."""
@@ -64,26 +84,19 @@ class Tenure:
         return len(nodes.blank()) == len(nodes.up()) < len(nodes.all)
 
     async def _answer(self, highest: StoreClaim, is_filled: IsFilled) -> StoreClaim:
-        """Between configs of one revision, the gateway that started later has its way."""
-        if highest.store == self._store:
-            return highest
-        if self._revision() < highest.revision + self._has_held:
-            raise Unavailable(
-                f"the site has moved it to {highest.store}, and this gateway's config still names"
-                f" {self._store}. Deploy again. "
-                + OVERRULING.format(self._nodes.site, highest.revision)
-            )
-        # A SQLite gateway needs only one node to go on answering. A rescue is the operator's word.
-        silent = [name for name, node in self._nodes.all.items() if not node.up]
-        is_from_sqlite = not highest.store.startswith(ETCD_AT)
-        if silent and is_from_sqlite and not await is_filled():
-            raise Unavailable(
-                f"it moves from {highest.store} only while all nodes answer, and waits for"
-                f" {list_names(silent)}. If a node is lost for good, make sure that the old gateway"
-                " has stopped, and put another node in its place. Or deploy the old config again"
-            )
+        is_ordered = self._moved_in > highest.revision
+        if not is_ordered:
+            if highest.store == self.store:
+                return highest
+            if self._has_held or self._revision() < highest.revision:
+                raise self._left_behind(highest.store)
+            if not await is_filled():  # Otherwise it is the same store, under another name.
+                raise Unavailable(
+                    f"the site keeps it in {highest.store}, and this gateway's config names"
+                    f" {self.store}. Only `cubelake catalog move` changes that"
+                )
         self.has_taken_over = True
-        return StoreClaim(highest.term + 1, self._store, self._revision())
+        return StoreClaim(highest.term + 1, self.store, self._revision())
 
     def _highest(self) -> StoreClaim | None:
         claims = (node.vitals.claim for node in self._nodes.up() if node.vitals)

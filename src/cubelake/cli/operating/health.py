@@ -31,14 +31,14 @@ def health(config: Path, name: str, wait: float) -> None:
     Run it on the machine of the process NAME, whose certificate it uses.
     """
     lake, deadline = load_config(config), time.monotonic() + wait
-    while complaint := asyncio.run(_complaint(lake, name)):
+    while complaint := asyncio.run(complaint_about(lake, name)):
         if time.monotonic() >= deadline:
             raise click.ClickException(complaint)
         time.sleep(RETRY_PAUSE)
     click.echo(f"{name} is healthy.")
 
 
-async def _complaint(config: LakeConfig, name: str) -> str | None:
+async def complaint_about(config: LakeConfig, name: str) -> str | None:
     section = config.locate(name).section
 
     async def ask(port: int, call: Call[R]) -> R:

@@ -1,7 +1,6 @@
 """`serve`: one process of a federation."""
 
 import os
-import sys
 from collections.abc import Coroutine
 from pathlib import Path
 
@@ -35,8 +34,7 @@ def serve(config: Path, name: str) -> None:
     if most_files != resource.RLIM_INFINITY:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     keep_freed_memory()
-    if Runtime().run(_serving(role, config.resolve(), name)):
-        os.execv(sys.executable, sys.orig_argv)
+    Runtime().run(_serving(role, config.resolve(), name))
 
 
 def _require_fit_folder(lake: LakeConfig, name: str) -> None:
@@ -52,8 +50,8 @@ def _require_fit_folder(lake: LakeConfig, name: str) -> None:
         )
 
 
-def _serving(role: str, config: Path, name: str) -> Coroutine[None, None, bool | None]:
-    """A process loads only the code of its own role. It ends with True to be started again."""
+def _serving(role: str, config: Path, name: str) -> Coroutine[None, None, None]:
+    """A process loads only the code of its own role."""
     if role == "node":
         from cubelake.node import server as node
 

@@ -22,6 +22,7 @@ from cubelake.protocol import api
 from cubelake.protocol.access import SignIn, TokenList
 from cubelake.protocol.answer import CONTENT_TYPE
 from cubelake.protocol.deposits import Permit
+from cubelake.protocol.moves import MOVE_PATH, MoveOrder
 from cubelake.protocol.simulations import Simulations
 from cubelake.protocol.status import ProjectUse, SealProgress, SiteStatus
 
@@ -170,5 +171,7 @@ OPERATIONS = [
               "Seal now whatever can be. Repeat it until nothing waits", SealProgress, SealOrder),
     Operation("reload", "POST", "/v1/admin/reload", "admin",
               "Reread nodes, sites, routes and sign-in from the config", Reloaded),
+    Operation("moveCatalog", "POST", MOVE_PATH, "admin",
+              "Only for `cubelake catalog move`, which needs the secret", MoveOrder, MoveOrder),
 ]
 # fmt: on

@@ -13,6 +13,7 @@ from cubelake.errors import BadRequest, CubelakeError, TooLarge, Unauthorized, U
 from cubelake.flow.workshop import analyst
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.http.bodies import decode_json
+from cubelake.protocol.moves import MOVE_PATH
 from cubelake.security import tokens
 from cubelake.security.tokens import Identity, Role
 
@@ -26,7 +27,7 @@ BODY_WAIT = 60.0
 LOGGED_CHARACTERS = 300
 NO_TOKEN = "send a token, as `Authorization: Bearer TOKEN`"
 # An operator needs these most when a gateway cannot catch up, so they wait only briefly for that.
-FOR_REPAIRS = {"/v1/status", "/metrics", "/v1/sites", "/v1/admin/reload"}
+FOR_REPAIRS = {"/v1/status", "/metrics", "/v1/sites", "/v1/admin/reload", MOVE_PATH}
 REPAIRS_WAIT = 1.0
 facts: ContextVar[dict[str, object]] = ContextVar("facts")
 _behind: ContextVar[str | None] = ContextVar("behind")  # why this gateway could not catch up

@@ -1,13 +1,15 @@
 """Routes for finding gateways, and for operators."""
 
+import hmac
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
+from cubelake.catalog.log.moving import obey_move
 from cubelake.catalog.records import Drain, SetQuota
-from cubelake.errors import BadRequest, Forbidden, NotFound
+from cubelake.errors import BadRequest, Forbidden, NotFound, Unauthorized
 from cubelake.gateway.http.common import (
     GATEWAY,
     authorize,
@@ -23,8 +25,10 @@ from cubelake.gateway.operations.status import project_use
 from cubelake.gateway.upkeep.catalog.timekeeping import accept_clocks
 from cubelake.gateway.upkeep.sealing.orders import seal_now
 from cubelake.protocol.api import Sites
+from cubelake.protocol.moves import MOVE_PATH, MoveOrder
 from cubelake.query import parse_expiry
 from cubelake.security import tokens
+from cubelake.security.keys import derive
 
 routes = web.RouteTableDef()
 Name = Annotated[str, msgspec.Meta(min_length=1, max_length=tokens.LONGEST_SUBJECT)]
@@ -99,6 +103,18 @@ async def metrics(request: web.Request) -> web.Response:
 async def reload(request: web.Request) -> web.Response:
     authorize(request, "admin")
     return reply({"config": request.app[GATEWAY].reload()})
+
+
+@routes.post(MOVE_PATH)
+async def move_catalog(request: web.Request) -> web.Response:
+    gateway, shown = request.app[GATEWAY], bearer_token(request)
+    order = await read_body(request, MoveOrder)
+    key = derive(gateway.credentials.secret, order.label(gateway.site_name)).hex()
+    if not hmac.compare_digest(shown.encode(), key.encode()):
+        raise Unauthorized("only `cubelake catalog move` moves a catalog, with the lake's secret")
+    note(stage=order.stage, store=order.store)
+    await obey_move(gateway.catalog, order)
+    return reply(order)
 
 
 @routes.post("/v1/admin/drain")

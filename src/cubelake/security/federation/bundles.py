@@ -3,6 +3,7 @@
 lake.yaml, token, tls/ca.pem     make the folder a LAKE for the command line
 secret, tls/authority/ca.key     stay with the operator, and the secret goes to gateways too
 machines/HOST/                   is installed on that host, at the description's `config`
+installed/, removed-sites.yaml   are what the next config starts from: see earlier.py
 """
 
 import shutil
@@ -10,16 +11,22 @@ from collections import defaultdict
 from pathlib import Path
 from typing import NamedTuple
 
-from cubelake.config import GatewayConfig, LakeConfig, load_config, save_config
+from cubelake.config import GatewayConfig, LakeConfig, save_config
 from cubelake.host.files import write_private
 from cubelake.security import tokens
 from cubelake.security.certificates import issue_federation
 from cubelake.security.federation.changes import (
     require_folders_kept,
+    require_store_kept,
     revisions_after,
     written_after,
 )
 from cubelake.security.federation.description import Description
+from cubelake.security.federation.earlier import (
+    remember_removed_sites,
+    running_config,
+    sites_so_far,
+)
 from cubelake.security.federation.layout import Process, lay_out
 from cubelake.security.keys import encode_keys, keys_file
 from cubelake.security.tls import TlsFiles
@@ -57,14 +64,35 @@ class Federation(NamedTuple):
 
 def init_federation(description: Description, folder: Path) -> Federation:
     """Run again on the same folder, it keeps the secret, the certificates and the ports."""
+    earlier = running_config(folder)
+    return write_federation(description, folder, earlier, next_config(description, folder, earlier))
+
+
+def next_config(
+    description: Description, folder: Path, earlier: LakeConfig | None, moving: str | None = None
+) -> LakeConfig:
+    """Changes nothing. Only the site `moving` may get another store for its catalog."""
+    if not earlier:
+        return lay_out(description, {})
+    known = sites_so_far(folder, earlier)
+    config = lay_out(description, known)
+    require_folders_kept(description, known, config)
+    for name in sorted(known.keys() & config.sites.keys()):
+        if name != moving:
+            require_store_kept(name, known[name], config.sites[name])
+    config.revisions = revisions_after(earlier, config)
+    config.moves = earlier.moves | ({moving: config.revisions[moving]} if moving else {})
+    config.written = written_after(earlier, config)
+    return config
+
+
+def write_federation(
+    description: Description, folder: Path, earlier: LakeConfig | None, config: LakeConfig
+) -> Federation:
     config_path, secret_path = folder / "lake.yaml", folder / "secret"
-    earlier = load_config(config_path) if config_path.exists() else None
-    config = lay_out(description, earlier)
-    if earlier:
-        require_folders_kept(description, earlier, config)
-        config.revisions = revisions_after(earlier, config)
-        config.written = written_after(earlier, config)
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if earlier:
+        remember_removed_sites(folder, earlier, config)
     issued = issue_federation(config, folder / "tls")
     if not secret_path.exists():
         write_private(secret_path, tokens.new_secret())

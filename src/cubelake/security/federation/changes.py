@@ -31,17 +31,27 @@ def written_after(earlier: LakeConfig, config: LakeConfig) -> int:
 
 
 def _next_number(earlier: LakeConfig) -> int:
-    return max(max([earlier.written, *earlier.revisions.values()]) + 1, int(time.time()))
+    return max(earlier.serial + 1, int(time.time()))
 
 
 def _addresses(site: SiteConfig) -> set[tuple[str, int]]:
     return {(process.host, process.port) for process in site.processes()}
 
 
-def require_folders_kept(description: Description, earlier: LakeConfig, config: LakeConfig) -> None:
+def require_store_kept(name: str, before: SiteConfig, after: SiteConfig) -> None:
+    if after.store != before.store:
+        raise BadRequest(
+            f"{name} keeps its catalog in {before.store}, and would look for it in {after.store}."
+            f" Nothing was changed. To move it, run `cubelake catalog move HOSTS DIR {name}`"
+        )
+
+
+def require_folders_kept(
+    description: Description, earlier: dict[str, SiteConfig], config: LakeConfig
+) -> None:
     """Refuses to give a node another folder by default, where it would start without its fields."""
-    for name in earlier.sites.keys() & config.sites.keys():
-        before, nodes = earlier.sites[name].nodes, config.sites[name].nodes
+    for name in earlier.keys() & config.sites.keys():
+        before, nodes = earlier[name].nodes, config.sites[name].nodes
         folders = {(node.name, node.host): node.data for node in before}
         named = {(w.host, w.data) for w in description.sites[name].nodes if isinstance(w, Host)}
         in_use = {(node.host, node.data) for node in nodes}
@@ -52,7 +62,7 @@ def require_folders_kept(description: Description, earlier: LakeConfig, config: 
             and folders.keys().isdisjoint((n.name, n.host) for n in nodes)
         ):
             raise BadRequest(
-                f"{name} would keep none of its nodes' folders, and start empty. Nothing was"
+                f"{name} would keep none of its nodes' folders, and find no data. Nothing was"
                 " changed. If its hosts have new names, give each node its present folder, as in"
                 f" {{host: {nodes[0].host}, data: {before[0].data}}}. To change machines, add the"
                 " new nodes and drain the old ones first. If all are lost, give each new node a"

@@ -37,7 +37,7 @@ class _Machine(NamedTuple):
     domain: str
 
 
-def lay_out(description: Description, earlier: LakeConfig | None) -> LakeConfig:
+def lay_out(description: Description, earlier: dict[str, SiteConfig]) -> LakeConfig:
     """A process that `earlier` knows keeps its ports, so the others can go on running."""
     planner = _Planner(description, earlier)
     config = LakeConfig(
@@ -57,12 +57,12 @@ def lay_out(description: Description, earlier: LakeConfig | None) -> LakeConfig:
 
 
 class _Planner:
-    def __init__(self, description: Description, earlier: LakeConfig | None) -> None:
+    def __init__(self, description: Description, earlier: dict[str, SiteConfig]) -> None:
         self._description = description
-        self._earlier = earlier.sites if earlier else {}
+        self._earlier = earlier
         self._kept: dict[tuple[str, str], dict[str, int]] = {}
         self._taken: defaultdict[str, set[int]] = defaultdict(set)
-        for process in earlier.processes() if earlier else ():
+        for process in (one for site in earlier.values() for one in site.processes()):
             ports = {field: getattr(process, field) for field in _port_fields(type(process))}
             self._kept[process.name, process.host] = ports
             self._taken[process.host].update(ports.values())

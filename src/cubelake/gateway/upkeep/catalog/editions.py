@@ -6,6 +6,5 @@ from cubelake.membership.gateways import Gateways
 
 
 async def record_edition(catalog: Replica, gateways: Gateways) -> None:
-    enrolled = (disk.node for disk in catalog.view.disks.values())
-    if catalog.ready and catalog.format >= 4 and gateways.editions.is_to_be_recorded(enrolled):
+    if catalog.ready and gateways.editions.is_to_be_recorded():
         await catalog.propose(NoteEdition(gateways.name, gateways.editions.own))

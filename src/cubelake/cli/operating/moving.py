@@ -1,0 +1,92 @@
+"""`catalog move`: another store for a site's catalog, once no gateway can use the old one."""
+
+from collections.abc import Collection
+from pathlib import Path
+
+import click
+from msgspec.structs import replace
+
+from cubelake.cli.options import folder_argument
+from cubelake.config import LakeConfig, TlsConfig
+from cubelake.errors import BadRequest, NotFound, Unavailable
+from cubelake.local.control import call_gateway
+from cubelake.protocol.moves import MOVE_PATH, MoveOrder
+from cubelake.security.federation.bundles import Federation, next_config, write_federation
+from cubelake.security.federation.description import Description, read_description
+from cubelake.security.federation.earlier import running_config
+from cubelake.security.keys import derive
+
+ANSWER_WAIT, STOPPED_WAIT = 60.0, 5.0
+
+
+@click.group()
+def catalog() -> None:
+    """Move a site's catalog."""
+
+
+@catalog.command()
+@click.argument("hosts", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@folder_argument
+@click.argument("name", metavar="SITE")
+@click.option(
+    "--stopped",
+    multiple=True,
+    metavar="GATEWAY",
+    help="Go on without this gateway, which you know to have stopped. Repeatable.",
+)
+def move(hosts: Path, folder: Path, name: str, stopped: tuple[str, ...]) -> None:
+    """Move the catalog of SITE to where the file HOSTS now puts it.
+
+    The site's gateways give every node a checkpoint, and stop serving. DIR then gets the new
+    config, as from `federation init`. The site serves again once its gateways start with that.
+    """
+    moved = move_catalog(read_description(hosts), folder, name, stopped)
+    click.echo(
+        f"The catalog of {name} moves to {moved.config.sites[name].store}.\n"
+        "The site is paused. Stop its gateways, empty the folders of its etcd members, and deploy."
+    )
+
+
+def move_catalog(
+    description: Description, folder: Path, site: str, stopped: Collection[str] = ()
+) -> Federation:
+    """`stopped` names gateways that need not answer, by the operator's word."""
+    earlier = running_config(folder)
+    if not earlier or site not in earlier.sites.keys() & description.sites.keys():
+        raise BadRequest(f"{site!r} is not a site of both the hosts file and {folder}")
+    config = next_config(description, folder, earlier, moving=site)
+    before, after = earlier.sites[site], config.sites[site]
+    if after.store == before.store:
+        raise BadRequest(f"{site} keeps its catalog in {after.store} already")
+    # The new store is rebuilt from the nodes, and a new node looks like one that lost its log.
+    if sorted(node.data for node in after.nodes) != sorted(node.data for node in before.nodes):
+        raise BadRequest(
+            f"{site} would gain or lose nodes while its catalog moves. Nothing was changed."
+            " Deploy the change of nodes by itself, before or after the move"
+        )
+    if unknown := set(stopped).difference(gateway.name for gateway in before.gateways):
+        raise BadRequest(f"{site} has had no gateway named {min(unknown)!r}")
+    order = MoveOrder("prepare", after.store, config.moves[site])
+    _tell_gateways(earlier, folder, site, stopped, order)
+    _tell_gateways(earlier, folder, site, stopped, replace(order, stage="stop"))
+    return write_federation(description, folder, earlier, config)
+
+
+def _tell_gateways(
+    config: LakeConfig, folder: Path, site: str, stopped: Collection[str], order: MoveOrder
+) -> None:
+    key = derive((folder / "secret").read_bytes().strip(), order.label(site)).hex()
+    config = replace(config, tls=config.tls and TlsConfig(folder=str(folder / "tls")))
+    for gateway in config.sites[site].gateways:
+        wait = STOPPED_WAIT if gateway.name in stopped else ANSWER_WAIT
+        try:
+            call_gateway(config, gateway, "POST", MOVE_PATH, order, token=key, timeout=wait)
+        except NotFound as error:
+            raise BadRequest(f"{gateway.name} runs an earlier release: upgrade it first") from error
+        except Unavailable as error:
+            if gateway.name in stopped:
+                continue
+            raise Unavailable(
+                f"{error}. The catalog has not moved, since that gateway could go on answering"
+                f" from the old one. Try again, or stop it and add `--stopped {gateway.name}`"
+            ) from error

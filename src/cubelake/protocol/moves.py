@@ -1,0 +1,19 @@
+"""What `cubelake catalog move` tells each of a site's gateways."""
+
+from typing import Literal
+
+import msgspec
+
+MOVE_PATH = "/v1/admin/catalog-move"
+
+
+class MoveOrder(msgspec.Struct, forbid_unknown_fields=True):
+    """First every gateway prepares the nodes. Then each stops serving from the old store."""
+
+    stage: Literal["prepare", "stop"]
+    store: str  # the new one
+    revision: int  # of the config that names it
+
+    def label(self, site: str) -> str:
+        """Of the key that stands in for a token, which only a working catalog could check."""
+        return f"move {site} {self.stage} {self.revision} {self.store}"

@@ -1,0 +1,45 @@
+"""What a new config starts from: the one that the lake runs on, and the sites that it once had."""
+
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from cubelake.config import LakeConfig, SiteConfig, load_config, save_config
+from cubelake.errors import BadRequest
+from cubelake.security.federation.description import Host
+
+INSTALLED, REMOVED = "installed", "removed-sites.yaml"
+
+
+def running_config(folder: Path) -> LakeConfig | None:
+    """The latest of the folder's own, which may be a backup's, and those fetched from machines.
+
+    A machine that has no config yet, or could not be reached, leaves an empty file.
+    """
+    own = [load_config(path) for path in folder.glob("lake.yaml")]
+    fetched = [path for path in sorted(folder.glob(f"{INSTALLED}/*.yaml")) if path.stat().st_size]
+    return max([*own, *map(_load_fetched, fetched)], key=lambda one: one.serial, default=None)
+
+
+def sites_so_far(folder: Path, earlier: LakeConfig) -> dict[str, SiteConfig]:
+    """With those that were removed, whose disks remember their ports and folders."""
+    path = folder / REMOVED
+    return (load_config(path).sites if path.exists() else {}) | earlier.sites
+
+
+def remember_removed_sites(folder: Path, earlier: LakeConfig, config: LakeConfig) -> None:
+    known = sites_so_far(folder, earlier)
+    if removed := {name: site for name, site in known.items() if name not in config.sites}:
+        save_config(replace(earlier, sites=removed), folder / REMOVED)
+
+
+def _load_fetched(path: Path) -> LakeConfig:
+    """Its names and folders may reach other machines' units, so they are checked as if typed."""
+    config = load_config(path)
+    try:
+        for process in config.processes():
+            msgspec.convert(process, Host, from_attributes=True)
+    except msgspec.ValidationError as error:
+        raise BadRequest(f"cannot use the config {path}: {error}") from error
+    return config
