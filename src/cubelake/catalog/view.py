@@ -28,6 +28,7 @@ from cubelake.catalog.simulations import (
 )
 from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.simulations.changes import Change
+from cubelake.catalog.simulations.publications import SingleRun, runs_in
 from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.simulations.whole_log import WholeLog
 from cubelake.catalog.state.indexed import Saved, State
@@ -344,11 +345,6 @@ class View(StorageView):
         return bool(self._state.by_project)
 
     @property
-    def had_projects(self) -> bool:
-        """Whether the site has forgotten any project's simulation."""
-        return any(run.project for run in self._tables.lapsed)
-
-    @property
     def quotas(self) -> Mapping[str, int]:
         return self._tables.quotas
 
@@ -358,6 +354,40 @@ class View(StorageView):
 
     def owner_by_name(self, stream: str) -> Owner | None:
         return projects.owner_by_name(self._state, stream)
+
+    def runs_under(self, name: str) -> set[SingleRun]:
+        return runs_in(self._state, numbering.streams_of(self._state, name))
+
+    def names_of(self, project: str, run: SingleRun) -> set[str]:
+        """The names under which the site has had steps of that project's run."""
+        streams = self._state.by_default_name.get(run.name, NO_STREAMS)
+        if self.project_by_keys(run.name) != project:
+            return set()
+        if run.base is None:
+            return set(streams.sources)
+        ends = (run.base, -math.inf), (run.base, math.inf)
+        return {one.source for one in streams.reaching(*ends, 0) if len(one.steps_between(*ends))}
+
+    def is_published(self, project: str, run: SingleRun) -> bool:
+        return run.is_published(self.record(RunName(run.name, project)))
+
+    def closed_runs(self, request: Request) -> list[tuple[str, SingleRun]]:
+        """The runs that the request reaches under names which this reader may not see."""
+        if not (closed := self.closed):
+            return []
+        first, last = request.base_bounds()
+        groups, found = self.whole.match_streams(request)[1], []
+        for project in sorted(closed):
+            names = self._state.unpublished[project]
+            streams = [
+                stream
+                for group in groups
+                if not names.isdisjoint(group.sources)
+                for stream in group.reaching((first, -math.inf), (last, math.inf))
+                if stream.source in names and stream.expiries and is_asked(request, stream)
+            ]
+            found += [(project, run) for run in runs_in(self._state, streams, first, last)]
+        return found
 
     def recorded_owners(self, default_name: str) -> list[str]:
         """The projects that have saved steps under these keys, as far as records have come here."""

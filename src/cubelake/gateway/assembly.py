@@ -34,6 +34,7 @@ from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.simulations.lost_fields import LostFields
 from cubelake.gateway.simulations.outlasting import Outlaster
 from cubelake.gateway.simulations.owning import Registry
+from cubelake.gateway.simulations.publishing import Publisher
 from cubelake.gateway.simulations.reconciling import Reconciler
 from cubelake.gateway.simulations.reinstating import VersionChooser
 from cubelake.gateway.simulations.schedules import Declarer
@@ -118,6 +119,7 @@ class Gateway:
         self.registry = registry = Registry(catalog, gateways, asker, spreader)
         versions = VersionChooser(catalog, asker, reader, nodes.site)
         self.amender = Amender(catalog, nodes, routes, spreader, versions, settings)
+        self.publisher = Publisher(catalog, routes, spreader)
         self.declarer = Declarer(catalog, nodes, routes, spreader)
         volumes = Volumes(catalog, nodes, gateways, settings)
         restorer = Restorer(catalog, nodes, locator, volumes)
@@ -168,6 +170,7 @@ class Gateway:
             outlaster,
             grid_files,
             self.declarer,
+            self.publisher,
             Summarizer(catalog),
             source,
         ):

@@ -301,15 +301,15 @@ def test_a_published_forecast_alone_stays_so_under_another_name(shared_cluster, 
     lake.ingest(forecast(expver, 20240102), project="p1")
     lake.publish(first)
     assert is_open(lake.ingest(forecast(expver, 20240101, 6), site, stream=second))
-    with pytest.raises(cubelake.Conflict, match="would open this one too"):
-        lake.ingest(forecast(expver, 20240103), site, stream=second)
-    lake.publish(second)
-    assert is_open(lake.ingest(forecast(expver, 20240103), site, stream=second))
+    for _ in range(2):
+        with pytest.raises(cubelake.Conflict, match="would open a private run"):
+            lake.ingest(forecast(expver, 20240103), site, stream=second)
+        lake.publish(second)
     with pytest.raises(cubelake.Conflict, match="would open a private run"):
         lake.ingest(forecast(expver, 20240102, 6), site, stream=second)
     keys = acting(shared_cluster, "read", site).keys({"expver": expver}, partial=True)
     seen = {(key["date"], key["step"]) for key in keys}
-    assert seen == {("20240101", "0"), ("20240101", "6"), ("20240103", "0")}
+    assert seen == {("20240101", "0"), ("20240101", "6")}
 
 
 def is_whole_once_copied(lake, expver, earlier, later, **chosen):
@@ -344,7 +344,6 @@ def test_a_snapshot_keeps_fields_that_a_restart_at_another_site_sent_unchanged(l
     assert not lake.extract(request, as_of=snapshot, partial=True).partial
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only that name is published")
 def test_a_run_that_has_two_names_is_published_whole(shared_cluster, lake):
     run = Simulation("m093")
     for day in 0, 1:

@@ -1,8 +1,8 @@
 """The records that had another effect before format 5, or that only earlier formats have."""
 
 from cubelake.catalog import records as r
-from cubelake.catalog.frozen import migration
-from cubelake.catalog.simulations import hiding, projects
+from cubelake.catalog.frozen import migration, publishing
+from cubelake.catalog.simulations import hiding
 from cubelake.catalog.state.indexed import State
 
 
@@ -14,7 +14,7 @@ def apply_frozen(state: State, record: r.AnyRecord) -> int | None:
         case r.Withdraw():
             hiding.hide(state, record.selections, "withdrawn", record.reason, at=record.at)
         case r.Publish():
-            projects.publish(state, record.simulations)
+            publishing.publish(state, record.simulations)
         case _:
             return None
     return True

@@ -13,6 +13,7 @@ import xxhash
 from msgspec.structs import replace
 
 from cubelake.catalog.simulations import cursors
+from cubelake.catalog.simulations.publications import open_names
 from cubelake.catalog.state.extents import IN_VOLUME
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
@@ -128,6 +129,8 @@ def forget(state: State, names: list[str]) -> None:
         del state.numbers[variable.identity]
         tables.variables[number] = NO_VARIABLE
     state.note_reshaped(list(variables))
+    if tables.format >= 5:
+        open_names(state, {stream.simulation for stream in gone})
 
 
 def _forget_records(state: State, names: set[str]) -> None:
@@ -135,6 +138,7 @@ def _forget_records(state: State, names: set[str]) -> None:
     for name in sorted(names - state.by_default_name.keys()):
         for record in list(state.tables.runs.get(name, {}).values()):
             is_stated = (record.published or record.schedule) and state.tables.format >= 4
+            is_stated = is_stated or (bool(record.run.project) and state.tables.format >= 5)
             if not (record.seen or is_stated) and record.sites <= {state.tables.site}:
                 state.put_record(record.run, None)
 

@@ -2,12 +2,14 @@
 
 from msgspec.structs import replace
 
+from cubelake.catalog.frozen import publishing as frozen
 from cubelake.catalog.records import AcceptGridFile, Owner, Ownership
 from cubelake.catalog.simulations import numbering
+from cubelake.catalog.simulations.publications import change_owner, open_names
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import NO_STREAMS
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import SimulationRow, Tables
+from cubelake.catalog.state.tables import Tables
 from cubelake.simulations.record import RunName, RunRecord
 
 SCOPES_KEPT = 256
@@ -43,6 +45,13 @@ def allows(state: State, ownership: Ownership, streams: list[str]) -> bool:
         owner = owner_by_name(state, stream)
         if owner and owner.project != ownership.of_stream(stream).project:
             return False
+        if (
+            owner
+            and owner.project
+            and state.tables.format >= 5
+            and owner != ownership.of_stream(stream)
+        ):
+            return False
     claims, charges = ownership.by_keys.items(), ownership.charges.items()
     return all(project_by_keys(state, name) in (None, own) for name, own in claims) and all(
         has_room(state, project, more) for project, more in charges
@@ -51,52 +60,30 @@ def allows(state: State, ownership: Ownership, streams: list[str]) -> bool:
 
 def give(state: State, stream: Stream, owner: Owner) -> None:
     """Sets the project of a stream's simulation, if that has just begun."""
-    simulation = state.tables.simulations[stream.simulation]
+    simulation, is_older = state.tables.simulations[stream.simulation], state.tables.format < 5
     if owner.project and not simulation.project:
-        records = (
-            state.tables.runs.get(name, {}).get(owner.project) for name in stream.default_names
-        )
-        shown = any(one and simulation.name in one.published for one in records)
-        shown = owner.published or (
-            shown and _are_all_published(state, simulation.name, owner.project)
-        )
+        shown = is_older and frozen.is_born_published(state, stream, owner)
         given = replace(simulation, project=owner.project, published=shown)
         state.put_simulation(simulation.name, given)
+        open_names(state, [] if is_older else [simulation.name])
 
 
-def publish(state: State, names: list[str], project: str | None = None) -> None:
-    """Publishes those of the simulations that are of that project, or of any."""
-    for simulation in filter(None, map(state.tables.simulations.get, names)):
-        if project in (None, simulation.project) and _are_all_published(
-            state, simulation.name, simulation.project
-        ):
-            _change_owner(state, replace(simulation, published=True))
-
-
-def _are_all_published(state: State, name: str, project: str) -> bool:
-    """Whether every run that has that name here is. Another site may have other runs under it."""
-    if state.tables.format < 4:
-        return True
-    runs = {run for one in state.by_simulation[name] if one.expiries for run in one.default_names}
-    records = (state.tables.runs.get(run, {}).get(project) for run in runs)
-    return all(record and name in record.published for record in records)
+def publish(state: State, names: list[str], project: str) -> None:
+    """Follows a record of the project that has just gained these published names."""
+    if state.tables.format < 5:
+        frozen.publish(state, names, project)
+    elif names:
+        open_names(state, state.unpublished.get(project, ()))
 
 
 def reassign(state: State, doubtful: RunName, record: RunRecord) -> None:
     """Gives the simulations that were saved in doubt to the record's project."""
+    is_older = state.tables.format < 5
     for name in sorted(state.by_default_name.get(doubtful.name, NO_STREAMS).sources):
         if (simulation := state.tables.simulations[name]).project == doubtful.project:
-            project, shown = record.run.project, name in record.published
-            _change_owner(state, replace(simulation, project=project, published=shown))
-
-
-def _change_owner(state: State, simulation: SimulationRow) -> None:
-    state.put_simulation(simulation.name, simulation)
-    streams = numbering.streams_of(state, simulation.name)
-    for stream in streams:
-        state.note_change(stream)
-    for stream in streams.of_each_kind():
-        state.note_reshaped(stream.schema.variables)
+            project, shown = record.run.project, is_older and name in record.published
+            change_owner(state, replace(simulation, project=project, published=shown))
+            open_names(state, [] if is_older else [name])
 
 
 def set_quota(tables: Tables, project: str, most: int | None) -> None:

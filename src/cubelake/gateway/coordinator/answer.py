@@ -19,6 +19,7 @@ from cubelake.gateway.coordinator.histories import marks_of, refuse_two_owners, 
 from cubelake.gateway.coordinator.judging import Evidence, Judge, Ruling
 from cubelake.gateway.coordinator.site_stream import FetchedCells, Outlet, SiteOrder, SiteStream
 from cubelake.gateway.coordinator.strays import stray_places
+from cubelake.gateway.coordinator.unopened import unopened_parts
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.calls import STRAYS, Digests, Opened, RunHistory
 from cubelake.gateway.simulations.reconciling import note_rivals
@@ -307,6 +308,7 @@ class Answer:
         facts = evidence.request.feature, evidence.site_results, ruling.omitted
         more = await self._threads.run_mostly_short(stray_places, *facts)
         more += [one for one in self._uncompared if all(m.site != one.site for m in ruling.missing)]
+        more += unopened_parts(self._opened())
         return replace(ruling, missing=ruling.missing + more) if more else ruling
 
     async def _compare(self, duplicate: query.Duplicate, evidence: Evidence) -> None:

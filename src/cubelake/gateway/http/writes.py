@@ -145,7 +145,8 @@ async def declare(request: web.Request) -> web.Response:
 async def publish(request: web.Request) -> web.Response:
     writer = authorize(request, "write")
     asked = (await read_body(request, Publication)).simulation
-    done = await request.app[GATEWAY].amender.publish(_target(request, asked, writer))
+    site = read_query(request, AtSite).site
+    done = await request.app[GATEWAY].publisher.publish(steps_named(asked, writer), site)
     note(published=done.simulations)
     return reply(done)
 

@@ -6,6 +6,7 @@ from typing import Literal, NamedTuple
 import msgspec
 
 from cubelake.catalog.records import Restart
+from cubelake.catalog.simulations.publications import SingleRun
 from cubelake.errors import Missing
 from cubelake.flow.effort import ALLOWANCE, Size
 from cubelake.model.field import Variable
@@ -43,6 +44,7 @@ class ResultHistory(msgspec.Struct):
     runs: list[RunHistory] = []
     stamp: float = math.inf  # of the last urgent fact that the site had stated, in any record
     last_gone: int = 0  # no later entry hid or expired any field which was asked for
+    closed: list[tuple[str, SingleRun]] = []  # projects' runs that the reader may not see here
 
 
 class Opened(msgspec.Struct):

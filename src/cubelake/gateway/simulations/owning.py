@@ -7,12 +7,12 @@ A site that is added later has not heard so, and knows nothing until it has reac
 """
 
 import asyncio
-import math
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN, AddFacts, Commit, EndNewness, Learn
+from cubelake.catalog.simulations.publications import SingleRun
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import answers_from
@@ -38,12 +38,9 @@ class FindOwners(Call[dict[str, Holder]]):
 
 
 class FindStarts(Call[list[tuple[Run, bool]]]):
-    """Asks which of these forecasts the site has, and whether it has published each."""
+    """A gateway of format 4 asks which of these forecasts the site has, and has published."""
 
     starts: list[Run]
-
-    def needs_format(self) -> int:
-        return 4
 
 
 class Reserve(Call[bool]):
@@ -51,16 +48,12 @@ class Reserve(Call[bool]):
 
     runs: list[RunName]
 
-    def needs_format(self) -> int:
-        return 3
-
 
 @dataclass
 class Holders:
     found: dict[str, list[Holder]] = field(default_factory=dict)  # by default name
     silent: bool = False  # whether any site could not be asked
     unacquainted: bool = False  # whether this site cannot tell if the lake has projects
-    starts: dict[Run, bool] = field(default_factory=dict)  # whether any site has published each
 
     def projects_of(self, name: str) -> set[str]:
         return {one.project for one in self.found.get(name, ())}
@@ -70,14 +63,6 @@ class Holders:
         record = view.record(RunName(name))
         owners = {view.project_by_keys(name), *self.projects_of(name)}
         return "" in owners or bool(record.sites) or view.is_surely_open(name)
-
-
-def names_of_start(view: View, start: Run) -> set[str]:
-    """Returns the names under which the site has had steps of an operational forecast."""
-    assert start.base is not None
-    ends = (start.base, -math.inf), (start.base, math.inf)
-    streams = view.streams_by_default_name(start.name).reaching(*ends, 0)
-    return {one.source for one in streams if len(one.steps_between(*ends))}
 
 
 def may_begin(view: View, run: RunName) -> bool:
@@ -123,20 +108,14 @@ class Registry:
                 holders.found.setdefault(name, []).append(holder)
         return holders
 
-    async def starts_elsewhere(self, starts: list[Run]) -> dict[Run, bool]:
-        """Returns those that other sites have, and whether any has published each."""
-        asked = [site for site in self._asker.others if starts and self._asker.reads(site, 4)]
-        answers = await answers_from(asked, lambda site: self._asker.ask(site, FindStarts(starts)))
-        return dict(sorted(pair for answer in answers.values() for pair in answer))
-
     async def reserve(self, runs: list[RunName]) -> bool:
-        """Returns whether every site has agreed. Sites of format 2 keep no records, and pass.
+        """Returns whether every site has agreed.
 
         Call it only if all have just answered, since those that agree are bound in any case.
         """
-        if not runs or self._catalog.format < 3:
+        if not runs:
             return True
-        asked = [self._here, *(s for s in self._asker.others if not self._asker.is_older(s))]
+        asked = [self._here, *self._asker.others]
         answers = await answers_from(asked, lambda site: self._asker.ask(site, Reserve(runs)))
         if is_agreed := sum(answers.values()) == len(asked):
             await self._learn([RunRecord(run, agreed=True) for run in runs])
@@ -158,7 +137,7 @@ class Registry:
 
     async def announce_projects(self) -> None:
         """Tells every site that the lake has projects, if all can be told and have not been."""
-        if self._catalog.format < 3 or self._catalog.view.record(ANY_PROJECT).agreed:
+        if self._catalog.view.record(ANY_PROJECT).agreed:
             return
         is_silent = (await self.owners_elsewhere([ANY_PROJECT.name])).silent
         if not is_silent and await self.reserve([ANY_PROJECT]):
@@ -219,15 +198,14 @@ class Registry:
 
     async def _find_starts(self, call: FindStarts, body: memoryview) -> list[tuple[Run, bool]]:
         view = await self._catalog.current()
-        own = (one for one in call.starts if view.project_by_keys(one.name) == one.project)
         return [
             (start, (view.owner_by_name(name) or OPEN).published)
-            for start in own
-            for name in sorted(names_of_start(view, start))
+            for start in call.starts
+            for name in sorted(view.names_of(start.project, SingleRun(start.name, start.base)))
         ]
 
     async def _reserve(self, call: Reserve, body: memoryview) -> bool:
-        if (await self._catalog.current()).format >= 3:
-            await self._learn([RunRecord(run, reserved=True) for run in call.runs])
+        await self._catalog.current()
+        await self._learn([RunRecord(run, reserved=True) for run in call.runs])
         found = await self._find_owners(FindOwners([run.name for run in call.runs]), body)
         return all(found[name].project in ("", own) for name, own in call.runs if name in found)

@@ -43,6 +43,7 @@ def history_of(
 ) -> ResultHistory:
     """`mark` is where the view stood when the result was planned."""
     history = ResultHistory(str(mark), past.gone, lapsed=past.lapsed, last_gone=past.last_gone)
+    history.closed = view.closed_runs(request)
     for name in past.names:
         history.restarts += view.restarts_of(name, mark.entry)
         run = RunName(name, view.project_by_keys(name) or "")

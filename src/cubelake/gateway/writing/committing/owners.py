@@ -1,28 +1,26 @@
 """Which project an upload's simulations belong to, and whether its writer may add to them."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field, replace
-from typing import Literal
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN, Owner, Ownership
+from cubelake.catalog.simulations.publications import SingleRun
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, Conflict, Forbidden, OverQuota, Unavailable
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.simulations.access import SUBJECT, owners_of
 from cubelake.gateway.simulations.calls import Run
-from cubelake.gateway.simulations.owning import Holders, Registry, check_may_begin, names_of_start
+from cubelake.gateway.simulations.owning import Holders, Registry, check_may_begin
 from cubelake.gateway.writing.committing.staged import waiting_bytes
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run
-from cubelake.grib.naming.streams import run_name
 from cubelake.model.field import GRID_FILE_KEY
 from cubelake.security.tokens import NO_PROJECT, Projects, is_member
 from cubelake.simulations import doubt
 from cubelake.simulations.record import RunName, RunRecord
 
-Defaults = dict[str, list[str]]  # the default names of the runs in each stream of an upload
-Forecasts = dict[str, set[Run]]  # the starts of operational forecasts in each stream of an upload
+RunsByName = dict[str, set[SingleRun]]  # in each stream of an upload
 # The same for any bytes, dates and project, so that it tells an outsider no more than it must.
 NOT_YOURS = "this token may not write under that name or those keys: choose others"
 NOT_OPEN = (
@@ -63,14 +61,14 @@ class Owners:
         return facts
 
     def check(self, view: View) -> None:
-        """Raises Unavailable if another project's writer has begun the simulation meanwhile."""
+        """Raises Unavailable if another writer has begun or published a name meanwhile."""
         for run in self.begins:
             check_may_begin(view, run)
-        named = ((view.owner_by_name(name), own.project) for name, own in self.by_name.items())
-        if any(now and now.project != project for now, project in named) or any(
+        named = ((view.owner_by_name(name), own) for name, own in self.by_name.items())
+        if any(now not in (None, own) for now, own in named) or any(
             view.project_by_keys(name) not in (None, own) for name, own in self.by_keys.items()
         ):
-            raise Unavailable("another writer has just begun that simulation; send it again")
+            raise Unavailable("another writer has just begun or published that run; send it again")
 
     def charge(
         self, view: View, site: str, new: list[UploadedField], counts: Callable[[str], bool]
@@ -130,13 +128,12 @@ async def find_owners(
     is_all_open = known and not (terms.project or view.has_projects)
     if is_all_open and (registry.is_alone or _goes_on_openly(view, samples, terms)):
         return Owners()
-    defaults = _default_names(view, samples)
+    runs = _runs_by_name(view, fields)
     if not known:
         await catalog.sync()
     if terms.project and not terms.dry_run:
-        await _settle_doubts(catalog, registry, defaults, terms.project, terms.projects)
-    forecasts = _forecasts_in(view, fields)
-    owners = await _ask_and_choose(catalog.view, registry, summaries, defaults, forecasts, terms)
+        await _settle_doubts(catalog, registry, runs, terms.project, terms.projects)
+    owners = await _ask_and_choose(catalog.view, registry, summaries, runs, terms)
     for run in owners.begins:
         await registry.prepare(run)
     owners.check(catalog.view)
@@ -161,19 +158,12 @@ def opened_by(view: View, fields: list[UploadedField], terms: Terms, owners: Own
 
 
 async def _ask_and_choose(
-    view: View,
-    registry: Registry,
-    summaries: Summaries,
-    defaults: Defaults,
-    forecasts: Forecasts,
-    terms: Terms,
+    view: View, registry: Registry, summaries: Summaries, runs: RunsByName, terms: Terms
 ) -> Owners:
     """Keys that turn out to be open are reserved as such, so that the writer need not ask again."""
-    pairs = ((name, one) for name, own in defaults.items() for one in own)
-    asked = sorted({one for name, one in pairs if _must_ask(view, name, one, terms)})
+    asked = [name for name in _default_names(*runs.values()) if _must_ask(view, name, terms)]
     holders = await registry.owners_elsewhere(asked)
-    holders.starts = await registry.starts_elsewhere(_starts_to_ask_for(view, holders, forecasts))
-    owners = _Chooser(view, terms, holders, summaries).choose(defaults, forecasts)
+    owners = _Chooser(view, terms, holders, summaries).choose(runs)
     why = _why_name_project(view, terms)
     for name, project in owners.by_keys.items() if why else ():
         # A doubt ends by a guess, once no other site turns out to have the run.
@@ -189,9 +179,7 @@ async def _ask_and_choose(
     free = (one for one in asked if not (owners.by_keys[one] or any(holders.projects_of(one))))
     if await registry.reserve([*map(RunName, free)]):
         return owners
-    return _Chooser(view, terms, replace(holders, silent=True), summaries).choose(
-        defaults, forecasts
-    )
+    return _Chooser(view, terms, replace(holders, silent=True), summaries).choose(runs)
 
 
 def _why_name_project(view: View, terms: Terms) -> str | None:
@@ -206,41 +194,25 @@ def _may_be_lost_run(view: View, terms: Terms) -> bool:
     return (is_admins or terms.has_rescued) and not terms.means_open
 
 
-def _default_names(view: View, samples: list[UploadedField]) -> Defaults:
+def _runs_by_name(view: View, fields: list[UploadedField]) -> RunsByName:
     """A grid file has none."""
-    found: defaultdict[str, set[str]] = defaultdict(set)
+    samples = [*{(one.stream, one.variable, one.moment[0]): one for one in fields}.values()]
+    found: RunsByName = {name: set() for name in sorted({one.stream for one in samples})}
     for run, own in by_run(view, samples).items():
-        for stream in {one.stream for one in own}:
-            found[stream].add(run.name)
-    return {name: sorted(found[name]) for name in sorted({one.stream for one in samples})}
+        for name in {one.stream for one in own}:
+            found[name].add(SingleRun(run.name, run.base))
+    return found
 
 
-def _forecasts_in(view: View, fields: list[UploadedField]) -> Forecasts:
-    found: defaultdict[str, set[Run]] = defaultdict(set)
-    samples = {(one.stream, one.variable, one.moment[0]): one for one in fields}
-    for run, own in by_run(view, [*samples.values()]).items():
-        for stream in {one.stream for one in own} if run.base is not None else ():
-            found[stream].add(run)
-    return dict(found)
-
-
-def _starts_to_ask_for(view: View, holders: Holders, forecasts: Forecasts) -> list[Run]:
-    """Those that are new to their stream, in each project that has published any such forecast."""
-    found = set[Run]()
-    for name, run in ((name, run) for name, own in forecasts.items() for run in own):
-        if name not in names_of_start(view, run):
-            projects = {one.project for one in holders.found.get(run.name, ()) if one.published}
-            known = (RunName(run.name, one) for one in view.recorded_owners(run.name))
-            projects.update(one.project for one in known if view.record(one).published)
-            found.update(run._replace(project=project) for project in projects)
-    return sorted(found)
+def _default_names(*runs: set[SingleRun]) -> list[str]:
+    return sorted({run.name for own in runs for run in own})
 
 
 async def _settle_doubts(
-    catalog: Replica, registry: Registry, defaults: Defaults, named: str, own: Projects
+    catalog: Replica, registry: Registry, runs: RunsByName, named: str, own: Projects
 ) -> None:
     """A writer who names the project of steps that were saved in doubt ends that doubt."""
-    for default in sorted({one for names in defaults.values() for one in names}):
+    for default in _default_names(*runs.values()):
         here = catalog.view.project_by_keys(default) or ""
         if doubt.may_become(here, named) and is_member(own, here):
             await registry.prepare(run := RunName(default, named))
@@ -253,17 +225,13 @@ async def _settle_doubts(
 def _goes_on_openly(view: View, samples: list[UploadedField], terms: Terms) -> bool:
     """It goes by the names that saved streams have, since working them out is slow."""
     names = {name for one in samples for name in view.streams_of(one.variable)[0].default_names}
-    return all(_is_meant_open(view, one, terms) and not _is_contested(view, one) for one in names)
+    return not any(_must_ask(view, one, terms) for one in names)
 
 
-def _must_ask(view: View, name: str, default: str, terms: Terms) -> bool:
-    project = view.project_by_keys(default)
-    if project is None:
-        return True
-    if not project:
-        return not _is_meant_open(view, default, terms) or _is_contested(view, default)
-    # A project's next forecast is asked about: it may have been published where it began.
-    return not view.owner_by_name(name)
+def _must_ask(view: View, default: str, terms: Terms) -> bool:
+    if (project := view.project_by_keys(default)) != "":
+        return project is None
+    return not _is_meant_open(view, default, terms) or _is_contested(view, default)
 
 
 def _is_contested(view: View, default: str) -> bool:
@@ -273,7 +241,7 @@ def _is_contested(view: View, default: str) -> bool:
 
 def _is_meant_open(view: View, default: str, terms: Terms) -> bool:
     """Whether this writer can only mean open data by these keys. If not, it may mean a project."""
-    return terms.projects == () or view.format < 3 or view.is_surely_open(default)
+    return terms.projects == () or view.is_surely_open(default)
 
 
 class _Chooser:
@@ -283,19 +251,16 @@ class _Chooser:
         self._view, self._terms, self._holders, self._summaries = view, terms, holders, summaries
         self.owners = Owners(elsewhere=holders.found.keys())
 
-    def choose(self, defaults: Defaults, forecasts: Forecasts) -> Owners:
-        for name, own in defaults.items():
-            self._decide(name, own, self._summaries.owner_of(name), forecasts.get(name, set()))
+    def choose(self, runs: RunsByName) -> Owners:
+        for name, own in runs.items():
+            project = self._project_of(name, defaults := _default_names(own))
+            shown = bool(project) and _is_published(self._view, name, project, own)
+            self.owners.by_name[name] = self._view.owner_by_name(name) or Owner(project, shown)
+            self.owners.by_keys.update(dict.fromkeys(defaults, project))
         return self.owners
 
-    def _decide(
-        self, name: str, defaults: list[str], heard: Owner | None, starts: set[Run]
-    ) -> None:
-        """`heard` is the owner of that name in another site's summary.
-
-        Each of the `starts` of forecasts is a run, and is published by itself.
-        """
-        named = self._view.owner_by_name(name)
+    def _project_of(self, name: str, defaults: list[str]) -> str:
+        named, heard = self._view.owner_by_name(name), self._summaries.owner_of(name)
         here = {
             one for one in (named and named.project, *map(self._here, defaults)) if one is not None
         }
@@ -303,90 +268,13 @@ class _Chooser:
         if heard and not here and not doubt.is_stand_in(heard.project):
             taken.add(heard.project)
         project = _choose(taken, self._terms, name)
-        if project and project not in taken and self._view.format >= 3 and not self._terms.dry_run:
+        if project and project not in taken and not self._terms.dry_run:
             self.owners.begins.extend(RunName(one, project) for one in defaults)
         if defaults and self._may_mean_another(project, defaults):
             if here:
                 raise Unavailable(f"{name!r} {UNSURE}")
             project = doubt.stand_in(self._terms.projects)
-        there = (one for default in defaults for one in self._holders.found.get(default, ()))
-        shown = any(one.project == project and name in one.published for one in there)
-        states = {self._state_of(name, run._replace(project=project)) for run in starts if project}
-        if project and defaults and states <= {"published"}:
-            others = set(defaults) - {run.name for run in starts}
-            shown = shown or all(self._is_published(one, project) for one in others)
-        owner = named or Owner(project, shown or heard == Owner(project, True))
-        if owner.published and "new" in states and not self._was_published(name, defaults, project):
-            if named:
-                raise Conflict(
-                    f"{name!r} is open only since a published forecast went on under it, and would"
-                    " open this one too. Use another name, or publish that name first"
-                )
-            owner = Owner(project, False)
-        private = (self._is_private(name, one, project) for one in defaults)
-        if owner.published and ("private" in states or any(private)):
-            if named:
-                raise Conflict(
-                    f"{name!r} is published at this site, and would open a private run of that"
-                    " name. Publish that run first, or leave it where it is"
-                )
-            owner = Owner(project, False)
-        hidden = (self._is_shown(name, one, project, starts) for one in defaults)
-        if named and not named.published and ("published" in states or any(hidden)):
-            raise Conflict(
-                f"{name!r} holds a private run at this site, and would hide a published run."
-                " Publish the private run first, or save the other under another name"
-            )
-        self.owners.by_name[name] = owner
-        self.owners.by_keys.update(dict.fromkeys(defaults, project))
-
-    def _state_of(self, name: str, start: Run) -> Literal["published", "private", "new"]:
-        """By all the names that the forecast has here, or else by any that it has elsewhere."""
-        view, published = self._view, self._view.record(start.of_record).published
-        if here := names_of_start(view, start):
-            owners = (view.owner_by_name(one) or OPEN for one in ([name] if name in here else here))
-            return "published" if all(one.published for one in owners) else "private"
-        there = self._holders.starts.get(start)
-        if there or (start.base is not None and run_name(start.name, start.base) in published):
-            return "published"
-        return "new" if there is None else "private"
-
-    def _was_published(self, name: str, defaults: list[str], project: str) -> bool:
-        """Whether a writer has published that very name, with whatever is yet to come under it."""
-        kinds = self._view.streams_in(name).of_each_kind()
-        names = {*defaults, *(default for one in kinds for default in one.default_names)}
-        recorded = (self._view.record(RunName(one, project)).published for one in names)
-        return self._view.format < 3 or any(name in own for own in recorded)
-
-    def _is_published(self, default: str, project: str) -> bool:
-        """Whether the run is, under all the names that it has here or else under any elsewhere."""
-        if here := self._view.streams_by_default_name(default).sources:
-            return all((self._view.owner_by_name(source) or OPEN).published for source in here)
-        there = (one for one in self._holders.found.get(default, ()) if one.project == project)
-        record = self._view.record(RunName(default, project))
-        return bool(record.published) or any(one.published for one in there)
-
-    def _is_private(self, name: str, default: str, project: str) -> bool:
-        """Whether a run that is to be saved under another name has begun, and is not published."""
-        if not project or default in (name, name.rpartition("_")[0]):
-            return False
-        record = self._view.record(RunName(default, project))
-        there = [one for one in self._holders.found.get(default, ()) if one.project == project]
-        here = self._view.streams_by_default_name(default).sources
-        is_published = any(one.published for one in there) or any(
-            (self._view.owner_by_name(source) or OPEN).published for source in here
-        )
-        return bool(record.sites or there or here) and not (record.published or is_published)
-
-    def _is_shown(self, name: str, default: str, project: str, starts: set[Run]) -> bool:
-        """Whether published keys are new to the name here. A forecast's go by that name alone."""
-        if not project or name in self._view.streams_by_default_name(default).sources:
-            return False
-        if all(one.name != default for one in starts) and self._is_published(default, project):
-            return True
-        there = (one for one in self._holders.found.get(default, ()) if one.project == project)
-        record = self._view.record(RunName(default, project))
-        return name in record.published or any(name in one.published for one in there)
+        return project
 
     def _here(self, default: str) -> str | None:
         return self.owners.by_keys.get(default, self._view.project_by_keys(default))
@@ -414,6 +302,26 @@ class _Chooser:
         if projects is None and not (view.projects_known or self._holders.unacquainted):
             return False
         return not all(_is_meant_open(view, one, self._terms) for one in defaults)
+
+
+def _is_published(view: View, name: str, project: str, runs: set[SingleRun]) -> bool:
+    """Whether the runs are. Raises Conflict if the name would gain runs of the other kind."""
+    published = {run for run in runs if view.is_published(project, run)}
+    is_open = named.published if (named := view.owner_by_name(name)) else bool(published)
+    unfit = runs - published if is_open else published
+    if unfit and named and (not is_open or view.format < 5):
+        unfit = {run for run in unfit if name not in view.names_of(project, run)}
+    if unfit and is_open:
+        raise Conflict(
+            f"{name!r} is published, and would open a private run, {min(map(str, unfit))!r}."
+            " Save that under another name, or publish it first"
+        )
+    if unfit:
+        raise Conflict(
+            f"{name!r} holds a private run at this site, and would hide a published run."
+            " Publish the private run first, or save the other under another name"
+        )
+    return is_open
 
 
 def _choose(projects: set[str], terms: Terms, name: str) -> str:

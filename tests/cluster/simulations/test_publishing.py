@@ -1,0 +1,71 @@
+"""A run is published whole, whatever its names, and no other run is published with it."""
+
+import pytest
+
+import cubelake
+from tests.lake import Simulation, eventually
+
+
+@pytest.fixture
+def lake(shared_cluster):
+    return shared_cluster.connect("orca")
+
+
+def outsider_of(lake):
+    return lake.with_token(lake.issue_token("outsider", "read")["token"])
+
+
+def seen(reader, run):
+    """Returns how many days of the run the reader gets, and whether they are called whole."""
+    answer = reader.download({"expver": run.expver, "param": "2t", "date": "all"}, partial=True)
+    return len(answer.messages()), bool(answer) and not answer.partial
+
+
+def test_a_run_opens_under_all_its_names_at_all_sites(lake):
+    run = Simulation("u001")
+    lake.ingest(run.steps([0, 1]), project="p1", stream="u001-early")
+    lake.ingest(run.steps([2, 3]), "lynx", stream="u001-late")
+    assert lake.publish("u001-early").simulations == ["u001-early", "u001-late"]
+    assert seen(outsider_of(lake), run) == (4, True)
+
+
+def test_a_run_that_shares_a_name_is_published_only_with_the_other(lake):
+    run, other, outsider = Simulation("u002"), Simulation("u003"), outsider_of(lake)
+    lake.ingest(run.steps([0]), project="p1", stream="u002-alone")
+    lake.ingest([*run.steps([1]), *other.steps([1])], "lynx", project="p1", stream="u002-shared")
+    with pytest.raises(cubelake.Conflict, match="u002-alone, u002-shared"):
+        lake.publish("u002-alone")
+    assert seen(outsider, run) == seen(outsider, other) == (0, False)
+    lake.publish({"source": ["u002-alone", "u002-shared"]})
+    assert (seen(outsider, run), seen(outsider, other)) == ((2, True), (1, True))
+
+
+def test_new_keys_are_not_published_by_their_name(lake):
+    run, new = Simulation("u004"), Simulation("u005")
+    lake.ingest(run.steps([0]), project="p1", stream="u004-name")
+    lake.publish("u004-name")
+    for fields, name in (
+        (new.steps([1]), "u004-name"),
+        ([*run.steps([1]), *new.steps([1])], "u004-unused"),
+    ):
+        with pytest.raises(cubelake.Conflict, match="would open a private run"):
+            lake.ingest(fields, project="p1", stream=name)
+    assert seen(lake, new) == (0, False)
+
+
+def test_a_part_that_was_saved_beside_a_private_run_behind_a_cut_is_missed(make_cluster):
+    cluster = make_cluster(sites=["orca", "lynx"], nodes=1, copies=1)
+    orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
+    run, other, outsider = Simulation("u006"), Simulation("u007"), outsider_of(orca)
+    eventually(lambda: all(link["up"] for link in orca.status()["links"]))
+    orca.ingest(run.steps([0, 1]), project="p1", stream="early")
+    cluster.links.cut("orca", "lynx")
+    orca.publish("early", "orca")
+    lynx.ingest([*run.steps([2]), *other.steps([2])], project="p1", stream="late")
+    cluster.links.heal("orca", "lynx")
+    eventually(lambda: seen(orca, run) == (3, True))
+    assert (seen(outsider, run), seen(outsider, other)) == ((2, False), (0, False))
+    with pytest.raises(cubelake.Incomplete, match="has not opened all of it"):
+        outsider.download({"expver": run.expver, "date": "all"})
+    orca.publish("late")
+    assert seen(outsider, run) == (3, True)
