@@ -25,15 +25,6 @@ def test_a_request_goes_on_working_when_its_keys_come_on_another_grid(lake):
     assert not isinstance(outcome(lambda: lake.extract(request)), cubelake.BadRequest)
 
 
-@known_to_fail(
-    "a period's stated end is believed, though the tool that set the date left it behind"
-)
-def test_a_message_that_was_given_another_date_has_its_period_moved():
-    keys = {"productDefinitionTemplateNumber": 8, "typeOfStatisticalProcessing": 1}
-    later = gribs.changed(gribs.message(keys | {"stepRange": "48-72"}), {"dataDate": 20200102})
-    assert "endoffset" not in grib.describe(later).variable.key
-
-
 @known_to_fail("without MARS keys, an analysis and a forecast's step 0 get one key")
 def test_an_analysis_and_step_0_have_keys_of_their_own():
     both = (gribs.message({"typeOfGeneratingProcess": kind}, mars=False) for kind in (0, 2))

@@ -1,5 +1,8 @@
+import bz2
 import gzip
+import io
 import os
+import tarfile
 
 import eccodes
 import numpy as np
@@ -22,17 +25,70 @@ def split(content, chunk=None):
 
 @pytest.mark.parametrize("chunk", [1, 2, 3, 7, 15, 16, 17, 500, None])
 def test_any_chunking_gives_the_same_messages(chunk):
-    content = (
-        b"GRIB2 data\n****0000077771****\n" + ONE + bytes(50) + gribs.bulletin(TWO) + TWO + ONE
-    )
+    content = b"****0000077771****\n" + ONE + bytes(50) + gribs.bulletin(TWO) + TWO + ONE
     assert split(content, chunk) == [ONE, TWO, TWO, ONE]
 
 
-def test_fortran_record_markers_are_skipped():
+@pytest.mark.parametrize("order", ["little", "big"])
+@pytest.mark.parametrize("width", [4, 8])
+def test_fortran_record_markers_are_skipped(order, width):
     def record(message):
-        return len(message).to_bytes(4, "little") + message + len(message).to_bytes(4, "little")
+        return len(message).to_bytes(width, order) + message + len(message).to_bytes(width, order)
 
-    assert split(record(ONE) + record(TWO)) == [ONE, TWO]
+    for padding in map(bytes, range(300)):
+        assert split(record(ONE + padding) + record(TWO + padding)) == [ONE, TWO]
+
+
+@pytest.mark.parametrize("chunk", [7, None])
+@pytest.mark.parametrize(
+    ("stray", "cause"),
+    [
+        (b'<?xml version="1.0"?><Error>Busy</Error>', "HTML or XML"),
+        (b'{"error": "too many requests"}', "too many requests"),
+        (b"404\n", "404"),
+        (b"No GRIB file here\n", "No GRIB file"),
+        (bz2.compress(TWO), "bzip2"),
+        (bytes(9000) + b"Bad Gateway" + bytes(9000), "Bad Gateway"),
+    ],
+    ids=["xml", "json", "status", "text", "bzip2", "within padding"],
+)
+def test_what_may_stand_for_a_message_is_refused_by_its_offset(stray, cause, chunk):
+    for before, after in (ONE, TWO), (ONE, b""), (b"", TWO):
+        with pytest.raises(BadGrib, match=f"at byte {len(before)}: .*{cause}"):
+            split(before + stray + after, chunk)
+
+
+def tar(files, kind=tarfile.PAX_FORMAT):
+    with tarfile.open(fileobj=(content := io.BytesIO()), mode="w", format=kind) as archive:
+        for name, own in files.items():
+            (member := tarfile.TarInfo(name)).size = len(own)
+            archive.addfile(member, io.BytesIO(own))
+    return content.getvalue()
+
+
+@pytest.mark.parametrize("chunk", [1, 511, 513, None])
+@pytest.mark.parametrize("kind", [tarfile.PAX_FORMAT, tarfile.GNU_FORMAT])
+def test_a_tar_gives_its_messages_and_tells_of_its_notes(kind, chunk, caplog):
+    files = {"./a.grib": ONE, "._a.grib": b"\0\5\26\7", "README": b"Hello", "b" * 200: TWO + ONE}
+    assert split(content := tar(files, kind), chunk) == [ONE, TWO, ONE]
+    assert [content[at : at + length] for at, length, _ in locate(content)] == [ONE, TWO, ONE]
+    assert "left out README" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        (tar({"a.grib.bz2": bz2.compress(ONE), "b.grib": TWO}), "bzip2"),
+        (tar({"a.grib": ONE, "b.grib.gz": gzip.compress(TWO)}), "gzip"),
+        (tar({"a.grib": ONE, "b.grib": b""}), "b.grib in the tar archive is empty"),
+        (tar({"a.grib": ONE, "b.txt": TWO}), "b.txt holds GRIB"),
+        (tar({"a.grib": ONE + TWO})[: 512 + len(ONE)], "cut short"),
+    ],
+    ids=["bzip2", "gzip", "empty", "misnamed", "cut"],
+)
+def test_no_member_of_a_tar_is_lost(content, cause):
+    with pytest.raises(BadGrib, match=cause):
+        split(content)
 
 
 def test_a_reused_buffer_does_not_change_earlier_messages():
@@ -48,7 +104,7 @@ def test_whole_messages_are_views_of_the_chunk():
 
 
 def test_locate_gives_offsets_in_the_file(tmp_path):
-    content = b"header\n" + ONE + bytes(5 << 20) + TWO  # more than one read
+    content = gribs.bulletin(ONE) + bytes(5 << 20) + TWO  # more than one read
     (tmp_path / "a").write_bytes(content)
     spans = [content[at : at + length] for at, length, _ in locate(tmp_path / "a")]
     assert spans == list(scan(tmp_path / "a")) == [ONE, TWO]

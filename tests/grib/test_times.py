@@ -7,6 +7,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from cubelake.errors import BadGrib
 from cubelake.grib import decode, describe
 from cubelake.grib.messages.sections import only_field
 from cubelake.grib.naming.keys import read_identity
@@ -28,7 +29,7 @@ PARTS = "year", "month", "day", "hour", "minute", "second"
 
 def dated(message):
     """The valid time and period, which must be the same through the cache and without it."""
-    header, reading = describe(message), read_identity(only_field(message))
+    header, reading = describe(message, {"endoffset": "stated"}), read_identity(only_field(message))
     assert header.variable == reading.variable
     assert (header.base, header.lead) == (reading.timing.base, reading.timing.lead)
     dating = meaning_of(header.variable).dating
@@ -228,3 +229,24 @@ def test_a_numbered_grid_is_as_large_as_its_data(number, cells):
     header = describe(message)
     assert (header.grid.kind, header.packing.cells) == ("predefined", cells)
     assert np.array_equal(decode(message), np.arange(cells))
+
+
+@pytest.mark.parametrize("change", [{"dataDate": 20200102}, {"dataDate": 20191230}, {"hour": 6}])
+def test_a_total_that_was_given_another_date_is_refused_until_its_writer_chooses(change):
+    keys = {"productDefinitionTemplateNumber": 8, "typeOfStatisticalProcessing": 1}
+    original = gribs.message(keys | {"stepRange": "48-72"})
+    moved, variable = gribs.changed(original, change), describe(original).variable
+    for _ in "read", "recalled":
+        with pytest.raises(BadGrib, match=r"endoffset=steps.*endoffset=stated"):
+            describe(moved)
+    assert describe(moved, {"endoffset": "steps"}).variable == variable
+    assert describe(original, {"endoffset": "stated"}).variable == variable
+    assert dated(moved)[0] == datetime(2020, 1, 4)
+
+
+def test_an_end_that_differs_by_convention_needs_no_choice():
+    run = starting(datetime(2020, 1, 1))
+    ndfd = {"centre": 8} | step(8, 26, 1) | run | lasting(12, 1) | ending(datetime(2020, 1, 2, 2))
+    month = step(8, 0, 1) | run | lasting(1, MONTH, 0, 1) | ending(datetime(2020, 1, 31, 18))
+    for keys, offset in (ndfd, "-12h"), (month, "-6h"):
+        assert describe(gribs.message(keys, mars=False)).variable.key["endoffset"] == offset

@@ -16,10 +16,15 @@ from cubelake.client.net.gateways import Endpoints, Recipe, target
 from cubelake.client.net.tokens import checked_token
 from cubelake.client.progress import Progress, reporting
 from cubelake.client.read.assembly import assemble
-from cubelake.client.read.download import Download, GribBytes, download_bytes, download_file
+from cubelake.client.read.download import (
+    Download,
+    GribBytes,
+    download_bytes,
+    download_file,
+    save_download,
+)
 from cubelake.client.read.listing import Keys
 from cubelake.client.read.subscription import Interest, Subscription
-from cubelake.client.resources.files import drafting
 from cubelake.client.result import Result
 from cubelake.client.results.regions import SentQuery
 from cubelake.client.write.affinity import Affinity
@@ -188,8 +193,9 @@ class Lake:
             if path is None:
                 return ask(lambda got: download_bytes(got, report))
             file = Path(path).expanduser()
-            with drafting(file) as draft:
-                return ask(lambda got: download_file(got, file, draft, report))
+            return save_download(
+                file, lambda draft: ask(lambda got: download_file(got, file, draft, report))
+            )
 
     def cost(
         self,

@@ -4,7 +4,15 @@ from cubelake.grib.codes import decode
 from cubelake.grib.messages.files import is_compressed
 from cubelake.grib.messages.sections import MAX_MESSAGE_BYTES
 from cubelake.grib.messages.splitting import Splitter, locate, scan
-from cubelake.grib.naming.headers import describe, glance, identify, packing_of, peek, recognize
+from cubelake.grib.naming.headers import (
+    describe,
+    describe_stored,
+    glance,
+    identify,
+    packing_of,
+    peek,
+    recognize,
+)
 from cubelake.grib.values.validation import validate
 from cubelake.model.arrays import Buffer
 
@@ -14,6 +22,7 @@ __all__ = [
     "Splitter",
     "decode",
     "describe",
+    "describe_stored",
     "glance",
     "identify",
     "is_compressed",

@@ -11,6 +11,8 @@ import numpy as np
 import xxhash
 
 from cubelake import grib, kernel
+from cubelake.grib.messages.sections import only_field
+from cubelake.grib.values.packing import check_reference
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.field import Packing
 from cubelake.model.slices import COLUMN, COUNT, POSITION, STRIDE
@@ -64,6 +66,7 @@ def index_field(
     message: Buffer, packing: Packing, site_format: int, is_decoded: bool = False
 ) -> tuple[bytes, FieldSummary]:
     """Raises BadGrib unless its values can be read. `is_decoded`: it has passed `grib.validate`."""
+    check_reference(only_field(message))
     if packing.kind == "other" and not is_decoded:
         grib.validate(message)
     index = index_of(message, packing, site_format)

@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from cubelake.client.inputs.units import Dimension, factor_of
 from cubelake.errors import BadRequest
 from cubelake.geometry.grids.unstructured import checked_columns
 from cubelake.geometry.sphere import to_vectors
@@ -84,9 +85,10 @@ def _pick(variables: Mapping[str, Any], grid: GridSpec) -> list[Floats]:
         return bool(layout[2]) and {*layout[2]} <= variables.keys()
 
     best = max(present, key=lambda own: (variables[own[0]].size == grid.size, has_areas(own)))
-    columns = [_numbers(variables[name]) for name in best[:2]]
+    columns = [_numbers(variables, name, "angle") for name in best[:2]]
     if has_areas(best):
-        columns.append(np.prod([_numbers(variables[name]) for name in best[2]], axis=0))
+        each: Dimension = "area" if len(best[2]) == 1 else "length"
+        columns.append(np.prod([_numbers(variables, name, each) for name in best[2]], axis=0))
         if best[0].startswith("gphi") and len(shape := variables[best[0]].shape) > 1:
             columns[2][_nemo_halo(columns[0], columns[1], shape[-1])] = 0
     return columns
@@ -104,10 +106,7 @@ def _nemo_halo(latitude: Floats, longitude: Floats, width: int) -> Flags:
     return halo.ravel()
 
 
-def _numbers(variable: Any) -> Floats:
+def _numbers(variables: Mapping[str, Any], name: str, dimension: Dimension) -> Floats:
     """In degrees, metres or square metres."""
-    units = str(getattr(variable, "units", "")).lower()
-    values = np.ma.filled(variable[:].astype(np.float64), np.nan).ravel()
-    if units.startswith("rad"):
-        return np.degrees(values)
-    return values * (1e6 if "2" in units else 1e3) if units.startswith("km") else values
+    factor = factor_of(str(getattr(variables[name], "units", "")), dimension, name)
+    return np.ma.filled(variables[name][:].astype(np.float64), np.nan).ravel() * factor

@@ -86,8 +86,8 @@ def _parts_of(archive: zipfile.ZipFile, layer: str | None, path: Path) -> Part:
 
 def _read(part: Part, path: Path) -> Layer:
     content = part(".shp") or b""
-    # The header counts 16-bit words. pyshp would only warn, and read a basin without its end.
-    if content[:4] != _MAGIC or 2 * int.from_bytes(content[24:28]) > len(content):
+    # pyshp would only warn, and read a basin without its end.
+    if content[:4] != _MAGIC or _stated_bytes(content) > len(content):
         raise BadRequest(f"{path} is cut short, or is no shapefile")
     table, page = part(".dbf") or b"", part(".cpg") or b""
     shapes = _live_shapes(content, part(".shx"), table)
@@ -119,16 +119,33 @@ def _read(part: Part, path: Path) -> Layer:
 def _live_shapes(content: bytes, index: bytes | None, table: bytes) -> list[Any]:
     """An editor leaves old shapes in the file: the .shx passes them by, or the .dbf marks them."""
     if index:  # pyshp wants the records in order, and end to end.
-        words = struct.iter_unpack(">II", index[_HEADER_BYTES:])
-        body = b"".join(content[2 * start : 2 * (start + size) + 8] for start, size in words)
+        body = b"".join(_indexed_records(content, index))
         length = ((_HEADER_BYTES + len(body)) // 2).to_bytes(4)
         content = content[:24] + length + content[28:_HEADER_BYTES] + body
     shapes = shapefile.Reader(shp=io.BytesIO(content)).shapes()
     if not table:
         return shapes
-    first, size = struct.unpack_from("<HH", table, 8)  # where its records begin, and their size
+    records, first, size = struct.unpack_from("<IHH", table, 4)
+    if len(shapes) < records:
+        raise ValueError(f"it has {len(shapes)} shapes and {records} records")
     marks = table[first::size]
     return [shape for row, shape in enumerate(shapes) if marks[row : row + 1] != _DELETED]
+
+
+def _indexed_records(content: bytes, index: bytes) -> list[bytes]:
+    """Raises ValueError unless the .shx lists every shape of this .shp."""
+    words = struct.iter_unpack(">II", index[_HEADER_BYTES:])
+    spans = [(2 * start, 2 * (start + size) + 8) for start, size in words]
+    end = max((stop for _, stop in spans), default=_HEADER_BYTES)
+    # A record begins with its number, and an old shape has that of one which is listed.
+    next_number = int.from_bytes(content[end : min(end + 4, _stated_bytes(content))])
+    if _stated_bytes(index) > len(index) or end > len(content) or next_number > len(spans):
+        raise ValueError("its .shx is cut short, or is that of another .shp; copy it again")
+    return [content[start:stop] for start, stop in spans]
+
+
+def _stated_bytes(content: bytes) -> int:
+    return 2 * int.from_bytes(content[24:28])
 
 
 def _encoding(page: bytes, language_driver: int, path: Path) -> str:

@@ -2,6 +2,7 @@
 
 import io
 import os
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import BinaryIO
@@ -10,6 +11,7 @@ import numpy as np
 
 from cubelake.client.progress import Progress
 from cubelake.client.read.frames import ByteSource, FrameReader
+from cubelake.client.resources.files import drafting
 from cubelake.client.results.ledger import Ledger
 from cubelake.client.results.series import merge
 from cubelake.errors import CubelakeError, Missing
@@ -19,6 +21,7 @@ from cubelake.protocol.answer import End, Messages, SiteResult
 
 OFFSET, LENGTH = range(2)  # of each message in the spool
 COPY_BYTES = 4 << 20
+MISSING_SUFFIX = ".missing.txt"
 
 
 @dataclass(frozen=True)
@@ -65,6 +68,21 @@ def download_bytes(source: ByteSource, progress: Progress | None) -> GribBytes:
     grib.lengths = places[:, LENGTH].tolist()
     grib.missing, grib.snapshot, grib.inferred = end.missing, end.snapshot, end.inferred
     return grib
+
+
+def save_download(path: Path, write: Callable[[Path], Download]) -> Download:
+    """`write` fills a draft. GRIB has no place for a mark, so what it lacks is listed beside it.
+
+    A partial file never stands without its list, and a whole one takes an earlier list away.
+    """
+    beside = path.with_name(path.name + MISSING_SUFFIX)
+    with drafting(path) as draft:
+        if (download := write(draft)).missing:
+            with drafting(beside) as listing:
+                listing.write_text("".join(f"{entry}\n" for entry in download.missing), "utf-8")
+    if not download.missing and os.path.isfile(beside):
+        beside.unlink()
+    return download
 
 
 def download_file(

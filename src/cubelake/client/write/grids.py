@@ -28,7 +28,7 @@ def add_grid(
     fields: dict[str, list[bytes]] = {}
     for source in sources:
         for message in grib.scan(source):
-            grid = grib.describe(message).grid
+            grid = grib.describe_stored(message).grid
             if needs_coordinates(grid) and grid.name not in fields:
                 fields[grid.name] = gridfields.to_fields(message, read_grid_file(path, grid))
     if not fields:

@@ -129,7 +129,7 @@ def _from_whole_fields(
     new_grid = NewGrid(target, cells, box)
     index = np.arange(target.size) if cells is None else cells.index
     for original in grib.scan(originals):
-        header = grib.describe(original)
+        header = grib.describe_stored(original)
         check_suits(header.variable, how)
         coordinates = placed(header.grid.name) if needs_coordinates(header.grid) else None
         source, stored = grids.get(header.grid, coordinates), grib.decode(original)[None]

@@ -17,12 +17,12 @@ _log = logging.getLogger(__name__)
 
 _SIDECARS = (".idx", ".index")  # what GRIB readers leave beside the files of a folder
 # By name, since a failed download that is called t2m.grib must be refused, not left out.
-_NOTES = re.compile(
+NOTES = re.compile(
     r"(?i)(read_?me|licen[cs]e|copying|notice|changelog|citation|manifest|(md5|sha\d+|check)sums?)"
     r"(\.html?)?|thumbs\.db|desktop\.ini"
     r"|.*\.(md|rst|txt|pdf|log|md5|sha\d+|json|geojson|ya?ml|csv|ctl|sh|py|ipynb|png|jpg)"
 )
-_MESSAGE = re.compile(rb"GRIB...[\x01\x02]", re.S)
+MESSAGE = re.compile(rb"GRIB...[\x01\x02]", re.S)
 _HEAD_BYTES = 1 << 16
 # zipfile raises RuntimeError for a password, and for a method of compression that it lacks.
 _DAMAGE = (zipfile.BadZipFile, zlib.error, lzma.LZMAError, EOFError, RuntimeError)
@@ -34,10 +34,10 @@ def is_hidden(path: PurePath) -> bool:
 
 def is_a_note(path: PurePath, opened: Callable[[], IO[bytes]]) -> bool:
     """Whether the file is a README, a checksum or the like. The user is told if it is."""
-    if not _NOTES.fullmatch(path.name):
+    if not NOTES.fullmatch(path.name):
         return False
     with opened() as file:
-        if _MESSAGE.search(file.read(_HEAD_BYTES)):
+        if MESSAGE.search(file.read(_HEAD_BYTES)):
             return False
     _log.warning("left out %s, which is not GRIB", path)
     return True

@@ -3,10 +3,13 @@
 import os
 import re
 from collections.abc import Iterator
+from contextlib import contextmanager
 
 from cubelake.errors import BadGrib
-from cubelake.grib.messages.files import READ_BYTES, files_within
-from cubelake.grib.messages.sections import END, message_length, standalone
+from cubelake.grib.messages.files import files_within
+from cubelake.grib.messages.gaps import Gap, other_format
+from cubelake.grib.messages.sections import message_length, standalone
+from cubelake.grib.messages.tarfiles import TarFilter
 from cubelake.host import buffers
 from cubelake.model.arrays import Buffer
 
@@ -14,46 +17,7 @@ Source = str | os.PathLike[str] | Buffer
 
 # "GRIB" followed by four characters of text is a word in a bulletin header, not a message.
 _INDICATOR = re.compile(rb"GRIB(?![\t\n\r -~]{4})|G(?:RI?)?\Z")
-_OTHER_FORMATS = {
-    rb"\x1f\x8b\x08": "gzip data (decompress it, or ingest it as a file named *.gz)",
-    rb"BZh[1-9]1AY": "bzip2 data (decompress it, or ingest it as a file named *.bz2)",
-    rb"\xfd7zXZ": "xz data (decompress it, or ingest it as a file named *.xz)",
-    rb"\x28\xb5\x2f\xfd": "Zstandard data (decompress it, or ingest it as a file named *.zst)",
-    rb"PK\x03\x04": "a zip archive (unpack it, or ingest it as a file named *.zip)",
-    rb"CDF[\x01\x02\x05]": "NetCDF",
-    rb"\x89HDF": "NetCDF-4 or HDF5",
-    rb"BUFR": "BUFR",
-    rb"(?i)\s*<(!doc|html|head|\?xml)": "HTML or XML (a failed download?)",
-    rb"version https": "a Git LFS pointer",
-}
-_LOST_START = "a message's end has no 'GRIB' before it: its start is damaged"
 _SIGNATURE_BYTES = 16
-_FILLER = bytes(range(0x20, 0x7F)) + b"\0\x01\x03\t\n\r"
-
-
-class _Gap:
-    """The bytes between two messages: padding, bulletin headers or record markers.
-
-    Binary bytes and then a '7777' are none of those. They are a message that lost its start.
-    """
-
-    MARKER_BYTES = 8  # two Fortran record markers
-
-    def __init__(self) -> None:
-        self.length = 0
-        self.holds_an_end = False
-        self._binary = 0
-        self._tail = b""
-
-    def skip(self, skipped: memoryview) -> None:
-        self.length += len(skipped)
-        for at in range(0, len(skipped), READ_BYTES):
-            piece = bytes(skipped[at : at + READ_BYTES])
-            before, found, _ = (self._tail + piece).rpartition(END)
-            binary_before = self._binary + len(before[len(self._tail) :].translate(None, _FILLER))
-            self.holds_an_end |= bool(found) and binary_before > self.MARKER_BYTES
-            self._binary += len(piece.translate(None, _FILLER))
-            self._tail = (self._tail + piece)[-3:]
 
 
 class Splitter:
@@ -69,7 +33,8 @@ class Splitter:
         self._fed = 0
         self._found = 0
         self._offset = 0  # of the message or gap being read
-        self._gap = _Gap()
+        self._tar = TarFilter()
+        self._gap = Gap()
         self._head = b""  # a message's first bytes, while they do not tell its length
         self._body: memoryview | None = None
         self._filled = 0
@@ -79,28 +44,30 @@ class Splitter:
 
     def messages(self, chunk: Buffer) -> Iterator[tuple[int, int, list[Buffer]]]:
         """The offset, length and fields of each message that `chunk` completes."""
-        view = memoryview(chunk).cast("B")
-        try:
-            self._refuse_other_formats(view)
-            for message in self._cut(view):
-                fields = standalone(message)
-                yield self._offset, len(message), fields
-                self._found += 1
-                self._offset += len(message)
-                self._gap = _Gap()
-        except BadGrib as error:
-            raise self._error(f"at byte {self._offset}: {error}") from None
+        with self._placing_errors():
+            for view in self._tar.feed(memoryview(chunk).cast("B")):
+                for message in self._cut(view):
+                    fields = standalone(message)
+                    yield self._offset, len(message), fields
+                    self._found += 1
+                    self._offset += len(message)
+                    self._gap = Gap(len(message))
 
     def finish(self) -> None:
+        with self._placing_errors():
+            list(self._cut(self._tar.finish()))
         if self._body is not None:
             had = f"after {self._filled} of its {len(self._body)} bytes"
             raise self._error(f"at byte {self._offset}: the message is cut {had}")
+        if len(self._head) < len(b"GRIB"):  # A record marker may end in a G.
+            self._gap.extend(memoryview(self._head))
+            self._head = self._head if self._gap.fault() else b""
         if self._head and (self._found or len(self._head) == self._fed or len(self._head) >= 4):
             start = self._fed - len(self._head)
             raise self._error(f"at byte {start}: the message is cut inside its header")
-        if self._gap.holds_an_end and self._found:
+        if self._found and (fault := self._gap.fault()):
             raise self._error(
-                f"at byte {self._offset}: {_LOST_START}. If you know that these last"
+                f"at byte {self._offset}: {fault}. If you know that these last"
                 f" {self._gap.length} bytes are only left over from an older file, cut them off"
                 f" with `head -c {self._offset}`"
             )
@@ -110,6 +77,7 @@ class Splitter:
             )
 
     def _cut(self, view: memoryview) -> Iterator[Buffer]:
+        self._refuse_other_formats(view)
         self._fed += len(view)
         if self._head:
             view, self._head = memoryview(self._head + view), b""
@@ -126,16 +94,16 @@ class Splitter:
             match = _INDICATOR.search(view)
             start = match.start() if match else len(view)
             if start:
-                self._gap.skip(view[:start])
+                self._gap.extend(view[:start])
                 view = view[start:]
-            if len(view) >= 16 and self._gap.holds_an_end:
-                raise BadGrib(_LOST_START)
-            if len(view) >= 16:
-                self._offset = self._fed - len(view)
+            gap_at, self._offset = self._offset, self._fed - len(view)
             length = message_length(view)
             if length is None:
-                self._head = bytes(view)
+                self._head, self._offset = bytes(view), gap_at
                 return
+            if fault := self._gap.fault(length):
+                self._offset = gap_at
+                raise BadGrib(f"{fault}. If no field is missing there, `grib_copy` removes them")
             if length <= len(view) and view.readonly:
                 yield view[:length]
                 view = view[length:]
@@ -146,9 +114,15 @@ class Splitter:
     def _refuse_other_formats(self, view: memoryview) -> None:
         if len(self._opening) < _SIGNATURE_BYTES:
             self._opening += bytes(view[: _SIGNATURE_BYTES - len(self._opening)])
-            for signature, name in _OTHER_FORMATS.items():
-                if not self._opening.startswith(b"GRIB") and re.match(signature, self._opening):
-                    raise BadGrib(f"not GRIB but {name}")
+            if name := other_format(self._opening):
+                raise BadGrib(f"not GRIB but {name}")
+
+    @contextmanager
+    def _placing_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except BadGrib as error:
+            raise self._error(f"at byte {self._offset}: {error}") from None
 
     def _error(self, cause: str) -> BadGrib:
         return BadGrib(f"{self._name}: {cause}" if self._name else cause)

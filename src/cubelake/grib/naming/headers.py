@@ -10,7 +10,7 @@ from cubelake.errors import BadGrib
 from cubelake.grib.isolation import Children
 from cubelake.grib.messages.sections import Sections, only_field, without_values
 from cubelake.grib.naming.keys import HeaderKeys, read_identity, read_time_only
-from cubelake.grib.naming.overrides import Overrides
+from cubelake.grib.naming.overrides import AS_STATED, BY_STEPS, Overrides
 from cubelake.grib.naming.streams import is_operational_forecast, run_name, simulation_name
 from cubelake.grib.naming.time_octets import TimeOctets
 from cubelake.grib.naming.times import base_of
@@ -39,6 +39,7 @@ class _Series(NamedTuple):
     lead_after_start: int | None  # None without a step axis
     own_axes: tuple[str, ...]  # before the overrides
     follows_clock: bool  # False if only ecCodes can tell the key at another time
+    has_two_ends: bool  # and its writer has not said which holds
 
     def at(self, base: int, lead: int) -> "_Named":
         if self.overrides.times:
@@ -83,6 +84,10 @@ class HeaderCache:
         """The key, grid and packing of a message that holds one field."""
         field = only_field(message)
         return _header(field, self._identify(field, _pairs(overrides)))
+
+    def describe_stored(self, message: Buffer) -> FieldHeader:
+        """As `describe`, for a message that the lake has accepted already."""
+        return self.describe(message, {"endoffset": AS_STATED})
 
     def identify(self, header: Buffer) -> tuple[Variable, GridSpec]:
         """Of a message that may lack its values."""
@@ -144,6 +149,8 @@ class HeaderCache:
             lead_after_start=reading.timing.lead - clock.start if "step" in axes else None,
             own_axes=axes,
             follows_clock=follows_clock,
+            has_two_ends=reading.timing.is_contradicted
+            and "endoffset" in variable.key.keys() - overrides.keys.keys(),
         )
         self._keep(self._series, (clock.signature, layout.step_at, pairs), series)
         self._keep(self._layouts, _shape(field), layout)
@@ -200,6 +207,13 @@ def _pairs(overrides: Mapping[str, Any]) -> Pairs:
 
 def _header(field: Sections, named: _Named) -> FieldHeader:
     series, stream, base, lead = named
+    if series.has_two_ends:
+        raise BadGrib(
+            f"{series.variable.short_name} states an end of its period that lies"
+            f" {series.variable.key['endoffset']} from where its date and steps put it. If a tool"
+            f" has changed those, ingest it with `--set endoffset={BY_STEPS}`. If the stated end"
+            f" is right, use `--set endoffset={AS_STATED}`"
+        )
     packing = read_packing(field, series.grid.size)
     return FieldHeader(series.variable, base, lead, stream, series.grid, packing)
 
@@ -243,6 +257,7 @@ def _follows_clock(field: Sections, reading: HeaderKeys) -> bool:
 
 _shared = HeaderCache()
 describe = _shared.describe
+describe_stored = _shared.describe_stored
 glance = _shared.glance
 identify = _shared.identify
 peek = _shared.peek

@@ -20,6 +20,9 @@ from cubelake.query.parse.spelling import (
     canonical_value,
 )
 
+# As values of `endoffset`, these say which holds where a period's steps and stated end differ.
+BY_STEPS, AS_STATED = "steps", "stated"
+
 _NAME = re.compile(r"[a-z][a-z0-9_]{0,63}")
 _VALUE = re.compile(r"[^/,=\x00-\x1f\x7f]{1,128}")
 
@@ -48,6 +51,10 @@ class Overrides(NamedTuple):
 
     def variable(self, variable: Variable) -> Variable:
         key, axes = variable.key | self.keys, {*variable.axes, *self.times}
+        if key.get("endoffset") in (BY_STEPS, AS_STATED):
+            stated = variable.key.get("endoffset")
+            if key.pop("endoffset") == AS_STATED and stated:
+                key["endoffset"] = stated
         if "date" in self.times:
             key.pop("climdate", None)
         if "date" in axes:

@@ -20,6 +20,7 @@ from cubelake.model.moments import DAY, TIME_AXES, Moments
 from cubelake.query.parse.spelling import EPOCH_DAY, timespan_text
 
 _FURTHEST_END = 7 * DAY  # beyond a period's own length
+_NDFD = 8  # The US National Weather Service's steps name either end of a period.
 
 
 class TimeKeys(NamedTuple):
@@ -29,6 +30,7 @@ class TimeKeys(NamedTuple):
     keys: dict[str, str]  # what belongs to the variable: `timespan`, `climdate` and `startoffset`
     across_runs: bool  # the period starts at the step, where others end
     stated_end: int | None  # of the period
+    is_contradicted: bool = False  # The steps give another end, and either may be the true one.
 
 
 def _timestamp(
@@ -103,7 +105,9 @@ def _dated(handle: Handle, steps: Steps, mars: dict[str, str], own: tuple[int, .
         return timing
     if set(axes) == {"date", "time", "step"} and "hdate" not in mars:
         keys |= _start_offset(handle, steps, reference, timing)
-    return timing._replace(keys=keys, stated_end=_stated_end(handle, steps, reference))
+    end = _stated_end(handle, steps, reference)
+    is_contradicted = end is not None and _contradicts_steps(handle, steps, end - reference)
+    return timing._replace(keys=keys, stated_end=end, is_contradicted=is_contradicted)
 
 
 def _time_axes(mars: dict[str, str], steps: Steps, *, yearless: bool) -> tuple[str, ...]:
@@ -155,6 +159,17 @@ def _stated_end(handle: Handle, steps: Steps, reference: int) -> int | None:
     reach = sum(each.length for each in time_ranges(handle)) + _FURTHEST_END
     # Months that are counted as 30 days fall behind the calendar by one part in seventy.
     return end if abs(end - counted) <= reach + abs(steps.start) // 50 else None
+
+
+def _contradicts_steps(handle: Handle, steps: Steps, end: int) -> bool:
+    """`end` is the stated one, in seconds from the start of the run."""
+    if not (ranges := time_ranges(handle)) or handle.integer("centre") == _NDFD:
+        return False
+    length = sum(each.length for each in ranges)
+    # Steps give the end only roughly if they count in months, or span several runs.
+    are_rough = steps.calendar or len(ranges) > 1 or _starts_at_its_step(steps)
+    leeway = min(3 * DAY, length // 2) + (abs(steps.start) + length) // 50 if are_rough else 0
+    return abs(end - steps.start - length) > leeway
 
 
 def _timespan(steps: Steps, length: int, has_step: bool) -> str:

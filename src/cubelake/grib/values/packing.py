@@ -9,7 +9,7 @@ from cubelake.errors import BadGrib
 from cubelake.grib.messages.sections import GRIB1_NOT_SIMPLE, NO_BITMAP, Sections, signed, unsigned
 from cubelake.model.field import Packing
 
-_SIMPLE, _IEEE, _CCSDS = 0, 4, 42
+_SIMPLE, _IEEE, _CCSDS, _RUN_LENGTH = 0, 4, 42, 200
 _FLOATS, _DOUBLES = b"\1", b"\2"  # precisions
 _WIDEST = 32  # bits a value that the kernel reads
 _PADDED = 11 + 128  # GRIB1's data section beyond its values: a header, and rounding to 120 bytes
@@ -33,6 +33,14 @@ def read_scaling(field: Sections) -> tuple[float, int, int]:
         octets = field.representation
         return _ieee(unsigned(octets[11:15])), signed(octets[15:17]), signed(octets[17:19])
     return _ibm(unsigned(field.data[6:10])), signed(field.data[4:6]), signed(field.product[26:28])
+
+
+def check_reference(field: Sections) -> None:
+    """Raises BadGrib if the value from which all the field's values count is no number."""
+    section = field.representation
+    has_one = field.edition == 2 and unsigned(section[9:11]) not in (_IEEE, _RUN_LENGTH)
+    if has_one and (unsigned(section[11:15]) >> 23) & 0xFF == 0xFF:
+        raise BadGrib("the field's reference value is NaN or infinite: has the model blown up?")
 
 
 def _grib2(field: Sections, cells: int) -> Packing:
@@ -131,7 +139,10 @@ def _present(section: memoryview, cells: int) -> int:
 
 
 def _ieee(word: int) -> float:
-    """Unlike IEEE, ecCodes gives subnormals a leading 1, and reads -0, NaN and infinity as 0."""
+    """Unlike IEEE, ecCodes gives subnormals a leading 1, and reads -0 as 0.
+
+    Ingest refuses NaN and infinity. A stored field that has one counts from 0, as in ecCodes 2.50.
+    """
     exponent, mantissa = (word >> 23) & 0xFF, word & 0x7FFFFF
     if not (exponent or mantissa):
         return 0.0

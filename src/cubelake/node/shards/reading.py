@@ -204,9 +204,9 @@ def _values_of(part: sealed.Part, ranges: Ints) -> sealed.Part:
 
 
 def _index_of(message: Buffer, site_format: int) -> bytes:
-    from cubelake.grib import describe  # ecCodes is slow to load, and most nodes never need it.
+    from cubelake.grib import describe_stored  # ecCodes is slow to load, and seldom needed here.
 
     try:
-        return table.index_of(message, describe(message, {}).packing, site_format)
+        return table.index_of(message, describe_stored(message).packing, site_format)
     except BadGrib:  # An older release took it in. It is still kept, byte for byte.
         return kernel.build_index(message, Packing("other", 0))

@@ -1,0 +1,93 @@
+"""What may lie between two messages: padding, bulletin headers and Fortran's record markers.
+
+Anything else may stand where a message should have been, so it is refused.
+"""
+
+import re
+from collections.abc import Iterator
+
+from cubelake.grib.messages.files import READ_BYTES
+from cubelake.grib.messages.sections import END
+
+_OTHER_FORMATS = {
+    rb"\x1f\x8b\x08": "gzip data (decompress it, or ingest it as a file named *.gz)",
+    rb"BZh[1-9]1AY": "bzip2 data (decompress it, or ingest it as a file named *.bz2)",
+    rb"\xfd7zXZ": "xz data (decompress it, or ingest it as a file named *.xz)",
+    rb"\x28\xb5\x2f\xfd": "Zstandard data (decompress it, or ingest it as a file named *.zst)",
+    rb"PK\x03\x04": "a zip archive (unpack it, or ingest it as a file named *.zip)",
+    rb"CDF[\x01\x02\x05]": "NetCDF",
+    rb"\x89HDF": "NetCDF-4 or HDF5",
+    rb"BUFR": "BUFR",
+    rb"(?i)\s*<(!doc|html|head|\?xml)": "HTML or XML (a failed download?)",
+    rb"version https": "a Git LFS pointer",
+}
+_ALLOWED = re.compile(
+    rb"""(?: [\0\s\x03]
+    | (?:\x01|ZCZC) (?:\s*\d{3,5})? | NNNN    # a bulletin's start, with its number, and its end
+    | \d{8}0[01] | \*{4}\d+\*{4} | \#{4}\d+\#{4}    # its length, by the WMO's and NOAA's rules
+    | [A-Z]{4}\d\d\ [A-Z0-9]{4}\ \d{6} (?:\ [A-Z]{3})? (?:\r\r\n[A-Z0-9\ ]{4,6}\r)?    # its heading
+    )*+""",
+    re.VERBOSE,
+)
+_PADDING = re.compile(rb"([\0 ])\1{7}\1++")
+_KEPT_BYTES = 4096  # No gap that is allowed is as long, once its padding is shortened.
+_RECORD_PADDING = 1 << 16  # by which a Fortran record may be longer than its message
+
+
+def other_format(start: bytes) -> str | None:
+    """What data that begin with these bytes are, if that is known."""
+    return next((name for mark, name in _OTHER_FORMATS.items() if re.match(mark, start)), None)
+
+
+class Gap:
+    """The bytes before, between or after messages. `before` is the last message's length."""
+
+    def __init__(self, before: int = 0) -> None:
+        self.length = 0
+        self._before = before
+        self._start = b""
+        self._tail = b""
+        self._holds_an_end = False
+
+    def extend(self, skipped: memoryview) -> None:
+        self.length += len(skipped)
+        for at in range(0, len(skipped), READ_BYTES):
+            piece = bytes(skipped[at : at + READ_BYTES])
+            self._holds_an_end |= END in self._tail + piece
+            self._tail = (self._tail + piece)[-3:]
+            if len(self._start) < _KEPT_BYTES:
+                self._start = _PADDING.sub(rb"\1" * 8, self._start + piece)[:_KEPT_BYTES]
+
+    def fault(self, after: int = 0) -> str | None:
+        """Why it may not be skipped. `after` is the length of the message that follows it."""
+        if not self.length:
+            return None
+        readings = self._without_markers(after)
+        if len(self._start) < _KEPT_BYTES and any(map(_ALLOWED.fullmatch, readings)):
+            return None
+        rest = _ALLOWED.sub(b"", self._start, count=1)
+        if name := other_format(rest):
+            return f"{self.length} bytes are not GRIB but {name}"
+        if self._holds_an_end:
+            return "a message's end has no 'GRIB' before it: its start is damaged"
+        return f"{self.length} bytes are not GRIB, padding or a bulletin's header: {rest[:40]!r}"
+
+    def _without_markers(self, after: int) -> Iterator[bytes]:
+        """Yields the gap as it is, and without whatever may be a marker at either end.
+
+        Fortran writes a record's length on both sides of it, in four bytes or eight.
+        """
+        whole = self._start
+        padding = len(whole) - len(whole.lstrip(b"\0"))
+        places = range(max(padding - 3, 0), padding + 1)
+        ends = (at + 4 for at in places if _is_marker(whole[at : at + 4], self._before))
+        for rest in (whole[end:] for end in (0, *ends)):
+            yield rest
+            for unpadded in rest, rest.removesuffix(bytes(4)):
+                if _is_marker(unpadded[-4:], after):
+                    yield unpadded[:-4]
+
+
+def _is_marker(word: bytes, length: int) -> bool:
+    stated = int.from_bytes(word, "little"), int.from_bytes(word, "big")
+    return len(word) == 4 and any(0 < length <= own < length + _RECORD_PADDING for own in stated)
