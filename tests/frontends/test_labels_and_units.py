@@ -1,10 +1,13 @@
 """Names, times and units, as the front ends give them."""
 
+import json
+
 import pytest
 import shapely
 import yaml
 
 import cubelake
+from cubelake.frontends.polytope.requests import read_submission
 from tests.client.test_grid_file_versions import outcome
 from tests.frontends.test_awkward_holdings import collections, field
 
@@ -37,6 +40,13 @@ def test_a_local_day_is_not_given_as_a_day_of_utc(cluster, http):
     assert coverage["mars:metadata"]["utc_offset"] == "+6"
     assert coverage["domain"]["axes"]["t"]["values"][0].startswith("2020-01-02T00:00:00")
     assert not coverage["domain"]["axes"]["t"]["values"][0].endswith("Z")
+
+
+def test_polytope_refuses_local_times():
+    request = {"feature": {}, "reduce": {"time": "max", "period": "day", "utc_offset": 6}}
+    for form in request, yaml.safe_dump(request):
+        with pytest.raises(cubelake.BadRequest, match="utc_offset"):
+            read_submission(json.dumps({"verb": "retrieve", "request": form}).encode())
 
 
 def test_a_probability_is_listed_in_percent(cluster, http):

@@ -53,6 +53,33 @@ def test_an_overall_mean_across_a_change_of_grid_is_not_given_in_whole_halves(la
     assert result.partial and "changes its grid" in result.missing[0].note
 
 
+@pytest.mark.parametrize(
+    ("first", "second", "whole"),
+    [
+        ((0, 6, 12), (12, 18, 24), [False, False]),
+        ((0, 6, 12, 18, 24), (0, 6), [False, True]),
+        ((0, 6, 12, 18), (0, 12), [True, True]),
+    ],
+)
+def test_a_grid_that_has_only_some_of_the_time_gives_no_whole_mean(lake, first, second, whole):
+    keys = {"expver": f"gr{len(first)}{len(second)}"}
+    for grid, steps in ("global_ll", first), ("regular_ll", second):
+        lake.ingest([gribs.message(keys | {"step": at}, grid=grid) for at in steps])
+    request = keys | {"step": "all", "gridspec": "all"}
+    result = lake.extract(request, True, feature=POINT, reduce="overall-mean")
+    assert sorted(series.whole.item() for series in result.series()) == whole
+
+
+def test_a_wave_grid_ends_at_its_last_row_with_cells(lake):
+    rows = [0, 0, 12, *[36] * 13, 12, 0, 0]
+    keys = {"expver": "wave", "gridType": "reduced_ll", "pl": rows, "numberOfDataPoints": sum(rows)}
+    lake.ingest(gribs.message(keys, grid="global_ll", values=np.ones(sum(rows))))
+    for north, reasons in (70, []), (89, ["uncovered"]):
+        sea = shapely.box(0, 50, 90, north)
+        result = lake.extract({"expver": "wave"}, True, feature=sea, reduce="area-sum")
+        assert [entry.reason for entry in result.missing] == reasons
+
+
 def reduced_sub_area():
     """Ones on eight rows of N32, from 10°E to 40°E. Its second row begins at 14.4°E."""
     keys = {"expver": "0006", "Nj": 8, "pl": [72, 75, 80, 90, 90, 96, 100, 108]}

@@ -2,18 +2,19 @@
 
 import io
 
+import eccodes
 import msgspec
 import numpy as np
 import pytest
 
 import cubelake
 from cubelake.client.read.frames import FrameReader
-from cubelake.protocol.answer import Basis
+from cubelake.protocol.answer import Basis, Format4Basis
 from cubelake.protocol.tiles import TILES_HEADER
 from cubelake.reductions.planning import plan_reduction
 from tests import gribs
 from tests.frontends.conftest import Http
-from tests.reductions.test_meanings import BOX, POINT, field, load, total
+from tests.reductions.test_meanings import BOX, POINT, by_day, field, load, total
 
 CELLS = 496
 
@@ -124,15 +125,48 @@ def test_an_older_process_gets_only_plans_that_it_would_make_too(shared_cluster,
         return next(frame for frame in frames if isinstance(frame, Basis))
 
     request = load(lake, "older", running(np.outer([1, 2], np.ones(CELLS)))) | {"feature": BOX}
-    assert type(basis_of("area-mean")) is Basis
+    assert type(basis_of("daily-sum")) is Format4Basis
+    request = load(lake, "newer", [balance(hours) for hours in (24, 48)])
     newer = basis_of("daily-sum")
     with pytest.raises(msgspec.ValidationError, match="needs a newer cubelake"):
-        msgspec.msgpack.decode(msgspec.msgpack.encode(newer), type=Basis)
+        msgspec.msgpack.decode(msgspec.msgpack.encode(newer), type=Basis | Format4Basis)
     with pytest.raises(cubelake.Unavailable, match="must be upgraded"):
-        plan_reduction(Basis(*msgspec.structs.astuple(newer)))
-    request = load(lake, "thinning", [gribs.message({"step": n}) for n in (0, 6, 12, 24, 36, 48)])
-    assert type(basis_of("daily-max")) is Basis
-    assert type(basis_of("daily-mean")) is not Basis  # Step 12 counts for twelve hours.
+        plan_reduction(Format4Basis(*msgspec.structs.astuple(newer)))
+
+
+def balance(hours):
+    """A running total with a local code, which loses 1 an hour."""
+    keys = {"productDefinitionTemplateNumber": 8, "typeOfStatisticalProcessing": 1}
+    keys |= {"parameterCategory": 1, "parameterNumber": 250, "stepRange": f"0-{hours}"}
+    return field(0, keys, -hours, mars=False)
+
+
+def test_a_total_that_no_table_names_may_be_negative(lake):
+    request = load(lake, "balance", [balance(hours) for hours in (12, 24, 36, 48)])
+    assert by_day(lake, request, "daily-total") == {1: -24, 2: -24}
+
+
+@pytest.mark.parametrize("packing", ["decimal", "constant", "floats"])
+def test_a_difference_meets_a_threshold_at_the_precision_of_its_packing(lake, packing):
+    tenths = np.array([33, 10, 28, 10, 0, 80, 10, 3001, 10, 7, 10, 0])
+    slope = np.arange(CELLS) % 7 * (packing != "constant")
+    totals = np.add.outer(tenths.cumsum(), slope) / 10
+    fields = running(totals, packing="grid_ieee" if packing == "floats" else "grid_simple")
+    if packing == "decimal":
+        fields = list(map(in_tenths, fields, totals))
+    request = load(lake, f"wet-{packing}", fields) | {"feature": BOX}
+    for limit, days in ({"at_least": 1}, 9), ({"above": 1}, 4), ({"equals": 0.7}, 1):
+        how = ["daily-total", {"time": "count", "period": "all"} | limit]
+        assert set(lake.extract(request, reduce=how).series()[0].values.ravel()) == {days}
+
+
+def in_tenths(message, values):
+    handle = eccodes.codes_new_from_message(message)
+    eccodes.codes_set_key_vals(handle, {"bitsPerValue": 0, "decimalScaleFactor": 1})
+    eccodes.codes_set_values(handle, values)
+    message = eccodes.codes_get_message(handle)
+    eccodes.codes_release(handle)
+    return message
 
 
 def test_a_gap_in_a_running_total_is_named_and_spoils_only_its_own_day(lake):

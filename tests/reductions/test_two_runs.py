@@ -2,6 +2,7 @@
 
 import pytest
 
+import cubelake
 from tests.client.test_grid_file_versions import outcome
 from tests.reductions.test_meanings import POINT, by_day, field
 
@@ -25,13 +26,30 @@ def test_a_join_takes_no_shorter_totals_where_the_first_run_has_longer_ones(lake
     assert outcome(lambda: by_day(lake, request, "daily-total")) == {1: 24, 2: 24}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a join compares dates and steps")
 def test_a_join_of_runs_that_start_apart_gives_each_valid_time_once(lake):
     for expver, start in (("0001", 0), ("0002", 24)):
         fields = [field(start, {"expver": expver, "step": at}, 1) for at in (0, 24, 48)]
         lake.ingest(fields, set={"case": "starts"})
-    [series] = lake.extract(JOINED | {"case": "starts", "valid": "20200101/to/20200104"}).series()
-    assert len(set(series.times.tolist())) == len(series)
+    request = JOINED | {"case": "starts"}
+    for times in {"valid": "20200101/to/20200104"}, {"date": "all", "step": "all"}:
+        with pytest.raises(cubelake.BadRequest, match=r"2020-01-02.* twice"):
+            lake.extract(request | times, partial=True)
+    [series] = lake.extract(request | {"date": "all", "step": 24}).series()
+    assert len(set(series.times.tolist())) == len(series) == 2
+
+
+def test_archives_of_overlapping_forecasts_can_be_joined(lake):
+    for expver, start in (("0001", 0), ("0001", 24), ("0002", 48)):
+        fields = [field(start, {"expver": expver, "step": at}, 1) for at in (0, 24, 48)]
+        lake.ingest(fields, set={"case": "archives"})
+    assert len(lake.extract(JOINED | {"case": "archives", "date": "all", "step": "all"})) == 9
+
+
+def test_a_join_of_all_models_lists_the_run_that_one_lacks(lake):
+    for model, expver, start in (("a", "0001", 0), ("a", "0002", 24), ("b", "0001", 0)):
+        lake.ingest(field(start, {"expver": expver}, 1), set={"case": "lacks", "model": model})
+    result = lake.extract(JOINED | {"case": "lacks", "model": "all", "date": "all"}, partial=True)
+    assert [(own.key["model"], own.key["expver"]) for own in result.missing] == [("b", "0002")]
 
 
 def test_a_wind_speed_is_not_made_of_two_runs_components(lake):
@@ -42,6 +60,9 @@ def test_a_wind_speed_is_not_made_of_two_runs_components(lake):
     result = lake.extract(request, partial=True, reduce="wind-speed")
     assert result.partial and "components" in result.missing[0].note
     assert not lake.extract(request | {"expver": "2/1"}, reduce="wind-speed").partial
+    assert lake.extract(request, partial=True, reduce="wind-speed/overall-mean").partial
+    with pytest.raises(cubelake.BadRequest, match="must be the first stage"):
+        lake.extract(request, partial=True, reduce="overall-mean/wind-speed")
 
 
 @pytest.mark.parametrize(

@@ -41,10 +41,15 @@ _TWO_WAYS = re.compile(
     r"evapo|sublima|transpir|condens|(heat|latent|sensible|momentum|moisture).*flux|stress"
     r"|\bnet\b(?! (short|solar))|dissipation|[dn]i?vergence|exchange|tendency|transport|budget"
 )
-# Balances too, but a process of format 3 takes their totals for ones that cannot fall.
-_TWO_WAYS_FROM_FORMAT_4 = re.compile(
+_EXCHANGES = re.compile(
     r"respiration|primary production|uptake|downdra(ught|ft)|(east|north)ward.*flux"
     r"|(carbon dioxide|methane).*flux|flux of carbon dioxide"
+)
+_ONLY_GROWS = re.compile(_ONE_WAY.pattern + r"|deposition|duration|graupel|hail|number of")
+# With these words, even a name that speaks of rain or radiation does not settle the sign.
+_EITHER_SIGN = re.compile(
+    r"balance|minus|heating|cooling|change|increment|forcing|effect\b|due to|upward|outgoing"
+    r"|[a-z]rain|^(?!.*down).*(thermal|long.wave)"
 )
 _DIFFERENCE = re.compile(r"anomal|difference|deviation|spread|tendency|depression|\b(bias|error)\b")
 _SPREADS = {"sd", "spread", "es", "taes", "ses"}  # as values of the keys `derived` and `type`
@@ -62,7 +67,7 @@ class Meaning:
     accrual: Accrual
     is_difference: bool  # between two values, as a spread is, so that 1 K is 1 °C
     never_negative: bool  # as rain is, so that its running total cannot fall
-    needs_format_4: bool  # for its running total, which an older process takes for one of rain
+    needs_format_5: bool  # for its running total, which format 4 takes for one of rain
 
 
 def meaning_of(variable: Variable) -> Meaning:
@@ -96,11 +101,13 @@ def _meaning(dating: Dating, step_type: str, name: str, units: str, *values: str
     if is_spread or key["threshold"] or ranked:
         # The spread or percentile of two days' rain does not follow from those of each day.
         statistic, accrual = "other" if statistic == "total" else statistic, "none"
-    one_way = statistic == "total" or (statistic == "mean" and bool(_ONE_WAY.search(name)))
-    one_way = one_way and not (is_difference or _TWO_WAYS.search(name))
-    is_new = one_way and bool(_TWO_WAYS_FROM_FORMAT_4.search(name))
+    may_pile_up = statistic == "total" or (statistic == "mean" and bool(_ONE_WAY.search(name)))
+    may_pile_up &= not (is_difference or _TWO_WAYS.search(name) or _EXCHANGES.search(name))
+    never_negative = (
+        may_pile_up and bool(_ONLY_GROWS.search(name)) and not _EITHER_SIGN.search(name)
+    )
     along_grid = key["components"] == "grid"
-    signs = is_difference, one_way and not is_new, is_new
+    signs = is_difference, never_negative, may_pile_up and not never_negative
     return Meaning(dating, statistic, quantity, along_grid, accrual, *signs)
 
 
@@ -125,7 +132,7 @@ def _quantity(name: str, units: str) -> Quantity:
 def _accrual(
     statistic: Statistic, step_type: str, stream: str | None, name: str, units: str
 ) -> Accrual:
-    piles_up = any(own.search(name) for own in (_ONE_WAY, _TWO_WAYS, _TWO_WAYS_FROM_FORMAT_4))
+    piles_up = any(own.search(name) for own in (_ONE_WAY, _TWO_WAYS, _EXCHANGES))
     is_amount = statistic == "total" or (piles_up and _AMOUNT_UNITS.fullmatch(units.lower()))
     if is_amount and (stream in DAILY_MEAN_STREAMS or step_type == MEAN_OF_DAILY_TOTALS):
         return "per_day"

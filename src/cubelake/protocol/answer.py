@@ -165,14 +165,15 @@ class Basis(msgspec.Struct, tag="basis"):
 
 
 class Format3Basis(Basis, tag="basis of format 3, which needs a newer cubelake"):
-    """One from which an older process would make another plan. Its error shows the tag."""
+    """A gateway of format 4 sends this, or a plain Basis, where such a process would agree."""
 
 
-class Format4Basis(Format3Basis, tag="basis of format 4, which needs a newer cubelake"):
-    """Likewise for a process of format 3."""
+class Format4Basis(Basis, tag="basis of format 4, which needs a newer cubelake"):
+    """One from which a process of format 4 makes the same plan."""
 
 
-BASES = {2: Basis, 3: Format3Basis, 4: Format4Basis}  # by the format that their plan needs
+class Format5Basis(Basis, tag="basis of format 5, which needs a newer cubelake"):
+    """One from which it would make another. Its error shows the tag."""
 
 
 class End(msgspec.Struct, tag="end"):
@@ -196,6 +197,7 @@ _decode = msgspec.msgpack.Decoder(
     | Basis
     | Format3Basis
     | Format4Basis
+    | Format5Basis
     | Values
     | Partials
     | Messages

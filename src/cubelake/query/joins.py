@@ -9,14 +9,17 @@ from collections.abc import Mapping
 from itertools import combinations, product
 from typing import Any, NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from cubelake.errors import BadRequest, Missing, Unavailable
-from cubelake.model.dating import RUN_KEYS
+from cubelake.model.arrays import Ints, distinct
+from cubelake.model.dating import RUN_KEYS, dating_of
 from cubelake.model.field import SOFT_KEYS, Variable, key_text
 from cubelake.model.moments import TIME_AXES
-from cubelake.protocol.answer import SeriesRows, SiteResult
+from cubelake.protocol.answer import Omission, SeriesRows, SiteResult
 from cubelake.protocol.api import LastKnownVariable
+from cubelake.protocol.delivery import Delivery, deliveries
 from cubelake.query.limits import check_limit
 from cubelake.query.match.timelines import Timelines
 from cubelake.query.parse.lists import read_values, split_items
@@ -24,6 +27,7 @@ from cubelake.query.parse.spelling import bad_value, canonical_key, fold, shorte
 from cubelake.query.request import Request
 from cubelake.query.schedules.declared import MEMBER_KEYS
 from cubelake.query.selection import KeyValues
+from cubelake.query.window import time_text
 
 # Keys that change with another, and so are joined with it.
 FOLLOWERS = {"experiment": ("activity",)}
@@ -101,8 +105,9 @@ def _refuse_ties(results: list[SiteResult]) -> None:
     tied: dict[object, dict[str, list[bytes]]] = {}
     for result in results:
         for own in result.series:
-            hard = {pair for pair in own.variable.key.items() if pair[0] not in SOFT_KEYS}
-            runs = tied.setdefault((frozenset(hard), own.variable.axes, own.precedence), {})
+            runs = tied.setdefault(
+                (_hard_keys(own.variable), own.variable.axes, own.precedence), {}
+            )
             runs.setdefault(key_text(own.own_keys or {}), []).append(result.timelines[own.timeline])
     timelines = Timelines()
     for runs in tied.values():
@@ -113,6 +118,47 @@ def _refuse_ties(results: list[SiteResult]) -> None:
                     f"`join` cannot choose between {one} and {other}, which hold the same times:"
                     " list the values of the key that tells them apart, the preferred first"
                 )
+
+
+def refuse_shared_times(
+    request: Request, results: list[SiteResult], omitted: list[Omission]
+) -> None:
+    """Runs that count their steps from different starts may both deliver one valid time.
+
+    A statistic over time has its own check. Forecasts that overlap within a run are no single
+    series in any case, so they may overlap between runs too.
+    """
+    if not request.join or (request.reduce and request.reduce.first_period):
+        return
+    series: dict[object, dict[int, list[Delivery]]] = {}
+    for part in deliveries(results, omitted):
+        if "step" in part.series.variable.axes:
+            runs = series.setdefault(_hard_keys(part.series.variable), {})
+            runs.setdefault(part.series.precedence, []).append(part)
+    for runs in (runs for runs in series.values() if len(runs) > 1):
+        held = [(parts[0].series.own_keys or {}, _valid_times(parts)) for parts in runs.values()]
+        if any(len(distinct(times)) < len(times) for _, times in held):
+            continue
+        for (one, first), (other, second) in combinations(held, 2):
+            if len(shared := np.intersect1d(first, second, assume_unique=True)):
+                raise BadRequest(
+                    f"`join` would give {time_text(int(shared[0]))} twice, since {key_text(one)}"
+                    f" and {key_text(other)} count their steps from different starts:"
+                    " choose steps that do not overlap, or ask each run for its own times"
+                )
+
+
+def _valid_times(parts: list[Delivery]) -> Ints:
+    """One for each start and valid time, whatever grids and timespans those come in."""
+    pairs = [
+        dating_of(part.series.variable).valid_times(part.moments) + 1j * part.moments.base
+        for part in parts
+    ]
+    return np.unique(np.concatenate(pairs)).real.astype(np.int64)
+
+
+def _hard_keys(variable: Variable) -> frozenset[tuple[str, str]]:
+    return frozenset(pair for pair in variable.key.items() if pair[0] not in SOFT_KEYS)
 
 
 def joined(request: Request, variable: Variable) -> Joined:
@@ -152,7 +198,7 @@ def unjoined(request: Request, results: list[SiteResult], silent: list[str]) -> 
         return []
     # Parameters, levels and members share their run's span, which shows what each of them lacks.
     shared = {*request.join, *_NEVER_JOINED, *MEMBER_KEYS} - set(RUN_KEYS)
-    apart = [name for name, own in request.keys.items() if own.listed and name not in shared]
+    apart = [name for name in request.keys if name not in shared]
     stored: defaultdict[tuple[str | None, ...], list[dict[str, str]]] = defaultdict(list)
     for series in (series for result in results for series in result.series):
         runs = stored[tuple(map(series.variable.key.get, apart))]

@@ -25,11 +25,14 @@ CENTRED = "centred"  # years from the middle of its group, for a trend
 FOLLOWS = "follows"  # 0 after a gap in time, which ends a spell
 SIGNS = "signs"  # its factor in a difference
 ENDS = "ends"  # when the stretch ends that a difference covers, to name it in a refusal
+GRAIN = "grain"  # a power of ten, to which a difference is rounded if its packing allows; or NaN
 
 VALUES = "values"
 COVER = "cover"  # the least share of a region that had values; absent if it is all
 SLACK = "slack"  # how far packing may have moved a running total
 FLOAT_SLACK = 2.0**-20  # and how far a 32-bit float may have, as a share of it
+FLOAT_STEP = 2.0**-23  # between 32-bit floats, such as reference values, as a share of them
+SAME = 1e-12  # the share of a threshold within which a value counts as equal to it
 LOOP_FROM = 1024  # values in a group, from which `reduceat` is the slower way
 
 _INGREDIENTS = {
@@ -50,10 +53,10 @@ _UNEVEN_INGREDIENTS = {
 }
 _TERMS = {"min": 1, "max": 1, "hits": 1, "spell": 3, "squares": 3, "weight": 0, "spread": 0}
 _COMPARISONS = {
-    "above": np.greater,
-    "below": np.less,
-    "at_least": np.greater_equal,
-    "at_most": np.less_equal,
+    "above": (np.greater, SAME),
+    "below": (np.less, -SAME),
+    "at_least": (np.greater_equal, -SAME),
+    "at_most": (np.less_equal, SAME),
 }
 _NO_LONGER_MEANS = {"sum", "total", "min", "max", "count", "spell", "std", "trend"}
 _NO_LONGER_RATES = {"sum", "total", "count", "fraction", "spell", "trend"}
@@ -297,8 +300,9 @@ def component(which: str, degrees: Floats) -> Floats:
 
 def hits(values: Floats, thresholds: Sequence[Threshold]) -> Floats:
     """1 where a value meets all thresholds, 0 where it does not, and NaN where it is missing."""
-    met = np.logical_and.reduce([_COMPARISONS[how](values, limit) for how, limit in thresholds])
-    met = met.astype(np.float64)
+    tests = [(*_COMPARISONS[how], limit) for how, limit in thresholds]
+    each = [compare(values, limit + share * abs(limit)) for compare, share, limit in tests]
+    met = np.logical_and.reduce(each).astype(np.float64)
     met[np.isnan(values)] = np.nan
     return met
 
@@ -359,7 +363,12 @@ def _of_pairs(name: str, values: Floats, starts: Ints, counts: Ints, factors: Fa
     if name != "wind_speed":  # a difference or an anomaly
         values, combine = values * factors[SIGNS][:, None, None], np.add
     first, last = values[starts], values[starts + counts - 1]
-    return np.where((counts == 1)[:, None, None], first, combine(first, last))
+    found = np.where((counts == 1)[:, None, None], first, combine(first, last))
+    if GRAIN not in factors:
+        return found
+    grain = factors[GRAIN][starts, None, None]
+    near = np.rint(found / grain) * grain
+    return np.where(abs(near - found) <= FLOAT_STEP * (abs(first) + abs(last)), near, found)
 
 
 def _speed(u: Floats, v: Floats) -> Floats:

@@ -23,7 +23,7 @@ from cubelake.gateway.reading.masks import Collector, pack_ranges
 from cubelake.gateway.reading.planning.plans import selection_key
 from cubelake.geometry import is_points
 from cubelake.model.reduction import Mask, Reduction
-from cubelake.protocol.answer import BASES, Basis, SiteResult, frame_head
+from cubelake.protocol.answer import Basis, Format4Basis, Format5Basis, SiteResult, frame_head
 from cubelake.protocol.api import Cost
 from cubelake.protocol.snapshot import is_unheard
 from cubelake.query.completeness.runs import untold
@@ -181,7 +181,7 @@ def _basis(request: query.Request, results: list[SiteResult], ruling: Ruling) ->
     bare = [msgspec.structs.replace(untold(own), cells={}, alternatives={}) for own in results]
     points = is_points(request.feature) and not request.interpolation
     facts = ruling.omitted, ruling.last_known, lacks_fields(ruling.missing)
-    return Basis(request.reduce, points, bare, *facts)
+    return Format4Basis(request.reduce, points, bare, *facts)
 
 
 def _checked_and_packed(request: query.Request, basis: Basis, settled: bool) -> bytes:
@@ -192,8 +192,8 @@ def _checked_and_packed(request: query.Request, basis: Basis, settled: bool) -> 
 
 def _plan_round(request: query.Request, basis: Basis, packed: bytes) -> _Round:
     plan = plan_from(packed)
-    if plan.format > 2:
-        basis = BASES[plan.format](*msgspec.structs.astuple(basis))
+    if plan.needs_format_5:
+        basis = Format5Basis(*msgspec.structs.astuple(basis))
         packed = pack_basis(basis)
     names = getattr(request.feature, "regions", None)
     missing = [*incomplete_results(plan), *uncovered_regions(plan, basis, names)]

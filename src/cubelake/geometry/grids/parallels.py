@@ -50,8 +50,10 @@ def parallels_grid(parameters: Mapping[str, Any], size: int) -> RowGrid:
             width = 360
     if width + step.min() >= 360 - 2 * _HEADER_ROUNDING:
         width = 360
-    whole = width == 360 and edges[0] == -90 and edges[-1] == 90
-    extent = None if whole else Box(edges[0], edges[-1], west, west + width)
+    filled = np.flatnonzero(count)  # A wave model's rows are empty towards the poles.
+    south, north = edges[filled.min()], edges[filled.max() + 1]
+    whole = width == 360 and south == -90 and north == 90
+    extent = None if whole else Box(south, north, west, west + width)
     weight = np.diff(np.sin(np.radians(edges))) * np.radians(step)
     storage = Scan(parameters["scan"], count)
     lattice = _Rectangles(latitude, edges, first, step, count, west + width / 2)

@@ -31,7 +31,7 @@ from cubelake.query.completeness.runs import LiveSpan, live_spans
 from cubelake.query.completeness.timetable import Timetable
 from cubelake.query.completeness.unbroken import is_unbroken
 from cubelake.query.completeness.undeclared import undeclared_keys
-from cubelake.query.joins import as_joined, ranked, unjoined
+from cubelake.query.joins import as_joined, ranked, refuse_shared_times, unjoined
 from cubelake.query.limits import A_MOMENT, A_SERIES
 from cubelake.query.match.candidates import Candidate, RowCodes, Terms, VariableStock
 from cubelake.query.match.choice import (
@@ -137,6 +137,8 @@ def judge(
     hints = near_misses(asked, results) + [INFERRED] * inferred if absent else []
     hints += commands(declarations) if absent else []
     omitted = ledger.omissions()
+    if is_judged:
+        refuse_shared_times(asked, results, omitted)
     return Verdict(merge_missing(missing), omitted, ledger.duplicates, hints, sorted(undeclared))
 
 

@@ -37,7 +37,7 @@ def for_days_wanted(request: Request, basis: Basis) -> Request | None:
     dates_pick_runs = bool(request.valid) or any(_is_a_forecast(own, shift) for own in tracks)
     if dates_pick_runs and not (request.by_calendar or request.valid):
         return None
-    days = [(track, successive(track, DAYS, shift, ())[0]) for track in tracks]
+    days = [(track, successive(track, DAYS, shift, ())) for track in tracks]
     if not any(shift or _needs_other_fields(request, track, rows) for track, rows in days):
         return None
     if not (spans := _spans_asked(request, tracks, shift, dates_pick_runs)):

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
+from decimal import Decimal
 from functools import cache
 from itertools import accumulate, groupby
 from typing import NamedTuple
@@ -24,7 +25,7 @@ from cubelake.model.reduction import (
     weighs_by_length,
 )
 from cubelake.protocol.answer import Basis
-from cubelake.reductions.aggregator import ENDS, SECONDS, SIGNS, WEIGHTS, Factors, are_means
+from cubelake.reductions.aggregator import ENDS, GRAIN, SECONDS, SIGNS, WEIGHTS, Factors, are_means
 from cubelake.reductions.cascade import GroupedStage, Program
 from cubelake.reductions.planning import members, periods, sense
 from cubelake.reductions.planning.calendar import unit_of
@@ -78,7 +79,7 @@ class ReductionPlan:
     distributed: list[Flow]  # from the stored fields, on nodes and at sites
     local: list[Flow]  # what needs all their results in one place, in the order to be run
     results: list[InputSeries]
-    format: int  # A process of an older one would make another plan from the same basis.
+    needs_format_5: bool  # A process of format 4 would make another plan from the same basis.
 
 
 class _Level(NamedTuple):
@@ -122,13 +123,7 @@ def make_plan(basis: Basis) -> ReductionPlan:
         phases.append([planner.flow(own, earlier, stages) for own in lanes])
         tracks = [track for flow in phases[-1] for track in flow.outputs]
     local = [flow for phase in phases[1:] for flow in phase]
-    steps = (step for flow in phases[0] + local for step in flow.program.steps)
-    is_new = reduction.blended or any(step.stage.needs_format_3 for step in steps)
-    pooled = (stage.over for stage in reduction.stages if stage.over in MEMBER_KEYS)
-    mixed = (members.are_mixed(over, (own for own, _ in known_variables(basis))) for over in pooled)
-    if planner.needs_format_4 or any(mixed):
-        return ReductionPlan(phases[0], local, tracks, 4)
-    return ReductionPlan(phases[0], local, tracks, 3 if is_new or planner.has_new_factors else 2)
+    return ReductionPlan(phases[0], local, tracks, planner.needs_format_5)
 
 
 class _Planner:
@@ -136,8 +131,7 @@ class _Planner:
 
     def __init__(self, basis: Basis, stored: list[InputSeries]) -> None:
         self._reduction, self._basis = basis.reduction, basis
-        self.has_new_factors = False  # that a process of format 2 would not use
-        self.needs_format_4 = False  # A process of format 3 would take totals or members otherwise.
+        self.needs_format_5 = False
         asked = _range_asked(basis, stored)
         self._by_period = cache(lambda times, at: periods.by_period(times, self._stage(at), asked))
         self._baselines = cache(
@@ -235,12 +229,9 @@ class _Planner:
         assert stage
         if alike not in self._successive:
             unit, spans = unit_of(stage), self._reduction.spans
-            self._successive[alike], has_new_totals = successive(
-                track, unit, stage.utc_offset, spans
-            )
-            self.needs_format_4 |= has_new_totals
-        if track.meaning.needs_format_4:
-            self.needs_format_4 |= bool((self._successive[alike].sizes > 1).any())
+            self._successive[alike] = successive(track, unit, stage.utc_offset, spans)
+        if track.meaning.needs_format_5:
+            self.needs_format_5 |= bool((self._successive[alike].sizes > 1).any())
         return self._successive[alike]
 
     def _in_succession(self, track: InputSeries) -> Made:
@@ -248,6 +239,9 @@ class _Planner:
         if self._rising_name(track):
             ends = grouping.times.end.repeat(grouping.sizes).astype(np.float64)
             grouping = grouping._replace(factors=grouping.factors | {ENDS: ends})
+        if (grouping.sizes > 1).any() and (grain := _grain(self._reduction)):
+            grains = np.full(len(grouping.takes), grain)
+            grouping = grouping._replace(factors=grouping.factors | {GRAIN: grains})
         per = self._common_length(grouping.times) if track.meaning.accrual == "total" else ""
         return replace(regrouped(track, grouping), per=per), grouping
 
@@ -261,11 +255,9 @@ class _Planner:
             grouping = self._checked[alike]
         factors = dict(grouping.factors)
         if SECONDS in factors and accrual == "per_day":
-            factors[SECONDS], self.has_new_factors = factors[SECONDS] / DAY, True
+            factors[SECONDS] = factors[SECONDS] / DAY
         elif accrual != "per_second":
             factors.pop(SECONDS, None)
-        if factors and track.times.are_instants:  # Format 2 cut one short before a longer gap.
-            self.has_new_factors |= len(np.unique(np.diff(track.times.begin))) > 1
         variable = msgspec.structs.replace(track.variable, axes=periods.axes_of(stage))
         grouping = self._weighed(track, grouping._replace(factors=factors))
         return regrouped(track, grouping, variable), grouping
@@ -275,7 +267,6 @@ class _Planner:
         if WEIGHTS not in grouping.factors:
             return grouping
         are_totals = track.times.utc_offset is None and track.meaning.statistic == "total"
-        self.has_new_factors |= bool(are_totals or self._reduction.months or self._reduction.hours)
         others = {name: own for name, own in grouping.factors.items() if name != WEIGHTS}
         return grouping._replace(factors=others) if are_totals else grouping
 
@@ -284,8 +275,7 @@ class _Planner:
     ) -> list[Made]:
         """Without `lone_rows`, a time that lacks a member gives no row."""
         firsts, made = dict(zip(tracks, _firsts(tracks), strict=False)), []
-        for variable, own, due, needs_format_4 in teams:
-            self.needs_format_4 |= needs_format_4
+        for variable, own, due in teams:
             by_run = not self._reduction.first_period and all(
                 track.variable.axes == variable.axes for track in own
             )
@@ -340,6 +330,12 @@ def _range_asked(basis: Basis, stored: list[InputSeries]) -> periods.Range:
     return periods.Range(reduction.dates_given, basis.lacking, *selected)
 
 
+def _grain(reduction: Reduction) -> float | None:
+    """The place of the fourth digit of its first threshold, if it has one."""
+    limits = (limit for stage in reduction.stages for _, limit in stage.thresholds)
+    return next((10.0 ** (Decimal(repr(limit or 1.0)).adjusted() - 3) for limit in limits), None)
+
+
 def _unchanged(times: Times) -> Grouping:
     return Grouping(times, np.arange(len(times)), np.ones(len(times), np.int64), {})
 
@@ -365,12 +361,13 @@ def _each(tracks: list[InputSeries], make: Callable[[InputSeries], Made]) -> lis
 def _level(stage: Stage, made: list[Made]) -> _Level:
     groupings = [grouping for _, grouping in made]
     names = dict.fromkeys(name for grouping in groupings for name in grouping.factors)
-    factors = {
-        name: np.concatenate(
-            [g.factors[name] if name in g.factors else np.ones(len(g.takes)) for g in groupings]
-        )
-        for name in names
-    }
+
+    def factor(grouping: Grouping, name: str) -> Floats:
+        if name in grouping.factors:
+            return grouping.factors[name]
+        return np.full(len(grouping.takes), np.nan if name == GRAIN else 1.0)
+
+    factors = {name: np.concatenate([factor(own, name) for own in groupings]) for name in names}
     takes = np.concatenate([grouping.takes for grouping in groupings])
     return _Level(stage, takes, np.concatenate([each.sizes for each in groupings]), factors)
 

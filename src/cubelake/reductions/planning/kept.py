@@ -6,13 +6,13 @@ import msgspec
 from cachetools import LRUCache, cached
 
 from cubelake.errors import Unavailable
-from cubelake.protocol.answer import BASES, Basis, Format3Basis, Format4Basis, SiteResult
+from cubelake.protocol.answer import Basis, Format3Basis, Format4Basis, Format5Basis, SiteResult
 from cubelake.query.completeness.runs import untold
 from cubelake.reductions.planning.flows import ReductionPlan, make_plan
 
 KEPT_FIELDS = 500_000  # Each takes about 150 bytes.
 A_SERIES, A_PLAN = 20, 1000  # take as much memory as so many fields
-_decode = msgspec.msgpack.Decoder(Basis | Format3Basis | Format4Basis).decode
+_decode = msgspec.msgpack.Decoder(Basis | Format3Basis | Format4Basis | Format5Basis).decode
 
 
 def plan_reduction(basis: Basis) -> ReductionPlan:
@@ -23,10 +23,8 @@ def plan_reduction(basis: Basis) -> ReductionPlan:
 def agreed_plan(packed_basis: bytes) -> ReductionPlan:
     """As `plan_from`, for a basis from another process, which must have made the same plan."""
     plan = plan_from(packed_basis)
-    if plan.format > 2 and not isinstance(_decode(packed_basis), BASES[plan.format]):
-        raise Unavailable(
-            f"this statistic needs format {plan.format}: the gateway asked must be upgraded"
-        )
+    if plan.needs_format_5 and not isinstance(_decode(packed_basis), Format5Basis):
+        raise Unavailable("this statistic needs format 5: the gateway asked must be upgraded")
     return plan
 
 
@@ -36,9 +34,7 @@ def pack_basis(basis: Basis) -> bytes:
 
 
 def is_among(result: SiteResult, packed_basis: bytes) -> bool:
-    """A gateway of format 2 leaves in what the result tells of its runs."""
-    forms = untold(result), result
-    return any(msgspec.msgpack.encode(_anywhere(form)) in packed_basis for form in forms)
+    return msgspec.msgpack.encode(_anywhere(untold(result))) in packed_basis
 
 
 def _anywhere(result: SiteResult) -> SiteResult:

@@ -28,7 +28,6 @@ class Team(NamedTuple):
     variable: Variable
     tracks: list[InputSeries]
     due: int  # members, for a row to be whole
-    needs_format_4: bool = False  # An older process would pool it with another.
 
 
 def ensembles(tracks: list[InputSeries], stage: Stage, known: Iterable[Variable]) -> list[Team]:
@@ -45,13 +44,6 @@ def ensembles(tracks: list[InputSeries], stage: Stage, known: Iterable[Variable]
         if kind in alike:
             alike[kind][1].append(key)
     return [team for own in alike.values() for team in _ensembles_of(stage, *own)]
-
-
-def are_mixed(over: str, known: Iterable[Variable]) -> bool:
-    """Whether they are more than the members of one role."""
-    keys = [variable.key for variable in known]
-    has_roles = over == "number" and len({key.get(ROLE_KEY) for key in keys}) > 1
-    return has_roles or len(set(_kinds(over, keys))) > 1
 
 
 def _kinds(over: str, keys: list[dict[str, str]]) -> list[object]:
@@ -77,8 +69,7 @@ def _ensembles_of(
         by_run: dict[str | None, list[InputSeries]] = {}
         for track in tracks:
             by_run.setdefault(track.variable.key.get("expver"), []).append(track)
-        each = (team for own in by_run.values() for team in _ensembles_of(stage, own, known))
-        return [team._replace(needs_format_4=True) for team in each]
+        return [team for own in by_run.values() for team in _ensembles_of(stage, own, known)]
     dropped = {*naming[: 1 if is_one_role else 2]} | following
     kept = {name for track in tracks for name in track.variable.key} - dropped
     every, names = sorted(kept), sorted(kept - {"param", *SOFT_KEYS})
@@ -90,16 +81,34 @@ def _ensembles_of(
         speed, others = SPEED_OF.get(key["param"]), (*map(key.get, names),)
         for param in (key["param"], speed.param) if speed else (key["param"],):
             seen.setdefault((param, others), set()).add(member(key))
+    _refuse_two_codings(stage.over, list(teams.values()), names)
+    # Ensembles may differ in size, but a statistic over models is of all that the answer has.
+    models = set(map(member, keys)) if stage.over == "model" else set()
     found = []
     for own in teams.values():
         key = own[0].variable.key
         members = seen.get((key["param"], (*map(key.get, names),)), set())
-        members = members | {member(track.variable.key) for track in own}
+        members = members | models | {member(track.variable.key) for track in own}
         grids = "/".join(dict.fromkeys(track.variable.key["gridspec"] for track in own))
         variable = without_keys(own[0].variable, dropped)
         variable = msgspec.structs.replace(variable, key=variable.key | {"gridspec": grids})
         found.append(Team(variable, own, max(len(members), len(stage.members))))
     return found
+
+
+def _refuse_two_codings(over: str, teams: list[list[InputSeries]], names: list[str]) -> None:
+    """Cloud as a fraction in one member and in percent in another would give two statistics."""
+    firsts: dict[object, tuple[Variable, set[str | None]]] = {}
+    for team in teams:
+        own, members = team[0].variable, {track.variable.key.get(over) for track in team}
+        alike = own.short_name or own.key["param"], *map(own.key.get, names)
+        other, its_members = firsts.setdefault(alike, (own, members))
+        if other.key["param"] != own.key["param"] and members != its_members:
+            both = (f"{each.key['param']} ({each.units})" for each in (other, own))
+            raise BadRequest(
+                f"reduce: {own.short_name} is the parameter {' or '.join(both)}, depending on"
+                f" `{over}`, and these cannot be pooled. Ask for one of them by its number"
+            )
 
 
 def winds(tracks: list[InputSeries]) -> list[Team]:

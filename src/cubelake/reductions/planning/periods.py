@@ -104,7 +104,18 @@ def by_period(times: Times, stage: Stage, asked: Range) -> Grouping:
     )
     if is_calendar:
         made, takes = _across_years(made, first, asked)
-    return Grouping(made, takes, made.steps, _factors(stage, local, lengths, takes, made.steps))
+    factors = _factors(stage, local, lengths, takes, made.steps)
+    if FOLLOWS in factors and times.are_instants and len(times) > 1:
+        factors[FOLLOWS] *= _skip_no_step(times, asked.hours)[takes]
+    return Grouping(made, takes, made.steps, factors)
+
+
+def _skip_no_step(times: Times, hours: tuple[tuple[int, int], ...]) -> Flags:
+    """Whether each instant is its series' next after the one before, at these times of day."""
+    starts, stops = times.begin[:-1], times.begin[1:]
+    if hours and not np.ptp(times.moments.lead):
+        return np.append(True, _due_by_hours(times, starts, stops, hours)[0] <= 1)
+    return np.append(True, _instants_due(times, starts, stops) <= 1)
 
 
 def _in_months(periods: _Pieces, local: Times, months: tuple[int, ...]) -> _Pieces:
@@ -156,6 +167,14 @@ def _are_sampled(
     if np.ptp(times.moments.lead):
         return np.zeros(len(pieces.sizes), bool)
     starts, stops = pieces.starts - shift, pieces.stops - shift
+    asked, left_out, unknown = _due_by_hours(times, starts, stops, hours)
+    return (pieces.sizes == asked) & (left_out > 0) & (unknown == 0)
+
+
+def _due_by_hours(
+    times: Times, starts: Ints, stops: Ints, hours: tuple[tuple[int, int], ...]
+) -> tuple[Ints, Ints, Ints]:
+    """For each stretch: the instants due at these hours, those at others, and its unknown parts."""
     after_key = times.begin[0] - times.moments.base[0]
     days = np.arange((starts[0] - after_key) // DAY, (stops[-1] - after_key) // DAY + 1) * DAY
     turns = np.add.outer(days + after_key, np.ravel(hours)).ravel()
@@ -167,8 +186,7 @@ def _are_sampled(
         before = np.append(0, counts.cumsum())
         return before[edges.searchsorted(stops)] - before[edges.searchsorted(starts)]
 
-    asked, left_out = by_piece(due * is_asked), by_piece(due * ~is_asked)
-    return (pieces.sizes == asked) & (left_out > 0) & (by_piece((due < 0).astype(np.int64)) == 0)
+    return by_piece(due * is_asked), by_piece(due * ~is_asked), by_piece((due < 0).astype(np.int64))
 
 
 def _crossing(local: Times, starts: Ints, stops: Ints) -> str | None:

@@ -33,36 +33,30 @@ def in_key_order(times: Times) -> Grouping:
 
 def successive(
     track: InputSeries, unit: Unit | None, utc_offset: int, spans: tuple[tuple[int, int], ...]
-) -> tuple[Grouping, bool]:
-    """`unit` is that of the first stage's periods. What reaches outside `spans` is left out.
-
-    Also tells whether it needs format 4, as a total does that begins at the first step asked for,
-    or that a join changes.
-    """
+) -> Grouping:
+    """`unit` is that of the first stage's periods. What reaches outside `spans` is left out."""
     times, statistic = track.times, track.meaning.statistic
     rows = np.arange(len(times))
     apart = (times.begin[1:] >= times.end[:-1]) & (times.end[1:] > times.end[:-1])
     alike = times.are_instants if statistic == "instant" else (times.end > times.begin).all()
     if alike and apart.all() and not spans:  # as nearly always
-        return Grouping(times, rows, np.ones_like(rows), {}), False
+        return Grouping(times, rows, np.ones_like(rows), {})
     if times.are_instants and statistic != "instant":
         rows = rows[:0]  # Step 0 of a total covers no time.
     elif not times.are_instants:
         rows = rows[times.end > times.begin]
     rows = rows[_order(times.end[rows], times.begin[rows], times.moments.base[rows])]
-    replaced = _covered_by_preferred(times[rows], unit, utc_offset)
-    rows = rows[~replaced]
+    rows = rows[~_covered_by_preferred(times[rows], unit, utc_offset)]
     own = times[rows]
     continues = np.zeros(len(rows), bool)
     continues[1:] = _same(own.moments.base) & _same(own.begin) & ~_same(own.end)
-    begin, kept, is_new = own.begin, np.ones(len(rows), bool), False
+    begin, kept = own.begin, np.ones(len(rows), bool)
     if continues.any() and statistic in ("total", "mean"):
         begin = np.where(continues, np.roll(own.end, 1), own.begin)
         kept = ~_only_subtracted(own, begin, continues, unit, utc_offset)
         if not (unit or spans) and kept.all():
             from_start = np.isin(own.moments.base, times.moments.base[times.moments.lead == 0])
             kept = from_start | ~_hold_earlier_steps(own, continues)
-            is_new = not kept.all()
     elif continues.any():  # The longest of such extremes holds the others.
         kept, continues = ~np.roll(continues, -1), np.zeros_like(continues)
     if spans:
@@ -86,8 +80,7 @@ def successive(
         covered = np.stack([result.end, result.begin], axis=1) - own.begin[at, None]
         signs *= covered / (result.end - result.begin)[:, None]
     takes = rows[np.stack([at, at - ~mixed], axis=1)[used]]
-    is_new |= bool(mixed.any() or replaced.any())
-    return Grouping(result, takes, 1 + continues[at], {SIGNS: signs[used]}), is_new
+    return Grouping(result, takes, 1 + continues[at], {SIGNS: signs[used]})
 
 
 def _covered_by_preferred(own: Times, unit: Unit | None, utc_offset: int) -> Flags:

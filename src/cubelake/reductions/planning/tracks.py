@@ -185,10 +185,24 @@ def _share_cadences(
     for identity, variable in variables.items():
         families.setdefault(without_keys(variable, {"gridspec"}).identity, []).append(identity)
     for family in filter(lambda family: len(family) > 1, families.values()):
-        held = [part for member in family for part in parts.get(member, [])]
-        valid = [dating_of(part.series.variable).valid_times(part.moments) for part in held]
-        if valid and len(distinct(np.concatenate(valid))) == sum(map(len, valid)):
+        valid = {member: _valid_times(parts[member]) for member in family if member in parts}
+        if not valid:
+            continue
+        every = distinct(np.concatenate(list(valid.values())))
+        if len(every) == sum(map(len, valid.values())):
             stocks |= dict.fromkeys(family, set().union(*map(stocks.__getitem__, family)))
-            if sum(member in parts for member in family) > 1:
-                moving.update(family)
+            moving.update(family if len(valid) > 1 else ())
+        else:
+            moving.update(member for member, own in valid.items() if not _keeps_pace(own, every))
     return moving
+
+
+def _valid_times(parts: list[Delivery]) -> Ints:
+    valid = [dating_of(part.series.variable).valid_times(part.moments) for part in parts]
+    return distinct(np.concatenate(valid))
+
+
+def _keeps_pace(own: Ints, every: Ints) -> bool:
+    """Whether one grid's times come within a step of their own of the times of all grids."""
+    step = np.diff(own)[[0, -1]].max() if len(own) > 1 else 1
+    return bool((own.searchsorted(every + step) > own.searchsorted(every - step, "right")).all())
