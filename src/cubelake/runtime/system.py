@@ -154,7 +154,7 @@ class Runtime:
 
     def open_database(self, path: Path, timeout: float = 5.0) -> sqlite3.Connection:
         """For any thread, with transactions left to the caller."""
-        return sqlite3.connect(path, timeout, isolation_level=None, check_same_thread=False)
+        return sqlite3.connect(path, timeout=timeout, isolation_level=None, check_same_thread=False)
 
 
 _current = ContextVar("runtime", default=Runtime())  # noqa: B039
