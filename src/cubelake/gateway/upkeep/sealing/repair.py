@@ -101,6 +101,7 @@ class StripeRepairer:
             return True
 
         # 1. Learn which shards exist, and choose a disk for each.
+        asked = set(self._nodes.answering(layout.disks))
         shards = await self._find_shards(number, stripe, layout)
         health = self._nodes.health().for_repair_of(layout)
         plan = self.takers.plan(layout, health, shards.found, stripe.shard_bytes)
@@ -117,6 +118,8 @@ class StripeRepairer:
             self._strays.left_behind(number, left)
 
         # 4. Note what is still wrong, for the status and for sealing it again.
+        if set(self._nodes.answering(layout.disks)) != asked:
+            return False  # A disk that has come up since would be taken to lack its shard.
         faults = shards.faults(plan, lacking, disks, health)
         placed = SealedLayout(disks, layout.data_shards)
         await self._note_faults(number, placed, faults, enough=shards.are_enough)
