@@ -1,5 +1,7 @@
 """Damage costs a rebuild from parity, or the fields. It never reaches an answer."""
 
+import os
+
 import numpy as np
 import pytest
 
@@ -171,11 +173,11 @@ def test_a_damaged_field_is_not_sealed(tmp_path, fields, seed):
 def test_nothing_is_sealed_from_a_scratch_file_that_spoils_a_write(tmp_path, fields, monkeypatch):
     append, writes = Scratch.append, []
 
-    def faulty(scratch, data):
-        writes.append(data := bytearray(data))
+    def faulty(scratch, data, *parts):
+        writes.append(start := append(scratch, data, *parts))
         if len(writes) == victim:
-            data[len(data) // 2] ^= 1
-        return append(scratch, data)
+            os.pwrite(scratch.fd, bytes([data[len(data) // 2] ^ 1]), start + len(data) // 2)
+        return start
 
     monkeypatch.setattr(Scratch, "append", faulty)
     for victim in (1, 2, 3, 4):  # chunks, tables, digests and frames  # noqa: B007

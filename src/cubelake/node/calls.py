@@ -3,13 +3,13 @@
 import functools
 import math
 import operator
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
 import xxhash
 
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.slices import table_of
 from cubelake.node.table import FieldSummary
 from cubelake.protocol.formats import FIRST_FORMAT, OLDEST_FORMAT
@@ -357,7 +357,10 @@ STRIPE, OFFSET, LENGTH = range(3)  # the columns of a table of ranges of shards
 
 
 class ReadShards(Call[bytes]):
-    """The body is the ranges end to end. The reply has a byte for each: 1 if it is sound."""
+    """The body is the ranges end to end. The reply has a byte for each: 1 if it is sound.
+
+    With `with_digest`, the result of `digest` follows those bytes.
+    """
 
     index: int  # of the shard that the caller expects here
     ranges: bytes  # int64 rows of (stripe, offset, length)
@@ -365,10 +368,18 @@ class ReadShards(Call[bytes]):
     haste: int = 0  # if it is for upkeep, which gives way to users: see RightOfWay
     bulk: bool = False  # These two are as in Read.
     analyst: str = ""
+    with_digest: bool = False  # from format 5 on
 
     @property
     def table(self) -> Ints:
         return table_of(self.ranges, LENGTH + 1)
+
+    def digest(self, sound: bytes, body: Sequence[Buffer]) -> bytes:
+        """Covers checked bytes on their way to the caller, and what they were asked as."""
+        digest = xxhash.xxh3_64(self.ranges + sound, self.index)
+        for part in body:
+            digest.update(part)
+        return digest.digest()
 
 
 class DecodedWindow(msgspec.Struct):

@@ -113,7 +113,9 @@ class Node:
         )
         self._popular = PopularFields(self.disk, self._disk_queue, config.settings.piece_scale)
         self.shards = ShardStore(self.disk)
-        self._peers = Peers(self.credentials, self.addressee, self._read_shards)
+        self._peers = Peers(
+            self.credentials, self.addressee, self._read_shards, lambda: self.disk.format
+        )
         self._layers = LayerDecoder(self.disk, self._peers, self._reducers, threads)
         self.deposits = Deposits(self.disk, self._peers, threads)
         self._builder = Builder(

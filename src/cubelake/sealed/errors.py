@@ -1,5 +1,7 @@
 """What can go wrong with a sealed volume, beside a failing disk."""
 
+import errno
+
 from cubelake.model.arrays import Ints
 
 
@@ -9,7 +11,7 @@ class BadHead(ValueError):
 
 class BadScratch(OSError):
     def __init__(self) -> None:
-        super().__init__("the scratch file does not give back what was written to it")
+        super().__init__(errno.EIO, "the scratch file does not give back what was written to it")
 
 
 class NotReproduced(Exception):

@@ -91,7 +91,8 @@ class _Job(Executor):
         built, fields, size = recoded or await self._seal()
 
         async def read(starts: list[int], length: int) -> list[Buffer]:
-            return await self._run(lambda: [built.read(start, length) for start in starts])
+            with writing():
+                return await self._run(lambda: [built.read(start, length) for start in starts])
 
         return NewStripe(built, read, fields, size)
 

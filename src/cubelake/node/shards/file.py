@@ -39,6 +39,10 @@ def header_of(info: ShardInfo, head: Buffer) -> bytes:
     return PREFIX.pack(MAGIC, len(packed), len(head), checksum) + packed + bytes(head)
 
 
+def mark_of(head: Buffer) -> int:
+    return xxhash.xxh3_64_intdigest(head) >> 1
+
+
 def count_blocks(info: ShardInfo) -> int:
     return -(-info.length // BLOCK)
 

@@ -32,9 +32,10 @@ from cubelake.node.calls import (
     ShardInfo,
     SourceNode,
 )
-from cubelake.node.shards.file import BLOCK
+from cubelake.node.shards.file import BLOCK, mark_of
 from cubelake.node.shards.scattered import FEWEST_RANGES, WIDEST_GAP
 from cubelake.node.shards.shared import SharedWork
+from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.runtime import runtime
 from cubelake.sealed.read.fetching import FAILURES
 from cubelake.transport import Credentials, Peer, Reply
@@ -62,8 +63,9 @@ class Peers:
         credentials: Credentials,
         own_name: str,
         read_own: Callable[[ReadShards], Awaitable[Reply[bytes]]],
+        site_format: Callable[[], int] = lambda: OLDEST_FORMAT,
     ) -> None:
-        self.own_name = own_name
+        self.own_name, self.site_format = own_name, site_format
         self.hedges, self.stragglers = HedgeBudget(REBUILD_COST), Stragglers[str]()
         self.readers = RightOfWay()  # at this node
         self.gathering, self.rebuilding = FairQueue(MOST_BYTES), FairQueue(MOST_BYTES)
@@ -95,7 +97,7 @@ class Peers:
         for source in filter(None, holders.sources):
             with contextlib.suppress(Unavailable):
                 reply = await self.to(source, bulk=True).call(FetchHead(stripe), timeout=CALL_WAIT)
-                if reply.value.mark == mark:
+                if reply.value.mark == mark == mark_of(reply.body):
                     return reply.value, bytes(reply.body)
         raise Unavailable(f"no node gives the head of stripe {stripe}")
 
@@ -269,13 +271,18 @@ class StripeGroup:
         if (source := self._holders.sources[index]) is None:
             raise Unavailable("that shard's node is down")
         call = ReadShards(index, ranges.tobytes(), self._verify, self._haste, self._bulk, analyst())
+        call.with_digest = self._verify and self._peers.site_format() >= 5
         try:
             reply = await self._peers.read(source, call, ranges)
         except Unavailable:
             self.unreached = True
             raise
         data = reply.body if len(reply.buffers) == 1 else b"".join(reply.buffers)
-        return Got(data, np.frombuffer(reply.value, bool))
+        sound, digest = reply.value[: len(ranges)], reply.value[len(ranges) :]
+        if call.with_digest and digest != call.digest(sound, [data]):
+            self.unreached = True
+            raise Unavailable(f"a shard was damaged on its way from {source.name}")
+        return Got(data, np.frombuffer(sound, bool))
 
     def _decode(self, index: int, ranges: Ints, answers: dict[int, Got]) -> Got:
         whole = [helper for helper, got in answers.items() if got.sound.all()][: self._needed]

@@ -5,7 +5,6 @@ from collections.abc import Callable, Coroutine
 from concurrent.futures import Executor
 from typing import Any, NamedTuple
 
-import xxhash
 from msgspec.structs import replace
 
 from cubelake import sealed
@@ -70,7 +69,7 @@ class ShardSender:
             data_shards=self._code.data,
             parity_shards=self._code.spare,
             length=length,
-            mark=xxhash.xxh3_64_intdigest(body.head) >> 1,
+            mark=file.mark_of(body.head),
             cuts=body.layout.cuts(length, call.data_shards),
             volumes=[member.volume for member in call.members],
             family=call.family,

@@ -100,7 +100,8 @@ class ShardStore:
             own = slice(first, first + count)
             parts.append(self._read(found.get(stripe), ranges[own], call, sound[own]))
         self._disk.counters["shard_read_bytes"] += sum(map(len, parts))
-        return Reply(sound.tobytes(), parts)
+        flags = sound.tobytes()
+        return Reply(flags + call.digest(flags, parts) if call.with_digest else flags, parts)
 
     def put(self, info: ShardInfo, body_at: int, first: int, data: Buffer, sums: Buffer) -> None:
         """Blocks of a draft, in any order."""
@@ -119,7 +120,7 @@ class ShardStore:
             try:
                 draft = Shard(self._draft_path(info), info.stripe)
                 draft.head()
-            except DamagedShard:
+            except (DamagedShard, sealed.BadHead):
                 raise Unavailable("a shard was damaged as it was written") from None
         return draft
 

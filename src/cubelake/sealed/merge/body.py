@@ -121,8 +121,6 @@ class Merged:
         for number in _overlapping(starts[:-1], np.diff(starts), start, stop):
             note = self._notes[number]
             data = self._scratch.read(np.array([note.offset]), np.array([note.length]))
-            if notes.checksum(data) != note.checksum:
-                raise BadScratch
             parts.append(_Part(int(starts[number]), data))
         return parts
 

@@ -18,7 +18,7 @@ from cubelake.sealed.head import NOTE, Body, Head, lay_out
 from cubelake.sealed.notes import Frame, MessageOutline
 from cubelake.sealed.read.fetching import FAILURES, START, Served, run
 from cubelake.sealed.read.volume import Sealed
-from cubelake.sealed.write.checking import SheetCheck, check_tables, sheet_slices
+from cubelake.sealed.write.checking import SheetCheck, sheet_slices
 from cubelake.sealed.write.cubes import write_cube_sheet
 from cubelake.sealed.write.planning import Cubing, SheetPlan, plan
 from cubelake.sealed.write.proving import CubeProof
@@ -178,7 +178,6 @@ class _Builder:
             np.concatenate([chunk_lengths, body.table_lengths, np.diff(body.note_starts)]),
         )
         built = Built(head.encode(), int(body.note_starts[-1]), body, scattered)
-        check_tables(scattered, body, [d for writer in writers for d in writer.table_digests])
         self._check(Sealed(built.head), scattered, written)
         return built
 

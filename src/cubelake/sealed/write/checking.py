@@ -12,15 +12,12 @@ from cubelake.kernel.sheets import DESTINATION, SLACK, Records
 from cubelake.model.arrays import Buffer, Ints
 from cubelake.model.slices import ROW
 from cubelake.sealed.errors import BadScratch
-from cubelake.sealed.head import Body
 from cubelake.sealed.notes import Frame
 from cubelake.sealed.read.fetching import Served, run, until_served
 from cubelake.sealed.read.values import values
 from cubelake.sealed.read.volume import Sealed
-from cubelake.sealed.write.scratch import Scattered
 from cubelake.sealed.write.sheets import Written
 
-TABLES_AT_ONCE = 64
 RECORDS_AT_ONCE = 1 << 16
 
 
@@ -92,15 +89,4 @@ class SheetCheck:
         )
         run(task, self._fetch)
         if len(served.damaged):
-            raise BadScratch
-
-
-def check_tables(scattered: Scattered, body: Body, digests: Sequence[bytes]) -> None:
-    """Only reads of a few steps use the tables of runs, so no message vouches for them."""
-    tables = np.column_stack([body.table_starts, body.table_lengths])
-    for first in range(0, len(tables), TABLES_AT_ONCE):
-        some, expected = tables[first:][:TABLES_AT_ONCE], digests[first : first + TABLES_AT_ONCE]
-        _, lengths = some.T
-        data, edges = scattered.read(some), pairwise([0, *lengths.cumsum().tolist()])
-        if [xxhash.xxh3_64_digest(data[start:stop]) for start, stop in edges] != expected:
             raise BadScratch

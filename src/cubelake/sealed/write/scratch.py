@@ -3,9 +3,12 @@
 import contextlib
 import io
 import os
-from collections.abc import Callable
+from array import array
+from bisect import bisect_left, bisect_right
+from collections.abc import Callable, Sequence
 
 import numpy as np
+from xxhash import xxh3_64_intdigest
 
 from cubelake.flow.disk_queue import read_in_turns, write_in_turns
 from cubelake.host import buffers
@@ -13,16 +16,22 @@ from cubelake.host.buffers import PAGE, take_pages, to_next_page
 from cubelake.kernel.sheets import new_workspace, read_ranges
 from cubelake.model.arrays import Buffer, Ints, aranges
 from cubelake.runtime import runtime
+from cubelake.sealed.errors import BadScratch
 
 LEAST_DIRECT = 1 << 18  # bytes that are worth a transfer past the page cache
+BLOCK = 1 << 16  # the most bytes under one checksum
 
 
 class Scratch:
-    """If `uncached`, large transfers go past the page cache, where the file system allows it."""
+    """Gives back what was appended, or raises BadScratch. The checksums stay in memory.
+
+    If `uncached`, large transfers go past the page cache, where the file system allows it.
+    """
 
     def __init__(self, fd: int, go_on: Callable[[], object], *, uncached: bool) -> None:
         self.fd, self.go_on, self._end = fd, go_on, 0
         self.workspace = new_workspace()
+        self._starts, self._lengths, self._checksums = array("q"), array("q"), array("Q")
         self._direct: io.FileIO | None = None
         with contextlib.suppress(OSError, AttributeError):
             if uncached:
@@ -34,8 +43,8 @@ class Scratch:
         if self._direct:
             self._direct.close()
 
-    def append(self, data: Buffer) -> int:
-        """Returns where it starts."""
+    def append(self, data: Buffer, parts: Sequence[int] = ()) -> int:
+        """Returns where it starts. `parts` are the lengths of those that will be read apart."""
         start, view, done = self._end, memoryview(data), 0
         if self._direct and len(view) >= LEAST_DIRECT and not to_next_page(view):
             start += -start % PAGE
@@ -48,20 +57,53 @@ class Scratch:
         while done < len(view):
             done += runtime().pwrite(self.fd, view[done:], start + done)
         self._end = start + done
+        self._add_checksums(start, view, parts or [len(view)])
         return start
+
+    def _add_checksums(self, start: int, data: memoryview, parts: Sequence[int]) -> None:
+        stop = 0
+        for length in parts:
+            stop += length
+            for at in range(stop - length, stop, BLOCK):
+                block = data[at : min(at + BLOCK, stop)]
+                self._starts.append(start + at)
+                self._lengths.append(len(block))
+                self._checksums.append(xxh3_64_intdigest(block))
 
     def tell(self) -> int:
         return self._end
 
     def rewind(self, end: int) -> None:
         """What was appended since `tell` gave this is written over."""
-        self._end = end
+        self._end, kept = end, bisect_left(self._starts, end)
+        del self._starts[kept:], self._lengths[kept:], self._checksums[kept:]
 
     def read(self, offsets: Ints, lengths: Ints) -> memoryview:
         """End to end."""
         firsts = np.flatnonzero(offsets != np.append(-1, offsets + lengths)[:-1])
-        ranges = np.column_stack([offsets[firsts], np.add.reduceat(lengths, firsts)])
-        if self._direct and lengths.sum() >= LEAST_DIRECT * len(ranges):
+        joined = np.column_stack([offsets[firsts], np.add.reduceat(lengths, firsts)]).tolist()
+        wanted = [(start, size, self._blocks_with(start, size)) for start, size in joined if size]
+        whole = [self._span_of(blocks) for _, _, blocks in wanted]
+        data, at, parts = self._read(np.array(whole, np.int64).reshape(-1, 2)), 0, []
+        for start, size, blocks in wanted:
+            parts.append(data[at + start - self._starts[blocks.start] :][:size])
+            for block in blocks:
+                own = data[at : (at := at + self._lengths[block])]
+                if xxh3_64_intdigest(own) != self._checksums[block]:
+                    raise BadScratch
+        if len(data) == lengths.sum():
+            return data
+        return parts[0] if len(parts) == 1 else buffers.joined(parts)
+
+    def _blocks_with(self, start: int, size: int) -> range:
+        return range(bisect_right(self._starts, start) - 1, bisect_left(self._starts, start + size))
+
+    def _span_of(self, blocks: range) -> tuple[int, int]:
+        start, last = self._starts[blocks.start], blocks[-1]
+        return start, self._starts[last] + self._lengths[last] - start
+
+    def _read(self, ranges: Ints) -> memoryview:
+        if self._direct and ranges[:, 1].sum() >= LEAST_DIRECT * len(ranges):
             with contextlib.suppress(OSError):
                 return _read_directly(self._direct.fileno(), ranges)
         return read_ranges(self.fd, ranges)

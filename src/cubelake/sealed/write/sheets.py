@@ -4,7 +4,6 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-import xxhash
 from numpy.typing import NDArray
 
 from cubelake.kernel import DAMAGED, StoredFields, blocks, sheets
@@ -29,7 +28,6 @@ class SheetWriter:
         self.chunk_offsets = np.zeros(self.pieces, np.int64)
         self.chunk_lengths = np.zeros(self.pieces, np.uint32)
         self.table_offsets: list[int] = []
-        self.table_digests: list[bytes] = []
         self.cube_lengths: list[NDArray[np.uint16]] = []  # of each layer, in a sheet of cubes
         self._run_starts = np.zeros((0, int(runs_in(sheet)) - 1), np.uint32)  # of an open band
 
@@ -39,15 +37,15 @@ class SheetWriter:
     def add(self, chunks: Chunks) -> None:
         lengths = chunks.run_ends[:, -1].astype(np.int64)
         own = slice(self._done, self._done + len(lengths))
-        self.chunk_offsets[own] = self._scratch.append(chunks.data) + lengths.cumsum() - lengths
+        start = self._scratch.append(chunks.data, lengths.tolist())
+        self.chunk_offsets[own] = start + lengths.cumsum() - lengths
         self.chunk_lengths[own], self._done = lengths, own.stop
         starts = np.concatenate([self._run_starts, chunks.run_ends[:, :-1]])
         band = int(self.sheet["band_pieces"])
         whole = len(starts) if self._done == self.pieces else len(starts) // band * band
         tables = [starts[first : first + band].T.tobytes() for first in range(0, whole, band)]
-        offset = self._scratch.append(b"".join(tables))
+        offset = self._scratch.append(b"".join(tables), list(map(len, tables)))
         self.table_offsets += [offset + at * len(tables[0]) for at in range(len(tables))]
-        self.table_digests += map(xxhash.xxh3_64_digest, tables)
         self._run_starts = starts[whole:]
 
     def add_integers(self, integers: NDArray[np.uint32]) -> None:
