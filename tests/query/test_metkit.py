@@ -1,10 +1,12 @@
 """MARS text selects what metkit, ECMWF's own parser, expands it to."""
 
+import json
 import random
+import subprocess
+import sys
+from functools import cache
 from pathlib import Path
 
-import metkitlib
-import pymetkit
 import pytest
 import yaml
 
@@ -13,15 +15,29 @@ from cubelake.query import parse_request
 from cubelake.query.parse.spelling import canonical_key, parse_step
 
 OTHERS = "class=od,type=fc,stream=oper,levtype=pl,levelist=500,param=130,date=20200101,expver=1"
-LANGUAGE = Path(metkitlib.__file__).parent / "share" / "metkit" / "language.yaml"
+# scripts/test installs it apart, since it cannot share a process with the newest ecCodes.
+METKIT = Path(__file__).parents[2] / ".tools" / "metkit"
+LANGUAGE = METKIT / "metkitlib" / "share" / "metkit" / "language.yaml"
+PARSER = """
+import json, sys, pymetkit
+for key, text in map(json.loads, sys.stdin):
+    [request] = pymetkit.parse_mars_request(text)
+    values = request[key]
+    print(json.dumps([values] if isinstance(values, str) else list(values)), flush=True)
+"""
+
+
+@cache
+def parser():
+    command, pipe = [sys.executable, "-S", "-c", PARSER], subprocess.PIPE
+    return subprocess.Popen(command, cwd=METKIT, stdin=pipe, stdout=pipe, text=True)
 
 
 def metkits(key, text):
     keys = dict(pair.split("=") for pair in OTHERS.split(",")) | {key: text}
-    [request] = pymetkit.parse_mars_request(
-        "retrieve," + ",".join(f"{name}={value}" for name, value in keys.items())
-    )
-    return [request[key]] if isinstance(request[key], str) else list(request[key])
+    request = "retrieve," + ",".join(f"{name}={value}" for name, value in keys.items())
+    print(json.dumps([key, request]), file=parser().stdin, flush=True)
+    return json.loads(parser().stdout.readline())
 
 
 def selected(key, text):

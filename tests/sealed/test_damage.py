@@ -183,7 +183,8 @@ def test_nothing_is_sealed_from_a_scratch_file_that_spoils_a_write(tmp_path, fie
     for victim in (1, 2, 3, 4):  # chunks, tables, digests and frames  # noqa: B007
         writes.clear()
         with open(tmp_path / "scratch", "w+b") as scratch, pytest.raises(OSError, match="scratch"):
-            build(tmp_path, {(0, at): fields[0, at] for at in range(60)}, scratch)
+            built = build(tmp_path, {(0, at): fields[0, at] for at in range(60)}, scratch)
+            built.read(0, built.length)
 
 
 @pytest.mark.parametrize("piece", [[0, -1, 1, 1], [0, 0, -1, 1], [0, 0, 2, 0], [0, 0, 2, 1 << 40]])
