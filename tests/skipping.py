@@ -7,7 +7,7 @@ from cubelake.local import LocalCluster
 
 BRIEF, BRIEF_SECONDS = "20m", 1200  # No test may take as long.
 # A gateway would rightly take a skip for a wrong clock, and let it reach expiry only over days.
-BELIEVE_SKIPS = "from cubelake.membership import clocks\nclocks.CATCH_UP = 1e9\n"
+BELIEVE_SKIPS = "from cubelake.membership import clocks\nclocks.CATCH_UP, clocks.MARGIN = 1e9, 0\n"
 
 
 class SkippingCluster(LocalCluster):

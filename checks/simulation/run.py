@@ -9,6 +9,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Sequence
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +18,7 @@ import xxhash
 
 from checks.promises import record
 from checks.promises.faults import Schedule, disks
-from checks.promises.health import RECOVERY
+from checks.promises.health import RECOVERY, await_no_complaint
 from checks.promises.judge import History, Verdict, judge
 from checks.promises.local import ANOTHER_LAKE_SECONDS, HEAD_START, inspect_disks
 from checks.promises.setups import Setup
@@ -32,6 +33,7 @@ from checks.simulation.rig import SimulatedRig
 from checks.simulation.sealing import vary_sealing
 from checks.simulation.servers import Logs
 from cubelake.catalog.stores.sqlite import SqliteStore
+from cubelake.errors import Unavailable
 from cubelake.local import LocalCluster
 from cubelake.protocol import deposits
 from cubelake.transport import server
@@ -104,11 +106,26 @@ def _operate(
     schedule = Schedule(rig, record.Recorder(records, "faults"), seed, kinds)
     schedule.run(seconds - 2 * HEAD_START)
     workload.join()
+    _accept_clocks(rig)
     sweep(target, records)
     inspect_disks(rig, records, setup, RECOVERY)
     watch.stop()
     schedule.run_last()
     return watch
+
+
+def _accept_clocks(rig: SimulatedRig) -> None:
+    """As the manual has an operator do after a whole site's power cut, which nothing can time."""
+
+    def accept(site: str) -> str | None:
+        try:
+            rig.lakes[site].accept_clocks()
+        except Unavailable as error:
+            return str(error)
+        return None
+
+    for site in sorted(rig.servers.blacked_out):
+        await_no_complaint(partial(accept, site))  # The sweep reports a site that stays down.
 
 
 def collect_garbage(count: int = 0) -> None:

@@ -28,6 +28,7 @@ class Servers:
         self._logs = logs
         self._machines: dict[str, str] = {}  # by the name of a process
         self._power_cuts: Counter[str] = Counter()  # by machine
+        self.blacked_out: set[str] = set()  # sites all of whose processes lost power at once
 
     def disk(self, folder: Path) -> disks.Disk:
         return self._disks.setdefault(folder, disks.Disk(folder))
@@ -76,6 +77,9 @@ class Servers:
         self._power_cuts[self._machines[name]] += 1
         self._running[name].kill(power_cut=True)
         disks.mounted[self._running[name]].cut_power()
+        site = self._running[name].site
+        if site and not any(one.alive for one in self._running.values() if one.site == site):
+            self.blacked_out.add(site)
 
     def set_clock(self, name: str, seconds: int) -> None:
         self._running[name].clock_error = seconds

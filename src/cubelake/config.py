@@ -151,6 +151,7 @@ class Settings(Section):
     # a disk stops dead once they are used up, so nodes pace themselves. That halves points' waits.
     # It is off since it would only slow any other disk. See journal/sharing-disks.md.
     disk_operations: Annotated[float, msgspec.Meta(gt=0)] | None = None
+    zfs_syncs: bool = False  # the operator's word for it, where no `zfs` command can be asked
     volume_bytes: Annotated[int, msgspec.Meta(gt=0)] = 32 << 30  # at which a volume closes
     lane_step_bytes: Annotated[int, msgspec.Meta(gt=0)] = 64 << 20  # of a step, in one volume
     # Cuts each field as if it had this many times its cells, so that a benchmark on small grids

@@ -29,8 +29,7 @@ def test_a_short_gap_counts_only_if_no_node_has_kept_running(monkeypatch, gap, l
     assert not stalls.may_have_restarted(now)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="none of its own clocks leaps")
-def test_a_gateway_that_is_restored_with_its_memory_and_clocks_doubts_its_catalog(monkeypatch):
+def test_a_gateway_cannot_tell_a_restore_with_its_memory_from_the_loss_of_two_nodes(monkeypatch):
     """Its own node is restored with it, and keeps its connection. The other two are gone."""
     now, connected = 100.0, {1, 2, 3}
     with asyncio.Runner() as runner:
@@ -40,4 +39,6 @@ def test_a_gateway_that_is_restored_with_its_memory_and_clocks_doubts_its_catalo
         stalls = Stalls(lambda: connected)
         runner.run(stalls.watch())
     now, connected = now + 0.25, {1}
+    assert not stalls.may_have_restarted(100.0)
+    now += 60  # as when its clock is put right after the restore
     assert stalls.may_have_restarted(100.0)

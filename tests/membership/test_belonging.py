@@ -4,7 +4,6 @@ import pytest
 
 from cubelake.gateway.upkeep.decisions import names_by_contents
 from cubelake.membership.belonging import (
-    CatalogEvidence,
     CatalogIdentity,
     DiskEvidence,
     judge_clones,
@@ -55,7 +54,7 @@ def test_a_label_is_held_to_the_catalog_or_else_to_most_disks(label, owner, labe
         (RUNNING, [THEIRS, OURS], [True], True),  # Both lakes were fed the same files.
         (RUNNING, [TRIMMED, TRIMMED, TRIMMED], [False, False], True),
         (RUNNING, [TRIMMED, TRIMMED, TRIMMED], [True, False], False),
-        (RUNNING, [TRIMMED], [], False),
+        (RUNNING, [TRIMMED], [], True),
         (RUNNING, [DiskEvidence(volumes=frozenset([9]))], [], True),
         (
             CatalogIdentity(generation=7),
@@ -71,30 +70,28 @@ def test_the_first_of_these_disks_is_judged_by_its_contents(owner, disks, agrees
     assert bool(judge_contents("n0", named, compared, owner)) == refused
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the site's own disk shows the same")
 def test_another_lake_s_disk_of_version_0_1_is_refused_with_nothing_to_compare():
     foreign = DiskEvidence(volumes=frozenset([2]))
     assert judge_contents("n0", {"n0": foreign, "n1": TRIMMED}, {}, RUNNING)
 
 
 @pytest.mark.parametrize(
-    ("disk", "agrees", "catalog", "refused"),
+    ("disk", "agrees", "sealed", "refused"),
     [
-        (TRIMMED, {}, CatalogEvidence(), True),
-        (TRIMMED, {"unlabelled": True}, CatalogEvidence(), True),
-        (TRIMMED, {"labelled": True}, CatalogEvidence(), False),
-        (TRIMMED, {"labelled": True}, CatalogEvidence(sealed_alike=False), True),
-        (TRIMMED, {}, CatalogEvidence(sealed_alike=True), False),
-        (TRIMMED, {}, CatalogEvidence(sole_holder=True), False),
-        (OLDER, {}, CatalogEvidence(sealed_alike=True), False),
-        (THEIRS, {}, CatalogEvidence(sealed_alike=True), True),
-        (DiskEvidence(logged=5), {}, CatalogEvidence(), False),
+        (TRIMMED, {}, None, True),
+        (TRIMMED, {"unlabelled": True}, None, True),
+        (TRIMMED, {"labelled": True}, None, False),
+        (TRIMMED, {"labelled": True}, False, True),
+        (TRIMMED, {}, True, False),
+        (OLDER, {}, True, False),
+        (THEIRS, {}, True, True),
+        (DiskEvidence(logged=5), {}, None, False),
     ],
 )
-def test_once_the_site_has_labels_a_disk_without_one_needs_proof(disk, agrees, catalog, refused):
+def test_once_the_site_has_labels_a_disk_without_one_needs_proof(disk, agrees, sealed, refused):
     disks = {"n0": disk, "labelled": DiskEvidence("a", logged=20), "unlabelled": TRIMMED}
     owner = CatalogIdentity("a", 1, True, next_volume=5)
-    assert bool(judge_contents("n0", disks, agrees, owner, catalog)) == refused
+    assert bool(judge_contents("n0", disks, agrees, owner, sealed)) == refused
 
 
 def test_of_clones_the_one_that_the_catalog_knows_serves():

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from cubelake.config import GatewayConfig, MemberConfig, NodeConfig, Settings, SiteConfig
-from cubelake.membership.clocks import JUMP, ClockNote, SiteClock
+from cubelake.membership.clocks import JUMP, MARGIN, ClockNote, SiteClock
 from cubelake.membership.nodes import Nodes
 from cubelake.node.calls import Vitals
 from cubelake.runtime import Runtime
@@ -56,7 +56,7 @@ class Site:
         return EPOCH + self.elapsed
 
     def restart(self):
-        self.clock = SiteClock(self.readings, lambda: self.note, 3 * DAY)
+        self.clock = SiteClock(self.readings, lambda: self.note)
 
     def reboot(self):
         self.boots += 1
@@ -98,18 +98,18 @@ def test_the_steady_time_breaks_a_tie(monkeypatch, errors):
     assert site.clock.now() == site.true_time
 
 
-def test_steps_go_on_expiring_after_an_outage_and_catch_up_once_the_clocks_have_held(monkeypatch):
+def test_steps_go_on_expiring_after_an_outage_and_catch_up_only_at_an_operator_s_word(monkeypatch):
     site = Site(monkeypatch, 3)
     site.elapsed += 10 * DAY
     site.restart()
-    site.run(2.9 * DAY)
+    site.run(30 * DAY)
     assert site.clock.now() == site.true_time
     assert site.clock.surely_passed() == pytest.approx(site.true_time - 10 * DAY, abs=JUMP)
-    site.run(0.2 * DAY)
+    site.note = ClockNote(site.true_time)
     assert site.clock.surely_passed() == site.true_time
 
 
-def test_a_second_jump_is_doubted_for_as_long_as_the_first(monkeypatch):
+def test_a_second_jump_is_doubted_like_the_first(monkeypatch):
     site = Site(monkeypatch, 1)
     for jump in 10 * DAY, 40 * DAY:
         site.errors = [jump]
@@ -144,13 +144,15 @@ def test_short_outages_that_are_days_apart_delay_nothing(monkeypatch):
         site.run(DAY)
 
 
-def test_a_quick_reboot_delays_nothing(monkeypatch):
+def test_quick_reboots_delay_expiry_by_their_length_and_in_the_end_by_a_minute(monkeypatch):
     site = Site(monkeypatch, 1)
-    for _ in range(5):
+    for late in 30, 60, 60, 60:
         site.elapsed += 30
         site.reboot()
-        assert site.clock.surely_passed() == site.true_time
         site.run(DAY)
+        assert site.clock.surely_passed() == pytest.approx(site.true_time - late, abs=1.1)
+    site.note = ClockNote(site.true_time)
+    assert site.clock.surely_passed() == site.true_time
 
 
 @pytest.mark.parametrize("start", [Site.restart, Site.reboot])
@@ -166,17 +168,15 @@ def test_a_small_jump_across_restarts_of_the_whole_site_expires_nothing_early(
         assert site.true_time - 1 <= site.clock.surely_passed() <= site.true_time + 4
 
 
-UNKNOWN_OUTAGE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="under a minute passes for the reboot's own length"
-)
-
-
-@pytest.mark.parametrize("start", [Site.restart, pytest.param(Site.reboot, marks=UNKNOWN_OUTAGE)])
+@pytest.mark.parametrize("start", [Site.restart, Site.reboot])
 def test_half_a_minute_s_jump_across_a_start_expires_nothing_early(monkeypatch, start):
     site = Site(monkeypatch, 3)
     site.errors = [30, 30, 0]
-    start(site)
-    assert site.clock.surely_passed() <= site.true_time
+    for _ in range(3):
+        start(site)
+        assert site.clock.surely_passed() <= site.true_time + 0.001
+        site.run(DAY)
+        assert site.clock.surely_passed() <= site.true_time + 0.001
 
 
 def test_expiry_catches_up_after_an_outage_by_itself_or_at_an_operator_s_word(monkeypatch):
@@ -186,7 +186,7 @@ def test_expiry_catches_up_after_an_outage_by_itself_or_at_an_operator_s_word(mo
     site.run(30)
     assert site.clock.surely_passed() == pytest.approx(site.true_time - 600, abs=1)
     site.run(DAY)
-    assert site.clock.surely_passed() == site.true_time
+    assert site.clock.surely_passed() == pytest.approx(site.true_time - MARGIN, abs=0.01)
     site.elapsed += 600
     site.reboot()
     site.run(30)
@@ -228,4 +228,4 @@ def test_a_small_jump_under_a_running_gateway_expires_nothing_early(monkeypatch)
     assert site.clock.now() == site.true_time + 50 * 60
     assert site.clock.surely_passed() == pytest.approx(site.true_time + 0.6, abs=0.01)
     site.run(4 * DAY)  # It was a correction, then.
-    assert site.clock.surely_passed() == pytest.approx(site.true_time + 50 * 60, abs=0.01)
+    assert site.clock.surely_passed() == pytest.approx(site.true_time + 49 * 60, abs=0.01)

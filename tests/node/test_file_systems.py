@@ -127,14 +127,16 @@ def test_zfs_is_asked_whether_it_syncs(tmp_path, monkeypatch, sync, is_fit):
     program.chmod(0o700)
     monkeypatch.setenv("PATH", str(tmp_path))
     list_mounts(monkeypatch, ("/", "zfs", "rw"), device="tank/lake")
-    assert (unfit_for_data(tmp_path) is None) == is_fit
+    for zfs_syncs in False, True:
+        assert (unfit_for_data(tmp_path, zfs_syncs) is None) == is_fit
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the zfs command tells")
-def test_zfs_that_cannot_be_asked_does_not_pass_as_fit(tmp_path, monkeypatch):
-    monkeypatch.setattr("shutil.which", lambda *_, **__: None)
+@pytest.mark.parametrize("program", [None, "/bin/false"], ids=["absent", "failing"])
+def test_zfs_that_cannot_be_asked_does_not_pass_as_fit(tmp_path, monkeypatch, program):
+    monkeypatch.setattr("shutil.which", lambda *_, **__: program)
     list_mounts(monkeypatch, ("/", "zfs", "rw"), device="tank/lake")
-    assert unfit_for_data(tmp_path)
+    assert "`zfs_syncs: true`" in unfit_for_data(tmp_path)
+    assert unfit_for_data(tmp_path, zfs_syncs=True) is None
 
 
 def test_in_memory_a_deployed_process_refuses_and_a_local_cluster_warns(run_cli):

@@ -240,6 +240,13 @@ def test_a_unit_leaves_the_mode_of_an_existing_folder_alone(tmp_path):
     assert "OOMPolicy=continue\n" in unit
 
 
+def test_a_gateway_waits_for_the_disk_of_its_catalog(tmp_path):
+    site = "{gateways: [{host: a, data: /scratch}], nodes: [a], copies: 1}"
+    bundle = init(tmp_path, f"data: /disk\nsites: {{orca: {site}}}").bundles["a"]
+    unit = (bundle / "systemd" / "cubelake-orca-gateway-a.service").read_text()
+    assert "RequiresMountsFor=/scratch /disk/orca-catalog.sqlite\n" in unit
+
+
 def catalog_hosts(folder, **site):
     (folder / "hosts.yaml").write_bytes(msgspec.yaml.encode({"sites": {"orca": site}}))
     made = init_federation(read_description(folder / "hosts.yaml"), folder / "out")

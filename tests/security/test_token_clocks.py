@@ -18,7 +18,7 @@ SECRET, NOW, LATER = b"s" * 32, 1e9, 2e9
     [([[LATER], [NOW], []], Unavailable), ([[LATER], [LATER], []], Unauthorized)],
 )
 def test_a_gateway_that_starts_with_a_wrong_clock_calls_no_good_token_expired(readings, error):
-    clock = SiteClock(lambda: readings, lambda: None, 60)
+    clock = SiteClock(lambda: readings, lambda: None)
     nodes = SimpleNamespace(clock=clock, now=clock.now)
     access = Access(None, nodes, None, None, SimpleNamespace(secret=SECRET))
     with pytest.raises(error):
@@ -36,7 +36,7 @@ def test_a_gateway_that_starts_with_a_wrong_clock_calls_no_good_token_expired(re
     ],
 )
 def test_one_wrong_clock_calls_no_good_expiry_past(readings, expires, error):
-    clock = SiteClock(lambda: readings, lambda: None, 60)
+    clock = SiteClock(lambda: readings, lambda: None)
     ingest = SimpleNamespace(_nodes=SimpleNamespace(clock=clock, now=clock.now))
     with pytest.raises(error):
         Ingest.expiry(ingest, expires)

@@ -16,7 +16,7 @@ from cubelake.host.process import Background
 from cubelake.membership.belonging import CatalogIdentity
 from cubelake.membership.clocks import ClockNote
 from cubelake.membership.nodes import Nodes
-from cubelake.membership.register import Enrolled, Register
+from cubelake.membership.register import Enrolled, Register, lacks_era
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import Address
 from cubelake.node.calls import Pulse, Vitals
@@ -96,12 +96,10 @@ class _Register(Register):
     async def digests(self, addresses: list[Address]) -> list[bytes | None]:
         return await self._read_digests(addresses)
 
-    def lacks_known_holder(self, number: int) -> bool:
-        view = self._catalog().view
-        volume = view.volumes.get(number)
-        if not volume or volume.stripe or not volume.disks:
-            return False
-        return all(disk.name not in volume.disks for disk in view.disks.values())
+    def has_lost_its_era(self, vitals: Vitals) -> bool:
+        """A site takes up format 5 only once all its disks note an era."""
+        is_known = self._catalog().format >= 5 and vitals.serial in self.disks()
+        return is_known and lacks_era(vitals)
 
     def disks(self) -> Mapping[str, Enrolled]:
         return self._catalog().view.disks

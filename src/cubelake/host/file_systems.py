@@ -24,9 +24,12 @@ REMOTE = frozenset(
 WITHOUT_SYNC = frozenset(["volatile", "fsync=volatile", "nobarrier", "barrier=0"])  # mount options
 
 
-def unfit_for_data(folder: Path) -> str | None:
-    """Why the folder's file system cannot keep a lake's data, if it cannot."""
-    return _why_unfit(folder.resolve(), psutil.disk_partitions(all=True))
+def unfit_for_data(folder: Path, zfs_syncs: bool = False) -> str | None:
+    """Why the folder's file system cannot keep a lake's data, if it cannot.
+
+    `zfs_syncs` is the operator's word, which counts where ZFS cannot be asked.
+    """
+    return _why_unfit(folder.resolve(), psutil.disk_partitions(all=True), zfs_syncs)
 
 
 def _zfs_property(dataset: str, name: str) -> str | None:
@@ -37,7 +40,7 @@ def _zfs_property(dataset: str, name: str) -> str | None:
     return subprocess.run(command, capture_output=True, text=True, check=False).stdout.strip()
 
 
-def _why_unfit(folder: Path, all_mounts: Sequence[Any]) -> str | None:
+def _why_unfit(folder: Path, all_mounts: Sequence[Any], zfs_syncs: bool) -> str | None:
     mounts = [one for one in all_mounts if folder.is_relative_to(one.mountpoint)]
     if not mounts:
         return None
@@ -50,9 +53,17 @@ def _why_unfit(folder: Path, all_mounts: Sequence[Any]) -> str | None:
         return f"{mount.fstype}, which is not a disk of this machine"
     if options := WITHOUT_SYNC.intersection(mount.opts.split(",")):
         return f"{mount.fstype} mounted with {min(options)}, where a sync does not reach the disk"
-    if mount.fstype == "zfs" and _zfs_property(mount.device, "sync") == "disabled":
-        return "zfs with sync=disabled, where a sync does not reach the disk"
+    if mount.fstype == "zfs":
+        sync = _zfs_property(mount.device, "sync")
+        if sync == "disabled":
+            return "zfs with sync=disabled, where a sync does not reach the disk"
+        if sync not in ("standard", "always") and not zfs_syncs:
+            return (
+                "zfs, and no `zfs` command tells whether it syncs. If you have checked that its"
+                " `sync` is not `disabled`, say so by the setting `zfs_syncs: true`"
+            )
     # An overlay writes to its upper folder, which a machine without disks keeps in memory.
     if upper := re.search(r"(?:^|,)upperdir=(/[^,]*)", mount.opts):
-        return _why_unfit(Path(upper[1]), [one for one in all_mounts if one.fstype != "overlay"])
+        others = [one for one in all_mounts if one.fstype != "overlay"]
+        return _why_unfit(Path(upper[1]), others, zfs_syncs)
     return None

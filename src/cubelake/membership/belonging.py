@@ -14,10 +14,10 @@ FORKED = (
     " restored or copied. It is left as it is, and may hold acknowledged steps that the site lacks"
 )
 UNPROVEN = (
-    "its disk has no label, and may belong to another lake: no node that answers has any of its"
-    " fields. Start the site's other nodes. If they are up and `status` shows nothing lost, the"
-    " site needs nothing on it, and the node can start on an empty folder. If you are sure that"
-    " it is this site's, create the empty file v1/{} in its folder, and restart the node"
+    "its disk is of an earlier release, and may belong to another lake or a copy of this one: no"
+    " node that answers has any of its fields. Start the site's other nodes. If they are up and"
+    " `status` shows nothing lost, the node can start on an empty folder. If you are sure that it"
+    " is this site's, create the empty file v1/vouched in its folder, and restart the node"
 )
 
 
@@ -29,18 +29,6 @@ class DiskEvidence:
     generations: frozenset[int] = frozenset()  # of the catalog, in its journal
     volumes: frozenset[int] = frozenset()
     logged: int = 0  # the highest index in its journal
-    serial: str = ""  # that its label has, or would get
-
-
-@dataclass(frozen=True, slots=True)
-class CatalogEvidence:
-    """What the catalog and its stripes say of one disk's volumes."""
-
-    sealed_alike: bool | None = None  # None if the stripes have none of its addresses
-    sole_holder: bool = False  # of a live volume, so that there can be nothing to compare with
-
-
-NO_EVIDENCE = CatalogEvidence()
 
 
 @dataclass(frozen=True, slots=True)
@@ -93,13 +81,13 @@ def judge_contents(
     disks: Mapping[str, DiskEvidence],
     agrees: Mapping[str, bool],
     owner: CatalogIdentity,
-    catalog: CatalogEvidence = NO_EVIDENCE,
+    sealed_alike: bool | None = None,
 ) -> str | None:
     """Why a disk without a label is refused, if it is.
 
     `agrees` has the other nodes that hold some of the same addresses, and whether the fields there
-    are the same. Until some disk or the catalog has a label, the disks can only vouch for each
-    other. From then on a disk with fields needs proof.
+    are the same. `sealed_alike` says so of the stripes, if they have any of its addresses.
+    A disk with fields needs proof. Until something has a label, any journal or other disk will do.
     """
     if is_proven(disks[node], owner):
         return None
@@ -108,20 +96,22 @@ def judge_contents(
     proven = [name for name in agrees if is_proven(disks[name], owner)]
     if not set(proven).isdisjoint(rivals) or (not proven and len(rivals) > len(allies)):
         return f"its disk belongs to another lake: its fields differ from those of {rivals[0]}"
-    if catalog.sealed_alike is False:
+    if sealed_alike is False:
         return "its disk belongs to another lake: its fields differ from those that were sealed"
-    is_unmatched = not (allies or catalog.sealed_alike)
+    is_unmatched = not (allies or sealed_alike)
     if owner.trusted and is_unmatched and max(disks[node].volumes, default=0) >= owner.next_volume:
         return "its disk belongs to another lake: it holds volumes that this one never had"
     if node in (strangers := _strangers(disks, owner)):
         # It may be ours, from before the catalog was rebuilt. Then its log is the shorter one.
         ours = max((one.logged for name, one in disks.items() if name not in strangers), default=0)
-        if (set(allies) <= strangers and not catalog.sealed_alike) or disks[node].logged >= ours:
+        if (set(allies) <= strangers and not sealed_alike) or disks[node].logged >= ours:
             return "its disk belongs to another lake: its journal is of another catalog"
-    labelled = owner.lake or max(disk.lake for disk in disks.values())
-    has_proof = catalog.sealed_alike or any(name in proven or disks[name].lake for name in allies)
-    if labelled and disks[node].volumes and not (has_proof or catalog.sole_holder):
-        return UNPROVEN.format(f"disk.{labelled}.{disks[node].serial}")
+    if owner.lake or any(disk.lake for disk in disks.values()):
+        has_proof = any(name in proven or disks[name].lake for name in allies)
+    else:
+        has_proof = bool(allies or disks[node].generations)
+    if disks[node].volumes and not (has_proof or sealed_alike):
+        return UNPROVEN
     return None
 
 

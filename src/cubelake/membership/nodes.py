@@ -16,7 +16,7 @@ from cubelake.flow.stragglers import Stragglers
 from cubelake.host.process import Background
 from cubelake.layout import DiskHealth, SiteHealth
 from cubelake.layout.health import WAITED_FOR
-from cubelake.membership.belonging import FORKED
+from cubelake.membership.belonging import FORKED, UNPROVEN
 from cubelake.membership.clocks import SiteClock
 from cubelake.membership.link import look_for_restarts
 from cubelake.membership.node_link import NodeLink, UsualDisk
@@ -56,13 +56,7 @@ class Nodes:
         self._background = background
         self._register = register or Register()
         self._recogniser = Recogniser(self.all, self._register)
-        self.clock = SiteClock(
-            self._readings,
-            self._register.clock,
-            settings.keep_aside,
-            self._expiry_limits,
-            lambda: self._register.pulse(None).format >= 4,
-        )
+        self.clock = SiteClock(self._readings, self._register.clock, self._expiry_limits)
         self._gateway = gateway
         self._machines: dict[str, str] = {}  # by the name of a process
         self._heartbeats: dict[str, asyncio.Task[None]] = {}
@@ -260,7 +254,7 @@ class Nodes:
         if is_new := not node.has_accepted(vitals):
             node.disconnect()
         refusal = await self._recogniser.refusal(node, vitals)
-        if refusal := refusal or (FORKED if await self._has_forked(node, vitals) else None):
+        if refusal := refusal or await self._refusal_of_history(node, vitals):
             node.refuse(refusal)
             raise Unavailable(refusal)
         self._require_current(node)
@@ -280,10 +274,17 @@ class Nodes:
             self._assigned_from = None
             self.arrived.set()
 
-    async def _has_forked(self, node: NodeLink, vitals: Vitals) -> bool:
-        return await self._register.disowns(vitals) or await self._recogniser.has_forked(
-            node, vitals
-        )
+    async def _refusal_of_history(self, node: NodeLink, vitals: Vitals) -> str | None:
+        if await self._register.disowns(vitals):
+            return FORKED
+        return await self._recogniser.refusal_without_era(node, vitals)
+
+    def refuse_unproven(self) -> None:
+        """Before a catalog is first used. The next heartbeat compares these disks with it."""
+        for node in self.up():
+            is_suspect = node.vitals and self._register.has_lost_its_era(node.vitals)
+            if is_suspect and not self._recogniser.may_note_era(node):
+                node.refuse(UNPROVEN)
 
     def _link_anew(self, node: NodeLink) -> NodeLink:
         """Whoever still has the old link means the old disk, so all their calls must fail."""

@@ -10,13 +10,14 @@ import numpy as np
 
 from cubelake.errors import Unavailable
 from cubelake.membership import belonging
-from cubelake.membership.belonging import CatalogEvidence, DiskEvidence
+from cubelake.membership.belonging import FORKED, UNPROVEN, DiskEvidence
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.register import Register
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import expand, table_of
 from cubelake.node.calls import NO_HISTORY, Contents, DumpLog, InspectShard, Inventory, Vitals
 from cubelake.node.table import AT_COLUMN, AT_POSITION, DIGEST, ENTRY_WIDTH
+from cubelake.protocol.formats import VOUCHED
 from cubelake.runtime import runtime
 
 CALL_WAIT = 10.0
@@ -60,26 +61,31 @@ class Recogniser:
             labels = [reported.lake for reported in self._answering().values()]
             refusal = belonging.judge_label(vitals.lake, self._register.owner(), labels)
             return refusal or self._judge_clones(node, vitals.serial)
-        if node.has_accepted(vitals) or vitals.is_blank:
+        if node.has_accepted(vitals) or vitals.is_blank or vitals.history == VOUCHED:
             return None
         return await self._judge_contents(node, vitals)
 
-    async def has_forked(self, node: NodeLink, vitals: Vitals) -> bool:
-        """Whether a disk that notes no era, where others do, has other fields than the site.
+    async def refusal_without_era(self, node: NodeLink, vitals: Vitals) -> str | None:
+        """Why a disk that notes no era may not be used, if so.
 
         It may be of a copy of the lake that never ran in format 4, which has the same labels.
         """
         grounds = vitals.incarnation, self._register.owner().trusted
         if vitals.history != NO_HISTORY or self._alike.get(node.name) == grounds:
-            return False
+            return None
         if self._forked.get(node.name) == vitals.incarnation:
-            return True
+            return FORKED
         marked = {n: one for n, one in self._answering().items() if one.history != NO_HISTORY}
-        if vitals.holdings and marked and await self._differs(node, vitals, marked):
-            self._forked[node.name] = vitals.incarnation
-            return True
+        needs_proof = self._register.has_lost_its_era(vitals)
+        if vitals.holdings and (marked or needs_proof):
+            is_alike = await self._is_alike(node, vitals, marked)
+            if is_alike is False:
+                self._forked[node.name] = vitals.incarnation
+                return FORKED
+            if is_alike is None and needs_proof:
+                return UNPROVEN
         self._alike[node.name] = grounds
-        return False
+        return None
 
     def may_note_era(self, node: NodeLink) -> bool:
         """Not before it has been compared, since that would make it pass for the site's."""
@@ -88,16 +94,20 @@ class Recogniser:
             vitals.history != NO_HISTORY or self._alike.get(node.name) == (vitals.incarnation, True)
         )
 
-    async def _differs(self, node: NodeLink, vitals: Vitals, others: dict[str, Vitals]) -> bool:
+    async def _is_alike(
+        self, node: NodeLink, vitals: Vitals, others: dict[str, Vitals]
+    ) -> bool | None:
+        """None if neither the other disks nor the stripes have any of its fields."""
         asked = others | {node.name: vitals}
         found = await asyncio.gather(*[self._survey(self._nodes[n], v) for n, v in asked.items()])
         disks = {name: one for name, one in zip(asked, found, strict=True) if one}
         if not (own := disks.get(node.name)):
             raise Unavailable(f"{node.name} does not say what its disk holds")
-        if not all((await self._compare(node, disks)).values()):
-            return True
+        findings = list((await self._compare(node, disks)).values())
         is_trusted = self._register.owner().trusted
-        return is_trusted and await self._compare_with_stripes(node, own) is False
+        if is_trusted and (sealed := await self._compare_with_stripes(node, own)) is not None:
+            findings.append(sealed)
+        return all(findings) if findings else None
 
     def _judge_clones(self, node: NodeLink, serial: str) -> str | None:
         clones = [name for name, vitals in self._answering().items() if vitals.serial == serial]
@@ -138,10 +148,8 @@ class Recogniser:
         disks[node.name] = own
         # In this order, since copies that have gone meanwhile are in a stripe by then.
         agrees = await self._compare(node, disks)
-        catalog = CatalogEvidence(
-            await self._compare_with_stripes(node, own), await self._is_sole_holder(node, disks)
-        )
-        refusal = belonging.judge_contents(node.name, disks, agrees, owner, catalog)
+        sealed_alike = await self._compare_with_stripes(node, own)
+        refusal = belonging.judge_contents(node.name, disks, agrees, owner, sealed_alike)
         if refusal:
             self._refused[node.name] = grounds, runtime().monotonic(), refusal
         return refusal
@@ -180,18 +188,6 @@ class Recogniser:
                 return False
         return True if alike else None
 
-    async def _is_sole_holder(self, node: NodeLink, disks: dict[str, DiskEvidence]) -> bool:
-        """Whether it has all the live fields of some volume that no disk with a label can have."""
-        own, register = disks[node.name], self._register
-        others = [one.volumes for name, one in disks.items() if name != node.name and one.lake]
-        alone = filter(register.lacks_known_holder, own.volumes.difference(*others))
-        for number in _sample(alone, own):
-            held = _address_keys(await _contents(node, number))
-            live = expand(register.live_fields(number)).address_keys()
-            if len(live) and np.isin(live, held).all():
-                return True
-        return False
-
     async def _survey(self, node: NodeLink, vitals: Vitals) -> DiskEvidence | None:
         """One serves all who ask at about the same time, as a starting gateway's heartbeats do."""
         last, now = self._surveys.get(node.name), runtime().monotonic()
@@ -229,9 +225,7 @@ async def _evidence(node: NodeLink, vitals: Vitals) -> DiskEvidence | None:
     except Unavailable:
         return None
     generations = {one for one, _ in dump.checkpoints} | {e[0] for e in dump.entries}
-    return DiskEvidence(
-        vitals.lake, frozenset(generations), frozenset(volumes), vitals.logged, vitals.serial
-    )
+    return DiskEvidence(vitals.lake, frozenset(generations), frozenset(volumes), vitals.logged)
 
 
 async def _contents(node: NodeLink, volume: int) -> Ints:

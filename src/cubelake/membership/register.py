@@ -9,7 +9,7 @@ from cubelake.membership.belonging import CatalogIdentity
 from cubelake.membership.clocks import ClockNote
 from cubelake.model.arrays import Ints
 from cubelake.model.slices import Address, table_of
-from cubelake.node.calls import Pulse, Vitals
+from cubelake.node.calls import NO_HISTORY, Pulse, Vitals
 
 
 class Enrolled(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -54,8 +54,8 @@ class Register:
         """Of the fields that the site serves there."""
         return [None] * len(addresses)
 
-    def lacks_known_holder(self, number: int) -> bool:
-        """Whether the volume is live, and no disk with a label was ever known to have it."""
+    def has_lost_its_era(self, vitals: Vitals) -> bool:
+        """Whether a disk with fields notes no era, though the site has given it one."""
         return False
 
     def disks(self) -> Mapping[str, Enrolled]:
@@ -85,6 +85,11 @@ class Claim(NamedTuple):
     up: bool
     serial: str | None  # None if the node has never answered with a disk of this site
     wishes: Sequence[str]  # the names that it could take if it is not enrolled, the best first
+
+
+def lacks_era(vitals: Vitals) -> bool:
+    """Whether the disk has fields and notes no era, as before format 4."""
+    return bool(vitals.holdings) and vitals.history == NO_HISTORY
 
 
 def new_disk_name(node: str, serial: str) -> str:

@@ -8,7 +8,9 @@ from pathlib import Path
 import pytest
 
 import cubelake
+from cubelake.cli.operating.moving import tell_gateways
 from cubelake.config import save_config
+from cubelake.protocol.moves import MoveOrder
 from tests.cluster.failures.test_recovery import ONE, RUN, THREE, TWO, forget_catalog
 from tests.cluster.failures.test_rescue import GATEWAY, forget_entries, lose_disks, settled_index
 from tests.lake import Simulation, eventually, volume_files
@@ -136,11 +138,15 @@ def test_a_gateway_keeps_the_catalog_for_a_rescue_into_another_store(
     index = settled_index(lake)
     lake.ingest(RUN.steps(range(3)))
     cluster.kill(ONE, TWO, THREE)
+    eventually(lambda: "none of the site's nodes" in cluster.processes.log(GATEWAY).read_text())
     config = cluster.config
     old = Path(config.sites["kestrel"].sqlite)
     config.sites["kestrel"].sqlite = str(old.with_name("moved.sqlite"))
+    config.revisions = config.moves = {"kestrel": 1}
+    for stage in "prepare", "stop":
+        order = MoveOrder(stage, config.sites["kestrel"].store, 1)
+        tell_gateways(config, cluster.folder, "kestrel", (), order)
     save_config(config, cluster.config_path)
-    cluster.call("POST", "/v1/admin/reload")
     for suffix in "", "-wal", "-shm":
         Path(f"{old}{suffix}").unlink(missing_ok=True)
     forget_entries(cluster, THREE, index)
@@ -148,6 +154,8 @@ def test_a_gateway_keeps_the_catalog_for_a_rescue_into_another_store(
     cluster.start(THREE)
     said = run_cli("rescue", cluster.config_path, GATEWAY, "--accept-loss", tmp_path / "f").stdout
     assert "No acknowledged change to it is lost" in said
+    cluster.stop(GATEWAY)
+    cluster.start(GATEWAY)
     RUN.check_readable(lake, range(3))
 
 

@@ -1,7 +1,6 @@
 """Disks that turn up where they should not: moved, renamed, copied, or another lake's."""
 
 import asyncio
-import contextlib
 import re
 import shutil
 
@@ -25,6 +24,15 @@ def refusal_of(lake):
     with pytest.raises(cubelake.Unavailable) as refusal:
         lake.status()
     return str(refusal.value)
+
+
+def refusal_with(lake, node, words):
+    """Why the node is not used, whether or not the site serves without it."""
+    try:
+        why = nodes_of(lake)[node]["refused"] or ""
+    except cubelake.Unavailable as error:
+        why = str(error)
+    return words in why and why
 
 
 def rotate(cluster, by):
@@ -168,18 +176,15 @@ def test_with_one_copy_only_the_operator_can_vouch_for_a_disk_without_a_label(
     node = next(name for name in (ONE, TWO) if (cluster.data(name) / "v1/volumes/1.data").exists())
     cluster.stop(node)
     own = shutil.copytree(cluster.data(node), tmp_path / "own")
-    said = set()
-
-    def new_refusal():
-        return (why := nodes_of(lake)[node]["refused"]) not in said and why
-
+    impatient = cluster.connect(timeouts=cubelake.Timeouts(retry=0))
     for folder in unsealed_lake.data(ONE), own:  # Nothing tells the second from one fed alike.
         cluster.stop(node)
         put_in(cluster, node, folder)
         strip_label(cluster.data(node))
         strip_journal(cluster.data(node))
-        cluster.start(node, wait=False)
-        said.add(why := eventually(new_refusal, timeout=20))
+        cluster.stop("kestrel-gateway-1")  # so that no earlier refusal is shown
+        cluster.start(node, "kestrel-gateway-1", wait=False)
+        why = eventually(lambda: refusal_with(impatient, node, "v1/vouched"))
     cluster.stop(node)
     label = re.search(r"create the empty file (\S+)", why)[1]
     (cluster.data(node) / label).touch()
@@ -221,7 +226,6 @@ def test_a_disk_of_a_copy_of_the_lake_is_refused(make_cluster):
     assert contents(ours.data(THREE), ("journal", "stamp")) == before
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a backup of our own")
 def test_with_one_copy_a_disk_of_a_copy_that_ran_an_earlier_release_is_refused(make_cluster):
     shape = {"nodes": 1, "copies": 1, "gateways": 1, "settings": COPIES}
     ours, copy = make_cluster(**shape), make_cluster(**shape, start=False)
@@ -231,13 +235,22 @@ def test_with_one_copy_a_disk_of_a_copy_that_ran_an_earlier_release_is_refused(m
         with cluster.up().connect() as lake:
             lake.ingest(run.steps(range(3)))
         cluster.down()
+    without_era = shutil.ignore_patterns("era.*")
+    own = shutil.copytree(ours.data(ONE), ours.folder / "own", ignore=without_era)
     put_in(ours, ONE, copy.data(ONE))
     strip_journal(ours.data(ONE))
     for era in ours.data(ONE).glob("v1/era.*"):
         era.unlink()
     ours.start(*ours.names(), wait=False)
-    with contextlib.suppress(cubelake.CubelakeError):
-        RUNS[1].check_readable(ours.connect(), range(3))
+    eventually(lambda: "v1/vouched" in ours.processes.log("kestrel-gateway-1").read_text())
+    with pytest.raises(cubelake.Unavailable):
+        RUNS[1].check_readable(ours.connect(timeouts=cubelake.Timeouts(retry=3)), range(3))
+
+    ours.stop(ONE)
+    put_in(ours, ONE, own)
+    (ours.data(ONE) / "v1" / "vouched").touch()
+    RUNS[1].check_readable(ours.up().connect(), range(3))
+    eventually(lambda: not (ours.data(ONE) / "v1" / "vouched").exists())
 
 
 def test_another_lake_s_catalog_is_refused_and_deletes_nothing(make_cluster, other_lake):

@@ -88,10 +88,12 @@ def test_a_full_site_ends_one_before_it_borrows_for_the_next():
     assert site.used.total() == 0.75 * full
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="new shards come before the old go")
-def test_a_site_whose_reserves_an_earlier_release_used_up_frees_what_has_expired():
+def test_a_site_whose_reserves_an_earlier_release_used_up_needs_room_to_free_what_has_expired():
     site = FullSite(stripes=8)
-    site.size = site.used["n0"]
+    with_reserves, site.size = site.size, site.used["n0"]
+    site.look()
+    assert not site.backlog.jobs  # New shards come before the old ones go.
+    site.size = with_reserves
     site.look()
     assert site.backlog.jobs
 

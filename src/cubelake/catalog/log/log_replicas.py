@@ -187,6 +187,7 @@ class LogReplicas:
         ahead = [one.name for one in standings if one.served > state.index]
         for name in sorted({*ahead, *self.outside(state)}.intersection(self._nodes.all)):
             self._nodes.all[name].refuse(FORKED)
+        self._nodes.refuse_unproven()
 
     def outside(self, state: State) -> list[str]:
         """The nodes that answer and hold entries of another history."""

@@ -67,12 +67,12 @@ def move_catalog(
     if unknown := set(stopped).difference(gateway.name for gateway in before.gateways):
         raise BadRequest(f"{site} has had no gateway named {min(unknown)!r}")
     order = MoveOrder("prepare", after.store, config.moves[site])
-    _tell_gateways(earlier, folder, site, stopped, order)
-    _tell_gateways(earlier, folder, site, stopped, replace(order, stage="stop"))
+    tell_gateways(earlier, folder, site, stopped, order)
+    tell_gateways(earlier, folder, site, stopped, replace(order, stage="stop"))
     return write_federation(description, folder, earlier, config)
 
 
-def _tell_gateways(
+def tell_gateways(
     config: LakeConfig, folder: Path, site: str, stopped: Collection[str], order: MoveOrder
 ) -> None:
     key = derive((folder / "secret").read_bytes().strip(), order.label(site)).hex()

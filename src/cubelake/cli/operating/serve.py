@@ -43,10 +43,12 @@ def _require_fit_folder(lake: LakeConfig, name: str) -> None:
 
     site, _, section = lake.locate(name)
     kept = lake.sites[site].sqlite if isinstance(section, GatewayConfig) else section.data
-    if kept and IN_LOCAL_CLUSTER not in os.environ and (why := unfit_for_data(Path(kept))):
+    if not kept or IN_LOCAL_CLUSTER in os.environ:
+        return
+    if why := unfit_for_data(Path(kept), lake.settings.zfs_syncs):
         raise BadRequest(
             f"{name} cannot keep its data in {kept}: that is on {why}."
-            " Move it to a local disk, with ext4, XFS or ZFS for example"
+            " It needs a local disk that syncs, with ext4 or XFS for example"
         )
 
 

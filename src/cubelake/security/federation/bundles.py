@@ -37,7 +37,7 @@ UNIT = """\
 Description=cubelake {name}
 Wants=network-online.target
 After=network-online.target
-RequiresMountsFor={data}
+RequiresMountsFor={disks}
 
 [Service]
 User={user}
@@ -106,7 +106,7 @@ def write_federation(
         by_host[process.host].append(process)
     if (folder / "machines").exists():  # so that no bundle keeps the key of a removed process
         shutil.rmtree(folder / "machines")
-    bundles = {host: _bundle(description, folder, host, by_host[host]) for host in by_host}
+    bundles = {host: _bundle(description, config, folder, by_host[host]) for host in by_host}
     for process in config.processes():
         bundle = bundles[process.host]
         if isinstance(process, GatewayConfig):
@@ -118,8 +118,10 @@ def write_federation(
     return Federation(config, bundles, issued)
 
 
-def _bundle(description: Description, folder: Path, host: str, hosted: list[Process]) -> Path:
-    bundle = folder / "machines" / host
+def _bundle(
+    description: Description, config: LakeConfig, folder: Path, hosted: list[Process]
+) -> Path:
+    bundle = folder / "machines" / hosted[0].host
     bundle.mkdir(mode=0o700, parents=True)
     (bundle / "tls").mkdir()
     (bundle / "systemd").mkdir()
@@ -127,7 +129,10 @@ def _bundle(description: Description, folder: Path, host: str, hosted: list[Proc
     for process in hosted:
         for path in TlsFiles.of(folder / "tls", process.name):
             shutil.copy(path, bundle / "tls")
+        site, role, _ = config.locate(process.name)
+        catalog = config.sites[site].sqlite if role == "gateway" else None
         unit = UNIT.format(
+            disks=f"{process.data} {catalog}" if catalog else process.data,
             name=process.name,
             data=process.data,
             root=description.data,

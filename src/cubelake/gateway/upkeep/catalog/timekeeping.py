@@ -12,14 +12,9 @@ log = logging.getLogger(__name__)
 
 
 async def keep_time(catalog: Replica, clock: SiteClock, gateways: Gateways) -> None:
-    """Until the site has format 3, each gateway keeps its notes in memory."""
     if not catalog.ready:
         return
     note = clock.note_due()
-    if catalog.format < 3:
-        if note:
-            clock.count_from(note)
-        return
     if catalog.view.clock is None:
         note = note or clock.judged()
     if note and gateways.leads():

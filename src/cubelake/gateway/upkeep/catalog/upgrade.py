@@ -7,6 +7,7 @@ from cubelake.catalog.records import Upgrade
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
+from cubelake.membership.register import lacks_era
 from cubelake.protocol.formats import NEWEST_FORMAT
 
 log = logging.getLogger(__name__)
@@ -17,7 +18,8 @@ def upgrade_waits_for(catalog: Replica, nodes: Nodes, gateways: Gateways) -> lis
     if catalog.format >= NEWEST_FORMAT:
         return []
     links: list[NodeLink | GatewayLink] = [*gateways.siblings, *nodes.all.values()]
-    return [link.name for link in links if link.reads_format < NEWEST_FORMAT]
+    unmarked = [node for node in nodes.up() if node.vitals and lacks_era(node.vitals)]
+    return [link.name for link in links if link.reads_format < NEWEST_FORMAT or link in unmarked]
 
 
 async def upgrade_when_ready(catalog: Replica, nodes: Nodes, gateways: Gateways) -> None:
