@@ -82,7 +82,7 @@ class Node:
         self.label = DiskLabel(self.disk.root, config.locate(section.name).site)
         self._history = DiskHistory(self.disk.root)
         self._reserves = Reserves.of(config, section)
-        self._unfit = unfit_for_data(self.disk.root)
+        self._unfit = unfit_for_data(self.disk.root, config.settings.zfs_syncs)
         self.accepted = asyncio.Event()  # by a gateway, as a disk of its lake
         self.remover = Remover(self.disk, config.settings)
         self._settings = config.settings
