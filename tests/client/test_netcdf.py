@@ -4,6 +4,7 @@ import itertools
 import re
 import subprocess
 
+import h5py
 import msgspec
 import numpy as np
 import pytest
@@ -145,11 +146,17 @@ def test_xarray_finds_the_dataset(saved):
             xr.testing.assert_equal(file[name], expected, check_dim_order=False)
 
 
-def test_each_value_is_stored_once(tmp_path):
+def test_every_variable_holds_its_own_values(saved):
+    """R's ncdf4 and NCO cannot read a file that has one of HDF5's virtual datasets."""
+    with h5py.File(saved[1]) as file:
+        assert not [name for name in file if file[name].is_virtual]
+
+
+def test_parts_take_no_more_room_than_the_whole(tmp_path):
     values = np.zeros((20_000, 2))
     held = [(variable(model=f"m{n}"), days(*range(20_000)), values + n) for n in range(8)]
     size = result_of(held).save(tmp_path / "out.nc").stat().st_size
-    assert size < 1.2 * 8 * values.nbytes
+    assert size < 2 * 1.2 * 8 * values.nbytes
     assert set(cdo("output", "-timmean", "-selname,2t_m5", tmp_path / "out.nc").split()) == {"5"}
 
 

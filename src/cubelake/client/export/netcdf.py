@@ -1,24 +1,24 @@
-"""A Dataset as a NetCDF file that both xarray and CDO read whole.
+"""A Dataset as a NetCDF file that xarray, CDO, NCO and R all read whole.
 
 CDO knows one time, one vertical and one horizontal axis. A variable with more is hidden from it,
-and shown again, without a second copy, as a variable for each model, member and so on.
+and stored again as a variable for each model, member and so on.
 """
 
-import itertools
 import math
 import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import netCDF4
 import numpy as np
 import xarray as xr
 
-from cubelake.client.export.aliases import Alias, Index, add_aliases, evenly_spaced
 from cubelake.client.export.dataset import A_TIME, TIME_ENCODING, chunk_shape, for_saving
 from cubelake.client.export.places import HORIZONTAL
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
+from cubelake.model.arrays import Floats, Ints
 from cubelake.model.moments import duration_text
 
 BLOCK_VALUES = 1 << 21
@@ -29,6 +29,17 @@ HIDDEN = {"cdi": "ignore"}  # CDI is the library that CDO reads with
 _PLACE = ("latitude", "longitude")
 _FOR_CF = (*_PLACE, "station", "id", "time", *RUNS_AND_STEPS)
 
+Index = tuple[int | slice, ...]
+
+
+class _Stored(NamedTuple):
+    """A variable of the file, which holds all or a part of one of the Dataset's."""
+
+    name: str
+    dimensions: tuple[str, ...]
+    attributes: dict[str, str]
+    pieces: list[tuple[slice, Index]]  # along its first dimension, and in the Dataset's variable
+
 
 def write_netcdf(result: Extraction, path: Path, progress: Progress | None) -> None:
     dataset = for_saving(result, progress)
@@ -36,17 +47,19 @@ def write_netcdf(result: Extraction, path: Path, progress: Progress | None) -> N
     dataset = dataset.transpose(*times, ..., missing_dims="ignore")
     if times == RUNS_AND_STEPS:
         dataset = _with_valid_times(dataset)
-    parts = {str(name): list(_parts(dataset, str(name))) for name in dataset.data_vars}
     _write_coordinates(dataset, path)
     with netCDF4.Dataset(path, "a") as file:
         for name, size in dataset.sizes.items():
             if name not in file.dimensions:
                 file.createDimension(str(name), size)
-        for name, own in parts.items():
-            _write_values(file, dataset[name], hidden=bool(own))
-    if any(parts.values()):
-        sizes = {str(name): size for name, size in dataset.sizes.items()}
-        add_aliases(path, itertools.chain(*parts.values()), sizes)
+        for name in map(str, dataset.data_vars):
+            whole, parts = dataset[name], list(_parts(dataset, name))
+            labels = whole.attrs | {"coordinates": _coordinates_of(whole, name)}
+            labels |= HIDDEN if parts else {}
+            entire = _Stored(name, tuple(map(str, whole.dims)), labels, [(slice(None), ())])
+            for stored in entire, *parts:
+                shape = [dataset.sizes[axis] for axis in stored.dimensions]
+                _write_values(file, stored, shape, whole.values)
 
 
 def _with_valid_times(dataset: xr.Dataset) -> xr.Dataset:
@@ -81,7 +94,7 @@ def _part_name(name: str, keys: dict[str, str], taken: set[str]) -> str:
     return own
 
 
-def _parts(dataset: xr.Dataset, name: str) -> Iterator[Alias]:
+def _parts(dataset: xr.Dataset, name: str) -> Iterator[_Stored]:
     """None, if CDO can read the variable as it is."""
     whole = dataset[name]
     further, by_valid_time = _further_axes(dataset, whole), VALID in dataset.dims
@@ -102,7 +115,7 @@ def _parts(dataset: xr.Dataset, name: str) -> Iterator[Alias]:
         if by_valid_time:
             labels["cell_methods"] = labels.get("cell_methods", "").replace("time:", f"{VALID}:")
             dimensions, pieces = (VALID, *dimensions[2:]), list(_by_valid_time(dataset, there))
-        yield Alias(own, name, dimensions, labels, pieces)
+        yield _Stored(own, dimensions, labels, pieces)
 
 
 def _places_with_fields(whole: xr.DataArray, axes: list[str]) -> list[list[int]]:
@@ -125,12 +138,24 @@ def _by_valid_time(dataset: xr.Dataset, there: Index) -> Iterator[tuple[slice, I
     )
     if len(runs) <= len(steps):
         for run in runs:
-            for here, some in evenly_spaced(places[run, steps]):
+            for here, some in _evenly_spaced(places[run, steps]):
                 yield here, (run, _shifted(some, steps[0]), *there[2:])
     else:
         for step in steps:
-            for here, some in evenly_spaced(places[runs, step]):
+            for here, some in _evenly_spaced(places[runs, step]):
                 yield here, (_shifted(some, runs[0]), step, *there[2:])
+
+
+def _evenly_spaced(places: Ints) -> Iterator[tuple[slice, slice]]:
+    """Ascending places as slices, each with the slice of the list that it stands for."""
+    steps = np.diff(places)
+    bends = np.append(np.flatnonzero(np.diff(steps)) + 1, len(places) - 1)
+    start = 0
+    while start < len(places):
+        last = int(bends[min(int(bends.searchsorted(start, "right")), len(bends) - 1)])
+        step = int(steps[start]) if last > start else 1
+        yield slice(int(places[start]), int(places[last]) + 1, step), slice(start, last + 1)
+        start = last + 1
 
 
 def _shifted(some: slice, by: int) -> slice:
@@ -180,17 +205,17 @@ def _chunks(shape: Sequence[int]) -> tuple[int, ...]:
     return chunk_shape(shape, CHUNK_VALUES)
 
 
-def _write_values(file: netCDF4.Dataset, whole: xr.DataArray, hidden: bool) -> None:
-    name, chunks = str(whole.name), _chunks(whole.shape)
+def _write_values(file: netCDF4.Dataset, stored: _Stored, shape: list[int], whole: Floats) -> None:
+    chunks = _chunks(shape)
     variable = file.createVariable(
-        name, "f8", tuple(map(str, whole.dims)), fill_value=np.nan, chunksizes=chunks
+        stored.name, "f8", stored.dimensions, fill_value=np.nan, chunksizes=chunks
     )
     variable.set_auto_maskandscale(False)
-    labels = (
-        whole.attrs | {"coordinates": _coordinates_of(whole, name)} | (HIDDEN if hidden else {})
-    )
-    variable.setncatts({key: text for key, text in labels.items() if text})
-    stride = chunks[0] * max(1, BLOCK_VALUES // (math.prod(whole.shape[1:]) * chunks[0]))
-    for start in range(0, len(whole), stride):
-        some = slice(start, min(start + stride, len(whole)))
-        variable[some] = whole.values[some]
+    variable.set_var_chunk_cache(8 * CHUNK_VALUES)  # Each variable keeps its own until the end.
+    variable.setncatts({key: text for key, text in stored.attributes.items() if text})
+    stride = chunks[0] * max(1, BLOCK_VALUES // (math.prod(shape[1:]) * chunks[0]))
+    for here, there in stored.pieces:
+        places, values = range(shape[0])[here], whole[there]
+        for start in range(0, len(places), stride):
+            some = places[start : start + stride]
+            variable[some[0] : some[-1] + 1 : some.step] = values[start : start + stride]
