@@ -1,103 +1,116 @@
-"""A station table's titles, as people punctuate and abbreviate them."""
+"""A station table's titles are on a short list, or are named by the caller."""
 
+import pandas as pd
 import pytest
 
-from cubelake.client.inputs.stations import read_stations
+from cubelake.client.inputs.columns import Named
+from cubelake.client.inputs.features import load_feature
+from cubelake.client.inputs.stations import read_csv
 from cubelake.errors import BadRequest
 
-LIMA, NEW_YORK = [-12.05, -77.04], [40.7, -74.0]
+LIMA = [-12.05, -77.04]
 
 
-def place(titles, cells):
-    rows = [(1, ["name", *titles.split(";")]), (2, ["station", *cells.split(";")])]
-    try:
-        return read_stations(rows, "stations.csv")["points"][0]
-    except BadRequest as error:
-        return str(error)
+def places(text, latitude=None, longitude=None):
+    return read_csv(text, "stations.csv", Named(None, latitude, longitude))["points"]
+
+
+@pytest.mark.parametrize(
+    "titles",
+    [
+        "lat;long",
+        "Latitude (°N);Longitude (°E)",
+        "Lat [deg N];Lon [deg E]",
+        "Lat (degs);Lon",
+        "Latitude (decimal degrees, WGS84);Longitude in degrees",
+        "LAT_DD;LON_DD",
+        "decimalLatitude;decimalLongitude",
+        "station_lat;station_lng",
+        "Breite;Länge",
+        "y;x",
+    ],
+)
+def test_listed_titles_are_read_in_any_case(titles):
+    for spelling in titles, titles.upper(), titles.lower():
+        assert places(f"{spelling}\n-12.05;-77.04") == [LIMA]
+
+
+@pytest.mark.parametrize(
+    "titles", ["Lat (°S);Lon (°W)", "lat_degrees_south;lon_degrees_west", "Lat (degs S);Lon (ºW)"]
+)
+def test_a_unit_may_count_southwards_and_westwards(titles):
+    text = f"{titles}\n12.05;77.04"
+    assert places(text) == places(text, *titles.split(";")) == [LIMA]
 
 
 @pytest.mark.parametrize(
     "titles",
     [
         "Latitude - N;Longitude - E",
-        "Latitude- North;Longitude- East",
-        "Latitude - degrees north;Longitude - degrees east",
-        "Lat [deg N] - WGS84;Lon [deg E]-WGS84",
-        "Latitude North - decimal degrees;Longitude East - decimal degrees",
-        "Latitude - south negative;Longitude - east positive",
+        "Latitude -N;Longitude -E",
         "Lat (+ N, - S);Lon (W -ve)",
-        "Lat (S = -);Longitude - for west",
-    ],
-)
-def test_a_dash_between_words_is_no_minus(titles):
-    assert place(titles, "-12.05;-77.04") == LIMA
-
-
-@pytest.mark.parametrize("title", ["Longitude - W", "Lon (°W) - WGS84", "westl. Länge"])
-def test_a_title_that_names_the_west_counts_westwards(title):
-    assert place(f"Breite;{title}", "40.7;74.0") == NEW_YORK
-
-
-@pytest.mark.parametrize("titles", ["Latitude -N;Longitude -E", "Lat (North -);Lon (East -)"])
-def test_a_hyphen_alone_does_not_make_the_north_negative(titles):
-    assert "not certain which way" in place(titles, "-12.05;-77.04")
-
-
-@pytest.mark.parametrize(
-    "titles",
-    ["Y_LAT;X_LONG", "Lat_Y;Long_X", "nördl. Breite;östl. Länge", "Breite (°N);Länge (°O)"],
-)
-def test_abbreviated_titles_are_read(titles):
-    assert place(titles, "-12.05;-77.04") == LIMA
-
-
-@pytest.mark.parametrize(
-    "titles",
-    [
-        "Latitude (+/- N);Longitude (+/- E)",
-        "Latitude +/- deg N;Longitude +/- deg E",
-        "Latitud (°, sur negativo);Longitud (°, oeste negativo)",
-        "Latitude (°, sul negativa);Longitude (°, leste positiva)",
-        "Lat (deg \u2013S);Lon (deg \u2013W)",
         "Lat (deg) -S;Lon (deg) -W",
-        "Lat N(+) S(-);Lon E(+) W(-)",
-        "Lat (+N) (-S);Lon (+E -W)",
-        "Lat (N+ S-);Lon (E+ W-)",
-        "Lat deg S(-);Lon deg W(-)",
         "Lat (deg, S<0);Lon (deg, W < 0)",
-        "Lat (deg);Lon w/ sign (deg)",
+        "Lat (non-negative N);Lon",
+        "Lat;Lon (never west)",
+        "Lat;Lon (west positive)",
+        "Lat;Longitude West",
+        "Lat;Longitud (°O)",
+        "Lat (°S);Lon (°W)",
+        "lat(s);lon",
+        "LAT_DEGS;LON_DEGW",
+        "S_LAT;S_LON",
+        "Y_LAT;X_LONG",
+        "nördl. Breite;östl. Länge",
+        "Lat (DD.MMSS);Lon (DD.MMSS)",
+        "Latitude (radians);Longitude (radians)",
+        "Latitude (°E);Longitude (°N)",
+        "lat;long_term_value",
+        "up;across",
     ],
 )
-def test_a_title_that_explains_the_usual_signs_flips_none(titles):
-    assert place(titles, "48.86;2.35") == [48.86, 2.35]
-
-
-def test_both_signs_under_a_dash_and_a_side_are_refused():
-    rows = [(1, ["Lat", "Lon (deg - W)"]), (2, ["-12.05", "-77.04"]), (3, ["48.86", "2.35"])]
-    with pytest.raises(BadRequest, match="not certain which way"):
-        read_stations(rows, "stations.csv")
-
-
-@pytest.mark.parametrize("titles", ["M_LAT;M_LON", "Lat;Station Long"])
-def test_titles_with_one_meaning_are_not_refused(titles):
-    assert place(titles, "-12.05;-77.04") == LIMA
+def test_other_titles_are_refused_until_they_are_named(titles):
+    with pytest.raises(BadRequest, match="--latitude and --longitude"):
+        places(text := f"{titles}\n-12.05;-77.04")
+    assert places(text, *titles.split(";")) == [LIMA]
 
 
 @pytest.mark.parametrize(
-    "titles",
+    "text", ["lat,wind,lon,to\n48,S,2,W", "lat,lon,min\n48,2,7", "lat,lon,latitude\n48,2,9"]
+)
+def test_named_columns_are_taken_whatever_stands_beside_them(text):
+    with pytest.raises(BadRequest, match="--latitude"):
+        places(text)
+    assert places(text, "LAT", "lon") == [[48, 2]]
+
+
+@pytest.mark.parametrize("others", ["lat_s,lon_w", "lat (south),lon (west)", "gps_lat,gps_lon"])
+def test_an_unlisted_title_is_never_taken_and_keeps_x_and_y_from_being_taken(others):
+    assert places(f"{others},site_lat,site_lon\n1,1,48,2") == [[48, 2]]
+    with pytest.raises(BadRequest, match="--latitude"):
+        places(f"{others},y,x\n1,1,48,2")
+
+
+def test_columns_can_be_named_in_every_kind_of_table(tmp_path):
+    frame = pd.DataFrame({"id": ["Lima"], "lat": [1], "up": LIMA[:1], "across": LIMA[1:]})
+    frame.to_csv(tmp_path / "a.csv", index=False)
+    frame.to_parquet(tmp_path / "a.parquet")
+    frame.to_excel(tmp_path / "a.xlsx", index=False, startrow=2)
+    for table in frame, *tmp_path.iterdir():
+        feature = {"type": "timeseries", "points": table, "latitude": "up", "longitude": "across"}
+        assert load_feature(feature) == {"type": "timeseries", "points": [LIMA], "names": ["Lima"]}
+        for title, cause in ("down", "'down'.*begins with 'id, ?lat"), ("across", "both"):
+            with pytest.raises(BadRequest, match=cause):
+                load_feature(feature | {"latitude": title})
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
     [
-        "Lat (non-negative N);Lon",
-        "Lat (non-negative N);Lon (non-negative E)",
-        "not positive S lat;Lon",
-        "Lat (south is below zero);Lon",
-        "Lat;Lon (west signed)",
-        "Lat;Lon (never west)",
+        ("A,48,2\nname,lat,lon\nZ,40,3", "line 1: .* above the header"),
+        ("name,lat,lon\nA,48,2\nB,40,3\nMean,44,2.5", "line 4: .* row of totals"),
     ],
 )
-def test_a_sign_that_is_explained_in_unknown_words_is_not_guessed(titles):
-    assert "not certain which way" in place(titles, "48.86;2.35")
-
-
-@pytest.mark.parametrize("title", ["Gauge Longitude West", "Longitude West (NAD83)"])
-def test_a_name_before_a_title_or_a_datum_after_it_leaves_its_side_plain(title):
-    assert place(f"Gauge Latitude;{title}", "40.7;74.0") == NEW_YORK
+def test_no_row_with_coordinates_is_skipped(text, cause):
+    with pytest.raises(BadRequest, match=cause):
+        places(text)

@@ -11,7 +11,9 @@ def assert_read_as(path, points):
     assert load_feature(path)["points"] == points
 
 
-@pytest.mark.parametrize("form", ['0.00"°E";-0.00"°E"', '[<0]0.00"°W";0.00"°E"'])
+@pytest.mark.parametrize(
+    "form", ['0.00"°E";-0.00"°E"', '0.00"°E";0.00"°W"', "#,##0.00_);[Red](#,##0.00)", "0.00E+00"]
+)
 def test_a_cell_format_keeps_a_station_on_the_side_that_it_shows(tmp_path, form):
     book = openpyxl.Workbook()
     for row in (["name", "lat", "lon"], ["New York", 40.71, -74.01], ["Paris", 48.86, 2.35]):
@@ -26,15 +28,10 @@ def test_a_title_may_have_an_ordinal_sign_for_degrees(tmp_path):
     assert_read_as(path, [[-33.4, -70.6]])
 
 
-def test_a_side_may_be_joined_to_its_unit(tmp_path):
-    (path := tmp_path / "a.csv").write_text("name,LAT_DEGS,LON_DEGW\nSantiago,33.4,70.6")
-    assert_read_as(path, [[-33.4, -70.6]])
-
-
 @pytest.mark.parametrize(
     ("text", "cause"),
     [
-        ("name,lat(s),lon\nSantiago,33.4,-70.6", "which way"),
+        ("name,lat(s),lon\nSantiago,33.4,-70.6", "--latitude"),
         (
             "owner,name,lat,lon\nA,Nord,49.92,2.3\nB,Sud,49.87,2.29\nTotal,Mid,49.89,2.3",
             "totals",
@@ -76,8 +73,6 @@ def test_the_last_station_is_kept_if_all_rows_begin_with_one_word(tmp_path, shar
     [
         ("Lat (degs S),Lon (degs W)", [-33.4, -70.6]),
         ("Lat (degs),Lon", [33.4, 70.6]),
-        ("acc_lat,acc_lon", [33.4, 70.6]),
-        ("Lat (precision 0.1),Lon (precision 0.1)", [33.4, 70.6]),
     ],
 )
 def test_a_title_is_read_as_its_writer_meant_it(tmp_path, titles, place):
@@ -85,22 +80,7 @@ def test_a_title_is_read_as_its_writer_meant_it(tmp_path, titles, place):
     assert_read_as(path, [place])
 
 
-@pytest.mark.parametrize(
-    "titles",
-    [
-        "site_lat,site_lon,lat_s,lon_w",
-        "site_lat,site_lon,lat (south),lon (west)",
-        "site_lat,site_lon,lat_south_deg,lon_west_deg",
-        "std_lat,std_lon,y,x",
-    ],
-)
-def test_rival_columns_are_refused_however_they_are_titled(tmp_path, titles):
-    (path := tmp_path / "a.csv").write_text(f"name,{titles}\nParis,48.8,2.3,48.5,2")
-    with pytest.raises(BadRequest, match="may each be"):
-        load_feature(path)
-
-
-@pytest.mark.parametrize("last", ["Total,NA,NA,NA", "Mean,44N,2.5E,1.5", "Total,,,3e+05"])
+@pytest.mark.parametrize("last", ["Total,NA,NA,NA", "Total,,,3e+05"])
 def test_a_closing_total_is_skipped_though_its_cells_have_letters(tmp_path, last):
     (path := tmp_path / "a.csv").write_text(f"name,lat,lon,n\nA,48,2,1\nB,40,3,2\n{last}")
     assert_read_as(path, [[48, 2], [40, 3]])
@@ -109,18 +89,25 @@ def test_a_closing_total_is_skipped_though_its_cells_have_letters(tmp_path, last
 @pytest.mark.parametrize(
     ("form", "longitudes"),
     [
-        ('[$-409]0.00"°W";0.00"°E"', [-74, 30]),
-        ('[>=0]0.00"°W";0.00"°E"', [-74, 30]),
-        ('[<0]0.00"°E";0.00"°W"', [-74, 30]),
-        ('0.00"°E";[Red]0.00"°E"', [74, -30]),
-        ('0.00"°E";"\u2212"0.00"°W"', [74, -30]),
-        ('[>180]0.00"°W";0.00"°E"', [74, -30]),
+        ('[$-409]0.00"°W";0.00"°E"', None),
+        ('[>=0]0.00"°W";0.00"°E"', None),
+        ('[<0]0.00"°E";0.00"°W"', None),
+        ('[>180]0.00"°W";0.00"°E"', None),
+        ('0.00"°E";"\u2212"0.00"°W"', None),
+        ('0.00" Ouest"', None),
+        ('0.00"°W"', None),
+        ("-0.00", None),
+        ('[$-409]0.00"°E";[Red]0.00"°E"', [74, -30]),
     ],
 )
-def test_brackets_in_a_cell_format_hide_neither_side_nor_sign(tmp_path, form, longitudes):
+def test_a_cell_format_that_may_show_another_side_is_refused(tmp_path, form, longitudes):
     book = openpyxl.Workbook()
     for row in (["name", "lat", "lon"], ["A", 40, 74], ["B", 50, -30]):
         book.active.append(row)
     book.active["C2"].number_format = book.active["C3"].number_format = form
     book.save(path := tmp_path / "a.xlsx")
-    assert_read_as(path, [[40, longitudes[0]], [50, longitudes[1]]])
+    if longitudes:
+        assert_read_as(path, [[40, longitudes[0]], [50, longitudes[1]]])
+    else:
+        with pytest.raises(BadRequest, match=r"row [23]: 'lon' .* format it as a plain number"):
+            load_feature(path)

@@ -231,6 +231,22 @@ def test_the_keyboard_alone_makes_a_polygon(page):
     assert len(corners) == 4 and [20, 30] not in corners
 
 
+def test_a_dropped_table_can_have_its_columns_named(page, cluster, tmp_path):
+    (tmp_path / "gauges.csv").write_text(text := "who;it's up;$(across)\nA;48,5;2\nB;-12;-77\n")
+    drop(page, "gauges.csv", text)
+    expect(page.locator("#notice")).to_contain_text("needs a header row")
+    page.get_by_label("Latitude column").fill("it's up")
+    page.get_by_label("Longitude column").fill("$(across)")
+    page.get_by_role("button", name="Use columns").click()
+    expect(page.locator("#legend")).to_have_text("AB")
+    expect(page.locator("#notice")).not_to_contain_text("needs a header row")
+    run(cluster, tmp_path, "python", "-c", copied(page, "Python"))
+    run(cluster, tmp_path, "sh", "-c", copied(page, "Command line"))
+    saved = xarray.load_dataset(tmp_path / "series.nc")
+    downloaded = xarray.load_dataset(download(page, "NetCDF").path(), engine="netcdf4")
+    assert saved.equals(downloaded) and saved.latitude.values == pytest.approx([48.5, -12], abs=8)
+
+
 def test_a_dropped_file_and_its_names_stay_text(page, cluster, tmp_path):
     drop(page, "notes.geojson", "{}")
     expect(page.locator("#notice")).to_contain_text("holds no geometry")

@@ -11,7 +11,7 @@ from cubelake.frontends.formats import answer_in_format
 from cubelake.frontends.openapi import routes as openapi
 from cubelake.frontends.polytope import routes as polytope
 from cubelake.frontends.polytope.jobs import Jobs
-from cubelake.frontends.web import places
+from cubelake.frontends.web import places, stations
 from cubelake.frontends.web import routes as page
 from cubelake.gateway.http.common import GATEWAY
 from cubelake.gateway.http.events import EXTRACT
@@ -24,7 +24,7 @@ def attach_frontends(app: web.Application) -> None:
     app[edr.COLLECTIONS] = Collections(gateway)
     app[EXTRACT] = extract_as_json
     app.middlewares.extend([sign_in.await_new_keys, answer_in_format, edr.refuse_as_ogc])
-    for module in (polytope, edr, openapi, page, places, sign_in):
+    for module in (polytope, edr, openapi, page, places, stations, sign_in):
         app.add_routes(module.routes)
 
     async def close(_: web.Application) -> None:

@@ -54,6 +54,8 @@ class OutputPath(click.Path):
     help="GeoJSON, GeoPackage, shapefile, or points in CSV, .xlsx or .parquet.",
 )
 @click.option("--name", metavar="COLUMN", help="The column of --feature that names its points.")
+@click.option("--latitude", metavar="COLUMN", help="Its column of degrees north.")
+@click.option("--longitude", metavar="COLUMN", help="Its column of degrees east.")
 @click.option(
     "--nearest",
     type=click.Choice(["any", "valid"]),
@@ -71,6 +73,8 @@ def extract(
     output: Path | None,
     feature: Any,
     name: str | None,
+    latitude: str | None,
+    longitude: str | None,
     nearest: str | None,
     reduce: str | None,
     cost: bool,
@@ -85,10 +89,13 @@ def extract(
     REQUEST is MARS or JSON text, a file that holds it, or - for standard input. Without
     --output or --plot, a terminal gets a summary and a pipe gets CSV.
     """
-    if name or nearest:
+    of_points = {"name": name, "latitude": latitude, "longitude": longitude, "nearest": nearest}
+    if any(of_points.values()):
         if not feature:
-            raise click.UsageError("--name and --nearest go with points in --feature")
-        feature = {"type": "timeseries", "points": feature, "name": name, "nearest": nearest}
+            raise click.UsageError(
+                "--latitude, --longitude, --name and --nearest go with points in --feature"
+            )
+        feature = {"type": "timeseries", "points": feature} | of_points
     progress = sys.stderr.isatty()
     with open_lake(lake, site) as connected:
         if cost:

@@ -3,7 +3,8 @@
 import re
 
 _NUMBER = r"\d+(?:[.,]\d*)?|[.,]\d+"
-ANGLE = re.compile(
+_LONGEST = 64  # characters
+_ANGLE = re.compile(
     rf"""(?P<before>[NSEW])?\s*(?P<sign>[-+])?\s*(?P<degrees>(?:{_NUMBER})(?:E[-+]?\d+)?)
     (?:(?:\s*[°:D]\s*|\s+)
         (?:(?P<minutes>{_NUMBER})
@@ -16,9 +17,24 @@ ANGLE = re.compile(
 _PARTS = "degrees", "minutes", "seconds"
 _TYPOGRAPHY = str.maketrans("\u2212\u2013\u2032\u2019\u2033\u201d\u00ba\u02da", "--''\"\"°°")
 _SECONDS = re.compile(r"([m']\s*[\d.,]+)s")  # as in 48d51m36s
-DECIMAL = re.compile(r"-?[0-9]+([.,][0-9]+)?")
+_DECIMAL = re.compile(r"-?[0-9]+([.,][0-9]+)?")
 _DATE = re.compile(r"\d{4}-\d\d-\d\d.*")
 UNSAVED = "a formula without a saved value: open the workbook in a spreadsheet, and save it"
+
+
+class OddlyShown(str):
+    """A workbook's number whose format may show another sign or side than the number has."""
+
+
+def is_angle(cell: str) -> bool:
+    return bool(_match(cell))
+
+
+def _match(cell: str) -> re.Match[str] | None:
+    if len(cell) > _LONGEST:
+        return None
+    plain = _SECONDS.sub(r'\1"', cell.translate(_TYPOGRAPHY))
+    return _ANGLE.fullmatch(plain.upper().removeprefix("'"))
 
 
 def degrees_of(cell: str, title: str, hemispheres: str, direction: int = 1) -> float:
@@ -26,10 +42,14 @@ def degrees_of(cell: str, title: str, hemispheres: str, direction: int = 1) -> f
 
     `direction` is -1 if a number without a letter counts towards the south or the west.
     """
-    if DECIMAL.fullmatch(cell):
+    if isinstance(cell, OddlyShown):
+        raise ValueError(
+            f"{title!r} is {cell}, and its cell's format may show another sign or side:"
+            " format it as a plain number, with a minus for S and W"
+        )
+    if _DECIMAL.fullmatch(cell):
         return float(cell.replace(",", ".")) * direction
-    plain = _SECONDS.sub(r'\1"', cell.translate(_TYPOGRAPHY))
-    match = ANGLE.fullmatch(plain.upper().removeprefix("'"))
+    match = _match(cell)
     if not (match and _is_sound(match)):
         raise ValueError(f"{title!r} {_why_no_angle(cell)}")
     degrees, minutes, seconds = (_number(match[part]) for part in _PARTS)

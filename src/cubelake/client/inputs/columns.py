@@ -1,80 +1,64 @@
-"""Which columns of a table hold its coordinates, and which way they count.
+"""Which columns of a table hold its coordinates: those that the caller names, or a listed title.
 
-Whatever could be read in two ways raises ValueError, with the column's title and what to write.
+Nothing else is guessed. It raises ValueError, and says how to name the columns.
 """
 
 import re
+import unicodedata
 from dataclasses import dataclass
-from itertools import product
 from typing import NamedTuple
 
-from cubelake.client.inputs.angles import DECIMAL, degrees_of
+from cubelake.client.inputs.angles import degrees_of, is_angle
 from cubelake.geometry.parsing.names import words_of
+
+HOW_TO_NAME = (
+    "Title the columns latitude and longitude, or name them with `latitude` and `longitude`"
+    " (--latitude and --longitude). They must hold degrees, with a minus or a letter for S and W"
+)
+
+
+class Named(NamedTuple):
+    """The titles of the columns that the caller has chosen."""
+
+    name: str | None = None
+    latitude: str | None = None
+    longitude: str | None = None
 
 
 class Coordinate(NamedTuple):
     name: str
     letter: str
     hemispheres: str
-    limit: int
-    words: frozenset[str]
-    forwards: frozenset[str]  # north or east
-    backwards: frozenset[str]
-
-
-def _words(text: str) -> frozenset[str]:
-    return frozenset(text.split())
+    words: str  # This and the next two are patterns.
+    forwards: str
+    backwards: str
 
 
 LATITUDE = Coordinate(
     "latitude",
     "y",
     "NS",
-    90,
-    _words("lat latitude latitud latitudine breite breitengrad geobreite широта 纬度 緯度"),
-    _words("n north northern nord norte noord nordlich nordliche северная 北 北纬 北緯")
-    | _words("nordl"),
-    _words("s south southern sud sur sul sued zuid syd sudlich sudliche ю южная 南 南纬 南緯")
-    | _words("sudl"),
+    "lat|latitude?|latitudine|breite|breitengrad|широта|纬度|緯度",
+    "n|north",
+    "s|south",
 )
 LONGITUDE = Coordinate(
     "longitude",
     "x",
     "EW",
-    360,
-    _words("lon long lng longitude longitud longitudine долгота 经度 経度 lange laenge")
-    | _words("langengrad laengengrad geolange geolaenge"),
-    _words("e east eastern este leste ost oost ostl ostlich ostliche восточная 东 東 东经 東経"),
-    _words("w west western ouest oeste ovest vest westlich westliche з западная 西 西经 西経")
-    | _words("westl"),
+    "long?|lng|longitude?|longitudine|lae?nge|lae?ngengrad|долгота|经度|経度",
+    "e|east",
+    "w|west",
 )
-_SIDES = LATITUDE.forwards | LATITUDE.backwards | LONGITUDE.forwards | LONGITUDE.backwards
-_EVERYDAY = _words("long breite lange laenge")  # These also speak of sizes and of time.
-_GERMAN = _words("lange laenge langengrad laengengrad geolange geolaenge")
-_DEGREES = _words("d dd deg degs degree degrees degres grad grados gradi decimal dec")
-_MINUTES = _words("m min mins minute minutes minuten minutos sec secs seconds dm dms ddm")
-_MINUTES |= _words("mm mmss ddmm dddmm ddmmss dddmmss arcmin arcsec")
-_OTHER_UNITS = _words("rad radian radians radianes bogenmass gon gons grads gradians")
-_NEGATIVE = _words("negative neg minus negativ negatif negativo negativa negatief")
-_POSITIVE = _words("positive pos plus positiv positif positivo positiva positief")
-_PLAIN = _words("wgs epsg geo gps in is for of") | _DEGREES | _MINUTES | _OTHER_UNITS
-_PLAIN |= _SIDES | _NEGATIVE | _POSITIVE
-_FILLING = _words("and are as if means ve the to with und y e et value values coord coordinate")
-_FILLING |= _words("nad etrs gda itrf sirgas datum greenwich equator")
-_OF_A_PLACE = {word for word in _SIDES if len(word) > 1} | {"gps"}  # a box's edge, or a device
-_PRECISION = _words("error err accuracy precision uncertainty stdev sigma fehler")
-_HEMISPHERE = _words("ns ew hem hemi hemisphere") | LATITUDE.words | LONGITUDE.words
-_MOST_OTHER_WORDS = 3
-_SECONDS = re.compile(r"(?i)(?<![a-z])(m|mm|min)\W+ss?(?![a-z])")
-_DATUM = re.compile(r"(?i)(?<![a-z])w\d\d")  # as in LON_W84
-_DASH = re.compile(r"(?i)(?:(?<=[\w.°)\]])\s*-\s+|(?<=[)\]])-)(?!(?:for|if|is|means|ve)\b)(?=\w)")
-_NO_SIGN = re.compile(r"(?i)\+ ?/ ?-|- ?/ ?\+|(?<![a-z])w/(?= )")  # either sign, and "with"
-_BELOW_ZERO = re.compile(r"\(-\)|< ?0")
-_DEGREE_SIGNS = str.maketrans("\u00ba\u02da", "°°")
-_JOINED_SIDE = re.compile(r"(?i)(?<![a-z])(deg)(?=[new](?![a-z]))")
-_JOINED_SOUTH = re.compile(r"(?i)(?<![a-z])(deg)(?=s(?![a-z]))")
-_HYPHENS = str.maketrans("\u2212\u2013", "--")
-_SIGNED_SIDE = re.compile(r"(?i)(?<![\w°])([-+]) ?(?=[a-z])|(?<=[a-z]) ?=? ?([-+])(?![\w°])")
+_PREFIX = "((station|site|decimal|geo) ?)?"
+_DEGREES = "( in)?( decimal)? ?(°|deg|degs|degrees?|dd|decimal|grad)"
+_DATUM = "( ?wgs ?84)?"
+_LONGEST_TITLE = 60
+_SIDE = re.compile(
+    r"(?P<forwards>[ne]|nor(th|d|te)|east|este?|ost)\.?|(?P<NS>s|south|s[uü][drl])\.?"
+    r"|(?P<EW>[wo]|west|ouest|oeste|ovest)\.?|",
+    re.IGNORECASE,
+)
 
 Body = list[list[str]]
 
@@ -84,212 +68,100 @@ class Column:
     coordinate: Coordinate
     at: int
     title: str
-    direction: int
-    has_minutes: bool
+    direction: int  # -1 if its numbers count towards the south or the west
 
     def degrees(self, cells: list[str]) -> float:
-        cell = cells[self.at]
-        if self.has_minutes and DECIMAL.fullmatch(cell) and cell.strip("-0.,"):
-            raise ValueError(
-                f"{self.title!r} speaks of minutes or seconds, and {cell!r} shows none: write it as"
-                f" 48°51'36\", or title the column {self.coordinate.name} if it is in degrees"
-            )
-        return degrees_of(cell, self.title, self.coordinate.hemispheres, self.direction)
+        return degrees_of(cells[self.at], self.title, self.coordinate.hemispheres, self.direction)
 
 
-def is_header(titles: list[str]) -> bool:
-    titles = _with_degrees_apart(titles)
-    north, east = (set(_likeliest(own, titles)) for own in (LATITUDE, LONGITUDE))
-    return bool(north and east and not north & east)
+def coordinate_places(titles: list[str], named: Named) -> list[list[int]]:
+    """The columns that may hold the latitude, and those that may hold the longitude."""
+    return [_fitting(own, titles, named) for own in (LATITUDE, LONGITUDE)]
 
 
-def coordinate_columns(titles: list[str], units: list[str], rows: Body) -> tuple[Column, Column]:
+def coordinate_columns(
+    titles: list[str], units: list[str], rows: Body, named: Named
+) -> tuple[Column, Column]:
     """The latitude's and the longitude's. All rows are as wide as the header, or wider."""
-    titles, units = _with_degrees_apart(titles), _with_degrees_apart(units)
-    north = _only(LATITUDE, _likeliest(LATITUDE, titles), titles, rows)
-    fitting = [at for at in _likeliest(LONGITUDE, titles) if _pairs(titles[at], titles[north])]
-    east = _only(LONGITUDE, fitting, titles, rows)
-    told = [
-        f"{title} ({unit})" if unit else title for title, unit in zip(titles, units, strict=False)
-    ]
-    # The M of M_LAT and M_LON is no unit.
-    columns, has_prefix = [], words_of(titles[north])[0] == words_of(titles[east])[0] == "m"
-    for own, at, other in ((LATITUDE, north, east), (LONGITUDE, east, north)):
-        words = set(words_of(told[at])[has_prefix:])
-        if words & _OTHER_UNITS:
-            raise ValueError(f"{told[at]!r} is not in degrees: convert it, and title it {own.name}")
-        direction = _direction(own, told[at], told[other], [cells[at] for cells in rows])
-        columns.append(Column(own, at, titles[at], direction, bool(words & _MINUTES)))
-        for beside in sorted(set(range(len(titles))) - {north, east}):
-            _check_not_a_part(columns[-1], beside, told[beside], max(north, east), rows)
-    return columns[0], columns[1]
+    north, east = (_column(own, titles, units, rows, named) for own in (LATITUDE, LONGITUDE))
+    if north.at == east.at:
+        raise ValueError(f"{north.title!r} cannot be both the latitude and the longitude")
+    return north, east
 
 
-def _with_degrees_apart(titles: list[str]) -> list[str]:
-    """Many keyboards have º for °. `DEGW` is a unit and a side, and only beside such is `DEGS`."""
-    if any(map(_JOINED_SIDE.search, titles)):
-        titles = [_JOINED_SOUTH.sub(r"\1 ", _JOINED_SIDE.sub(r"\1 ", own)) for own in titles]
-    return [title.translate(_DEGREE_SIGNS) for title in titles]
+def _column(
+    coordinate: Coordinate, titles: list[str], units: list[str], rows: Body, named: Named
+) -> Column:
+    at, *rivals = _fitting(coordinate, titles, named)
+    if rivals:
+        both = f"{titles[at]!r} and {titles[rivals[0]]!r}"
+        raise ValueError(f"the columns {both} may each be the {coordinate.name}. {HOW_TO_NAME}")
+    unit = units[at].strip("-")
+    ways = {_direction(coordinate, own) for own in (titles[at], f"{coordinate.name} {unit}")}
+    # People who write -74 under "°W" mostly mean 74°W.
+    has_a_minus = any(re.match("'?[-\u2212\u2013]", cells[at]) for cells in rows)
+    column = Column(coordinate, at, titles[at], -1 if -1 in ways and not has_a_minus else 1)
+    if getattr(named, coordinate.name) is None:
+        if None in ways:
+            raise ValueError(f"{column.title!r} is in {unit}, and not in degrees. {HOW_TO_NAME}")
+        if -1 in ways and has_a_minus:
+            raise ValueError(f"it is not certain which way {column.title!r} counts. {HOW_TO_NAME}")
+        _check_whole(column, titles, units, rows)
+    return column
 
 
-def _likeliest(coordinate: Coordinate, titles: list[str]) -> list[int]:
-    """The titles that can mean nothing else, the barest first, or else all that may mean it."""
-    bare, plain, possible, of_places = list[int](), list[int](), list[int](), list[int]()
-    for at, words in enumerate(map(words_of, titles)):
-        named = coordinate.words.intersection(words)
-        others = set(words) - named - _PLAIN
-        is_short = len(others) <= _MOST_OTHER_WORDS and "name" not in others
-        if named and not others and (named - _EVERYDAY or named == {"long"} or len(words) > 1):
-            (plain if len(words) > 1 else bare).append(at)
-        elif (named and is_short and not _is_precision(titles[at])) or words == [coordinate.letter]:
-            possible.append(at)
-            of_places += [at] * bool(named - _EVERYDAY)
-    if plain and all(_may_be_of_another_place(titles[at]) for at in plain):
-        plain = sorted(plain + of_places)
-    return bare or plain or possible
+def _fitting(coordinate: Coordinate, titles: list[str], named: Named) -> list[int]:
+    """`x` and `y` count only where no title speaks of the coordinate."""
+    if (name := getattr(named, coordinate.name)) is not None:
+        return titled(titles, name)
+    listed = [at for at, title in enumerate(titles) if _direction(coordinate, title)]
+    if listed and any(re.fullmatch(coordinate.words, w) for own in titles for w in words_of(own)):
+        return [at for at in listed if not _plain(titles[at]).startswith(coordinate.letter)]
+    return listed
 
 
-def _is_precision(title: str) -> bool:
-    """`lat_error` is no coordinate, but `Latitude (precision 0.01)` is."""
-    return not _PRECISION.isdisjoint(words_of(title.partition("(")[0]))
+def titled(titles: list[str], name: str) -> list[int]:
+    """A title that is spelt exactly so comes before one in another case."""
+    exact = [at for at, title in enumerate(titles) if title == name.strip()]
+    return exact or [at for at, title in enumerate(titles) if title.lower() == name.strip().lower()]
 
 
-def _may_be_of_another_place(title: str) -> bool:
-    """`lat_south` may be the edge of a box, and so has no better claim than `site_lat`."""
-    words = set(words_of(title.partition("(")[0]))
-    is_backwards = not (LATITUDE.backwards | LONGITUDE.backwards).isdisjoint(words_of(title))
-    is_of_a_place = is_backwards or bool(words & _OF_A_PLACE and not words & _DEGREES)
-    return is_of_a_place and not words & (_NEGATIVE | _POSITIVE)
-
-
-def _pairs(longitude: str, latitude: str) -> bool:
-    """`site_long` goes with `site_lat`, but `long_term_value` is no longitude."""
-    words = set(words_of(longitude.partition("(")[0]))
-    is_named = words & LONGITUDE.words - _EVERYDAY or not words & _EVERYDAY
-    return bool(is_named) or words - _EVERYDAY - _PLAIN <= {"x", "station", *words_of(latitude)}
-
-
-def _only(coordinate: Coordinate, found: list[int], titles: list[str], rows: Body) -> int:
-    """Of titles that may mean something else, one over metres or text is no rival."""
-
-    def may_hold_it(at: int) -> bool:
-        if set(words_of(titles[at])) - _PLAIN <= coordinate.words - _EVERYDAY:
-            return True
-        values = (_or_none(cells[at], coordinate) for cells in rows)
-        return any(own is not None and abs(own) <= coordinate.limit for own in values)
-
-    if not found:
-        raise ValueError(f"no column is plainly the {coordinate.name}: title it {coordinate.name}")
-    if len(found) > 1 and len(found := list(filter(may_hold_it, found)) or found) > 1:
-        rivals = " and ".join(repr(titles[at]) for at in found)
-        raise ValueError(
-            f"the columns {rivals} may each be the {coordinate.name}: title the right one"
-            f" {coordinate.name}, and rename the others"
-        )
-    return found[0]
-
-
-def _or_none(cell: str, coordinate: Coordinate, direction: int = 1) -> float | None:
-    try:
-        return degrees_of(cell, "", coordinate.hemispheres, direction)
-    except ValueError:
+def _direction(coordinate: Coordinate, title: str) -> int | None:
+    """1 for a title on the list, -1 for one with a unit such as °W, and None for any other."""
+    name = f"({_PREFIX}({coordinate.words})|{coordinate.letter})"
+    if len(title) > _LONGEST_TITLE:
         return None
-
-
-def _direction(coordinate: Coordinate, title: str, partner: str, cells: list[str]) -> int:
-    """-1 under a title such as "Longitude (deg W)". One such as "Longitude (E/W)" says nothing."""
-    doubt = ValueError(
-        f"it is not certain which way {title!r} counts: title it {coordinate.name}, and write"
-        f" what is {coordinate.hemispheres[1]} with a minus or with that letter"
-    )
-    if re.search(r"(?i:lat|latitude)\(s\)", title) and "(s)" not in partner:
-        raise doubt  # south, or a plural
-    title = _NO_SIGN.sub(" ", title.translate(_HYPHENS))
-    title = _BELOW_ZERO.sub(" negative ", title).replace("(+)", " positive ")
-    shared = set(words_of(partner))  # The S of S_LAT and S_LON is no side.
-    clauses = [
-        [word for word in _spelled_out(own) if not (word in _SIDES and word in shared)]
-        for own in re.split(r"[,;/]|\band\b", title)
-    ]
-    words = set().union(*clauses)
-    sides = _signs(words, coordinate.forwards, coordinate.backwards)
-    if {word for word in words & _SIDES if len(word) > 1 or "°" in title} and not sides:
-        raise ValueError(f"{title!r} names another side; are latitude and longitude swapped?")
-    if coordinate is LONGITUDE and "o" in words - shared and not (sides or words & _GERMAN):
-        raise doubt  # Ost, or ouest
-    is_signed = bool(sides and words & (_NEGATIVE | _POSITIVE))
-    if (is_signed or sides == {-1}) and not _is_understood(coordinate, _spelled_out(title)):
-        raise doubt
-    if is_signed:
-        stated = {way for own in clauses for way in _stated(coordinate, own)}
-        is_explicit = "+" in title or (_NEGATIVE | _POSITIVE).intersection(words_of(title))
-        if len(stated) != 1 or (stated == {-1} and not is_explicit):  # "-N" may be a dash.
-            raise doubt
-        return stated.pop()
-    if sides != {-1}:
+    if re.fullmatch(
+        f"{name}{_DATUM}({_DEGREES})?( ({coordinate.forwards}))?{_DATUM}", _plain(title)
+    ):
         return 1
-    # People who write -74 under "west" mostly mean 74°W.
-    signs = {cell[0] in "-\u2212\u2013" for cell in cells if cell and not cell[-1].isalpha()}
-    is_a_unit = (words & _DEGREES or "°" in title) and not _DASH.search(title)
-    if True in signs and not (False in signs and is_a_unit):
-        raise doubt
-    return -1
+    return -1 if re.fullmatch(f"{name}{_DEGREES} ({coordinate.backwards})", _plain(title)) else None
 
 
-def _is_understood(coordinate: Coordinate, words: list[str]) -> bool:
-    """One unknown word after its name or a sign, as in "non-negative N", may turn it round."""
-    marks = coordinate.words | _NEGATIVE | _POSITIVE
-    first = next((at for at, word in enumerate(words) if word in marks), 0)
-    start = first if words[first] in coordinate.words else 0
-    return set(words[start:]) <= _PLAIN | _FILLING | coordinate.words | {coordinate.letter}
+def _plain(title: str) -> str:
+    """In lower case, without accents or brackets. Many keyboards have º for °."""
+    spaced = unicodedata.normalize("NFKD", re.sub("[°\u00ba\u02da]", " ° ", title)).lower()
+    return " ".join(re.sub(r"[_.,()\[\]]", " ", re.sub("[\u0300-\u036f]", "", spaced)).split())
 
 
-def _stated(coordinate: Coordinate, clause: list[str]) -> set[int]:
-    """The directions that its sides and signs give. Those of "N+ S-" pair up in order."""
-    sides = [s for w in clause for s in _signs({w}, coordinate.forwards, coordinate.backwards)]
-    signs = [s for w in clause for s in _signs({w}, _POSITIVE, _NEGATIVE)]
-    pairs = zip(sides, signs, strict=True) if len(sides) == len(signs) else product(sides, signs)
-    return {side * sign for side, sign in pairs}
-
-
-def _spelled_out(title: str) -> list[str]:
-    """Its words, with those for the sign in "(-S)", but not for a dash or an s for seconds."""
-    title = _DASH.sub(" ", title)
-    title = _DATUM.sub("", _SECONDS.sub(r"\1", title))
-    names = {"-": " negative ", "+": " positive "}
-    return words_of(_SIGNED_SIDE.sub(lambda sign: names[sign[1] or sign[2]], title))
-
-
-def _signs(words: set[str], positive: frozenset[str], negative: frozenset[str]) -> set[int]:
-    return {sign for sign, own in ((1, positive), (-1, negative)) if words & own}
-
-
-def _check_not_a_part(column: Column, at: int, title: str, last: int, rows: Body) -> None:
-    """Refuses a column that holds the coordinate's minutes, or its hemisphere.
-
-    `last` is the place of the later coordinate.
-    """
-    own, words = column.coordinate, set(words_of(title))
-    is_next, is_of_it = at == column.at + 1, bool(words & own.words)
-    says_minutes = words <= _PLAIN | own.words and (words & _MINUTES or (not words and at < last))
-    if says_minutes and (is_next or is_of_it):
-        are_whole = all(re.fullmatch(r"-?\d+°?", cells[column.at]) for cells in rows)
-        if are_whole and any(re.fullmatch(r"[1-5]?\d([.,]\d+)?'?", cells[at]) for cells in rows):
+def _check_whole(column: Column, titles: list[str], units: list[str], rows: Body) -> None:
+    """Refuses a coordinate whose minutes or hemisphere seem to be in another column."""
+    own, cells = column.coordinate, [row[column.at] for row in rows]
+    if_not = f"If not, name the column with `{own.name}` (--{own.name}) to have it taken as it is"
+    are_whole = all(re.fullmatch(r"-?\d+°?", cell) for cell in cells)
+    for at, title in enumerate(titles):
+        told, beside = _plain(f"{title} {units[at]}"), [row[at] for row in rows]
+        says_minutes = re.fullmatch(f"(({own.words}) ?)?(m|mins?|minutes?)", told)
+        is_untitled = not told and at == column.at + 1 and any(titles[at:])
+        if are_whole and (says_minutes or is_untitled) and all(map(is_angle, beside)):
             raise ValueError(
-                f"column {at + 1} seems to hold the minutes of {column.title!r}: write each"
-                " coordinate in one cell, as 48°52' or 48.867"
+                f"column {at + 1} seems to hold the minutes of {column.title!r}. If so, write each"
+                f" coordinate in one cell, as 48°52'. {if_not}"
             )
-    is_titled = bool(words & _HEMISPHERE) or {*own.hemispheres.lower()} <= words
-    if not (is_titled or abs(at - column.at) == 1):
-        return
-    said = [cells[at].lower().rstrip(".") for cells in rows]
-    backwards = own.backwards | ({"o"} if own is LONGITUDE and "e" in said else set())
-    if not set(said) <= own.forwards | backwards | {""}:
-        return
-    for cells, side in zip(rows, said, strict=True):
-        is_a_side = side in backwards and (is_titled or is_next or len(side) == 1)
-        if is_a_side and 0 < (_or_none(cells[column.at], own, column.direction) or 0) < 180:
-            raise ValueError(
-                f"column {at + 1} seems to hold the hemisphere of {column.title!r}: write both in"
-                f" one cell, as {cells[column.at]} {own.hemispheres[1]}, or use a minus"
-            )
+        if told != "region" and all(map(_SIDE.fullmatch, beside)):
+            for row, cell, side in zip(rows, cells, map(_SIDE.fullmatch, beside), strict=True):
+                if side and side[own.hemispheres] and is_angle(cell) and column.degrees(row) > 0:
+                    raise ValueError(
+                        f"column {at + 1} seems to hold the hemisphere of {column.title!r}. If so,"
+                        f" write both in one cell, as {cell} {own.hemispheres[1]}. {if_not}"
+                    )

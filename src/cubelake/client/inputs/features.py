@@ -12,27 +12,29 @@ from typing import Any
 import msgspec
 
 from cubelake.client.inputs import tables
-from cubelake.client.inputs.stations import read_stations, rows_of_csv
+from cubelake.client.inputs.columns import Named
+from cubelake.client.inputs.stations import read_csv, read_stations
 from cubelake.errors import BadRequest
 from cubelake.host.extras import naming_extras
 from cubelake.query.parse.spelling import A_POINT
 
 _WITH_LAYER = re.compile(r"(?is)(.*\.(?:gpkg|zip|xlsx))(?::|\|layername=)(.+)")
 _TABLES = (".csv", ".tsv", ".txt", ".xlsx", ".parquet")
+_UNNAMED = Named()
 
 
 @naming_extras("geo")
-def load_feature(feature: Any, columns: Sequence[str] = (), name: str | None = None) -> Any:
+def load_feature(feature: Any, columns: Sequence[str] = (), named: Named = _UNNAMED) -> Any:
     """A mapping in Polytope's vocabulary or GeoJSON, from that, a geometry or a file's path.
 
     `columns` are the attributes that the gateway will need, if the shapes come with a table.
-    `name` is the column that names a table's points.
+    `named` are the columns that the caller has chosen in a table of points.
     """
     if _is_table(feature):
-        return _read_table(feature, name)
-    if name is not None:
+        return _read_table(feature, named)
+    if given := [key for key, title in named._asdict().items() if title is not None]:
         raise BadRequest(
-            "`name` goes with points in a DataFrame, or a .csv, .parquet or .xlsx file"
+            f"`{given[0]}` goes with points in a DataFrame, or a .csv, .parquet or .xlsx file"
         )
     if hasattr(feature, "crs") and hasattr(feature, "geometry") and hasattr(feature, "index"):
         from cubelake.client.inputs.layers import Layer
@@ -58,12 +60,13 @@ def _load_mapping(feature: Mapping[Any, Any], columns: Sequence[str]) -> Any:
         held = given.get(key)
         is_given_apart = isinstance(held, str | os.PathLike | Mapping) or tables.is_frame(held)
         if is_given_apart or hasattr(held, "__geo_interface__"):
-            title = given.pop("name", None)
-            inner = load_feature(held, columns, None if title is None else str(title))
+            titles = (given.pop(own, None) for own in Named._fields)
+            named = Named(*(None if title is None else str(title) for title in titles))
+            inner = load_feature(held, columns, named)
             if inner.get("type") == "timeseries":  # stations, for another kind of feature
                 kind = str(given.get("type")).lower()
-                named = kind in ("timeseries", "position", "verticalprofile")
-                return (inner if named else {}) | given | {key: inner["points"]}
+                has_names = kind in ("timeseries", "position", "verticalprofile")
+                return (inner if has_names else {}) | given | {key: inner["points"]}
             return given | {key: inner}
     return _in_degrees(feature, "the feature")
 
@@ -95,18 +98,20 @@ def _is_table(feature: Any) -> bool:
     return tables.is_frame(feature) and not hasattr(feature, "__geo_interface__")
 
 
-def _read_table(table: Any, name: str | None) -> dict[str, Any]:
+def _read_table(table: Any, named: Named) -> dict[str, Any]:
     if tables.is_frame(table):
-        return read_stations(tables.rows_of_frame(table), "the DataFrame", name)
+        return read_stations(tables.rows_of_frame(table), "the DataFrame", named)
     path, sheet = _path_and_layer(os.fspath(table))
     suffix, source = path.suffix.lower(), str(path)
     if suffix not in (".xlsx", ".parquet"):
-        return read_stations(rows_of_csv(read_text(path), source), source, name, "line")
+        return read_csv(read_text(path), source, named)
     if not os.access(path, os.R_OK):
         raise BadRequest(f"cannot read {path}: no such file, or no permission")
     is_workbook = suffix == ".xlsx"
-    rows = tables.rows_of_workbook(path, sheet) if is_workbook else tables.rows_of_parquet(path)
-    return read_stations(rows, source, name)
+    rows = (
+        tables.rows_of_workbook(path, sheet, named) if is_workbook else tables.rows_of_parquet(path)
+    )
+    return read_stations(rows, source, named)
 
 
 def _read_file(name: str, columns: Sequence[str]) -> Any:

@@ -9,8 +9,15 @@ from typing import Any
 
 import numpy as np
 
-from cubelake.client.inputs.angles import ANGLE, UNSAVED
-from cubelake.client.inputs.columns import Column, coordinate_columns, is_header
+from cubelake.client.inputs.angles import UNSAVED, is_angle
+from cubelake.client.inputs.columns import (
+    HOW_TO_NAME,
+    Column,
+    Named,
+    coordinate_columns,
+    coordinate_places,
+    titled,
+)
 from cubelake.errors import BadRequest
 from cubelake.geometry.parsing.names import Labels, point_labels
 
@@ -20,7 +27,6 @@ _TOTAL = re.compile(
     r"(?i)(grand )?(total(s|e|es| g[eé]n[eé]ral)?|totaal|sum(me|a)?|somm[ea]|gesamt\w*|ergebnis"
     r"|average|mean|mittelwert|moyenne|promedio|итого|合计|合計|总计|総計):?"
 )
-_NO_NAME = re.compile(r"(?i)[\W\d_].*|n/?a|nan|null|none|")  # a number, or a mark for none
 _COMMENT = re.compile(r"#+(\s|$)")
 _KEPT_AS_TEXT = re.compile(r'="(.*)"')  # how exports keep a spreadsheet from dropping zeros
 _ROUNDED = re.compile(r"\d[.,]\d+E\+\d\d")
@@ -30,30 +36,45 @@ Rows = list[tuple[int, list[str]]]  # each after its number
 Columns = tuple[Column, Column]  # of latitude and longitude
 
 
-def read_stations(
-    table: Rows, source: str, name: str | None = None, unit: str = "row"
-) -> dict[str, Any]:
-    """A timeseries feature with the stations in order. `name` is the title of their names."""
-    if not (found := _split(table)):
+def read_csv(text: str, source: str, named: Named) -> dict[str, Any]:
+    return read_stations(_rows_of_csv(text, source, named), source, named, "line")
+
+
+def read_stations(table: Rows, source: str, named: Named, unit: str = "row") -> dict[str, Any]:
+    """A timeseries feature with the stations in order. No row that has coordinates is skipped."""
+    table = [(line, cells) for line, cells in table if any(cells)]
+    if not (found := _split(table, named)):
+        wanted = f"{named.latitude or 'latitude'!r} and one for {named.longitude or 'longitude'!r}"
         separators = " (with commas, semicolons, tabs or bars between them)" * (unit == "line")
+        start = f"It begins with {', '.join(table[0][1])[:200]!r}" if table else "It is empty"
         raise BadRequest(
-            f"{source} needs a header row with one column for latitude and one for longitude,"
-            f" such as: name,latitude,longitude{separators}"
+            f"{source} needs a header row with one column for {wanted}{separators}."
+            f" {start}. {HOW_TO_NAME}"
         )
-    titles, rows = found
+    above, titles, rows = found
     widths = [len(cells) for _, cells in rows]
     for _, cells in rows:
         cells += [""] * (len(titles) - len(cells))
     has_units = bool(rows) and _is_units(rows[0][1])
     units = rows.pop(0)[1] if has_units else [""] * len(titles)
-    closing = rows.pop() if _may_end_in_a_total([cells for _, cells in rows]) else None
+    if _may_end_in_a_total([cells for _, cells in rows]) and _has_no_place(
+        rows[-1][1], titles, named
+    ):
+        rows.pop()
     if not rows:
         raise BadRequest(f"{source} has a header and no stations")
     points, body = [], [cells for _, cells in rows]
     try:
-        columns = coordinate_columns(titles, units, body)
+        columns = coordinate_columns(titles, units, body, named)
     except ValueError as error:
         raise BadRequest(f"{source}: {error}") from None
+    _refuse_stations_among(above, columns, f"{source}, {unit}")
+    may_be_a_total = BadRequest(
+        f"{source}, {unit} {rows[-1][0]}: this may be a station or a row of totals."
+        " Delete it if it is a total, or else move it up"
+    )
+    if _may_end_in_a_total(body):
+        raise may_be_a_total
     for (line, cells), width in zip(rows, widths[has_units:], strict=False):
         try:
             if unit == "line":
@@ -61,20 +82,27 @@ def read_stations(
             points.append(_point(cells, columns))
         except ValueError as error:
             raise BadRequest(f"{source}, {unit} {line}: {error}") from None
-    if _is_no_total(closing[1], points, columns) if closing else _ends_in_a_sum(points):
-        raise BadRequest(
-            f"{source}, {unit} {(closing or rows[-1])[0]}: this may be a station or a row of"
-            " totals. Delete it if it is a total, or else move it up"
-        )
+    if _ends_in_a_sum(points):
+        raise may_be_a_total
     others = [at for at in range(len(titles)) if at not in (columns[0].at, columns[1].at)]
     feature: dict[str, Any] = {"type": "timeseries", "points": points}
     labels = _labels(titles, others, body)
-    if name:
-        labels = _chosen(titles, body, name, labels, source)
+    if named.name:
+        labels = _chosen(titles, body, named.name, labels, source)
     for key, own in labels._asdict().items():
         if own:
             feature[key] = _intact(own, [line for line, _ in rows], f"{source}, {unit}")
     return feature
+
+
+def _refuse_stations_among(above: Rows, columns: Columns, where: str) -> None:
+    """Sorting a sheet may move its header down."""
+    for line, cells in above:
+        if all(own.at < len(cells) and is_angle(cells[own.at]) for own in columns):
+            raise BadRequest(
+                f"{where} {line}: this may be a station, but is above the header."
+                " Move it down, or delete it"
+            )
 
 
 def _check_width(cells: list[str], width: int, titles: list[str], columns: Columns) -> None:
@@ -92,19 +120,11 @@ def _check_width(cells: list[str], width: int, titles: list[str], columns: Colum
 def _may_end_in_a_total(rows: list[list[str]]) -> bool:
     """Somme is also a department, and Total an owner, which other rows may have too."""
     firsts = [next(filter(None, cells)) for cells in rows]
-    return bool(rows and _TOTAL.fullmatch(firsts[-1])) and firsts[-1] not in firsts[:-1]
+    return bool(rows[1:] and _TOTAL.fullmatch(firsts[-1])) and firsts[-1] not in firsts[:-1]
 
 
-def _is_no_total(cells: list[str], points: list[list[float]], columns: Columns) -> bool:
-    """Whether a row that is called a total has a name, or a place that is no sum or mean."""
-    if sum(cell != UNSAVED and not _NO_NAME.fullmatch(cell) for cell in cells) > 1:
-        return True
-    try:
-        place = _point(cells, columns)
-    except ValueError:
-        return False
-    sums = np.sum(points, axis=0)
-    return not any(np.allclose(place, own, 0, 0.051) for own in (sums, sums / len(points)))
+def _has_no_place(cells: list[str], titles: list[str], named: Named) -> bool:
+    return not any(is_angle(cells[at]) for own in coordinate_places(titles, named) for at in own)
 
 
 def _ends_in_a_sum(points: list[list[float]]) -> bool:
@@ -138,15 +158,13 @@ def _intact(labels: list[str], lines: list[int], where: str) -> list[str]:
                 f"{where} {line}: a spreadsheet has rounded the id to {label}."
                 " Format that column as text, and export it again from its source"
             )
-    return [kept[1] if (kept := _KEPT_AS_TEXT.fullmatch(own)) else own for own in labels]
+    return [kept[1] if (kept := _KEPT_AS_TEXT.fullmatch(own)) else str(own) for own in labels]
 
 
 def _chosen(
     titles: list[str], rows: list[list[str]], name: str, usual: Labels, source: str
 ) -> Labels:
-    """A title that is spelt exactly so comes before one in another case."""
-    exact = [at for at, title in enumerate(titles) if title == name]
-    found = exact or [at for at, title in enumerate(titles) if title.lower() == name.lower()]
+    found = titled(titles, name)
     if len(found) != 1:
         problem = "several columns" if found else "no column"
         raise BadRequest(f"{source} has {problem} named {name!r}: {', '.join(titles)}")
@@ -163,16 +181,16 @@ def _labels(header: list[str], others: list[int], rows: list[list[str]]) -> Labe
     return labels
 
 
-def rows_of_csv(text: str, source: str) -> Rows:
+def _rows_of_csv(text: str, source: str, named: Named) -> Rows:
     """The separator is the one under which some row names a latitude and a longitude."""
     text = text.replace("\0", "") + "\n\0"  # An open quote swallows this last row.
     for delimiter in _DELIMITERS:
-        if has_header(_rows(text, delimiter, source)):
+        if has_header(_rows(text, delimiter, source), named):
             *rows, (_, last) = _rows(text, delimiter, source)
             if last != ["\0"]:
                 raise BadRequest(f"{source}, line {rows[-1][0] + 1}: a quote is never closed")
             return rows
-    return []
+    return [(1, [text.strip("\0\r\n ").partition("\n")[0].strip()])]
 
 
 def _rows(text: str, delimiter: str, source: str) -> Iterator[tuple[int, list[str]]]:
@@ -185,34 +203,30 @@ def _rows(text: str, delimiter: str, source: str) -> Iterator[tuple[int, list[st
         ) from error
 
 
-def has_header(rows: Iterable[tuple[int, list[str]]]) -> bool:
-    return any(is_header(cells) for _, cells in islice(rows, MOST_TITLE_ROWS))
+def has_header(rows: Iterable[tuple[int, list[str]]], named: Named) -> bool:
+    return any(all(coordinate_places(cells, named)) for _, cells in islice(rows, MOST_TITLE_ROWS))
 
 
-def _split(rows: Rows) -> tuple[list[str], Rows] | None:
-    """The header, and the rows after it, without blank ones, comments and repeated headers.
+def _split(rows: Rows, named: Named) -> tuple[Rows, list[str], Rows] | None:
+    """The rows above the header, the header, and the rest without comments or repeated headers.
 
     A title may speak of latitude and longitude too, so of two such rows the second is the header.
     """
-    rows = [(line, cells) for line, cells in rows if any(cells)]
     for at, (_, cells) in enumerate(rows[:MOST_TITLE_ROWS]):
-        if is_header(cells) and not has_header(rows[at + 1 : at + 2]):
+        if has_header(rows[at : at + 1], named) and not has_header(rows[at + 1 : at + 2], named):
             rest = (row for row in rows[at + 1 :] if row[1] != cells)
-            return cells, [row for row in rest if not _is_comment(row[1], len(cells))]
+            return rows[:at], cells, [row for row in rest if not _is_comment(row[1], len(cells))]
     return None
 
 
 def _is_units(cells: list[str]) -> bool:
     """Both coordinates have a unit, and the row has no pair of angles."""
     has_units = sum(bool(_UNIT.fullmatch(cell)) for cell in cells) >= 2
-    return (has_units and sum(bool(ANGLE.fullmatch(cell)) for cell in cells) < 2) or set(cells) <= {
-        "-",
-        "",
-    }
+    return (has_units and sum(map(is_angle, cells)) < 2) or set(cells) <= {"-", ""}
 
 
 def _is_comment(cells: list[str], width: int) -> bool:
     """A whole row that begins with #N/A, or with an id such as #12, is none."""
-    if not cells[0].startswith("#") or any(ANGLE.fullmatch(cell) for cell in cells[1:]):
+    if not cells[0].startswith("#") or any(map(is_angle, cells[1:])):
         return False
     return len(cells) < width or bool(_COMMENT.match(cells[0]))

@@ -7,15 +7,19 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
-from cubelake.client.inputs.angles import UNSAVED
+from cubelake.client.inputs.angles import UNSAVED, OddlyShown
+from cubelake.client.inputs.columns import Named
 from cubelake.client.inputs.stations import Rows, has_header
 from cubelake.errors import BadRequest
 from cubelake.host.extras import naming_extras
 
-_SIDE_IN_FORMAT = re.compile(r'"[°º˚ ]*(?:deg\w* )?([NSEW])(?:orth|outh|ast|est)?"|\\([NSEW])')
-_SIGN_IN_FORMAT = re.compile(r"(?<!_)[-\u2212\u2013(]")
-_CONDITION = re.compile(r"\[([<>=]+)([^]]*)]")
-_BRACKETED = re.compile(r"\[[^]]*]")  # a condition, a colour or a locale
+# All of a number's format but its words, signs and conditions, and the `;` between its sections.
+_NOT_A_SIDE = re.compile(
+    r"(?i)\[[^]<>=]*]|[_*].|general|e[-+]0|deg(rees?)?|orth|outh|(?<=e)ast|(?<=w)est"
+    r'|[\d#?.,@"\\\s°º˚]'
+)
+# What then remains of a format that shows a number's own sign.
+_TRUE_TO_SIGN = re.compile(r"[NE]?(;([-\u2212\u2013(]?[NE]?[-)]?|[SW])(;.*)?)?")
 
 
 def is_frame(value: Any) -> bool:
@@ -47,7 +51,7 @@ def rows_of_parquet(path: Path) -> Rows:
 
 
 @naming_extras("tables")
-def rows_of_workbook(path: Path, sheet: str | None) -> Rows:
+def rows_of_workbook(path: Path, sheet: str | None, named: Named) -> Rows:
     """Those of the sheet that is named, or else of the only visible one that has coordinates."""
     sheets = _cells_of(path, sheet, values=False)
     if any(cell.data_type == "f" for own in sheets.values() for row in own for cell in row):
@@ -56,11 +60,11 @@ def rows_of_workbook(path: Path, sheet: str | None) -> Rows:
     else:
         shown = {title: [list(map(_shown, row)) for row in own] for title, own in sheets.items()}
     tables = {title: _as_text(rows, first=1) for title, rows in shown.items()}
-    fitting = [title for title, rows in tables.items() if has_header(rows)]
+    fitting = [title for title, rows in tables.items() if has_header(rows, named)]
     if len(fitting) > 1:
         sheets_named, example = ", ".join(fitting), f"{path}:{fitting[0]}"
         raise BadRequest(f"{path} has points in the sheets {sheets_named}: name one, as {example}")
-    return tables[fitting[0]] if fitting else []
+    return tables[fitting[0]] if fitting else next(iter(tables.values()))
 
 
 def _cells_of(path: Path, sheet: str | None, *, values: bool) -> dict[str, list[tuple]]:
@@ -101,28 +105,16 @@ def _calculated(formulas: list[tuple], saved: list[tuple]) -> list[list[Any]]:
 
 def _shown(cell: Any) -> Any:
     """An id such as 007 may be the number 7, in the format 000, and 74°W the number 74."""
-    if type(cell.value) in (int, float) and (side := _side_shown(cell.value, cell.number_format)):
-        return f"{abs(cell.value)}°{side}"
+    if type(cell.value) not in (int, float):
+        return cell.value
+    sides = _NOT_A_SIDE.sub("", cell.number_format).upper()
+    if sides in ("S", "W") and cell.value >= 0:
+        return f"{cell.value}°{sides}"
+    if not _TRUE_TO_SIGN.fullmatch(sides):
+        return OddlyShown(_text(cell.value))
     if type(cell.value) is int and not cell.number_format.strip("0"):
         return f"{cell.value:0{len(cell.number_format)}}"
     return cell.value
-
-
-def _side_shown(value: float, number_format: str) -> str | None:
-    """The side that a format shows in place of a sign. A condition on other than 0 leaves it."""
-    conditions = _CONDITION.findall(number_format)
-    if not re.search(r"[°º˚.]", number_format) or any(limit != "0" for _, limit in conditions):
-        return None
-    positive, negative, *_ = *map(_side_of, _BRACKETED.sub("", number_format).split(";")), None
-    if conditions and conditions[0][0] in ("<", "<="):
-        positive, negative = negative, positive
-    # Where both have one side, something else shows the sign, such as a colour.
-    return positive if value > 0 else negative if negative != positive else None
-
-
-def _side_of(section: str) -> str | None:
-    side = None if _SIGN_IN_FORMAT.search(section) else _SIDE_IN_FORMAT.search(section)
-    return side[1] or side[2] if side else None
 
 
 def _as_text(rows: Iterable[Iterable[Any]], first: int) -> Rows:
@@ -131,6 +123,8 @@ def _as_text(rows: Iterable[Iterable[Any]], first: int) -> Rows:
 
 def _text(value: Any) -> str:
     """Spreadsheets, and columns with a blank, hold the id 1001 as 1001.0."""
+    if isinstance(value, OddlyShown):
+        return value
     if isinstance(value, float) and value.is_integer():
         return str(int(value))
     return "" if value is None else str(value).strip()

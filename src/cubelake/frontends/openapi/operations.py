@@ -6,6 +6,7 @@ from typing import Any, TypedDict
 from cubelake.frontends.conversion.orders import MEDIA
 from cubelake.frontends.formats import FORMATS
 from cubelake.frontends.web.places import Place, PlaceQuery
+from cubelake.frontends.web.stations import Stations, StationTable
 from cubelake.gateway.http.events import CursorQuery, EventsQuery
 from cubelake.gateway.http.operations import (
     DrainOrder,
@@ -103,6 +104,9 @@ OPERATIONS = [
     Operation("place", "POST", "/v1/place", "read",
               "Show GeoJSON as a request would read it", Place, PlaceQuery,
               example={"feature": {"type": "Point", "coordinates": [2.35, 48.86]}}),
+    Operation("stations", "POST", "/v1/stations", "read",
+              "Read a CSV table of stations as a feature", Stations, StationTable,
+              example={"csv": "name,lat,lon\nParis,48.86,2.35"}),
     Operation("simulations", "GET", "/v1/simulations", "read",
               "List the simulations, or the keys of one", Simulations, query=SimulationsQuery),
     Operation("streams", "GET", "/v1/streams", "read",

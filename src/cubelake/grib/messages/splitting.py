@@ -103,7 +103,8 @@ class Splitter:
                 return
             if fault := self._gap.fault(length):
                 self._offset = gap_at
-                raise BadGrib(f"{fault}. If no field is missing there, `grib_copy` removes them")
+                cure = "If they neither hold a field nor stand for one, `grib_copy` removes them"
+                raise BadGrib(f"{fault}. {cure}")
             if length <= len(view) and view.readonly:
                 yield view[:length]
                 view = view[length:]

@@ -35,6 +35,8 @@ export const simulations = async (options) =>
 
 export const place = async (feature) => (await call("v1/place", { method: "POST", body: JSON.stringify({ feature }) })).json();
 
+export const stations = async (table) => (await call("v1/stations", { method: "POST", body: JSON.stringify(table) })).json();
+
 export const cost = async (request) => (await call("v1/cost", { method: "POST", body: JSON.stringify({ request }) })).json();
 
 export const extract = (query, format, signal) =>

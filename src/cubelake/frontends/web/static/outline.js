@@ -11,12 +11,12 @@ let isFramed = true;
 export const frameNext = (framed) => (isFramed = framed);
 
 async function read(own) {
-  const { feature, name, fileName } = own.place;
+  const { feature, name, fileName, columns } = own.place;
   mark(null);
   try {
     const { features, by, ...geometry } = await api.place(feature);
     if (own === latest) mark(geometry, { framed: isFramed });
-    own.outline = { feature, name: String(name), fileName, features, by, isPoints: geometry.type === "MultiPoint", isArea: geometry.type === "MultiPolygon" };
+    own.outline = { feature, name: String(name), fileName, columns, features, by, isPoints: geometry.type === "MultiPoint", isArea: geometry.type === "MultiPolygon" };
   } catch (error) {
     own.problem = `${fileName ?? "The place"} cannot be used: ${error.message}`;
     own.retryAt = error.code === "bad_request" ? Infinity : Date.now() + 1000;

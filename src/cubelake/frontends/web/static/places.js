@@ -1,5 +1,5 @@
-// Choosing a place: a click, a drawn polygon, typed text or a GeoJSON file.
-// A place is { feature, name, text, fileName }, where the feature is GeoJSON and the text is the box's.
+// Choosing a place: a click, a drawn polygon, typed text, a GeoJSON file or a table of stations.
+// A place is { feature, name, text, fileName, columns }, where the feature is GeoJSON and the text is the box's.
 
 import { $ } from "./dom.js";
 import { cities, locate } from "./gazetteer.js";
@@ -7,13 +7,14 @@ import { cityAt, map, markStyle, view } from "./map.js";
 import { aboutAction } from "./notice.js";
 import { frameNext } from "./outline.js";
 import { choose, state } from "./state.js";
+import { isTable, readTable } from "./stations.js";
 import { Draw } from "./vendor/libraries.js";
 import * as words from "./words.js";
 
 const MOST_FILE_BYTES = 32 << 20;
 const CLOSING_PIXELS = 7; // from the first corner
 const HINTS = {
-  point: "Click a point, or drop a GeoJSON file.",
+  point: "Click a point, or drop a GeoJSON or CSV file.",
   polygon: "Click the corners, then double-click or press Finish. Esc starts over.",
 };
 
@@ -29,6 +30,7 @@ const refuse = (lead) => aboutAction({ lead });
 
 function choosePlace(place, { framed = false } = {}) {
   $("coordinates").value = place.text ?? "";
+  $("columns").hidden = !place.columns;
   frameNext(framed);
   choose({ place });
 }
@@ -78,6 +80,7 @@ async function readTyped(text) {
 async function readFile(file) {
   try {
     if (file.size > MOST_FILE_BYTES) throw new Error("it is over 32 MiB");
+    if (isTable(file)) return readTable(file, (place) => choosePlace(place, { framed: true }), refuse);
     const feature = JSON.parse(await file.text());
     choosePlace({ feature, name: file.name, fileName: file.name }, { framed: true });
   } catch (error) {

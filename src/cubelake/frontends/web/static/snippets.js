@@ -6,21 +6,23 @@ const forShell = (text) => `'${text.replaceAll("'", "'\\''")}'`;
 const forPython = (value) => JSON.stringify(value).replace(/("(?:[^"\\]|\\.)*")|([,:])/g, (_, string, mark) => string ?? `${mark} `);
 
 /** A dropped file is named instead of being spelled out. */
-export function snippet(kind, { request, partial }, fileName) {
+export function snippet(kind, { request, partial }, { fileName, columns }) {
   if (kind === "link") return location.href;
   const { feature, ...keys } = request;
   const spelled = fileName ? keys : request;
   const file = fileName && `./${fileName}`;
+  const named = ["latitude", "longitude", "name"].filter((key) => columns?.[key]).map((key) => [key, String(columns[key])]);
   const url = new URL(".", location).href.replace(/\/$/, "");
   if (kind === "shell") {
-    const options = [file && `--feature ${forShell(file)}`, partial && "--partial", "-o series.nc"];
+    const options = [file && `--feature ${forShell(file)}`, ...named.map(([key, title]) => `--${key}=${forShell(title)}`), partial && "--partial", "-o series.nc"];
     return [
       "# after cubelake login, or with your token in CUBELAKE_TOKEN",
       `cubelake extract ${forShell(url)} ${options.filter(Boolean).join(" ")} \\`,
       `  ${forShell(JSON.stringify(spelled))}`,
     ].join("\n");
   }
-  const options = ["request", file && `feature=${forPython(file)}`, partial && "partial=True"];
+  const given = named.length ? { type: "timeseries", points: file, ...Object.fromEntries(named) } : file;
+  const options = ["request", file && `feature=${forPython(given)}`, partial && "partial=True"];
   return [
     "import cubelake",
     "",
