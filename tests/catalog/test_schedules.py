@@ -1,5 +1,7 @@
 """The catalog records each variable's schedule as its steps are committed, and by migration."""
 
+from random import Random
+
 import numpy as np
 import pandas as pd
 import pytest
@@ -21,7 +23,7 @@ THINNED = every("2000-01-01", 124, hours=6) + every("2000-02-01", 90)
 REFINED = every("2000-01-01", 31) + every("2000-02-01", 40, hours=6)
 
 
-def site(format=3):
+def site(format=5):
     state = State()
     apply(state, records.Upgrade(format))
     return state
@@ -59,22 +61,56 @@ def test_a_stored_lake_gets_the_schedules_that_its_steps_show(stored_in):
         text = "date=20000201/to/20001231, every=1d"
         declared = declarations_for(read_schedule(text), variable(), 0)
         apply(state, records.Declare([2], declared.pack()))
-    assert not Schedule.unpack(View(state).cadence(1)).earlier  # which format 2 does not have
-    apply(state, records.Upgrade(3))
+    apply(state, records.Upgrade(5))
     for kept in state, State(0, state.index, state.pack()):
         assert lacking(kept, "param=1, date=20000301/to/20000331, time=all") == [("1", 93)]
         assert lacking(kept, "param=2, date=all, time=all") == []
         assert (lacking(kept, "param=3, date=all, time=all") == []) == (stored_in == 2)
 
 
-@pytest.mark.parametrize("stored_in", [2, 3])
+@pytest.mark.parametrize("stored_in", [2, 3, 5])
 def test_steps_thin_out_only_with_those_of_the_other_parameters(stored_in):
     state, hours = site(stored_in), {1: [0, 6, 12, 18, 24, 36, 48], 2: range(0, 49, 6)}
     hours[3] = range(0, 49, 12)
     write(state, [(variable(RUNS, param=p), forecast("2000-01-01", h)) for p, h in hours.items()])
-    apply(state, records.Upgrade(3))
+    apply(state, records.Upgrade(5))
     for steps in "0/to/48", "all":
         assert lacking(state, f"param=all, step={steps}") == [("1", 2)]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_run_that_became_denser_in_format_4_lacks_only_what_it_lost(seed):
+    dice, times = Random(seed), every(f"2000-01-01T0{seed % 2 * 6}", 1)
+    for hours in sorted(dice.sample([1, 3, 6, 12, 24, 48, 96], 3), reverse=True):
+        times += [(times[-1][0] + n * hours * 3600, 0) for n in range(1, dice.choice([14, 31]))]
+    for lost in [], [times[dice.choice([7, -4])]]:
+        state = site(4)
+        write(state, [(variable(), [moment for moment in times if moment not in lost])])
+        snapshot, state.index = state.index, state.index + 1
+        apply(state, records.Upgrade(5))
+        for as_of in None, snapshot:
+            assert lacking(state, "date=all, time=all", as_of) == [("167", 1)] * len(lost)
+
+
+def test_forecasts_that_became_denser_in_format_4_stay_whole():
+    state, hours = site(4), [range(0, 25, 6)] * 5 + [range(0, 25, 3)] * 3
+    times = [m for day, own in enumerate(hours, 1) for m in forecast(f"2000-01-0{day}", own)]
+    write(state, [(variable(RUNS), times)])
+    apply(state, records.Upgrade(5))
+    assert lacking(state, "date=all, step=all") == []
+
+
+def test_a_snapshot_keeps_its_schedule_through_thousands_of_declarations():
+    state = site()
+    write(state, [(variable(), every("2000-01-01", 3))])
+    parts, snapshot = [read_schedule(text) for text in ("12h", "1d")], state.index + 1
+    for issued in range(1, 4200):
+        state.index += 1
+        declared = declarations_for(parts[issued > 1], variable(), issued)
+        apply(state, records.Declare([0], declared.pack()))
+    assert lacking(state, "date=all, time=all", snapshot) == [("167", 2)]
+    for as_of in None, snapshot - 1, snapshot + 1:
+        assert lacking(state, "date=all, time=all", as_of) == []
 
 
 def test_a_snapshot_is_held_to_the_schedule_that_its_steps_had():
@@ -122,7 +158,7 @@ def test_a_variable_s_ends_are_found_wherever_they_lie_in_its_streams():
     assert lacking(state, "param=all, date=20000126") == [("2", 1)]
 
 
-@pytest.mark.parametrize(("format", "kept"), [(3, 64), (4, 81)])
+@pytest.mark.parametrize(("format", "kept"), [(3, 64), (4, 81), (5, 81)])
 def test_declarations_are_kept_until_their_days_have_expired(format, kept):
     state, days = site(format), pd.date_range("2000-01-01", periods=82)
     write(state, [(variable(), every("2000-01-01", 82))])
@@ -136,4 +172,4 @@ def test_declarations_are_kept_until_their_days_have_expired(format, kept):
     assert [declare(f"date={day:%Y%m%d}, every=1d") for day in days[:80]][-1] == kept
     state.tables.streams["run"].lengthen(np.arange(79, 83), 200.0)
     apply(state, records.Expire(100.0))
-    assert declare(f"date={days[80]:%Y%m%d}, every=1d") == (4 if format == 4 else 64)
+    assert declare(f"date={days[80]:%Y%m%d}, every=1d") == (4 if format >= 4 else 64)

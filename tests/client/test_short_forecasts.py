@@ -5,9 +5,6 @@ import pytest
 import cubelake
 from tests import gribs
 from tests.client.test_grid_file_versions import outcome
-from tests.client.test_open_doubts import known_to_fail
-
-OWN_SCHEDULE = known_to_fail("a forecast that is alone at its time sets each parameter's steps")
 
 
 @pytest.fixture(scope="module")
@@ -17,7 +14,7 @@ def lake(make_module_cluster):
 
 @pytest.mark.parametrize(
     ("times", "lost"),
-    [([1200], -1), ([0, 1200], -1), pytest.param([0, 600, 1200], 19, marks=OWN_SCHEDULE)],
+    [([1200], -1), ([0, 1200], -1), ([0, 600, 1200], 19)],
 )
 def test_a_last_step_that_only_another_parameter_has_is_missing(lake, times, lost):
     run = {"class": "rd", "expver": f"000{len(times)}"}

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from cubelake.model.field import Variable
-from cubelake.model.moments import EPOCH, Moments
+from cubelake.model.moments import EPOCH, Moments, ends_of
 from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.protocol.api import LastKnownVariable
 from cubelake.query import Request, Schedule, VariableIndex, judge, parse_request
@@ -81,8 +81,11 @@ class Site:
             site_result.cadences.append(cadence)
         if whole_runs := runs.whole_runs(request, listing=listing):
             peers = [self.held[number] for number in self.index.match(whole_runs)]
-            ends = [(v, *live[np.array([0, -1])].pairs()) for v, live, *_ in peers if len(live)]
-            site_result.contexts = runs.told(request, ends)
+            held = [(v, own, ends_of(live.pack()) if live else None) for v, live, _, own in peers]
+            site_result.contexts = runs.told(request, held)
+        if runs.asks_for_steps(request):
+            peers = [self.held[n] for n in self.index.match(runs.whole_runs(request, listing=True))]
+            site_result.contexts += runs.told_steps(request, [(v, own) for v, *_, own in peers])
         return site_result
 
     def last_known(self):

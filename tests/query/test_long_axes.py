@@ -5,9 +5,9 @@ from random import Random
 import numpy as np
 import pytest
 
+from cubelake.catalog.frozen.old_schedule import has_steps_between
 from cubelake.errors import TooLarge
 from cubelake.query.schedules.steps import (
-    has_steps_between,
     inferred_steps,
     least_distance,
     pack_set,

@@ -1,5 +1,6 @@
 """Each series is held to its own schedule, and a listing lacks what an extraction would."""
 
+import shlex
 from collections import Counter
 from itertools import pairwise, product
 from random import Random
@@ -148,7 +149,7 @@ def test_a_spacing_that_a_few_scattered_fields_fitted_excuses_no_earlier_day(sit
         lake.add(variable(), days[11:12], site=site)
     assert counts(lake, "date=all") == [("absent", 8)]
     shown = Lake().add(variable(), days[:10:2] + days[9:], in_turn=True)
-    assert counts(shown, "date=all") == []
+    assert counts(shown, "date=all") == [("absent", 4)]
 
 
 def test_a_whole_listing_lacks_what_an_extraction_of_all_that_it_leaves_out_would():
@@ -183,9 +184,8 @@ def test_a_whole_listing_need_not_choose_between_grids_or_runs():
     assert (len(keys), verdict.missing) == (10, [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a loss would send the same bytes")
 @pytest.mark.parametrize("kind", ["sparser member", "late parameter", "stray step"])
-def test_output_that_is_uneven_on_purpose_is_whole_without_a_declaration(kind):
+def test_output_that_is_uneven_on_purpose_is_refused_until_it_is_declared(kind):
     days, lake = every("2000-01-01", 12), Lake()
     if kind == "stray step":
         lake.add(variable(number=1), sorted([*days, (days[6][0] + 3600, 0)]), in_turn=True)
@@ -193,13 +193,58 @@ def test_output_that_is_uneven_on_purpose_is_whole_without_a_declaration(kind):
         lake.add(variable(number=1), days).add(variable(number=1, param=151), days[6:])
     else:
         lake.add(variable(number=1), days).add(variable(number=2), days[::2])
-    assert counts(lake, "param=all, number=all, date=all, time=all") == []
+    verdict = lake.ask(raw := "param=all, number=all, date=all, time=all")[1]
+    assert sum(entry.count for entry in verdict.missing) == (252 if kind == "stray step" else 6)
+    assert counts(lake.declare(shlex.split(verdict.hints[-1].splitlines()[-1])[-1]), raw) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sparser output looks the same")
-def test_hours_that_are_lost_evenly_from_the_start_are_missing_without_a_declaration():
-    midnights = every("2000-01-01", 40, hours=6)[::4]
-    assert counts(Lake().add(variable(), midnights), "date=all, time=all") == [("absent", 27)]
+def test_hours_that_are_lost_evenly_from_the_start_are_missing_or_the_answer_is_marked():
+    lake = Lake().add(variable(), every("2000-01-01", 40, hours=6)[::4])
+    assert lake.ask("date=all, time=all")[1].inferred == ["date", "time"]
+    assert counts(lake.declare("6h"), "date=all, time=all") == [("absent", 27)]
+
+
+@pytest.mark.parametrize(
+    ("schedule", "asked", "inferred"),
+    [
+        (None, {}, []),
+        (None, {"step": "0/to/12", "date": "20000101/to/20000102/by/1"}, ["step"]),
+        (None, {"number": "1/to/2"}, []),
+        ("1d", {"date": "all", "step": "all", "number": "all"}, ["number", "step"]),
+        ("step=0/6/12, number=1/2", {"date": "all", "step": "all", "number": "all"}, ["date"]),
+        ("date=20000101, every=1d", {"time": "all"}, []),
+        ("date=20000101, every=1d", {"date": "all"}, ["date"]),
+    ],
+)
+def test_an_answer_names_the_open_keys_that_no_schedule_declares(schedule, asked, inferred):
+    lake, times = Lake(), forecast("2000-01-01", [0, 6, 12]) + forecast("2000-01-02", [0, 6, 12])
+    for number in 1, 2:
+        lake.add(variable(FORECAST, number=number), times, schedule=schedule)
+    verdict = lake.ask({"number": 1, "date": "20000101", "time": 0, "step": 6} | asked)[1]
+    assert (verdict.missing, verdict.inferred) == ([], inferred)
+
+
+@pytest.mark.parametrize("raw", ["date=all", "valid=../to/2000-01-05"])
+def test_a_declared_run_is_due_from_its_first_date_until_its_start_expires(raw):
+    days, schedule = every("2000-01-01", 6), "date=20000101/to/20000131, every=1d"
+    assert counts(Lake().add(variable(), days, schedule=schedule), raw) == []
+    assert counts(Lake().add(variable(), days[2:], schedule=schedule), raw) == [("absent", 2)]
+    assert counts(Lake().add(variable(), days[2:], schedule="1d"), raw) == []
+    for gone in days[:3], days[2:3]:
+        assert counts(Lake().add(variable(), days[3:], gone, schedule=schedule), raw) == []
+
+
+def test_the_last_step_that_is_left_of_a_series_is_no_constant():
+    days = every("2000-01-01", 10)
+    lake = Lake().add(variable(param=165), days[:2], days[2:]).add(variable(), days[9:], days[:9])
+    assert counts(lake, "param=165, date=all") == [("expired", 8)]
+
+
+def test_orography_makes_nothing_due_though_the_runs_schedule_covers_it():
+    days = every("2000-01-01", 6)
+    for param, lacking in (129, []), (165, [("absent", 2)]):
+        lake = Lake().add(variable(param=param), days[:1]).add(variable(), days[2:])
+        assert counts(lake.declare("1d"), "param=167, date=all") == lacking
 
 
 @pytest.mark.parametrize("name", ["number", "levelist"])
@@ -232,7 +277,6 @@ def test_a_step_is_whole_if_all_of_it_was_copied_before_it_expired():
     assert counts(lake, "param=all, date=all") == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for a constant")
 def test_the_only_step_of_a_declared_parameter_makes_the_others_due():
     days = every("2000-01-01", 4)
     lake = Lake().add(variable(param=165), days[:2]).add(variable(), days[3:]).declare("1d")
@@ -249,9 +293,6 @@ def test_by_valid_time_a_forecast_that_another_listed_parameter_has_is_due(lacks
     assert counts(lake, "param=151/165, valid=2000-01-03") == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a site's only field counts for its run's span"
-)
 def test_a_constant_that_is_all_its_site_has_of_a_run_makes_nothing_due():
     days = every("2000-01-01", 6)
     lake = Lake().add(variable(param=129), days[:1], site="lynx").add(variable(), days[3:])

@@ -5,13 +5,11 @@ from functools import reduce
 from itertools import permutations
 from random import Random
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
 from cubelake.errors import BadRequest, TooLarge
-from cubelake.model.field import Variable
-from cubelake.query import Schedule, parse_request
+from cubelake.query import Schedule
 from cubelake.query.parse.lists import read_values
 from cubelake.query.parse.schedules import read_schedule
 from cubelake.query.schedules import steps
@@ -252,7 +250,7 @@ def test_a_total_from_the_start_lends_no_steps_to_another_timespan():
 
 @pytest.mark.parametrize("site", ["kestrel", "orca"])
 @pytest.mark.parametrize(("before", "after"), [(24, 6), (3, 1), (168, 24)])
-def test_denser_output_is_due_from_where_it_begins(before, after, site):
+def test_denser_output_is_due_throughout_until_the_earlier_dates_are_declared(before, after, site):
     first = every("2000-01-01", 70 * 24 // before, hours=before)
     second = every("2000-03-11", 200, hours=after)
 
@@ -262,13 +260,17 @@ def test_denser_output_is_due_from_where_it_begins(before, after, site):
         return Lake().add(variable(), first).add(variable(), second, site=site)
 
     for raw in "date=all, time=all", f"date=20000101/to/20000315, {HOURS}":
-        assert counts(lake(first, second), raw) == []
-        assert counts(lake(first[:7] + first[8:], second), raw) == [("absent", 1)]
-        assert counts(lake(first, second[:3] + second[4:]), raw) == [("absent", 1)]
+        verdict = lake(first, second).ask(raw)[1]
+        assert sum(entry.count for entry in verdict.missing) == 70 * 24 // after - len(first)
+        text = shlex.split(verdict.hints[-1].splitlines()[-1])[-1]
+        assert counts(lake(first, second).declare(text), raw) == []
+        assert counts(lake(first[:7] + first[8:], second).declare(text), raw) == [("absent", 1)]
+        assert counts(lake(first, second[:3] + second[4:]).declare(text), raw) == [("absent", 1)]
 
 
 def test_a_time_that_is_listed_is_due_whatever_the_schedule():
     lake = Lake().add(variable(), JANUARY + every("2000-02-01", 40, hours=6), in_turn=True)
+    lake.declare("date=20000101/to/20000131, every=1d")
     assert missing(lake, "date=20000101/to/20000102, time=0/6", "time") == [("0600",)]
     assert missing(lake, "date=20000101/to/20000110") == []
     assert missing(lake, "date=all, time=6") == []
@@ -276,42 +278,20 @@ def test_a_time_that_is_listed_is_due_whatever_the_schedule():
         lake.ask("date=20000101/to/20000202")
 
 
-@pytest.mark.parametrize("seed", range(40))
-def test_later_output_never_spoils_an_answer(seed):
-    random, times, start, asked = Random(seed), [], seconds("2000-01-01"), []
-    for _ in range(4):
-        stride = 3600 * random.choice([1, 3, 6, 12, 24, 48])
-        times += [(start + n * stride, 0) for n in range(random.choice([6, 20, 100, 400]))]
-        start = times[-1][0] + random.choice([stride, stride, 86400, 3 * stride])
-        lake = Lake().add(variable(), times, in_turn=True)
-        assert [raw for raw in asked if missing(lake, raw)] == []
-        for _ in range(10):
-            ends = [variable().key_at(*pair) for pair in sorted(random.sample(times, 2))]
-            raw = "valid=" + "/to/".join(f"{key['date']}T{key['time']}" for key in ends)
-            asked += [] if missing(lake, raw) else [raw]
-    assert asked
-
-
-def test_each_spacing_that_has_lasted_is_kept():
-    days = [DAYS[day] for day in (*range(0, 48, 4), *range(48, 72, 2), *range(72, 84))]
-    assert counts(Lake().add(variable(), days, in_turn=True), "date=all") == []
-    assert counts(Lake().add(variable(), days[:20] + days[21:], in_turn=True), "date=all") == [
-        ("absent", 1)
-    ]
-
-
 @pytest.mark.parametrize("in_turn", [False, True])
 @pytest.mark.parametrize("count", [1, 2, 3, 4, 5])
-def test_later_runs_with_more_steps_spoil_nothing(count, in_turn):
+def test_later_runs_with_more_steps_spoil_nothing_that_was_declared(count, in_turn):
     early = runs(range(1, count + 1), [(0, range(0, 25, 6))])
     times = early + runs([count + 1, count + 2], [(0, range(49))])
     lake = Lake().add(variable(RUNS), times, in_turn=in_turn)
+    assert counts(lake, "date=20000101, step=0/to/24") == [("absent", 20)]
+    lake.declare(text := f"date=20000101/to/2000010{count}, step=0/to/24/by/6")
     assert missing(lake, "date=20000101/20000102, step=0/to/24") == []
     assert missing(lake, f"date=20000101/to/2000010{count + 2}, step=0/to/24") == []
     assert missing(lake, "date=all, step=all") == []
     for lost in len(early) - 3, len(early) + 7:  # Each run is still held to its own steps.
         lake = Lake().add(variable(RUNS), times[:lost] + times[lost + 1 :], in_turn=in_turn)
-        found = [entry.key for entry in lake.ask("date=all, step=all")[1].missing]
+        found = [entry.key for entry in lake.declare(text).ask("date=all, step=all")[1].missing]
         assert {key["date"] for key in found} == {variable(RUNS).key_at(*times[lost])["date"]}
 
 
@@ -321,7 +301,7 @@ def test_later_runs_with_more_steps_spoil_nothing(count, in_turn):
     [
         (runs([1, 2], [(0, range(0, 25, 6))]) + runs([3], [(0, range(0, 49, 6))]), 8),
         (runs([1], [(0, WIDENING[:88] + WIDENING[90:])]) + runs([2], [(0, WIDENING)]), 2),
-        (runs([1, 3], [(0, range(0, 25, 6))]) + runs([5, 6], [(0, range(25))]), 10),
+        (runs([1, 3], [(0, range(0, 25, 6))]) + runs([5, 6], [(0, range(25))]), 90),
     ],
 )
 def test_early_runs_that_crashed_or_never_came_are_no_sparser_schedule(times, lacking, in_turn):
@@ -409,8 +389,7 @@ def test_irregular_makes_nothing_due_but_what_is_listed():
         (variable("year month"), monthly(2000, 1)[:1], "every=1mo"),
         (variable(RUNS), forecast("2000-01-01", WIDENING),
          "step=0/to/90/by/1/93/to/144/by/3/150/to/../by/6"),
-        (variable(), JANUARY + SIX_HOURLY[124:],
-         "date=../to/20000131, every=1d; date=20000201/to/.., every=6h"),
+        (variable(), JANUARY + SIX_HOURLY[124:], "every=6h"),
     ],
 )  # fmt: skip
 def test_a_schedule_is_shown_in_the_words_that_declare_it(held, times, text):
@@ -426,7 +405,7 @@ def test_sites_records_merge_alike_in_any_order():
     parts = JANUARY, SIX_HOURLY[124:300], every("2000-04-01", 50, hours=3), YEARLY[3:4]
     packed = [Schedule.of(as_moments(part)).pack() for part in parts]
     merged = {Schedule.merged.__wrapped__(Schedule, order) for order in permutations(packed)}
-    assert len(merged) == 1 and len(merged.pop().earlier) == 2
+    assert len(merged) == 1
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -447,24 +426,33 @@ def test_declared_schedules_merge_alike_in_any_order(seed):
     assert merge(merge(a, b), c) == merge(a, merge(b, c)) == merge(merge(c, a), merge(b, a))
 
 
-@pytest.mark.parametrize(("site_format", "first"), [(3, 1.0), (4, 0.0)])
-def test_a_record_with_too_many_schedules_keeps_the_one_for_the_whole_run(site_format, first):
-    years = range(1000, 1000 + schedules.MOST_ORDERS)
-    texts = ["6h", *(f"date={year}0101/to/{year}0131, irregular" for year in years)]
-    one, *others = (
-        schedules.Order(float(at), {}, read_schedule(text)) for at, text in enumerate(texts)
-    )
+def yearly_exceptions(count):
+    texts = ["6h", *(f"date={1000 + n}0101/to/{1000 + n}0131, irregular" for n in range(count))]
+    return [schedules.Order(float(at), {}, read_schedule(text)) for at, text in enumerate(texts)]
+
+
+@pytest.mark.parametrize(("site_format", "dropped"), [(3, {0, 1}), (4, {1}), (5, set())])
+def test_only_a_record_of_an_earlier_format_drops_schedules(site_format, dropped):
+    one, *others = yearly_exceptions(257)
     merged = schedules.merge(schedules.pack([one]), schedules.pack(others), site_format)
-    kept = schedules.orders_in(merged)
-    assert [order.issued for order in kept] == list(range(int(first), schedules.MOST_ORDERS + 1))
+    assert {order.issued for order in schedules.orders_in(merged)} == set(range(258)) - dropped
 
 
-def test_a_record_that_is_full_of_schedules_with_no_end_takes_a_dated_one():
-    levels = [{"levelist": read_values("levelist", n)} for n in range(schedules.MOST_ORDERS + 1)]
+def test_a_full_record_refuses_a_schedule_unless_it_replaces_one(monkeypatch):
+    monkeypatch.setattr(schedules, "MOST_ORDERS", 9)
+    *full, further = yearly_exceptions(9)
+    with pytest.raises(TooLarge, match="wider range of dates"):
+        schedules.check_room(schedules.pack(full), [further])
+    wider = schedules.Order(99.0, {}, read_schedule("date=10000101/to/10091231, irregular"))
+    schedules.check_room(schedules.pack(full), [wider])
+
+
+def test_a_record_with_many_schedules_with_no_end_takes_a_dated_one():
+    levels = [{"levelist": read_values("levelist", n)} for n in range(300)]
     full = [schedules.Order(float(at), own, read_schedule("6h")) for at, own in enumerate(levels)]
     dated = schedules.Order(1000.0, {}, read_schedule("date=20000101, every=1h"))
     kept = schedules.orders_in(schedules.merge(schedules.pack(full), schedules.pack([dated])))
-    assert [order.issued for order in kept] == [order.issued for order in (*full[1:], dated)]
+    assert [order.issued for order in kept] == [order.issued for order in (*full, dated)]
 
 
 def test_a_step_costs_and_keeps_no_more_after_a_long_run(monkeypatch):
@@ -474,26 +462,3 @@ def test_a_step_costs_and_keeps_no_more_after_a_long_run(monkeypatch):
     after = schedule.with_steps(Schedule.of(as_moments(forecast("2000-01-01", [100_000]))))
     assert after.lead_bounds[1] == 100_000 * 3600 and max(unpacked) == 1
     assert len(after.pack()) < 120
-
-
-def test_a_result_survives_a_gateway_of_format_2_byte_for_byte():
-    """A site checks that a reduction was planned for exactly the bytes that it sent."""
-
-    class Series(msgspec.Struct, array_like=True, omit_defaults=True):
-        variable: Variable
-        stream: str
-        timeline: int
-        expired: int
-        cadence: int
-        row: int
-        context: int = -1
-        precedence: int = 0
-        own_keys: dict[str, str] | None = None
-
-    result = Lake().add(variable(), JANUARY).sites["kestrel"].site_result(parse_request("date=all"))
-    sent = msgspec.msgpack.encode(result.series)
-    [relayed] = msgspec.msgpack.decode(sent, type=list[Series])
-    assert msgspec.msgpack.encode([relayed]) == sent and relayed.context < 0 < result.series[0].ends
-    theirs = msgspec.to_builtins(result, builtin_types=[bytes]) | {"contexts": [(b"a", b"")]}
-    packed = msgspec.msgpack.encode(theirs)
-    assert msgspec.msgpack.encode(msgspec.msgpack.decode(packed, type=type(result))) == packed

@@ -6,6 +6,7 @@ import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -134,6 +135,18 @@ class View(StorageView):
             return [one.number for one in matches], {one.streams for one in matches}
         numbers = self._state.searchable.match(request)
         return numbers, set(map(self._state.streams_of.__getitem__, numbers))
+
+    def match_kinds(self, request: Request) -> tuple[list[int], list[Match]]:
+        """The numbers that `match` would give, and one for each schedule in the same streams."""
+        if self.as_of is not None or self.closed:
+            matches = self.match(request)
+            return [one.number for one in matches], matches
+        numbers = self._state.searchable.match(request)
+        knowns, streams = self._tables.variables.__getitem__, self._state.streams_of.__getitem__
+        cadences = map(attrgetter("cadence"), map(knowns, numbers))
+        kinds = zip(map(id, map(streams, numbers)), cadences, strict=True)
+        some = dict(zip(kinds, numbers, strict=True)).values()
+        return numbers, [Match(number, knowns(number), streams(number)) for number in some]
 
     def values_of(self, key: str) -> tuple[str, ...]:
         """The stored values of a key, including those that the reader may not see."""
@@ -590,17 +603,17 @@ class View(StorageView):
             return []
         sees_all = len(streams) == len(group[0].streams)
         if self.as_of is None or streams.last_changed <= self.as_of:
-            return group if sees_all else _held_by(streams, group, sees_all)
+            return group if sees_all else _held_by(streams, group)
         streams = streams.as_of(self.as_of)
-        if not sees_all or self.format < 3:
-            return _held_by(streams, group, sees_all)
+        if not sees_all:
+            return _held_by(streams, group)
         # Only a schedule that has changed since then must be worked out again.
         as_now = [m._replace(streams=streams) for m in group if m.known.rescheduled <= self.as_of]
         changed = [match for match in group if match.known.rescheduled > self.as_of]
         if not changed:
             return as_now
         then = scheduling.recorded_at(self.as_of, self._tables.rescheduled)
-        return as_now + _held_by(streams, changed, sees_all, then)
+        return as_now + _held_by(streams, changed, then)
 
 
 def is_asked(request: Request, stream: Stream) -> bool:
@@ -617,13 +630,13 @@ def asked_of(request: Request, streams: Streams) -> Streams:
 
 
 def _held_by(
-    streams: Streams, matches: list[Match], sees_all: bool, kept: dict[int, bytes] | None = None
+    streams: Streams, matches: list[Match], kept: dict[int, bytes] | None = None
 ) -> list[Match]:
     """Returns the matches that these streams have fields of, with the schedules that those give."""
     numbers = [match.number for match in matches]
     held = {n for s in streams for own in s.alike(numbers) if _has_any(s, own) for n in own}
     recorded = {number: known.cadence for number, known, _ in matches if number in held}
-    cadences = scheduling.as_it_was(recorded, streams, sees_all) | (kept or {})
+    cadences = scheduling.as_it_was(recorded, streams, kept or {})
     return [
         Match(number, replace(known, cadence=cadences[number]), streams)
         for number, known, _ in matches

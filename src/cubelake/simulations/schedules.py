@@ -1,17 +1,18 @@
 """The schedules that writers have declared for a simulation, as its record holds them."""
 
-from collections import defaultdict
-from itertools import chain
+from itertools import product
 
 import msgspec
 
+from cubelake.errors import TooLarge
 from cubelake.model.field import Variable
 from cubelake.query.parse.schedules import SchedulePart, declarations_for, fits
 from cubelake.query.parse.spelling import LAST_DAY
 from cubelake.query.schedules.declared import Declarations, covers
 from cubelake.query.selection import KeyValues
 
-MOST_ORDERS = 256  # The variables that exist by then keep what older ones gave them.
+MOST_ORDERS = 20_000  # of one simulation. A further one is refused.
+KEPT_BEFORE_FORMAT_5 = 256
 TICK = 0.001  # seconds by which an order follows the last, if the clock is behind that
 
 
@@ -55,20 +56,30 @@ def next_issue(packed: bytes, now: float) -> float:
     return max([now, *(order.issued + TICK for order in orders_in(packed))])
 
 
-def merge(one: bytes, other: bytes, site_format: int = 4) -> bytes:
-    """The orders of both, without those that later ones replace. Their order does not matter.
+def check_room(packed: bytes, news: list[Order]) -> None:
+    count = len(orders_in(merge(packed, pack(news))))
+    if count > MOST_ORDERS and count > len(orders_in(packed)):
+        raise TooLarge(
+            f"the schedule is not recorded, since its run has {MOST_ORDERS:,} already."
+            " Give one for a wider range of dates, which replaces those within it"
+        )
 
-    The last `MOST_ORDERS` stay, and from format 4 on also the last so many that have no end.
-    """
+
+def merge(one: bytes, other: bytes, site_format: int = 5) -> bytes:
+    """The orders of both, without those that later ones replace. Their order does not matter."""
     if one == other or not (one and other):
         return one or other
-    distinct = {(order.issued, pack([order])): order for order in orders_in(one) + orders_in(other)}
-    ranked = [order for _, order in sorted(distinct.items())]
-    by_keys: defaultdict[bytes, list[int]] = defaultdict(list)
-    for at, order in enumerate(ranked):
-        alike = by_keys[order.packed_keys]
-        alike[:] = [*(earlier for earlier in alike if not order.replaces(ranked[earlier])), at]
-    kept = [ranked[at] for at in sorted(chain(*by_keys.values()))]
-    lasting = [at for at, order in enumerate(kept) if site_format >= 4 and order.is_for_good]
-    places = {*range(len(kept))[-MOST_ORDERS:], *lasting[-MOST_ORDERS:]}
-    return pack([kept[at] for at in sorted(places)])
+    ours, theirs = ({(o.issued, pack([o])): o for o in orders_in(own)} for own in (one, other))
+    # Neither holds an order that another of its own replaces.
+    only_ours, only_theirs = ours.keys() - theirs.keys(), theirs.keys() - ours.keys()
+    both, pairs = ours | theirs, map(sorted, product(only_ours, only_theirs))
+    replaced = {earlier for earlier, later in pairs if both[later].replaces(both[earlier])}
+    kept = [both[rank] for rank in sorted(both.keys() - replaced)]
+    return pack(kept if site_format >= 5 else _last_few(kept, site_format))
+
+
+def _last_few(orders: list[Order], site_format: int) -> list[Order]:
+    """What the stored entries of earlier formats leave in a record."""
+    lasting = [at for at, order in enumerate(orders) if site_format == 4 and order.is_for_good]
+    places = {*range(len(orders))[-KEPT_BEFORE_FORMAT_5:], *lasting[-KEPT_BEFORE_FORMAT_5:]}
+    return [orders[at] for at in sorted(places)]

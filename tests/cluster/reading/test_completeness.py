@@ -51,7 +51,7 @@ def test_siblings_count_though_the_request_does_not_name_them(lake):
     ]
 
 
-def test_denser_output_spoils_nothing_and_sparser_output_must_be_declared(lake, run_cli):
+def test_denser_and_sparser_output_must_be_declared(lake, run_cli):
     case = {"case": "cadences", "type": "an"}
     january = case | {"date": "20010101/to/20010131"}
     receipt = lake.ingest([field(when) for when in times("2001-01-01", 59, 24)], "orca", set=case)
@@ -59,6 +59,9 @@ def test_denser_output_spoils_nothing_and_sparser_output_must_be_declared(lake, 
     before = lake.extract(january, feature=POINT, reduce="monthly-mean")
     later = times("2001-03-01", 124, 6) + times("2001-04-01", 70, 24)
     lake.ingest([field(when) for when in later], "lynx", set=case)
+    with pytest.raises(cubelake.Incomplete, match="date=20010101/to/20010131"):
+        lake.extract(january | {"time": "all"}, feature=POINT, reduce="monthly-mean")
+    lake.declare(case, "date=20010101/to/20010228, every=1d")
     after = lake.extract(january, feature=POINT, reduce="monthly-mean")
     assert after.series()[0].values == before.series()[0].values
 

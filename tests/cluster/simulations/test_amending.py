@@ -312,12 +312,15 @@ def test_a_published_forecast_alone_stays_so_under_another_name(shared_cluster, 
     assert seen == {("20240101", "0"), ("20240101", "6")}
 
 
-def is_whole_once_copied(lake, expver, earlier, later, **chosen):
+def is_whole_once_copied(lake, expver, earlier, later, declared=None, **chosen):
     """A run's first five forecasts have the `earlier` steps, and the next five the `later`."""
     for day, steps in enumerate([earlier] * 5 + [later] * 5):
         starts = [forecast(expver, 20240101 + day, step) for step in steps]
         lake.ingest(starts, set={"class": "rd"})
     request = {"expver": expver, "date": "all", "step": "all"}
+    if declared:
+        assert lake.download(request, partial=True).partial
+        lake.declare({"expver": expver}, declared)
     lake.download(request)
     lake.copy({"expver": expver, **chosen}, "lynx")
     return not lake.download(request, partial=True).partial
@@ -329,9 +332,12 @@ def test_a_run_whose_forecasts_became_longer_stays_whole_when_it_is_copied(lake)
     assert is_whole_once_copied(lake, "m094", range(0, 25, 6), range(0, 49, 6), **later)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy has one spacing for all")
 def test_a_run_whose_forecasts_became_denser_stays_whole_when_some_steps_are_copied(lake):
-    assert is_whole_once_copied(lake, "m091", range(0, 37, 6), range(0, 37, 3), step="30/33/36")
+    steps, early = (
+        (range(0, 37, 6), range(0, 37, 3)),
+        "date=20240101/to/20240105, step=0/to/36/by/6",
+    )
+    assert is_whole_once_copied(lake, "m091", *steps, early, step="30/33/36")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its own site knows an heir")

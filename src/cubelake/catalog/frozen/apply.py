@@ -1,7 +1,8 @@
 """The records that had another effect before format 5, or that only earlier formats have."""
 
 from cubelake.catalog import records as r
-from cubelake.catalog.frozen import migration, publishing
+from cubelake.catalog.frozen import migration, publishing, scheduling
+from cubelake.catalog.frozen.old_schedule import OldSchedule
 from cubelake.catalog.simulations import hiding
 from cubelake.catalog.state.indexed import State
 
@@ -15,6 +16,8 @@ def apply_frozen(state: State, record: r.AnyRecord) -> int | None:
             hiding.hide(state, record.selections, "withdrawn", record.reason, at=record.at)
         case r.Publish():
             publishing.publish(state, record.simulations)
+        case r.CopySpacing():
+            scheduling.copy_spacing(state, record.variables, OldSchedule.unpack(record.original))
         case _:
             return None
     return True

@@ -13,9 +13,8 @@ from collections.abc import Iterable
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.frozen import first_versions, older_hiding
+from cubelake.catalog.frozen import first_versions, older_hiding, publishing, scheduling
 from cubelake.catalog.records import Restart
-from cubelake.catalog.rules import scheduling
 from cubelake.catalog.simulations import epochs, hiding, numbering
 from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.state.indexed import State
@@ -51,6 +50,8 @@ def upgrade(state: State, newer: int) -> None:
         tables.format_before = tables.format if tables.runs else 0
     if tables.format < 5 <= newer:
         first_versions.migrate(state)
+        publishing.migrate(state)
+        scheduling.keep_earlier_spacings(state)
     tables.format = max(tables.format, newer)
     _drop_unmoved_cursors(tables)
 

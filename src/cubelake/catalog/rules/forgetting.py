@@ -12,6 +12,7 @@ import numpy as np
 import xxhash
 from msgspec.structs import replace
 
+from cubelake.catalog.rules import scheduling
 from cubelake.catalog.simulations import cursors
 from cubelake.catalog.simulations.publications import open_names
 from cubelake.catalog.state.extents import IN_VOLUME
@@ -129,6 +130,8 @@ def forget(state: State, names: list[str]) -> None:
         del state.numbers[variable.identity]
         tables.variables[number] = NO_VARIABLE
     state.note_reshaped(list(variables))
+    if variables and tables.format >= 5:
+        scheduling.forget_changes(tables)
     if tables.format >= 5:
         open_names(state, {stream.simulation for stream in gone})
 

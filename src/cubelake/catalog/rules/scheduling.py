@@ -8,12 +8,13 @@ from collections.abc import Iterable
 import numpy as np
 from msgspec.structs import replace
 
+from cubelake.catalog.frozen import scheduling as frozen
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import ALL_TIME, SUPERSEDED, Streams
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import Known, Redeclared, Rescheduled
+from cubelake.catalog.state.tables import Known, Redeclared, Rescheduled, Tables
 from cubelake.grib.naming.streams import simulation_name
-from cubelake.model.arrays import Ints, without
+from cubelake.model.arrays import Ints
 from cubelake.model.moments import DAY, Moment
 from cubelake.query import Schedule
 from cubelake.query.parse.schedules import fits
@@ -22,32 +23,27 @@ from cubelake.query.schedules.steps import pack_set, unpack_set
 from cubelake.simulations.record import RunName
 from cubelake.simulations.schedules import Order, orders_in, pack
 
-FEW_DECLARATIONS = 64  # of a variable. Before format 4, it kept no more.
-MOST_REDECLARED = 4096  # An older snapshot is judged by the earliest declarations that are left.
-MOST_RESCHEDULED = 4096  # An older snapshot's schedules are worked out from its steps.
+FEW_DECLARATIONS = 64  # A variable that has more drops those whose days have expired.
 
 
 def note_steps(state: State, stream: Stream, variables: Iterable[int], sequences: Ints) -> None:
     """These variables have been saved in each of these ascending steps of the stream."""
+    if state.tables.format < 5:
+        return frozen.note_steps(state, stream, variables, sequences)
     knowns, moments = state.tables.variables, stream.moments(sequences)
     new, latest = Schedule.of(moments), stream.moment(int(sequences[-1]))
     changed, ended = [], {}
 
     @functools.cache  # Most variables of a step have the same record.
-    def with_steps(packed: bytes, previous: Moment | None) -> tuple[bytes, bool, bool]:
+    def with_steps(packed: bytes) -> tuple[bytes, bool, bool]:
         before = Schedule.unpack(packed)
         after = before.with_steps(new)
-        if state.tables.format < 3:
-            after = replace(after, first_days=(), longest_steps=(), earlier=())
-        elif latest[1]:
-            start = min(stream.first_from(previous or latest) + 1, int(sequences[0]))
-            after = _beside_others(after, stream, np.arange(start, sequences[-1]), sequences)
         return after.pack(), after.outline != before.outline, after.continues(before)
 
     for number in variables:
         known = knowns[number]
-        packed, has_changed, goes_on = with_steps(known.cadence, known.latest)
-        entry = known.rescheduled if goes_on else _entry(state)
+        packed, has_changed, goes_on = with_steps(known.cadence)
+        entry = known.rescheduled if goes_on else state.index
         knowns[number] = Known(known.variable, max(known.latest or latest, latest), packed, entry)
         changed += [number] * has_changed
         if not goes_on:
@@ -90,6 +86,8 @@ def _follow(state: State, variables: list[int], orders: list[Order]) -> None:
 
 
 def declare(state: State, variables: list[int], declarations: Declarations) -> None:
+    if state.tables.format < 5:
+        return frozen.declare(state, variables, declarations)
     knowns = state.tables.variables
 
     @functools.cache
@@ -105,8 +103,7 @@ def declare(state: State, variables: list[int], declarations: Declarations) -> N
         if (packed := declared(before, state.streams_of[number])) != before:
             knowns[number] = replace(knowns[number], cadence=packed)
             changed[before].append(number)
-    if state.tables.format >= 4:
-        _note_redeclared(state, changed)
+    _note_redeclared(state, changed)
     state.note_reshaped(variables)
     for stream in {s.name: s for n in variables for s in state.streams_of[n][-1:]}.values():
         state.note_change(stream)  # Other sites hear of a page only with a stream.
@@ -114,8 +111,6 @@ def declare(state: State, variables: list[int], declarations: Declarations) -> N
 
 def _still_needed(state: State, schedule: Schedule, streams: Streams) -> Declarations:
     """A declaration is dropped only once its days have been saved, and have expired."""
-    if state.tables.format < 4:
-        return Declarations(schedule.declared.in_order[-FEW_DECLARATIONS:])
     live = ((one, one.all_steps()[one.are_live(one.all_steps())]) for one in streams)
     bases = [stream.moment(int(steps[0]))[0] for stream, steps in live if len(steps)]
     if not bases:
@@ -124,12 +119,15 @@ def _still_needed(state: State, schedule: Schedule, streams: Streams) -> Declara
 
 
 def _note_redeclared(state: State, by_record: dict[bytes, list[int]]) -> None:
-    alike: defaultdict[bytes, list[int]] = defaultdict(list)
+    declared = functools.cache(lambda packed: Schedule.unpack(packed).declared)
+    alike: defaultdict[tuple[bytes, bytes], list[int]] = defaultdict(list)
     for packed, numbers in by_record.items():
-        alike[Schedule.unpack(packed).declared.pack()] += numbers
-    kept = state.tables.redeclared
-    kept += [Redeclared(state.index, pack_set(np.array(own)), was) for was, own in alike.items()]
-    del kept[:-MOST_REDECLARED]
+        for number in numbers:
+            alike[packed, state.tables.variables[number].cadence].append(number)
+    for records, own in alike.items():
+        before, after = map(declared, records)
+        change = before.without(after).pack(), after.without(before).pack()
+        state.tables.redeclared.append(Redeclared(state.index, pack_set(np.array(own)), *change))
 
 
 def declared_by(
@@ -138,13 +136,17 @@ def declared_by(
     """Those of these variables' records that had other declarations at an entry, with those."""
 
     @functools.cache
-    def packed(record: bytes, declared: bytes) -> bytes:
-        return replace(Schedule.unpack(record), declared=Declarations.unpack(declared)).pack()
+    def undone(record: bytes, change: Redeclared) -> bytes:
+        schedule = Schedule.unpack(record)
+        after = schedule.declared
+        kept = after.without(Declarations.unpack(change.added)) if change.added else after.inherited
+        return replace(schedule, declared=Declarations.unpack(change.before).merge(kept)).pack()
 
     then: dict[int, bytes] = {}
     for one in itertools.takewhile(lambda one: one.entry > entry, reversed(redeclared)):
-        then |= dict.fromkeys(now.keys() & unpack_set(one.variables).tolist(), one.before)
-    return {number: packed(now[number], declared) for number, declared in then.items()}
+        for number in now.keys() & unpack_set(one.variables).tolist():
+            then[number] = undone(then.get(number, now[number]), one)
+    return then
 
 
 def copy_spacing(state: State, variables: list[int], original: Schedule) -> None:
@@ -161,49 +163,44 @@ def copy_spacing(state: State, variables: list[int], original: Schedule) -> None
 
 
 def note_restart(state: State, variables: list[int], first: Moment, last_base: float) -> None:
-    """The steps from `first` to that base are superseded. If that is all, inference restarts.
+    """The steps from `first` to that base are superseded.
 
-    It restarts from any steps that the same attempt has saved already.
+    A variable that has no others, or only expired ones, starts afresh from the new attempt's steps.
     """
-    knowns = state.tables.variables
+    if state.tables.format < 5:
+        return frozen.note_restart(state, variables, first, last_base)
+    knowns, ended = state.tables.variables, {}
 
     @functools.cache
-    def is_whole(packed: bytes) -> bool:
+    def restarted(packed: bytes, left: Schedule) -> bytes:
         old = Schedule.unpack(packed)
-        return first <= (old.first, int(old.lead_bounds[0])) and old.last <= last_base
+        takes_all = first <= (old.first, int(old.lead_bounds[0])) and old.last <= last_base
+        if not (takes_all or left.empty):
+            return packed
+        return replace(left, declared=old.declared.without(old.declared.inherited)).pack()
 
-    @functools.cache
-    def restarted(packed: bytes, shown: Schedule) -> bytes:
-        return replace(shown, declared=Schedule.unpack(packed).declared).pack()
-
-    whole = [number for number in variables if is_whole(knowns[number].cadence)]
-    groups = {state.streams_of[number] for number in whole if state.tables.format >= 4}
-    left = {one.name: one for own in groups for one in own.reaching(*ALL_TIME, SUPERSEDED)}
-    ended = {}
-    for number, shown in from_steps(whole, [left[n] for n in sorted(left)], in_turn=True).items():
-        if (packed := restarted(knowns[number].cadence, shown)) != knowns[number].cadence:
+    groups = {state.streams_of[number] for number in variables}
+    streams = {one.name: one for own in groups for one in own.reaching(*ALL_TIME, SUPERSEDED)}
+    for number, left in from_steps(variables, streams.values(), only_live=True).items():
+        if (packed := restarted(knowns[number].cadence, left)) != knowns[number].cadence:
             ended[number] = knowns[number]
-            knowns[number] = replace(knowns[number], cadence=packed, rescheduled=_entry(state))
+            knowns[number] = replace(knowns[number], cadence=packed, rescheduled=state.index)
     _note_rescheduled(state, ended)
     state.note_reshaped(variables)
 
 
 def _note_rescheduled(state: State, ended: dict[int, Known]) -> None:
-    """Keeps the schedules that may count superseded or uncopied steps, unlike `as_it_was`."""
-    if state.tables.format < 4 or not ended:
-        return
+    """Keeps the schedules that may count superseded or uncopied steps, unlike `from_steps`."""
     has_hidden = functools.cache(lambda streams: streams.any_amended)
     alike: defaultdict[tuple[int, bytes], list[int]] = defaultdict(list)
     for number, known in ended.items():
         is_past = known.latest and known.rescheduled < state.index
         if is_past and (number in state.tables.spaced or has_hidden(state.streams_of[number])):
             alike[known.rescheduled, known.cadence].append(number)
-    kept = state.tables.rescheduled
-    kept += [
-        Rescheduled(since, state.index, pack_set(np.array(own)), cadence)
-        for (since, cadence), own in alike.items()
-    ]
-    del kept[:-MOST_RESCHEDULED]
+    for (since, cadence), own in alike.items():
+        inferred = replace(Schedule.unpack(cadence), declared=Declarations()).pack()
+        row = Rescheduled(since, state.index, pack_set(np.array(own)), inferred)
+        state.tables.rescheduled.append(row)
 
 
 def recorded_at(entry: int, rescheduled: list[Rescheduled]) -> dict[int, bytes]:
@@ -217,61 +214,40 @@ def recorded_at(entry: int, rescheduled: list[Rescheduled]) -> dict[int, bytes]:
     }
 
 
-def migrate(state: State) -> None:
-    """Gives the variables of a site that moves to format 3 the schedules that their steps show."""
-    knowns = state.tables.variables
-    held = [number for number, known in enumerate(knowns) if known.latest]
-    for number, shown in from_steps(held, state.streams_holding(held), in_turn=True).items():
-        declared = Schedule.unpack(knowns[number].cadence).declared
-        packed = shown.declaring(declared).pack()
-        knowns[number] = replace(knowns[number], cadence=packed, rescheduled=state.index)
-    state.note_reshaped(held)
+def forget_changes(tables: Tables) -> None:
+    """Snapshots need the changes of a schedule until the site has forgotten all its variables."""
 
+    @functools.cache
+    def is_held(variables: bytes) -> bool:
+        return any(tables.variables[n].cadence for n in unpack_set(variables).tolist())
 
-def _entry(state: State) -> int:
-    return state.index if state.tables.format >= 3 else 0
+    tables.redeclared = [one for one in tables.redeclared if is_held(one.variables)]
+    tables.rescheduled = [one for one in tables.rescheduled if is_held(one.variables)]
 
 
 def as_it_was(
-    recorded: dict[int, bytes], streams: Iterable[Stream], whole: bool
+    recorded: dict[int, bytes], streams: Iterable[Stream], kept: dict[int, bytes]
 ) -> dict[int, bytes]:
-    """The records that these variables would have if only those streams had been saved.
-
-    With `whole`, they are all the variables' streams, as of an earlier entry.
-    """
-
-    @functools.cache
-    def packed(shown: Schedule, now: bytes) -> bytes:
-        record = Schedule.unpack(now)
-        earlier = record.earlier if whole else shown.earlier
-        return replace(shown, declared=record.declared, earlier=earlier).pack()
-
-    shown = from_steps(recorded, streams, in_turn=not whole)
+    """These records with the spacings that were `kept`, or else that only those streams show."""
+    unpack = functools.cache(Schedule.unpack)
+    packed = functools.cache(
+        lambda shown, now: replace(shown, declared=unpack(now).declared).pack()
+    )
+    shown = from_steps(recorded, streams) | {number: unpack(own) for number, own in kept.items()}
     return {number: packed(shown[number], now) for number, now in recorded.items()}
 
 
 def from_steps(
-    variables: Iterable[int], streams: Iterable[Stream], *, in_turn: bool
+    variables: Iterable[int], streams: Iterable[Stream], *, only_live: bool = False
 ) -> dict[int, Schedule]:
-    """What the steps that were not superseded show, if saved `in_turn` or else all at once."""
+    """What the steps that were not superseded show."""
     found = dict.fromkeys(variables, Schedule())
-    for stream in sorted(streams, key=lambda stream: stream.begins):
-        current = stream.without_withdrawals()
+    for stream in streams:
+        current, every = stream.without_withdrawals(), stream.all_steps()
+        every = every[stream.are_live(every)] if only_live else every
         for alike in current.alike(n for n in stream.schema.variables.tolist() if n in found):
-            every = current.unhidden(alike[0], stream.all_steps())
-            moments = stream.moments(steps := current.steps_of(alike[0], every))
-            shown = Schedule.in_turn(moments) if in_turn else Schedule.of(moments)
-            after = {
-                before: _beside_others(before.with_steps(shown), stream, every, steps)
-                for before in {found[number] for number in alike}
-            }
+            steps = current.steps_of(alike[0], current.unhidden(alike[0], every))
+            shown = Schedule.of(stream.moments(steps))
+            after = {one: one.with_steps(shown) for one in {found[number] for number in alike}}
             found |= {number: after[found[number]] for number in alike}
     return found
-
-
-def _beside_others(schedule: Schedule, stream: Stream, among: Ints, own: Ints) -> Schedule:
-    """Takes account of those steps of a variable's runs that only other variables have."""
-    if not len(skipped := without(among, own)):
-        return schedule
-    others = stream.moments(skipped)
-    return schedule.beside(others.lead[np.isin(others.base, stream.moments(own).base)])

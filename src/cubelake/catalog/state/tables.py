@@ -71,7 +71,8 @@ class Redeclared(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
 
     entry: int
     variables: bytes  # a packed set
-    before: bytes  # packed Declarations
+    before: bytes  # the packed Declarations that it ended
+    added: bytes = b""  # and those that it began. Without them, `before` is all that there were.
 
 
 class Rescheduled(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -187,11 +188,11 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     sent: dict[int, tuple[FieldSelection, ...]] = {}  # by the latest jobs of NoteSent
     given_up: dict[int, frozenset[tuple[int, int]]] = {}  # places of lost fields, by volume
     inquiries: list[tuple[int, NoteInquiry]] = []  # the latest, each with its entry
-    redeclared: list[Redeclared] = []  # the latest, oldest first
+    redeclared: list[Redeclared] = []  # oldest first
     repeats: list[NoteRepeat] = []  # the latest
     formats: dict[str, int] = {}  # of other sites, as in NoteFormat
     format_before: int = 0  # in which it had runs before format 4. Other sites may still be in it.
-    rescheduled: list[Rescheduled] = []  # the latest, oldest first
+    rescheduled: list[Rescheduled] = []  # oldest first
     # By volume, the places of parts that were dropped. Some may have been staged again.
     discarded: dict[int, frozenset[tuple[int, int]]] = {}
     spaced: set[int] = set()  # the variables that have taken their originals' spacing

@@ -20,7 +20,6 @@ from cubelake.model.field import Variable
 from cubelake.model.moments import DAY
 from cubelake.protocol.api import Declared
 from cubelake.query import Schedule
-from cubelake.query.limits import check_limit
 from cubelake.query.parse.schedules import SchedulePart, read_schedule
 from cubelake.query.schedules.steps import unpack_set
 from cubelake.query.schedules.wording import describe
@@ -29,8 +28,6 @@ from cubelake.simulations import schedules
 from cubelake.simulations.record import RunName, RunRecord
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
-
-MOST_DECLARATIONS = 1000
 
 
 class Scheduled(msgspec.Struct, array_like=True):
@@ -44,9 +41,6 @@ class Scheduled(msgspec.Struct, array_like=True):
 class FindSchedules(Call[list[Scheduled]]):
     steps: StepQuery
 
-    def needs_format(self) -> int:
-        return 3
-
 
 class Declarer:
     def __init__(self, catalog: Replica, nodes: Nodes, routes: Routes, spreader: Spreader) -> None:
@@ -57,7 +51,6 @@ class Declarer:
     async def declare(self, steps: StepQuery, text: str, permit: Callable[[str], None]) -> Declared:
         """A site that cannot be reached learns of it later. Doing it twice is safe."""
         parts, keys = read_schedule(text), _keys_of(steps)
-        await self._catalog.require_format(3, "Declaring a schedule")
         found = await self._find(steps)
         check_one_is_meant(steps, map(_simulations_in, found.values()))
         by_run: dict[RunName, list[Scheduled]] = {}
@@ -72,9 +65,8 @@ class Declarer:
         }
         if not any(orders[run].for_variable(one.variable) for run in orders for one in by_run[run]):
             raise BadRequest("the schedule's `param` or `levtype` fits none of these fields")
-        afters = (_after(orders[run], one)[1] for run in orders for one in by_run[run])
-        most = max(len(Schedule.unpack(record).declared.in_order) for record in afters)
-        check_limit(most, MOST_DECLARATIONS, "schedules for different dates of one parameter")
+        for run, order in orders.items():
+            schedules.check_room(self._catalog.view.record(run).schedule, [order])
         declared, untold = Declared([], []), set[str]()
         for run, order in orders.items():
             untold.update(

@@ -1,6 +1,5 @@
 """Puts the sites' offers together, and cuts them into commits of whole steps. No I/O."""
 
-import bisect
 from collections import defaultdict
 from typing import NamedTuple
 
@@ -9,7 +8,6 @@ from cubelake.gateway.transfer.calls import FIELDS_AN_OFFER, Offer
 from cubelake.kernel.layers import LAYER_ROWS
 from cubelake.model.field import GridSpec, Identity, Variable
 from cubelake.model.moments import Moment, Moments
-from cubelake.query import Schedule
 
 COMMIT_BYTES, COMMIT_FIELDS = 128 << 20, 5000  # unless one step, or one sealed layer, has more
 READ_BYTES = 32 << 20  # unless one field has more
@@ -44,12 +42,11 @@ def commits_of(offers: dict[str, Offer], *, begins_small: bool = False) -> list[
                     one = Wanted(moment, *known[number], site, Place(stream, sequence, number))
                     steps[moment].setdefault(one.identity, one)
     most = min(COMMIT_FIELDS, COMMIT_BYTES // field_bytes(offers))
-    changes, commits, period = _changes_of_spacing(offers), list[list[Wanted]](), None
-    for moment, step in sorted(steps.items()):
-        before, period = period, bisect.bisect_right(changes, moment[0])
+    commits: list[list[Wanted]] = []
+    for _, step in sorted(steps.items()):
         own = [*step.values()]
         if (
-            period != before
+            not commits
             or (begins_small and len(commits[-1]) >= len(own) << (len(commits) - 1))
             or _is_full(commits[-1], own, most, offers[own[0].site].is_sealed)
         ):
@@ -81,9 +78,3 @@ def reads_of(fields: list[Wanted], size: int) -> list[list[Wanted]]:
     for one in _by_variable(fields):
         by_site[one.site].append(one)
     return [own[at : at + most] for own in by_site.values() for at in range(0, len(own), most)]
-
-
-def _changes_of_spacing(offers: dict[str, Offer]) -> list[int]:
-    """A commit that spanned one would make the denser spacing hold from its first step."""
-    packed = {one for offer in offers.values() for one in offer.schedules.values()}
-    return sorted({until for one in packed for until, _ in Schedule.unpack(one).earlier})

@@ -3,7 +3,7 @@
 A time axis is closed if the request lists its values or gives ranges, and open under `all`. Two
 kinds of field are due. Those that the closed axes name are due wherever they lie, and any value
 of an open axis will do for them. Those of the schedule are due between the first and the last
-live step of the series' run.
+live step of the series' run, and from the first date that was declared.
 """
 
 from collections.abc import Iterable, Sequence
@@ -19,7 +19,7 @@ from cubelake.query.completeness.compact import TimeBox, boxes, spell_product
 from cubelake.query.completeness.timetable import ANY, Timetable, days_between
 from cubelake.query.completeness.valid_times import ValidTimes
 from cubelake.query.match.timelines import among, united
-from cubelake.query.parse.spelling import FIRST_DAY, LAST_DAY, shorten
+from cubelake.query.parse.spelling import shorten
 from cubelake.query.request import CALENDAR_AXES, Request, Timing
 from cubelake.query.schedules.rules import axis_of
 from cubelake.query.selection import ALL, Axis, column, day_column, days_of_years, first_days
@@ -41,17 +41,19 @@ def cover(
     request: Request,
     timing: Timing,
     series: Timetable,
+    halves: Moments,
+    lapsed: Moments,
     *,
     only_holes: bool,
-    halves: Moments = NOTHING,
 ) -> Coverage:
     """Raises BadRequest if a time axis was left out and has several values.
 
     `halves` are expired steps that are due, since the answer has the rest of them.
+    `lapsed` are those of its expired steps that no writer hid.
     """
-    asked = _Asked(request, timing, series, halves)
+    asked = _Asked(request, timing, series, halves, lapsed)
     if only_holes:
-        return asked.report(asked.holes())
+        return asked.report(united([asked.holes(), asked.after_its_end()]))
     if request.valid:
         return asked.cover_window(request.valid)
     if "date" in series.axes and "year" in asked.closed and "date" not in asked.closed:
@@ -63,9 +65,10 @@ def cover(
 
 class _Asked:
     def __init__(
-        self, request: Request, timing: Timing, series: Timetable, halves: Moments
+        self, request: Request, timing: Timing, series: Timetable, halves: Moments, lapsed: Moments
     ) -> None:
         self._request, self._timing, self._series = request, timing, series
+        self._lapsed = lapsed
         self._halves = (
             series.undelivered(halves[among(halves, series.expired)]) if halves else halves
         )
@@ -128,21 +131,46 @@ class _Asked:
     def holes(self) -> Moments:
         """The scheduled times between its run's first and last live step that it lacks."""
         series = self._series
-        if not (ends := series.ends or (series.schedule.declared and series.run_ends)):
+        if not series.ends:
+            return self._in_its_runs_span(declared=True) if series.schedule.declared else NOTHING
+        lacking = self._lacking_between(*(base // DAY for base, _ in series.ends))
+        return lacking[series.are_within_ends(lacking)]
+
+    def after_its_end(self) -> Moments:
+        """A variable with no live step stays due while its run goes on, but for what expired."""
+        series, schedule = self._series, self._series.schedule
+        if series.ends or schedule.empty:
             return NOTHING
-        dates, times, steps = self._axes()
-        low, high = dates.bounds if series.ends or self._gives_dates else (FIRST_DAY, LAST_DAY)
-        low, high = max(low, ends[0][0] // DAY), min(high, ends[1][0] // DAY)
-        if low > high:
+        due = _after(self._in_its_runs_span(declared=False), self._lapsed)
+        return due if series.interval else due[due.base == schedule.first]
+
+    def _in_its_runs_span(self, *, declared: bool) -> Moments:
+        if not (ends := self._series.run_ends):
             return NOTHING
-        days = Axis(spans=((low, high),))
-        due = self._masked(series.scheduled(days, times, steps, declared=not series.ends))
-        lacking = series.undelivered(due)
-        if series.ends:
-            return lacking[series.are_within_ends(lacking)]
-        # With no live step of its own, only what was declared is due.
+        lacking = self._lacking_between(ends[0][0] // DAY, ends[1][0] // DAY, declared=declared)
         order = lacking.sortable()
         return lacking[(complex(*ends[0]) <= order) & (order <= complex(*ends[1]))]
+
+    def _since_the_declared_start(self) -> Moments:
+        """What was to come before its run's first live step, unless the run's start has expired."""
+        series, request = self._series, self._request
+        if not (series.schedule.declared and series.ends) or request.sites or request.streams:
+            return NOTHING
+        start, first_day = series.ends[0][0], series.schedule.declared.first_day
+        if series.schedule.first < start and not (series.expired.base < start).any():
+            return NOTHING  # It expired so long ago that the steps are forgotten.
+        due = self._lacking_between(first_day, start // DAY, declared=True)
+        return _after(due[due.base < start], self._lapsed[self._lapsed.base < start])
+
+    def _lacking_between(self, low: int, high: int, *, declared: bool = False) -> Moments:
+        """What is asked for, scheduled and not delivered, from one day to another."""
+        dates, times, steps = self._axes()
+        if self._gives_dates:
+            low, high = max(low, dates.bounds[0]), min(high, dates.bounds[1])
+        if low > high:
+            return NOTHING
+        due = self._series.scheduled(Axis(spans=((low, high),)), times, steps, declared=declared)
+        return self._series.undelivered(self._masked(due))
 
     def report(self, lacking: Moments) -> Coverage:
         series = self._series
@@ -157,7 +185,7 @@ class _Asked:
 
     def _cover_open(self, fixed: list[str]) -> Coverage:
         series = self._series
-        exact = self._due_under_all()
+        exact = united([self._since_the_declared_start(), self._due_under_all()])
         unmet = NOTHING if len(series.delivered) else Moments.of([(0, 0)])
         if fixed:
             unmet = _projected(self._masked(series.named(*self._axes())), fixed)
@@ -177,9 +205,10 @@ class _Asked:
         return united([self.holes(), self._declared_beyond_ends(self._axes())])
 
     def _due_in_open_window(self) -> Moments:
-        """It begins with the run's first live step, and lasts through each forecast begun."""
+        """It begins where the run does, and lasts through each forecast begun."""
         due, ends = self._due_under_all(), self._series.ends
-        return due[due.sortable() >= complex(*ends[0])] if ends else NOTHING
+        due = due[due.sortable() >= complex(*ends[0])] if ends else NOTHING
+        return united([self._since_the_declared_start(), due])
 
     def _declared_beyond_ends(self, axes: tuple[Axis, Axis, Axis]) -> Moments:
         """What a writer declared and is not there, on the days asked or in a run begun."""
@@ -258,6 +287,10 @@ class _Asked:
             if (_projected(moments, own).base == moments.base // DAY * DAY).all():
                 names = [*own, *(name for name in names if name != "date")]
         return boxes({name: column(name, moments) for name in names})
+
+
+def _after(moments: Moments, others: Moments) -> Moments:
+    return moments[moments.sortable() > others.sortable()[-1]] if len(others) else moments
 
 
 def _projected(moments: Moments, kept: Sequence[str]) -> Moments:

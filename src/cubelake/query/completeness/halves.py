@@ -7,6 +7,7 @@ would otherwise mean only what is still stored. So is a run of a join, of which 
 from collections import defaultdict
 from collections.abc import Mapping
 from functools import cache
+from itertools import repeat
 
 import numpy as np
 
@@ -17,13 +18,19 @@ from cubelake.query.match.table import Column, SeriesTable, combine, encode
 from cubelake.query.match.timelines import Timelines, among
 
 
-def expired_halves(
-    sorting: RowCodes, timelines: Timelines, expired: Mapping[Place, bytes] | None
-) -> Column[bytes]:
-    """For each row, its expired moments at which another site delivers some of its run.
+def lapsed_steps(table: SeriesTable, expired: Mapping[Place, bytes] | None) -> Column[bytes]:
+    """For each row, what has gone though no writer hid it. `expired` is as from `only_expired`."""
+    codes, stocks = table.stocks
+    if expired is None:
+        own = encode(stock.expired for stock in stocks)
+        return Column(own.codes[codes], own.values)
+    sites = Column(codes, [stock.site for stock in stocks]).at(np.arange(table.size))
+    places = zip(sites, table.numbers.tolist(), strict=True)
+    return encode(map(expired.get, places, repeat(b"")))
 
-    `expired` leaves out what a writer hid. It is None if nothing was hidden.
-    """
+
+def expired_halves(sorting: RowCodes, timelines: Timelines, lapsed: Column[bytes]) -> Column[bytes]:
+    """For each row, its expired moments at which another site delivers some of its run."""
     table, (codes, stocks) = sorting.table, sorting.table.stocks
     has_gone = np.array([bool(stock.expired) for stock in stocks], bool)[codes]
     if not has_gone.any() or len({one.site for one in stocks if one.timeline or one.expired}) < 2:
@@ -42,10 +49,8 @@ def expired_halves(
 
     found = [b""] * table.size
     for row in np.flatnonzero(has_gone).tolist():
-        stock = stocks[codes[row]]
-        place = stock.site, int(table.numbers[row])
-        gone = stock.expired if expired is None else expired.get(place, b"")
-        found[row] = beside_the_rest(int(runs[row]), stock.site, gone)
+        gone = lapsed.values[lapsed.codes[row]]
+        found[row] = beside_the_rest(int(runs[row]), stocks[codes[row]].site, gone)
     return encode(found)
 
 

@@ -5,8 +5,8 @@ runs that a request reaches, even if it holds none of the variables asked for.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
-from functools import lru_cache
+from collections.abc import Iterable, Mapping
+from functools import cache, lru_cache
 from hashlib import blake2b
 from typing import NamedTuple
 
@@ -16,20 +16,24 @@ from msgspec.structs import replace
 
 from cubelake.model.dating import dating_of
 from cubelake.model.field import SOFT_KEYS, Variable
-from cubelake.model.moments import Moment, ends_of
+from cubelake.model.moments import DAY, Moment
 from cubelake.protocol.answer import SiteResult
 from cubelake.query.joins import joined
-from cubelake.query.match.table import Column, SeriesTable, encode
+from cubelake.query.match.table import Column, SeriesTable, encode, stock_of
 from cubelake.query.parse.spelling import fold
 from cubelake.query.request import Request
 from cubelake.query.schedules.declared import MEMBER_KEYS
+from cubelake.query.schedules.schedule import Schedule
 from cubelake.query.selection import Axis, KeyValues
 
 _NAME_A_VARIABLE = frozenset({"param", "levtype", "levelist"})
 WITHIN_A_RUN = _NAME_A_VARIABLE.union(SOFT_KEYS)
-_TAG = b"run"  # tells these entries of SiteResult.contexts from those of a site of format 2
+_TAG, _ALONE, _STEPS = b"run", b"alone", b"steps"  # the kinds of entry in SiteResult.contexts
+# Orography and its roughness, masks, and the types and cover of soil, lakes and vegetation.
+_FIXED = frozenset(map(str, [*range(26, 31), 43, 74, 129, *range(160, 164), 172, 228002, 228007]))
 
-_ALONE = b"alone"  # the tag of a Lone
+# A variable, its packed schedule, and its first and last live step if it has any.
+Held = tuple[Variable, bytes, tuple[Moment, Moment] | None]
 
 
 class LiveSpan(NamedTuple):
@@ -41,14 +45,29 @@ class LiveSpan(NamedTuple):
 
 
 class Lone(NamedTuple):
-    """A variable's only live step at a site, outside the span that the site tells of its run."""
+    """A variable's only step at a site, outside the span that the site tells of its run."""
 
     run: bytes
     span: LiveSpan
-    param: str
+    param: str  # or empty, for any variable of a run that has no series at that site
     variable: bytes  # the digest of its identity
 
 
+class RunSteps(NamedTuple):
+    """The steps that a run's forecasts have at a site, as in a Schedule."""
+
+    packed_leads: bytes
+    longest_steps: tuple[tuple[int, int], ...]
+
+
+class RunExtent(NamedTuple):
+    """What all the sites have told of a run."""
+
+    spans: tuple[LiveSpan, ...] = ()
+    steps: tuple[RunSteps, ...] = ()
+
+
+_decode_steps = msgspec.msgpack.Decoder(tuple[bytes, RunSteps]).decode
 _decode_lone = msgspec.msgpack.Decoder(Lone).decode
 _decode = msgspec.msgpack.Decoder(tuple[bytes, list[LiveSpan]]).decode
 
@@ -63,26 +82,64 @@ def whole_runs(request: Request, *, listing: bool) -> Request | None:
     return replace(request, keys=keys, parts=Request().parts, exact=False)
 
 
-def told(request: Request, ends: Iterable[tuple[Variable, Moment, Moment]]) -> list[tuple]:
-    """The entries of SiteResult.contexts, given each variable's first and last live step.
+def told(request: Request, held: Iterable[Held]) -> list[tuple]:
+    """The entries of SiteResult.contexts that say how far the runs of these variables are live.
 
-    A field that is alone in time, as orography is, may have any date. It counts only if all are.
+    A constant may have any date, so it does not count. Only all sites together know what is one.
     """
     found: defaultdict[bytes, set[LiveSpan]] = defaultdict(set)
     lone = []
-    for stored, first, last in ends:
+
+    @cache
+    def shown_by(cadence: bytes) -> tuple[bool, bool]:
+        schedule = Schedule.unpack(cadence)
+        if not schedule.only_step:
+            return False, False
+        [outputs] = schedule.declared.in_force(np.array([schedule.first // DAY]))
+        return True, any(one.gives_bases and not one.irregular for one in outputs)
+
+    for stored, cadence, ends in held:
         variable = joined(request, stored).variable
-        run, span = _run_of(variable), LiveSpan(digest(dating_of(stored)), first, last)
-        found[run].add(span)
-        if first == last:
-            lone.append((run, span, variable))
+        spans = found[run := _run_of(variable)]
+        if ends:
+            span = LiveSpan(digest(dating_of(stored)), *ends)
+            has_one_step, is_declared = shown_by(cadence)
+            if has_one_step and (not is_declared or _is_fixed(stored)):
+                lone.append((run, span, variable))
+            else:
+                spans.add(span)
     widest = {run: _widest(found[run]) for run in sorted(found)}
     entries = [(_TAG, msgspec.msgpack.encode(own)) for own in widest.items()]
-    return entries + [
-        (_ALONE, msgspec.msgpack.encode(Lone(run, span, own.key["param"], digest(own.identity))))
+    steps = {(run, span) for run, span, _ in lone}
+    outside = {Lone(run, span, "", b"") for run, span in steps if not widest[run]} | {
+        Lone(run, span, own.key["param"], digest(own.identity))
         for run, span, own in lone
-        if not _is_within(span, widest[run])
+        if widest[run] and not _is_within(span, widest[run])
+    }
+    return entries + [(_ALONE, msgspec.msgpack.encode(one)) for one in sorted(outside)]
+
+
+def asks_for_steps(request: Request) -> bool:
+    """Whether it leaves it to the schedule which steps of a forecast it wants."""
+    axes = (request.axes_of(part).get("step") for part in request.parts)
+    return bool(request.valid) or any(axis and (axis.every or axis.spans) for axis in axes)
+
+
+def told_steps(request: Request, held: Iterable[tuple[Variable, bytes]]) -> list[tuple]:
+    """The entries of SiteResult.contexts that say which steps these variables' forecasts have."""
+    cadences: defaultdict[bytes, set[bytes]] = defaultdict(set)
+    for variable, cadence in held:
+        cadences[_run_of(joined(request, variable).variable)].add(cadence)
+    merged = ((run, Schedule.merged(frozenset(cadences[run]))) for run in sorted(cadences))
+    return [
+        (_STEPS, msgspec.msgpack.encode((run, RunSteps(own.packed_leads, own.longest_steps))))
+        for run, own in merged
+        if own.longest_steps
     ]
+
+
+def _is_fixed(variable: Variable) -> bool:
+    return variable.key["param"] in _FIXED and "levelist" not in variable.key
 
 
 def _is_within(step: LiveSpan, spans: list[LiveSpan]) -> bool:
@@ -92,32 +149,45 @@ def _is_within(step: LiveSpan, spans: list[LiveSpan]) -> bool:
 def _widest(spans: set[LiveSpan]) -> list[LiveSpan]:
     """One for each dating."""
     widest: dict[bytes, LiveSpan] = {}
-    for span in sorted([span for span in spans if span.first < span.last] or spans):
+    for span in sorted(spans):
         earlier = widest.setdefault(span.dating, span)
         widest[span.dating] = earlier._replace(last=max(earlier.last, span.last))
     return list(widest.values())
 
 
 def untold(result: SiteResult) -> SiteResult:
-    """Without what only the judge needs."""
+    """Without the spans, which only the judge needs."""
     return replace(
         result, contexts=[entry for entry in result.contexts if entry[0] not in (_TAG, _ALONE)]
     )
 
 
-def live_spans(table: SeriesTable, results: list[SiteResult]) -> Column[tuple[LiveSpan, ...]]:
+def run_extents(table: SeriesTable, results: list[SiteResult]) -> Column[RunExtent]:
     """For each row, what all the sites have told of its run, and of the other members asked for."""
-    known = _spans_in(results)
-    if not (known and table.size):
-        return Column(np.zeros(table.size, np.int64), [()])
+    if not (table.size and any(result.contexts for result in results)):
+        return Column(np.zeros(table.size, np.int64), [RunExtent()])
+    spans, constants, steps = _spans_in(results), defaultdict(set), defaultdict(set)
+    for tag, packed in (entry for result in results for entry in result.contexts):
+        if tag == _ALONE:
+            one = _decode_lone(packed)
+            constants[one.run].add(one.span)
+        elif tag == _STEPS:
+            run, own = _decode_steps(packed)
+            steps[run].add(own)
     names = set(table.names) - WITHIN_A_RUN
     runs, ensembles = (
         table.alike(own, table.shapes.codes) for own in (names, names.difference(MEMBER_KEYS))
     )
-    shared: defaultdict[int, set[LiveSpan]] = defaultdict(set)
+    members: defaultdict[int, list[bytes]] = defaultdict(list)
     for row in np.unique(runs, return_index=True)[1].tolist():
-        shared[int(ensembles[row])].update(known[_run_of(table.variables[row])])
-    codes, values = encode(tuple(sorted(shared[number])) for number in range(len(shared)))
+        members[int(ensembles[row])].append(_run_of(table.variables[row]))
+
+    def of(ensemble: int, by_run: Mapping[bytes, Iterable]) -> tuple:
+        return tuple(sorted({one for run in members[ensemble] for one in by_run[run]}))
+
+    codes, values = encode(
+        RunExtent(of(at, spans) or of(at, constants), of(at, steps)) for at in range(len(members))
+    )
     return Column(codes[ensembles], values)
 
 
@@ -131,35 +201,41 @@ def _spans_in(results: Iterable[SiteResult]) -> defaultdict[bytes, list[LiveSpan
 
 
 def inquiries(request: Request, results: list[SiteResult]) -> dict[str, Request]:
-    """By site, a listing that shows whether another site's lone field is part of a series there.
+    """By site, a listing that shows whether a lone field is part of a series at another.
 
-    It needs no fields, since a result tells each variable's ends whatever the times asked.
+    It needs no fields, since a result tells each variable's schedule whatever the times asked.
     """
     lone, found = _undecided(results), {}
-    for result in results if lone else ():
-        runs = _spans_in([result])
-        asked = {one.param for site, one in lone if site != result.site and one.run in runs}
+    runs_at = {result.site: _spans_in([result]) for result in results if lone}
+    shared = [
+        (site, one) for site, one in lone if sum(one.run in own for own in runs_at.values()) > 1
+    ]
+    for name, runs in runs_at.items():
+        asked = {o.param for site, o in shared if o.run in runs and (site != name or not o.param)}
         if asked and (wide := whole_runs(request, listing=True)):
-            params = KeyValues(tuple(sorted(fold("param", one) for one in asked)))
+            listed = () if "" in asked else sorted(fold("param", one) for one in asked)
+            params = KeyValues(tuple(listed))
             keys, axes = wide.keys | {"param": params}, {"date": Axis(((0, 0, 1),))}
-            found[result.site] = replace(
-                wide, keys=keys, axes=axes, valid=None, feature=None, reduce=None
-            )
+            found[name] = replace(wide, keys=keys, axes=axes, valid=None, feature=None, reduce=None)
     return found
 
 
 def with_lone_steps(results: list[SiteResult], listings: list[SiteResult]) -> list[SiteResult]:
     """With the steps that count for their run's span, as the `inquiries` have shown."""
-    ends = defaultdict[bytes, set[Moment]](set)
+    only_steps = defaultdict[bytes, set[Moment | None]](set)
+    lone = {one for _, one in _undecided(results)}
     for listing in listings:
+        schedules = list(map(Schedule.unpack, listing.cadences))
         for series in listing.series:
-            if packed := listing.timelines[series.ends] if series.ends else b"":
-                ends[digest(series.variable.identity)].update(ends_of(packed))
-    more = [
-        (_TAG, msgspec.msgpack.encode((one.run, [one.span])))
-        for _, one in _undecided(results)
-        if ends[one.variable] - {one.span.first}
-    ]
+            variable, own = series.variable, schedules[series.cadence]
+            identity, ends = digest(variable.identity), stock_of(listing, series).ends
+            if not own.empty:
+                only_steps[identity].add(step := own.only_step)
+                if step and ends:
+                    span = LiveSpan(digest(dating_of(variable)), step, step)
+                    lone.add(Lone(_run_of(variable), span, "", identity))
+    spans = {(one.run, one.span) for one in lone if only_steps[one.variable] - {one.span.first}}
+    more = [(_TAG, msgspec.msgpack.encode((run, [span]))) for run, span in sorted(spans)]
     return [replace(results[0], contexts=results[0].contexts + more), *results[1:]]
 
 

@@ -11,17 +11,17 @@ from cubelake.model.arrays import Flags, Ints, distinct, without
 from cubelake.model.caching import cached_property
 from cubelake.model.dating import Dating
 from cubelake.model.moments import DAY, Moment, Moments, ends_of
-from cubelake.query.completeness.runs import LiveSpan, digest
+from cubelake.query.completeness.runs import LiveSpan, RunExtent, digest
 from cubelake.query.match.table import Stock
 from cubelake.query.match.timelines import Timelines, among, united
 from cubelake.query.schedules.declared import Declarations
 from cubelake.query.schedules.joined import JoinedRun, Stretch, joined_stretches
 from cubelake.query.schedules.rules import Rule, bases_of, last_months, lattice, moments_of
 from cubelake.query.schedules.schedule import SHORTEST_MONTH, Schedule
-from cubelake.query.schedules.steps import LAST_WIDENING
+from cubelake.query.schedules.steps import LAST_WIDENING, unpack_set
 from cubelake.query.selection import Axis
 
-ANY = Axis()
+ANY, UNTOLD = Axis(), RunExtent()
 MEAN_MONTH = 365.25 * DAY / 12
 
 
@@ -39,10 +39,11 @@ class Timetable:
         stocks: Sequence[Stock],
         timelines: Timelines,
         family: Sequence[Stock] = (),
-        run: Sequence[LiveSpan] = (),
+        run: RunExtent = UNTOLD,
         beside: tuple[bytes, ...] = (),
     ) -> None:
-        self.axes, self.dating, self._run, self._beside = axes, dating, run, beside
+        self.axes, self.dating, self._run, self._beside = axes, dating, run.spans, beside
+        self._run_steps = run.steps
         self.stocks, self._family, self._timelines = stocks, family, timelines
         self.schedule = self._schedule_of(stocks, family)
         self._joined = self._joined_runs() if self.schedule.declared else []
@@ -129,7 +130,7 @@ class Timetable:
                         moments_of(bases, leads[steps.contains(leads)])
                         for leads in (rule.steps.listed, self._further_leads(rule))
                     )
-                    parts += [rule.within_reach(own), further, self._reached_by_others(rule, own)]
+                    parts += [rule.within_reach(own), further]
         return united(parts)
 
     def named(self, dates: Axis, times: Axis, steps: Axis) -> Moments:
@@ -186,6 +187,9 @@ class Timetable:
     def _schedule_of(self, stocks: Sequence[Stock], family: Sequence[Stock]) -> Schedule:
         own = tuple(stock.cadence for stock in stocks)
         shared = self._timelines.schedule(own + tuple(stock.cadence for stock in family))
+        for leads, longest in self._run_steps if shared.is_forecast else ():
+            if (leads, longest) != (shared.packed_leads, shared.longest_steps):
+                shared = shared.beside(unpack_set(leads), longest)
         if not (family and shared.declared):
             return shared
         return replace(shared, declared=self._timelines.schedule(own).declared)
@@ -247,13 +251,6 @@ class Timetable:
             ends = [end for end in ends if end[0] in (self.own_ends[0][0], self.own_ends[1][0])]
         return min([*self.own_ends, *ends]), max([*self.own_ends, *ends])
 
-    def _reached_by_others(self, rule: Rule, moments: Moments) -> Moments:
-        """Forecasts may differ in length, but the parameters of the newest one may not."""
-        if not (rule.longest_steps and self.ends):
-            return moments[:0]
-        base, lead = self.ends[1]
-        return moments[(moments.base == base) & (moments.lead <= lead)]
-
     def _further_leads(self, rule: Rule) -> Ints:
         """Those of a lone forecast that its run has reached, and it has not.
 
@@ -269,7 +266,7 @@ class Timetable:
         return leads[(leads < own_first) | (own_last < leads)]
 
     def _live_ends(self, stocks: Sequence[Stock]) -> list[Moment]:
-        """A site of format 2 sends no ends, so what it delivers stands in for them."""
+        """A stock that was narrowed to one lead has no ends, so what it delivers counts too."""
         lines = {line for stock in stocks for line in (stock.ends, stock.timeline) if line}
         return [end for line in lines for end in ends_of(line)]
 

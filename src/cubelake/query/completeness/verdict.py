@@ -7,7 +7,6 @@ members and levels are due, and `coverage` checks their times.
 
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from functools import partial
 from itertools import chain, product
 from math import prod
 
@@ -24,10 +23,10 @@ from cubelake.protocol.api import LastKnownVariable
 from cubelake.query.completeness.advice import MOST_COMMANDS, commands, declaration_for
 from cubelake.query.completeness.compact import key_products, merge_missing
 from cubelake.query.completeness.coverage import Coverage, cover
-from cubelake.query.completeness.halves import expired_halves, with_gone_runs
+from cubelake.query.completeness.halves import expired_halves, lapsed_steps, with_gone_runs
 from cubelake.query.completeness.members import Families, holes
 from cubelake.query.completeness.reasons import Place
-from cubelake.query.completeness.runs import LiveSpan, live_spans
+from cubelake.query.completeness.runs import RunExtent, run_extents
 from cubelake.query.completeness.timetable import Timetable
 from cubelake.query.completeness.unbroken import is_unbroken
 from cubelake.query.completeness.undeclared import undeclared_keys
@@ -45,11 +44,12 @@ from cubelake.query.match.choice import (
 )
 from cubelake.query.match.explain import INFERRED, ambiguity, check_keys_known, near_misses
 from cubelake.query.match.rows import Duplicate, RowLedger
-from cubelake.query.match.table import Column, SeriesTable, Stock
+from cubelake.query.match.table import Column, SeriesTable, Stock, combine
 from cubelake.query.match.timelines import Timelines
 from cubelake.query.parse.spelling import canonical_key
 from cubelake.query.request import Request, StepPart
 from cubelake.query.schedules.declared import SIBLING_KEYS
+from cubelake.query.schedules.rules import IRREGULAR
 from cubelake.query.selection import ALL, Axis, KeyValues
 
 
@@ -113,7 +113,7 @@ def judge(
     if is_judged and (more := holes(request, table, timelines)):
         table = SeriesTable(results, by_site, lacking + more)
     sorting, ledger = RowCodes(request, table), RowLedger(table, timelines)
-    families, runs = Families(request, sorting, timelines), live_spans(table, results)
+    families, runs = Families(request, sorting, timelines), run_extents(table, results)
     declarations: list[tuple[dict[str, str], str]] = []
     undeclared = set[str]()
     for part in request.parts:
@@ -135,7 +135,7 @@ def judge(
     undeclared -= {name for name in left_out & undeclared if len(table.column(name).values) == 1}
     absent = any(entry.reason == "absent" for entry in missing)
     hints = near_misses(asked, results) + [INFERRED] * inferred if absent else []
-    hints += commands(declarations) if absent else []
+    hints += commands(declarations) if declarations else []
     omitted = ledger.omissions()
     if is_judged:
         refuse_shared_times(asked, results, omitted)
@@ -151,7 +151,7 @@ class _PartJudge:
         part: StepPart,
         sorting: RowCodes,
         families: Families,
-        runs: Column[tuple[LiveSpan, ...]],
+        runs: Column[RunExtent],
         silent: list[str],
         timelines: Timelines,
         ledger: RowLedger,
@@ -167,7 +167,7 @@ class _PartJudge:
         dated = DATING_KEYS + RUN_KEYS * request.by_valid_time
         datings = self.table.alike(dated, self.table.attribute("step_type").codes)
         self.traits = datings, families.stocks.codes, families.beside.codes, runs.codes
-        self.halves = Column(np.zeros(self.table.size, np.int64), [b""])
+        self.halves = self.lapsed = Column(np.zeros(self.table.size, np.int64), [b""])
         self.missing: list[Missing] = []
         self.undeclared = set[str]()
         self.inferred = False  # whether something is missing that the request did not spell out
@@ -184,10 +184,13 @@ class _PartJudge:
 
     def decide(self, selector: dict[str, str], expired: Mapping[Place, bytes] | None) -> None:
         answered: set[Terms] = set()
-        self.halves = expired_halves(self.sorting, self.timelines, expired)
+        self.lapsed = lapsed_steps(self.table, expired)
+        self.halves = expired_halves(self.sorting, self.timelines, self.lapsed)
         if self.request.join:
             self.halves = with_gone_runs(self.halves, self.table)
         idle, traits = self.families.idle(self.rows), (*self.traits, self.halves.codes)
+        if expired is not None:  # Otherwise the stocks tell it.
+            traits = (*traits[:-1], combine(self.table.size, traits[-1], self.lapsed.codes))
         for case in self.sorting.cases(self.rows[~idle[self.rows]], *traits):
             if self._decide_case(case):
                 answered.update(self.sorting.combinations(case[:, 0]))
@@ -247,27 +250,29 @@ class _PartJudge:
     ) -> tuple[Coverage, str | None]:
         """With the schedule that would close its holes. Series that are alike share both."""
         variable, (codes, families) = candidate.variable, self.families.stocks
-        row, halves = (
-            group[candidate.place],
-            tuple(self.halves.at(group[[h.place for h in holdings]])),
-        )
+        row, rows = group[candidate.place], group[[h.place for h in holdings]]
+        halves, lapsed = tuple(self.halves.at(rows)), tuple(self.lapsed.at(rows))
         stocks = tuple(Stock._make(holding[: len(Stock._fields)]) for holding in holdings)
         dating, timing = dating_of(variable), self.request.timing(variable)
         beside = self.families.beside
         shared = codes[row], self.runs.codes[row], beside.codes[row]
-        facts = timing, dating, stocks, shared, only_holes, halves
+        facts = timing, dating, stocks, shared, only_holes, halves, lapsed
         if facts not in self.coverages:
             others = families[shared[0]], self.runs.values[shared[1]], beside.values[shared[2]]
             series = Timetable(variable.axes, dating, stocks, self.timelines, *others)
             asked = replace(self.request, axes=self.axes)
-            covered = partial(
-                cover, asked, timing, only_holes=only_holes, halves=self.timelines.union(halves)
-            )
+
+            def covered(series: Timetable) -> Coverage:
+                gone = map(self.timelines.union, (halves, lapsed))
+                return cover(asked, timing, series, *gone, only_holes=only_holes)
+
             is_whole = not self.silent and is_unbroken(asked, series)
             coverage, declaration = Coverage(delivers=True) if is_whole else covered(series), None
             has_room = len({text for _, text in self.declarations}) < MOST_COMMANDS
             if len(coverage.holes) and coverage.lacking and has_room and not self.silent:
                 declaration = declaration_for(series, variable, coverage.holes, covered)
+            elif only_holes and not (series.ends or self.silent):
+                declaration = IRREGULAR  # The variable has stopped, or was withdrawn.
             self.coverages[facts] = coverage, declaration
             if coverage.delivers or coverage.lacking or coverage.expired:
                 self.undeclared |= undeclared_keys(asked, series, self.table.names)

@@ -67,7 +67,7 @@ def narrow(holding: VariableStock, part: StepPart, timelines: Timelines) -> Vari
     expired = timelines.moments(holding.expired)[wanted(holding.expired)].pack()
     if lead is not None:  # A total from the start has this length at that one step.
         schedule = timelines.schedule((holding.cadence,))
-        alone = replace(schedule, packed_leads=pack_set(np.array([lead])), earlier=())
+        alone = replace(schedule, packed_leads=pack_set(np.array([lead])))
         holding = holding._replace(cadence=alone.pack(), ends=b"")
     return _only_rows(holding._replace(expired=expired), wanted(holding.timeline), timelines)
 

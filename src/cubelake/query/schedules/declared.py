@@ -11,6 +11,7 @@ from cubelake.query.selection import Axis, joined_spans
 
 MEMBER_KEYS, LEVEL_KEY = ("number", "realization"), "levelist"
 SIBLING_KEYS = (*MEMBER_KEYS, LEVEL_KEY)
+INHERITED = -1.0  # as `issued`: no writer declared it, but an earlier format had inferred it
 
 
 class Output(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -46,6 +47,8 @@ class Output(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         rule = self._with_bases(inferred) if self.gives_bases else inferred
         if self.step:
             rule = rule._replace(steps=self.step, longest_steps=(), declares_steps=True)
+        if self.issued == INHERITED:
+            rule = rule._replace(declares_bases=False, declares_steps=False)
         return rule._replace(dates=self.date)
 
     def _with_bases(self, inferred: Rule) -> Rule:
@@ -82,6 +85,25 @@ class Declarations(msgspec.Struct, frozen=True, array_like=True):
     @property
     def last_issued(self) -> float:
         return self.in_order[-1][0].issued if self else 0.0
+
+    @property
+    def by_a_writer(self) -> bool:
+        return bool(self) and self.last_issued != INHERITED
+
+    @property
+    def inherited(self) -> "Declarations":
+        return Declarations(tuple(one for one in self.in_order if one[0].issued == INHERITED))
+
+    @property
+    def first_day(self) -> int:
+        """The earliest date from which a writer says that something is written."""
+        outputs = (one for own in self.in_order for one in own if one.issued != INHERITED)
+        firsts = (one.date.bounds[0] for one in outputs if one.date and not one.irregular)
+        return min((day for day in firsts if day > FIRST_DAY), default=LAST_DAY)
+
+    def without(self, other: "Declarations") -> "Declarations":
+        left_out = set(other.in_order)
+        return Declarations(tuple(one for one in self.in_order if one not in left_out))
 
     def pack(self) -> bytes:
         return msgspec.msgpack.encode(self)

@@ -67,22 +67,6 @@ def least_distance(steps: Axis) -> int:
     return min([*strides[firsts < lasts].tolist(), *(firsts[1:] - lasts[:-1]).tolist()], default=0)
 
 
-def has_steps_between(steps: Axis, other: Axis) -> bool:
-    """Whether `steps` has any that `other` lacks, from the other's first to its last.
-
-    Either may be far too long to list. But between the ends of their progressions both are even,
-    so the first two steps after each end speak for the rest.
-    """
-    firsts, lasts, strides = steps.columns
-    ends = np.concatenate([firsts, other.columns[0], other.columns[1] + 1])
-    at = (firsts.searchsorted(ends, "right") - 1).clip(min=0)
-    starts = np.maximum(ends, firsts[at])
-    starts += (firsts[at] - starts) % strides[at]
-    probes, (first, last) = np.stack([starts, starts + strides[at]]), other.bounds
-    probes = probes[(probes <= lasts[at]) & (first < probes) & (probes < last)]
-    return not other.contains(probes).all()
-
-
 def _distances(packed: bytes) -> tuple[Ints, Ints, Ints]:
     """Each stretch of equally distant leads: where it starts, the distance, and its repeats."""
     counts, firsts, strides = np.frombuffer(packed, "<i8").reshape(-1, 5).T[:3]

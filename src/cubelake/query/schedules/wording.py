@@ -41,8 +41,7 @@ def _shown(records: frozenset[bytes], axes: tuple[str, ...], dating: Dating) -> 
     schedule = Schedule.merged(records)
     stretches: list[tuple[int, int, list[str]]] = []
     for first, last, rules in schedule.all_rules(axes, dating):
-        is_turning = len(rules) > 1 and not rules[0].is_declared
-        texts = [_text(rule, schedule, axes) for rule in (rules[-1:] if is_turning else rules)]
+        texts = [_text(rule, schedule, axes) for rule in rules]
         if stretches and stretches[-1][2] == texts:
             first = stretches.pop()[0]
         stretches.append((first, last, texts))
@@ -55,7 +54,7 @@ def _shown(records: frozenset[bytes], axes: tuple[str, ...], dating: Dating) -> 
     *_, (_, _, as_shown) = schedule.all_rules(axes, dating)
     *_, (_, _, if_cautious) = schedule.rules(axes, dating, FIRST_DAY, LAST_DAY, cautious=True)
     is_unproven = as_shown != if_cautious and not schedule.declared
-    return "; ".join(parts) + " so far" * is_unproven, bool(schedule.declared)
+    return "; ".join(parts) + " so far" * is_unproven, schedule.declared.by_a_writer
 
 
 def _text(rule: Rule, schedule: Schedule, axes: tuple[str, ...]) -> str:

@@ -90,12 +90,28 @@ class Planner:
         if whole_runs and not _span_their_runs(matches, ends, groups):
             peers = view.match(whole_runs)  # seldom, which saves a look at each of thousands
             ends = _live_ends(request, peers) if len(peers) > len(matches) else ends
-        live = ((known.variable, *ends[number]) for number, known, _ in peers if number in ends)
-        self._site_result.contexts = runs.told(request, live)
+        elif whole_runs and any(first == last for first, last in set(ends.values())):
+            others = view.match_kinds(whole_runs)[1]  # The matches may be constants.
+            peers, ends = matches + others, ends | _live_ends(request, others)
+        held = ((known.variable, known.cadence, ends.get(number)) for number, known, _ in peers)
+        self._site_result.contexts = runs.told(request, held) if peers else []
+        if runs.asks_for_steps(request):
+            self._tell_steps(matches, in_runs)
         self._site_result.holes = _holes(request, matches, siblings) if siblings else []
         near = [stream for own in self._candidates.values() for stream in own.streams]
         past = PlannedHistory(sorted(self._default_names), self._bounds)
         self._historian = Historian(view.as_of, near, past)
+
+    def _tell_steps(self, matches: list[Match], in_runs: list[int]) -> None:
+        """A forecast's parameter is held to the steps of the others, asked for or not."""
+        if matches and not any("step" in match.known.variable.axes for match in matches):
+            return
+        whole_runs = runs.whole_runs(self._request, listing=True)
+        assert whole_runs
+        numbers, kinds = self._view.match_kinds(whole_runs)
+        self.variables += [] if in_runs else numbers
+        held = ((known.variable, known.cadence) for _, known, _ in kinds)
+        self._site_result.contexts += runs.told_steps(self._request, held)
 
     def plan(self) -> Plan:
         for _ in self._work():

@@ -7,7 +7,7 @@ from functools import cache
 import numpy as np
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import AddFacts, Declare
+from cubelake.catalog.records import AddFacts
 from cubelake.catalog.view import View
 from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.fields import UploadedField
@@ -52,10 +52,6 @@ async def declare(
         own = declarations_for(parts, view.variable(number), 0.0)
         if not is_known(view.cadence(number), own):
             news[own].append(number)
-    if view.format < 3:  # Such a site has no records, and keeps it with the variables alone.
-        for declarations, numbers in news.items():
-            await catalog.propose(Declare(numbers, declarations.pack()))
-        return
     by_run: defaultdict[RunName, list[Variable]] = defaultdict(list)
     for number in (number for numbers in news.values() for number in numbers):
         variable, owner = view.variable(number), view.owner_by_name(samples[number].stream)
@@ -66,6 +62,7 @@ async def declare(
         selectors = _selectors(variables, parts, {*SIBLING_KEYS, *SOFT_KEYS} if is_alone else set())
         issued = schedules.next_issue(view.record(run).schedule, nodes.now())
         orders = [schedules.Order(issued, keys, parts) for keys in selectors]
+        schedules.check_room(view.record(run).schedule, orders)
         facts = RunRecord(run, schedule=schedules.pack(orders))
         await catalog.propose(AddFacts(facts, nodes.site, nodes.now(), False))
 
