@@ -1,15 +1,20 @@
 """An event's key must be a request that can be met, also where a step's fields differ in grid."""
 
+import itertools
+import random
+
 import pytest
 
 from cubelake.catalog.records import Expire
 from cubelake.catalog.simulations.bookmarks import Bookmark
+from cubelake.errors import BadRequest
 from cubelake.gateway.following.calls import Followed
 from cubelake.gateway.following.merging import Silence, merge
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.following.site_log import Log
 from cubelake.gateway.following.sources import SourceReader
 from cubelake.model.field import Variable
+from cubelake.query import parse_request
 from tests.query.lake import Lake, every
 from tests.simulations.paper import NAME, Site, date
 
@@ -33,15 +38,11 @@ def test_a_step_that_was_saved_again_on_another_grid_lacks_nothing_by_its_key():
     site.save(1, 200, members=[1, 2], attempt=1)
     lake = Lake().add(VARIABLES[0], [], THE_DAY).add(VARIABLES[1], THE_DAY, THE_DAY)
     lake.add(VARIABLES[2], THE_DAY)
-    keys = keys_of_events(site)
-    assert len(keys) == 2
-    for key in keys:
-        found, verdict = lake.ask(key | {"param": "167/151"})
-        assert not verdict.missing
-        assert {(one["param"], one["gridspec"]) for one in found} == {
-            ("167", "regular"),
-            ("151", "ring"),
-        }
+    first, *later = (lake.ask(key) for key in keys_of_events(site))
+    for answers in [first], later:
+        assert not any(verdict.missing for _, verdict in answers)
+        found = sorted((one["param"], one["gridspec"]) for own, _ in answers for one in own)
+        assert found == [("151", "ring"), ("167", "regular")]
 
 
 def test_fields_on_two_grids_are_told_apart_from_a_readable_one_on_a_third():
@@ -58,9 +59,6 @@ def test_fields_on_two_grids_are_told_apart_from_a_readable_one_on_a_third():
     assert sorted(told) == [("151", "ring"), ("167", "nested"), ("167", "regular")]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a key lists no levels unless it must"
-)
 def test_a_key_names_no_level_that_came_later():
     keys = ({"expver": NAME, "param": "130", "levelist": n, "gridspec": "g"} for n in "123")
     variables, lake = [Variable(key, ("date",)) for key in keys], Lake()
@@ -69,3 +67,30 @@ def test_a_key_names_no_level_that_came_later():
     for variable in variables:
         lake.add(variable, THE_DAY)
     assert len(lake.ask({"levelist": "all"} | key)[0]) == 2
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_a_key_gives_just_its_fields_and_stays_the_same_whatever_its_step_gains(seed):
+    levels = [{"levtype": "pl", "levelist": n, "param": p} for n in "58" for p in ("130", "131")]
+    kinds = itertools.product([*levels, {"levtype": "sfc", "param": "167"}], "12")
+    keys = [{"expver": NAME, "gridspec": "g", "number": number} | own for own, number in kinds]
+    variables, lake = [Variable(key, ("date",)) for key in keys], Lake()
+    for variable in variables:
+        lake.add(variable, THE_DAY)
+    dice, site, told = random.Random(seed), Site("kestrel", variables=variables), []
+    order = dice.sample(range(len(keys)), len(keys))
+    for first, stop in itertools.pairwise([0, *sorted(dice.sample(range(1, 10), 2)), 10]):
+        site.save(1, 100 + first, members=(members := sorted(order[first:stop])))
+        before, told = told, keys_of_events(site)
+        assert told[: len(before)] == before and (before or len(told) == 1)
+        answers = [lake.ask(key) for key in told[len(before) :]]
+        assert not any(verdict.missing for _, verdict in answers)
+        found = [one for own, _ in answers for one in own]
+        named = [n for one in found for n, key in enumerate(keys) if key.items() <= one.items()]
+        assert sorted(named) == members
+
+
+@pytest.mark.parametrize("only", ["", "param", "param:", "param:1+param:2", "date:19900101", [1]])
+def test_an_only_that_is_no_list_of_alternatives_is_refused(only):
+    with pytest.raises(BadRequest, match="write alternatives"):
+        parse_request({"only": only})

@@ -1,4 +1,4 @@
-"""Events, field by field, for random saves, copies, corrections, withdrawals and expiries."""
+"""Events, field by field, for random saves, copies, releases, orders and expiries."""
 
 import functools
 import itertools
@@ -6,7 +6,6 @@ import random
 from collections import Counter
 
 import pytest
-from msgspec.structs import replace
 
 from cubelake.catalog.records import Expire
 from cubelake.catalog.rules.apply import apply
@@ -18,8 +17,9 @@ from cubelake.gateway.following.position import Position
 from cubelake.gateway.following.site_log import Log
 from cubelake.gateway.following.sources import SourceReader, names_of
 from cubelake.model.field import Variable
-from cubelake.query import parse_request
-from tests.simulations.paper import NAME, Site, date
+from cubelake.query import VariableIndex, parse_request
+from tests.gateway.holders import Holder, agree
+from tests.simulations.paper import NAME, date
 
 KEYS = [{"number": m, "param": p} for m in "12" for p in ("167", "165", "151")]
 VARIABLES = [Variable({"expver": NAME, "gridspec": "g"} | key, ("date",)) for key in KEYS]
@@ -28,46 +28,58 @@ FIELDS = [(n, day) for n in range(len(KEYS)) for day in DAYS]
 SELECTORS = None, {}, {"param": "167"}, {"number": "1", "param": "165/151"}
 
 
+@functools.cache
+def _matching(key):
+    (index := VariableIndex()).add_all(dict(enumerate(VARIABLES)))
+    return index.match(parse_request(dict(key)))
+
+
 def named_by(key):
     """Returns the fields that a selector names."""
-
-    def fits(own):
-        return all(value in key.get(name, value).split("/") for name, value in own.items())
-
-    return {(n, day) for n, day in FIELDS if fits(KEYS[n] | {"date": date(day)})}
+    days = [day for day in DAYS if key.get("date", date(day)) == date(day)]
+    return set(itertools.product(_matching(tuple(key.items())), days))
 
 
 class Lake:
-    """Three real catalogs, and beside them each site's version and state of each field."""
+    """Three real catalogs, and beside them each site's bytes and state of each field."""
 
-    def __init__(self, version=4):
+    def __init__(self, skews=(0, 0, 0)):
         names = "kestrel", "orca", "lynx"
-        self.sites = [Site(name, variables=VARIABLES, version=version) for name in names]
-        self.shown, self.withdrawn = ({site: {} for site in self.sites} for _ in range(2))
-        self.now, self.lapsed, self.ever = 100, set(), set()
+        self.sites = [Holder(*own, VARIABLES) for own in zip(names, skews, strict=True)]
+        self.shown, self.withdrawn, self.versions = ({s: {} for s in self.sites} for _ in range(3))
+        self.now, self.lapsed = 100, set()
 
     def readable(self):
         return {field: v for own in self.shown.values() for field, v in own.items()}
 
-    def save(self, site, fields, versions=None):
-        for day in sorted({day for _, day in fields}):
-            lasts = {name: one.last for name, one in site.state.tables.streams.items()}
-            members = sorted(n for n, own in fields if own == day)
-            site.save(day, self.now, members=members, attempt=1)
-            for name, stream in site.state.tables.streams.items() if versions else ():
-                if stream.last > lasts.get(name, 0):
-                    stream.note_copied(stream.last)
-        for field in fields:
-            self.shown[site][field] = versions[field] if versions else self.now
-            self.withdrawn[site].pop(field, None)
-        self.ever |= fields
+    def holder_of(self, field, but=None):
+        return next((s for s in self.sites if field in self.shown[s] and s is not but), None)
 
-    def order(self, site, kind, days, keys):
-        added = site.order(
-            "reinstate" if kind == "reinstated" else "withdraw", days, self.now, **keys
-        )
-        orders = tuple(replace(one, kind=kind) for one in added.facts.withdrawals[site.name])
-        site.apply(replace(added, facts=replace(added.facts, withdrawals={site.name: orders})))
+    def save(self, site, fields, how="save"):
+        for day in sorted({day for _, day in fields}):
+            sources = {n: self.holder_of((n, day)) for n, own in sorted(fields) if own == day}
+            if how == "copy":
+                versions = {n: source.version(day, n) for n, source in sources.items()}
+                site.save_copy(day, self.now, versions)
+            else:
+                site.save(day, self.now, members=list(sources))
+            for n, source in sources.items():
+                if how == "save unseen":
+                    site.find_equal(source, day, [n])
+                self.shown[site][n, day] = self.shown[source][n, day] if source else self.now
+                self.versions[site][n, day] = site.version(day, n)
+                for withdrawn in self.withdrawn.values():
+                    withdrawn.pop((n, day), None)
+
+    def order(self, site, kind, fields):
+        before, after = self.shown, self.withdrawn
+        before, after = (after, before) if kind == "reinstated" else (before, after)
+        named = [(one, field) for one in self.sites for field in sorted(fields & {*before[one]})]
+        site.give(kind, [(field, self.versions[one][field]) for one, field in named], self.now)
+        for one, field in named:
+            content = before[one].pop(field)
+            if kind != "superseded":
+                after[one][field] = content
 
     def change(self, dice, acts):
         self.now += 1
@@ -81,40 +93,33 @@ class Lake:
         self.said = act, site.name, days, keys
         if act == "save":
             self.save(site, fields - readable.keys())
-        elif act == "copy":
-            self.save(site, (fields & readable.keys()) - self.shown[site].keys(), readable)
+        elif act in ("copy", "save unseen"):
+            self.save(site, (fields & readable.keys()) - self.shown[site].keys(), act)
         elif act == "correct":
-            for one in self.sites:
-                self.order(one, "superseded", days, keys)
-                self.shown[one] = {f: v for f, v in self.shown[one].items() if f not in fields}
+            self.order(site, "superseded", fields)
             self.save(site, fields)
-        elif act in ("withdraw", "withdraw there"):
-            for one in self.sites if act == "withdraw" else [site]:
-                self.order(one, "withdrawn", days, keys)
-                for field in fields & self.shown[one].keys():
-                    self.withdrawn[one][field] = self.shown[one].pop(field)
-        elif act == "reinstate":
-            for one in dice.choice([self.sites, [site]]):
-                own, now = self.withdrawn[one], self.readable()
-                if all(now.get(f, own[f]) == own[f] for f in fields & own.keys()):
-                    self.order(one, "reinstated", days, keys)
-                    self.shown[one] |= {field: own.pop(field) for field in fields & own.keys()}
+        elif act in ("withdrawn", "reinstated"):
+            self.order(site, act, fields)
+        elif act == "release":
+            for n, day in sorted(fields & self.shown[site].keys()):
+                if self.holder_of((n, day), but=site):
+                    site.release(day, self.now, [n])
+                    del self.shown[site][n, day]
         elif act == "expire":
             site.apply(Expire(2e9))
-            self.lapsed |= self.shown[site].keys()
             self.shown[site], self.withdrawn[site] = {}, {}
-        for one, other in itertools.product(self.sites, self.sites):
-            one.hear(other)
+            self.lapsed |= readable.keys() - self.readable().keys()
+        agree(self.sites)
         for one in self.sites:
             assert {(n, day) for n, day in FIELDS if one.holds(day, n)} == self.shown[one].keys()
 
 
 class Subscriber:
-    """It keeps the text of its position, and the version of each field that it last read."""
+    """It keeps the text of its position, and what it has heard of each field."""
 
     def __init__(self, lake, selector):
         self.lake, self.position, self.mirror = lake, Position().text(), {}
-        self.missed = set()
+        self.heard = {field: [] for field in FIELDS}
         self.fields, self.followed = named_by(selector or {}), Followed(NAME)
         if selector is not None:
             self.followed = Followed(request=parse_request({"expver": NAME} | selector))
@@ -140,31 +145,32 @@ class Subscriber:
             for event in events:
                 fields = named_by(event.key)
                 assert fields <= self.fields
-                (site,) = (one for one in self.lake.sites if one.name == event.site)
+                for field in fields:
+                    self.heard[field].append(event.kind == "withdrawn")
                 if event.kind == "withdrawn":
-                    assert fields & (self.mirror.keys() | self.missed)
-                    withdrawn.update(fields & self.mirror.keys())
+                    assert fields <= self.mirror.keys()
+                    withdrawn.update(fields)
                     self.mirror = {f: v for f, v in self.mirror.items() if f not in fields}
                     continue
-                readable = self.lake.readable()
-                self.missed |= fields if event.expired else fields - readable.keys()
-                fields &= self.lake.ever if event.expired else readable.keys()
                 assert fields & self.mirror.keys() <= self.lake.lapsed, "told twice"
-                if not event.expired:
-                    assert fields & self.lake.shown[site].keys()
-                    told.update(fields)
-                    self.mirror |= {field: readable[field] for field in fields}
+                (site,) = (one for one in self.lake.sites if one.name == event.site)
+                assert event.expired or fields & self.lake.shown[site].keys()
+                told.update(fields)
+                readable = {} if event.expired else self.lake.readable()
+                self.mirror |= {field: readable.get(field) for field in fields}
         readable = {f: v for f, v in self.lake.readable().items() if f in self.fields}
         assert readable.items() <= self.mirror.items()
         assert self.mirror.keys() - readable.keys() <= self.lake.lapsed
         return told, withdrawn
 
 
-ACTS = 3 * ["save", "copy"] + 2 * ["reinstate", "withdraw there"] + ["correct", "withdraw"]
+ACTS = (
+    3 * ["save", "copy"] + 2 * ["reinstated", "release", "withdrawn"] + ["correct", "save unseen"]
+)
 
 
 def follow(seed, acts, say=None):
-    dice, lake = random.Random(seed), Lake()
+    dice, lake = random.Random(seed), Lake((0, 7, -7) if seed % 3 == 2 else (0, 0, 0))
     selector = dice.choice(SELECTORS)
     live, lagging, late = (Subscriber(lake, selector) for _ in range(3))
     for _ in range(dice.choice([6, 12, 20])):
@@ -179,18 +185,19 @@ def follow(seed, acts, say=None):
             lagging.catch_up(dice)
     lagging.catch_up(dice)
     late.catch_up(dice)
+    if not (lake.lapsed or seed % 3 == 2):
+        assert late.heard == lagging.heard == live.heard
 
 
-@pytest.mark.parametrize("seed", [*range(40), 974, 2343, 5897, 6779, 10024])
+@pytest.mark.parametrize("seed", range(48))
 def test_each_field_is_told_as_it_comes_and_goes(seed, monkeypatch):
     monkeypatch.setattr(stamps, "STAMPS_KEPT", 2 if seed % 2 else 32)
     follow(seed, ACTS + ["expire"] * (seed % 4 > 1))
 
 
-@pytest.mark.parametrize("version", [3, 4])
 @pytest.mark.parametrize("seed", range(8))
-def test_several_orders_in_one_entry_are_told_in_turn(seed, version):
-    dice, lake = random.Random(seed), Lake(version)
+def test_several_orders_in_one_entry_are_told_in_turn(seed):
+    dice, lake = random.Random(seed), Lake()
     site, fields = lake.sites[0], {(n, 1) for n in range(len(KEYS))}
     for part in {(0, 1), (1, 1)}, fields - {(0, 1), (1, 1)}:
         lake.save(site, part)
@@ -204,12 +211,10 @@ def test_several_orders_in_one_entry_are_told_in_turn(seed, version):
             "param": dice.choice(["167", "165/151", "all"]),
         }
         named = named_by(keys if keys["param"] != "all" else {"number": keys["number"]}) & fields
-        is_withdrawal = dice.random() < 0.6
-        lake.order(site, "withdrawn" if is_withdrawal else "reinstated", [1], keys)
-        held = {field for field in fields if site.holds(1, field[0])}
-        withdrawals.update((lake.shown[site].keys() - held) & named)
-        lake.shown[site] = dict.fromkeys(held, 100)
-    assert subscriber.catch_up(dice)[1].keys() == withdrawals.keys()
+        before = set(lake.shown[site])
+        lake.order(site, "withdrawn" if dice.random() < 0.6 else "reinstated", named)
+        withdrawals.update(before - lake.shown[site].keys())
+    assert subscriber.catch_up(dice)[1] == withdrawals
 
 
 def test_a_late_subscriber_hears_once_of_a_field_that_several_sites_corrected(monkeypatch):
@@ -224,7 +229,6 @@ def test_each_of_many_withdrawals_of_parts_of_one_step_is_told():
     late.catch_up(dice), live.catch_up(dice)
     for turn in range(41):
         lake.now += 1
-        lake.order(site, "reinstated" if turn % 2 else "withdrawn", [1], KEYS[0])
-        lake.shown[site] = {(n, 1): 100 for n in range(len(KEYS)) if site.holds(1, n)}
+        lake.order(site, "reinstated" if turn % 2 else "withdrawn", {(0, 1)})
         assert live.catch_up(dice)[1 - turn % 2] == {(0, 1): 1}
     assert late.catch_up(dice)[1] and (0, 1) not in late.mirror

@@ -7,9 +7,8 @@ import random
 from dataclasses import dataclass
 
 import pytest
-from msgspec.structs import replace
 
-from cubelake.catalog.records import Expire, NoteRivals
+from cubelake.catalog.records import AddFacts, Expire, NoteRivals, Upgrade
 from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.errors import BadRequest, Conflict, TooLarge
 from cubelake.gateway.following.calls import Entry, Followed, SiteSource
@@ -19,12 +18,12 @@ from cubelake.gateway.following.site_log import Log
 from cubelake.gateway.following.sources import SourceReader
 from cubelake.model.moments import DAY, Moments
 from cubelake.simulations.attempts import claims_in
-from cubelake.simulations.record import news_since
-from tests.simulations import paper
-from tests.simulations.paper import NAME, VARIABLES, date
+from cubelake.simulations.record import FieldSelection, RunRecord, Withdrawal, news_since
+from tests.gateway.holders import Holder, agree
+from tests.simulations.paper import NAME, RUN, VARIABLES, date
 
 
-class Site(paper.Site):
+class Site(Holder):
     def log(self, position, limit):
         heard = position.bookmarks.get(self.name, {}).get(NAME, Bookmark())
         source = SourceReader(self.view, Followed(NAME), in_full=True).read(NAME, heard, limit)
@@ -248,17 +247,6 @@ def side_by_side(seed):
 
 @pytest.mark.parametrize("seed", range(60))
 def test_of_jobs_side_by_side_each_step_is_told_once_and_withdrawn_before_its_winner(seed):
-    left, heard = side_by_side(seed)
-    for events in heard:
-        assert picture(events) == left
-
-
-@pytest.mark.parametrize("seed", range(15))
-def test_the_logs_of_gateways_that_send_no_history_are_merged_too(seed, monkeypatch):
-    read = SourceReader.read
-    monkeypatch.setattr(
-        SourceReader, "read", lambda *given: replace(read(*given), history=None, live={}, keys=[])
-    )
     left, heard = side_by_side(seed)
     for events in heard:
         assert picture(events) == left
@@ -491,21 +479,20 @@ def test_the_last_live_copy_of_a_step_is_withdrawn_though_the_expired_original_i
     sites = orca, lynx = Site("orca"), Site("lynx")
     orca.save(1, 1, attempt=1)
     lynx.hear(orca)
-    lynx.save(1, 2, attempt=1)
+    lynx.copy_from(orca, 1, 2, attempt=1)
     orca.hear(lynx)
     (live := Subscriber()).catch_up(sites)
     orca.apply(Expire(2e9))
-    orca.save(1, 3, attempt=2) if restart else lynx.withdraw([1], 3)
+    orca.save(1, 3, attempt=2, restart=True) if restart else lynx.withdraw([1], 3)
     for events in *heard_in_each_order(*sites), live.catch_up(sites):
-        assert [kind for kind, *_ in events] == ["step", "withdrawn", *["backfill"] * restart]
+        assert [kind for kind, *_ in events] == ["step", "withdrawn", *["step"] * restart]
 
 
 def test_a_forgotten_step_is_told_by_its_copy_alone():
     orca, lynx, position = Site("orca"), Site("lynx"), Position()
     orca.save(1, 1)
     lynx.hear(orca)
-    lynx.save(1, 2)
-    lynx.view.stream(NAME).note_copied(1)
+    lynx.copy_from(orca, 1, 2)
     forgotten = SiteSource(
         NAME, NAME, Bookmark(), 2, [Entry(n, "step", {}, None, True) for n in (1, 2)]
     )
@@ -520,53 +507,82 @@ def test_a_move_is_no_news_though_no_clock_orders_it_but_a_copy_of_other_bytes_i
     days = range(1, 40)
     for day in days:
         orca.save(day, 0)
-    orca.withdraw(days, 0)
+    if saved_again:
+        orca.withdraw(days, 0)
     for day in days if saved_again else ():
         orca.save(day, 0)
     for day in days:
-        lynx.save(day, 0)
-    lynx.view.stream(NAME).note_copied(1)
+        lynx.copy_from(orca, day, 0)
+        orca.release(day, 0)
     for events in *heard_in_each_order(*sites), Subscriber().catch_up(sites, 2):
-        assert len(events) == 39 * (1 + 2 * saved_again) and len(picture(events)) == 39
+        assert len(events) == 39 * (1 + 2 * saved_again)
+        assert picture(events) == {date(day): "lynx" for day in days}
 
 
 def test_a_copy_that_lands_just_after_its_original_was_withdrawn_is_never_told():
     sites = orca, lynx = Site("orca"), Site("lynx")
     orca.save(1, 1)
+    versions = {member: version for (member, _), version in orca.step(1)}
     orca.withdraw([1], 2)
     (live := Subscriber()).catch_up([orca])
-    lynx.save(1, 3)
-    lynx.view.stream(NAME).note_copied(1)
+    lynx.save_copy(1, 3, versions)
     live.catch_up(sites)  # Lynx has yet to hear the order.
-    lynx.withdraw([1], 4)
     for events in *heard_in_each_order(*sites), live.catch_up(sites):
         assert [kind for kind, *_ in events] == ["step", "withdrawn"]
 
 
-def test_a_rival_that_remains_comes_after_the_withdrawal_of_the_other():
-    sites = orca, lynx = Site("orca"), Site("lynx")
-    orca.save(1, 1)
-    lynx.save(1, 2)
+@pytest.mark.parametrize("loser", [0, 1])
+def test_rivals_both_come_and_the_one_that_remains_comes_again(loser):
+    sites = Site("orca"), Site("lynx")
+    for now, site in enumerate(sites, 1):
+        site.save(1, now)
+    agree(sites)
     (live := Subscriber()).catch_up(sites)
-    orca.apply(NoteRivals(NAME, "lynx", Moments.of([(DAY, 0)]).pack()))
-    orca.withdraw([1], 3)
-    orca.hear(lynx), lynx.hear(orca)
-    assert live.catch_up(sites)[1:] == [
-        ("withdrawn", date(1), "orca"),
-        ("backfill", date(1), "lynx"),
+    sites[loser].withdraw([1], 3)
+    agree(sites)
+    lost, left = sites[loser].name, sites[1 - loser].name
+    assert [event[::2] for event in live.catch_up(sites)] == [
+        ("step", "orca"),
+        ("backfill", "lynx"),
+        ("withdrawn", lost),
+        ("backfill", left),
     ]
+    late = [event[::2] for event in Subscriber().catch_up(sites)]
+    assert late == [("step", lost), ("withdrawn", lost), ("step", left)]
 
 
-def test_a_move_is_no_news_though_its_step_was_once_noted_as_rivalled():
-    sites = orca, lynx = Site("orca"), Site("lynx")
-    orca.save(1, 1, attempt=1)
-    orca.save(1, 2, attempt=2)
-    lynx.hear(orca)
-    lynx.save(1, 3, attempt=2)
-    lynx.view.stream(NAME).note_copied(1)
+def test_the_same_bytes_that_were_saved_behind_a_cut_come_once_though_the_first_have_expired():
+    orca, lynx = Site("orca"), Site("lynx")
+    orca.save(1, 1, members=[0])
+    lynx.save(1, 2)
+    lynx.find_equal(orca, 1, [0])
+    orca.apply(Expire(2e9))
+    agree([orca, lynx])
+    (late := Subscriber()).catch_up([orca, lynx])
+    told = [(event.key["number"], event.site, event.expired) for event in late.events]
+    assert told == [("1", "lynx", False), ("2", "lynx", False)]
+
+
+@pytest.mark.parametrize("upgraded", [False, True])
+def test_a_move_of_format_4_is_no_news_though_its_step_was_once_noted_as_rivalled(upgraded):
+    sites = orca, lynx = Site("orca", version=4), Site("lynx", version=4)
+
+    def hide(kind, now):
+        saved = orca.holds(1)
+        fields = (FieldSelection(saved.stream.name, ((saved.sequence,) * 2,), frozenset([0, 1])),)
+        order = Withdrawal(kind, "orca", str(orca.view.mark()), fields, "")
+        orca.apply(AddFacts(RunRecord(RUN, withdrawals={"orca": (order,)}), "orca", now))
+
+    orca.save(1, 1)
+    hide("superseded", 2)
+    orca.save(1, 2)
+    lynx.copy_from(orca, 1, 3)
     (live := Subscriber()).catch_up([orca])
     orca.apply(NoteRivals(NAME, "lynx", Moments.of([(DAY, 0)]).pack()))
-    orca.withdraw([1], 4)
+    hide("withdrawn", 4)
+    agree(sites)
+    for site in sites if upgraded else ():
+        site.apply(Upgrade(5))
     for events in *heard_in_each_order(*sites), live.catch_up(sites):
         assert [kind for kind, *_ in events] == ["step", "withdrawn", "step"]
 
@@ -584,11 +600,9 @@ def test_a_reinstatement_at_two_sites_comes_in_the_order_of_its_steps(last, kind
         assert [event[:2] for event in events[-4:]] == [(kind, date(d)) for d in range(1, 5)]
 
 
-@pytest.mark.parametrize(
-    ("version", "shared", "kept"), [(3, True, 32), (4, False, 32), (4, True, 40)]
-)
-def test_only_a_run_at_several_sites_keeps_the_time_of_every_change(version, shared, kept):
-    orca, lynx = Site("orca", version=version), Site("lynx", version=version)
+@pytest.mark.parametrize(("shared", "kept"), [(False, 32), (True, 40)])
+def test_only_a_run_at_several_sites_keeps_the_time_of_every_change(shared, kept):
+    orca, lynx = Site("orca"), Site("lynx")
     lynx.save(0, 1)
     if shared:
         orca.hear(lynx)
@@ -615,13 +629,10 @@ def test_a_bookmark_is_the_set_of_the_numbers_added_to_it():
         assert bookmark.unheard(41).tolist() == sorted(set(range(1, 42)) - heard)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a copy is new once its source has left the lake"
-)
 def test_a_copy_is_not_announced_when_its_source_site_leaves():
     orca, lynx, subscriber = Site("orca"), Site("lynx"), Subscriber()
     orca.save(1, 1)
     subscriber.catch_up([orca, lynx])
-    lynx.save(1, 2)
-    lynx.view.stream(NAME).note_copied(1)
+    lynx.copy_from(orca, 1, 2)
     assert len(subscriber.catch_up([lynx])) == 1
+    assert Subscriber().catch_up([lynx]) == [("step", date(1), "lynx")]

@@ -397,6 +397,20 @@ class NoteWriter(Record):
     site: str
 
 
+class SameBytes(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """Versions from two logs that have the same bytes for some variables."""
+
+    variables: frozenset[int]  # by their hashes
+    own: tuple[str, str]  # the site and log that saved the versions which this site has
+    other: tuple[str, str]
+    numbers: bytes  # each version's in both logs, packed like the base and lead of a moment
+
+
+class NoteSameBytes(Record):
+    name: str  # of a simulation
+    found: tuple[SameBytes, ...]
+
+
 class NoteRivals(Record):
     """At which moments another site holds other bytes for keys of this default name."""
 
@@ -521,6 +535,7 @@ AnyRecord = (
     | AcceptGridFile
     | NoteWriter
     | NoteRivals
+    | NoteSameBytes
     | Declare
     | CopySpacing
     | Relabel

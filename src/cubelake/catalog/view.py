@@ -282,6 +282,11 @@ class View(StorageView):
         projects = self._state.recorded_projects if self._projects is None else self._projects
         return 0 if hidden else forgetting.forgotten_steps(self._tables, name, projects)
 
+    def forgotten_withdrawals(self, names: set[str]) -> dict[str, int]:
+        """The number of the last one, for each of these simulations that has any."""
+        projects = self._state.recorded_projects if self._projects is None else self._projects
+        return forgetting.forgotten_withdrawals(self._tables, names, projects)
+
     def changes(self, name: str, numbers: Ints) -> list[Change]:
         return changes.read(self._tables, self._logged(name), self.streams_in(name), numbers)
 
@@ -546,6 +551,9 @@ class View(StorageView):
 
     def cursor(self, subject: str, stream: str, name: str) -> CursorPart:
         return cursors.position(self._tables, subject, stream, name)
+
+    def cursors(self) -> list[tuple[str, str, str, CursorPart]]:
+        return list(cursors.parts(self._tables))
 
     def streams_with_cursor(self, subject: str, name: str) -> list[str]:
         return [s for s, own in self._tables.own_cursors.get(subject, {}) if own == name]

@@ -16,6 +16,7 @@ from cubelake.flow.workshop import Workshop
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.judging import Judge
 from cubelake.gateway.following.crowd import Crowd
+from cubelake.gateway.following.cursors import Cursors
 from cubelake.gateway.following.logs import Logs
 from cubelake.gateway.listing.directory import Directory
 from cubelake.gateway.locator import Locator
@@ -111,6 +112,7 @@ class Gateway:
         self.directory = Directory(threads, summaries)
         reads = SiteReads(site, section, catalog, reader, settings, threads)
         self._logs, self.crowd = Logs(site, catalog, settings), Crowd()
+        self._cursors = Cursors(catalog, gateways, routes)
 
         # Writes.
         asker = Asker(routes, settings)
@@ -164,6 +166,8 @@ class Gateway:
         source = CopySource(site, catalog, reader)
         for part in (
             *answering,
+            self._cursors,
+            self._reconciler,
             registry,
             versions,
             LostFields(catalog, reader),
@@ -206,6 +210,7 @@ class Gateway:
         repeat(self.registry.end_newness, beat)
         repeat(self.registry.settle_doubts, 2 * beat)
         repeat(self.spreader.send_changes, 2 * beat)
+        repeat(self._cursors.pass_on, 2 * beat)
         repeat(self._reconciler.look_for_rivals, 2 * beat)
         repeat(self._reconciler.recheck_rivals, 10 * beat)
         repeat(self._reload_if_behind, beat)

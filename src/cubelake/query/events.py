@@ -10,6 +10,7 @@ from cubelake.model.moments import TIME_AXES
 from cubelake.model.reduction import MEMBER_KEYS, WIND_SPEED, branches
 from cubelake.model.winds import NEEDS_BOTH, are_paired
 from cubelake.protocol.api import Event
+from cubelake.query.parse.only import only_without
 from cubelake.query.parse.parser import parse_request
 from cubelake.query.request import Request
 from cubelake.query.selection import ALL
@@ -72,6 +73,8 @@ class Extraction:
         if self.implied or self.combined:
             freed = self._spanned(keys) | {"site", "source"}
             keys |= {name: self.followed.get(name, ALL) for name in freed}
+            if only := only_without(keys.pop("only", ""), freed | self.implied):
+                keys["only"] = only
             keys["site"] = "/".join(sites) or keys["site"]
         return {name: keys[name] for name in keys if name not in self.implied} | {**self.given}
 

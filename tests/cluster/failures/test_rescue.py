@@ -102,9 +102,6 @@ def test_lost_steps_are_handed_over_and_their_numbers_are_not_used_again(
     other.check_readable(lake, [0])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a run that a rescue lost whole is numbered anew"
-)
 def test_a_sequence_from_before_a_run_was_lost_skips_no_step(make_cluster, rescue, tmp_path):
     cluster = make_cluster(settings={"sealing": False})
     index = settled_index(lake := cluster.connect())
@@ -117,9 +114,10 @@ def test_a_sequence_from_before_a_run_was_lost_skips_no_step(make_cluster, rescu
     rescue(cluster, "--accept-loss", tmp_path / "found")
     cluster.up()
     lake.ingest(RUN.steps([1, 2]), stream="run", project="-")
-    with contextlib.suppress(cubelake.Conflict, cubelake.BadRequest):
-        dates = [event.key["date"] for event in lake.subscribe("run", after=heard, timeout=0)]
-        assert dates == ["19900102", "19900103"]
+    with pytest.raises(cubelake.Conflict, match="resume with the `position`"):
+        list(lake.subscribe("run", after=heard, timeout=0))
+    first, second = lake.subscribe("run", timeout=0)
+    assert list(lake.subscribe("run", after=first.position, timeout=0)) == [second]
 
 
 def test_a_gateway_that_remembers_the_catalog_loses_nothing(make_cluster, rescue, tmp_path):

@@ -84,6 +84,22 @@ def test_a_statistic_is_over_all_members_or_is_partial(lake, expver, key):
         assert {(values(one) == whole, one.partial) for one in results(members)} == {(True, False)}
 
 
+def test_a_mean_over_all_members_is_marked_until_they_are_declared(lake):
+    def result():
+        body = {"selector": selector | extraction}
+        posted = lake.call("POST", "/v1/events", body)["events"][0]["result"]
+        own = next(lake.subscribe(selector, timeout=0, **extraction)).result
+        assert ("number" in posted.get("inferred", ())) == ("number" in own.inferred)
+        return "number" in own.inferred, own.partial
+
+    selector, extraction = {"expver": "r306"}, {"feature": POINT, "reduce": "ensemble-mean"}
+    for number in 1, 2:
+        lake.ingest(field("r306", when(0), seed=number), set={"type": "pf", "number": number})
+    assert result() == (True, False)
+    lake.declare(selector, "every=1d, number=1/to/3")
+    assert result() == (False, True)
+
+
 def test_a_wind_speed_takes_the_other_component_from_where_it_is(lake):
     lake.ingest([field("r304", when(0), param) for param in ("10u", "10v")])
     lake.ingest(field("r304", when(0), "10u", 1), "lynx", replace=True)

@@ -107,6 +107,22 @@ def test_a_key_names_the_same_fields_once_its_step_has_gained_others(lake):
     assert [*map(named, events)] == 2 * [[("151", "1"), ("167", "1")]]
 
 
+def test_a_key_of_surface_fields_and_levels_is_a_request_for_just_those(lake):
+    def save(*kinds):
+        lake.ingest([field("e210", when(0), param, **level) for param, level in kinds])
+
+    save(("2t", {}), ("t", {"levelist": 500}), ("t", {"levelist": 850}))
+    (event,) = lake.subscribe({"expver": "e210"}, timeout=0)
+    save(("msl", {}), ("t", {"levelist": 700}))
+    late = next(lake.subscribe({"expver": "e210"}, timeout=0, feature=BOX))
+    assert late.key == event.key and len(late.result) == 3
+    result = lake.extract(event.key, feature=BOX)
+    named = sorted((one.key["param"], one.key.get("levelist")) for one in result.fields())
+    assert named == [("130", "500"), ("130", "850"), ("167", None)]
+    profile = {"type": "verticalprofile", "points": [[50, 10]], "range": {"start": 500, "end": 700}}
+    assert len(lake.extract(event.key, feature=profile)) == 2
+
+
 def test_steps_keep_their_times_beside_a_monthly_mean(lake):
     daily = [field("e204", when(day)) for day in (0, 1)]
     lake.ingest([*daily, field("e204", when(31), stream="clmn")], stream="e204")

@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+import cubelake
 from tests.lake import BOX, Simulation
 from tests.skipping import BELIEVE_SKIPS, BRIEF, SkippingCluster
 
@@ -11,6 +12,7 @@ PRIVATE, COPIED, WITHDRAWN, PUBLISHED, GONE, SECRET, AWAITED, BY_NAME = (
     Simulation(f"f00{n}") for n in range(8)
 )
 GONE_NAME, SECRET_NAME, AWAITED_NAME = "gone", "secret", "awaited"
+AGAIN, AGAIN_NAME = Simulation("f008"), "again"
 REMEMBER_ONE = """
 from cubelake.catalog.rules import forgetting
 forgetting.SPENT_KEPT = forgetting.FORGOTTEN_AT_ONCE = 1
@@ -66,6 +68,9 @@ def orca(make_module_cluster):
     orca.copy(named(COPIED), to="lynx", expires="1y")
     orca.ingest(SECRET.steps([0]), stream=SECRET_NAME, project="p1", expires=BRIEF)
     orca.ingest(GONE.steps([0]), stream=GONE_NAME)
+    (orca.before_withdrawal,) = orca.subscribe(GONE_NAME, timeout=0)
+    orca.ingest(AGAIN.steps([0]), stream=AGAIN_NAME)
+    orca.withdraw(AGAIN_NAME, reason="wrong forcing", free=True)
     orca.ingest(AWAITED.steps([0]))
     orca.ingest(BY_NAME.steps([0]), stream=AWAITED_NAME)
     for followed in AWAITED_NAME, *map(named, (PRIVATE, COPIED, WITHDRAWN, PUBLISHED, AWAITED)):
@@ -75,7 +80,7 @@ def orca(make_module_cluster):
     orca.withdraw(named(WITHDRAWN), reason="wrong forcing", site="orca", free=True)
     orca.withdraw(GONE_NAME, reason="wrong forcing", free=True)
     cluster.expire_brief_steps()
-    wait_until_forgotten(orca, [PRIVATE, PUBLISHED, GONE, SECRET])
+    wait_until_forgotten(orca, [PRIVATE, PUBLISHED, GONE, AGAIN, SECRET])
     return orca
 
 
@@ -103,11 +108,22 @@ def test_a_cursor_hears_that_a_whole_run_was_withdrawn(orca, followed):
     assert hear(orca, followed) == [("withdrawn", "19900101")]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a run that is gone everywhere loses its withdrawals"
-)
-def test_a_late_subscriber_with_no_cursor_hears_that_a_whole_run_was_withdrawn(orca):
-    assert [event.kind for event in orca.subscribe(GONE_NAME, after=1, timeout=0)] == ["withdrawn"]
+@pytest.mark.parametrize("followed", [named(GONE), GONE_NAME], ids=["selector", "name"])
+def test_a_position_from_before_forgotten_withdrawals_is_refused_with_a_way_on(orca, followed):
+    with pytest.raises(cubelake.Conflict, match="'gone' has expired and been forgotten") as refusal:
+        list(orca.subscribe(followed, after=orca.before_withdrawal.position, timeout=0))
+    assert not list(orca.subscribe(GONE_NAME, after=str(refusal.value).split()[-1], timeout=0))
+
+
+def test_a_forgotten_withdrawal_never_passes_for_a_step(orca):
+    with pytest.raises(cubelake.Conflict, match="with withdrawals"):
+        list(orca.subscribe(GONE_NAME, after=1, timeout=0))
+    for start in 0, 2:
+        assert not list(orca.subscribe(GONE_NAME, after=start, timeout=0))
+    orca.ingest(AGAIN.steps([1, 2]), stream=AGAIN_NAME)
+    for terms in {}, {"after": 2}, {"cursor": "new"}:
+        events = orca.subscribe(AGAIN_NAME, timeout=0, **terms)
+        assert [(e.sequence, e.key["date"]) for e in events] == [(3, "19900102"), (4, "19900103")]
 
 
 def test_only_its_project_can_tell_that_a_private_run_was_forgotten(orca):

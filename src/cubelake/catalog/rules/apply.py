@@ -14,7 +14,14 @@ from cubelake.catalog.rules import (
     volumes,
 )
 from cubelake.catalog.rules.forgetting import forget
-from cubelake.catalog.simulations import cursors, elsewhere, projects, recording, sparing
+from cubelake.catalog.simulations import (
+    cursors,
+    elsewhere,
+    projects,
+    recording,
+    same_bytes,
+    sparing,
+)
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Known
 from cubelake.errors import CubelakeError
@@ -65,6 +72,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
             staging.note_repeat(tables, record)
         case r.NoteFormat():
             tables.formats[record.site] = record.format
+        case r.NoteSameBytes():
+            same_bytes.note(state, record)
         case r.NoteRivals():
             elsewhere.note_rivals(tables, record)
         case r.Relabel():

@@ -2,6 +2,7 @@
 
 Each leaves 16 bytes: a hash of its name, and the last number that was given out under that name.
 Its simulation also leaves its keys and times, so that a snapshot which had it can be refused.
+If withdrawals go with it, 16 more bytes keep the last one's number, to refuse earlier positions.
 A stream stays while a cursor, or the subscribers of a run that lives on, need it.
 """
 
@@ -14,11 +15,13 @@ from msgspec.structs import replace
 
 from cubelake.catalog.rules import scheduling
 from cubelake.catalog.simulations import cursors
+from cubelake.catalog.simulations.altered import WITHDRAWALS
+from cubelake.catalog.simulations.numbering import LOG_ROW
 from cubelake.catalog.simulations.publications import open_names
 from cubelake.catalog.state.extents import IN_VOLUME
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.tables import Known, Lapsed, Tables
+from cubelake.catalog.state.tables import Known, Lapsed, SimulationRow, Tables
 from cubelake.model.arrays import Ints
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.slices import table_of
@@ -46,6 +49,27 @@ def forgotten_steps(tables: Tables, name: str, projects: Iterable[str]) -> int:
     names = [name, *(_within(project, name) for project in projects if project)]
     own = np.isin(traces["name"], np.array([*map(name_hash, names)], np.uint64))
     return int(traces["last"][own].max(initial=0))
+
+
+def forgotten_withdrawals(
+    tables: Tables, names: Iterable[str], projects: Iterable[str]
+) -> dict[str, int]:
+    """Likewise the last forgotten withdrawal of each of these simulations that has one."""
+    traces, owners = np.frombuffer(tables.forgotten, TRACE), {"", *projects}
+    asked = {name_hash(_of_withdrawals(p, n)): n for n in names if len(traces) for p in owners}
+    found = np.sort(traces[np.isin(traces["name"], np.array([*asked], np.uint64))], order="last")
+    return {asked[code]: last for code, last in found.tolist()}
+
+
+def _of_withdrawals(project: str, name: str) -> str:
+    return f"{project}\n{name}\nwithdrawn"
+
+
+def _last_withdrawal(simulation: SimulationRow, stream: Stream) -> int:
+    rows = np.frombuffer(simulation.log, LOG_ROW)
+    is_own = rows["place"] == simulation.streams.index(stream.name)
+    rows = rows[is_own & np.isin(rows["kind"], WITHDRAWALS)]
+    return int((rows["number"] + rows["count"] - 1).max(initial=0))
 
 
 def _within(project: str, name: str) -> str:
@@ -116,6 +140,8 @@ def forget(state: State, names: list[str]) -> None:
             used[simulation.name] = simulation.last
         elif not any(kept) and tables.format >= 4:  # Only its project is to know of it.
             used[_within(simulation.project, simulation.name)] = simulation.last
+        if tables.format >= 5 and stream.hidings and (last := _last_withdrawal(simulation, stream)):
+            used[_of_withdrawals(simulation.project if secret else "", simulation.name)] = last
         traces += [(name_hash(name), last) for name, last in used.items()]
         tables.unread.pop(stream.name, None)
     if tables.format >= 4:
@@ -178,7 +204,7 @@ def lapsed_since(
             unknown = set(map(canonical_key, one.other_keys)) | {"param"}
             keys = {name: asked for name, asked in request.keys.items() if name not in unknown}
             (index := VariableIndex()).add(0, Variable(one.key, one.axes))
-            if index.match(replace(request, keys=keys, exact=False)):
+            if index.match(replace(request, keys=keys, exact=False, only=())):
                 yield {name: value for name, value in one.key.items() if name not in SOFT_KEYS}
 
 

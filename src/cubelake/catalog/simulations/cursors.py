@@ -1,11 +1,31 @@
 """Named positions of subscribers. Each belongs to the subject of the token that moved it."""
 
+from collections.abc import Iterator
+
 from cubelake.catalog.records import DropCursor, MoveCursor
 from cubelake.catalog.simulations.bookmarks import Bookmark, CursorPart
 from cubelake.catalog.state.tables import Tables
 
 MOST_CURSORS = 1000  # of one subject, at one site
 MOST_BEGUN = 1000  # events of unfinished changes in one log. Earlier ones would be told again.
+
+
+def at_site(site: str, stream: str) -> str:
+    """Returns the name under which a part in another site's log is kept."""
+    return f"{site}\n{stream}"
+
+
+def log_of(stream: str) -> tuple[str, str]:
+    """Undoes `at_site`. The site is empty for a part in one of this site's logs."""
+    site, _, name = stream.rpartition("\n")
+    return site, name
+
+
+def parts(tables: Tables) -> Iterator[tuple[str, str, str, CursorPart]]:
+    """Yields each part with its subject, stream and name."""
+    for subject, own in tables.own_cursors.items():
+        for stream, name in own:
+            yield subject, stream, name, position(tables, subject, stream, name)
 
 
 def position(tables: Tables, subject: str, stream: str, name: str) -> CursorPart:
@@ -20,8 +40,9 @@ def has_room(tables: Tables, record: MoveCursor) -> bool:
     if (record.stream, record.name) in own or len(own) < MOST_CURSORS:
         return True
     # A selector's cursor, whose name has a second line, counts once for all its simulations.
-    counted = {("" if "\n" in name else stream, name) for stream, name in own}
-    return ("", record.name) in counted or len(counted) < MOST_CURSORS
+    counted = {("" if "\n" in name else log_of(stream)[1], name) for stream, name in own}
+    same = {("", record.name), (log_of(record.stream)[1], record.name)}
+    return bool(same & counted) or len(counted) < MOST_CURSORS
 
 
 def move(tables: Tables, record: MoveCursor) -> bool:
@@ -53,7 +74,7 @@ def lagging(tables: Tables) -> set[str]:
 def forget(tables: Tables, forgotten: set[str]) -> None:
     """Drops the parts that selectors' cursors have in these simulations, which they cannot find."""
     for subject, own in list(tables.own_cursors.items()):
-        if gone := {(stream, name) for stream, name in own if stream in forgotten and "\n" in name}:
+        if gone := {key for key in own if log_of(key[0])[1] in forgotten and "\n" in key[1]}:
             tables.own_cursors[subject] = {key: own[key] for key in own if key not in gone}
 
 

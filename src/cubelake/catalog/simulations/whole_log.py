@@ -5,11 +5,12 @@ A gateway keeps it between calls, and reads only the changes that are new.
 
 from collections.abc import Iterator
 from enum import IntEnum
+from typing import NamedTuple
 
 import numpy as np
 
 from cubelake.catalog.simulations import epochs
-from cubelake.catalog.simulations.altered import WITHDRAWALS, Alterations, Numbers
+from cubelake.catalog.simulations.altered import WITHDRAWALS, Alterations, Numbers, all_variables
 from cubelake.catalog.simulations.numbering import ChangeKind, log_rows, streams_of
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
@@ -33,8 +34,9 @@ CHANGES_A_TURN = 500  # that need Python for each. A row of plain steps counts a
 _COLUMNS = {
     "act": np.int8,
     "fields": np.int64,  # the number of its set of variables
-    "mirrored": np.int64,  # likewise, of those that are copies in an upload that has others too
-    "checksum": np.uint32,  # of a step that was saved, or 0
+    "copied": np.int64,  # likewise, of those that it saves as copies
+    "released": np.int64,  # and of those that the site has since left to others
+    "order": complex,  # one more than the rank of the order that made it, and its stamp
     "slot": np.int64,  # of its stream
     "sequence": np.int64,
     "live": bool,  # whether that step has yet to expire
@@ -47,7 +49,19 @@ _COLUMNS = {
     "opens": bool,  # one of the withdrawals with which that epoch begins
     "undone_by": np.int64,  # the step's next whole withdrawal, or 0
 }
+CAUSE = np.dtype([("first", "<i4"), ("cause", "<c16")])  # of the changes from that number on
 ByFields = Iterator[tuple[Numbers, Ints]]
+LogName = tuple[str, str]  # a site, and a simulation's name there
+
+
+class Alike(NamedTuple):
+    """Changes that do the same to the same variables."""
+
+    act: Act
+    variables: Numbers
+    numbers: Ints
+    originals: Ints  # of copies, in the log of their origin
+    origin: LogName | None = None  # It is not known of copies from before format 5.
 
 
 class WholeLog:
@@ -60,6 +74,8 @@ class WholeLog:
     def _begin(self) -> None:
         self.last, self._late_taken, self._unread = 0, 0, dict(self._state.tables.unread)
         self._index = self._state.index  # up to which expiries have been noted
+        self._releases_noted = 0  # up to this entry
+        self._copies: dict[tuple[Numbers, LogName | None], Ints] = {}  # numbers, and originals
         self._sets: dict[Numbers, int] = {Numbers(): 0}
         self._columns: dict[str, np.ndarray] = {
             name: np.zeros(64, kind) for name, kind in _COLUMNS.items()
@@ -77,6 +93,7 @@ class WholeLog:
             self._read(simulation)
             if self.last < simulation.last:
                 return False
+        self._note_releases()
         late = np.frombuffer(simulation.late, epochs.LATE)
         for row in late[self._late_taken :][: CHANGES_A_TURN // 10]:
             self._move_forward(row)
@@ -95,10 +112,6 @@ class WholeLog:
         times = self["time"][which]
         return Moments(times.real.astype(np.int64), times.imag.astype(np.int64))
 
-    @property
-    def saves(self) -> Flags:
-        return (self["act"] > 0) & ~self["withdraws"]
-
     def by_fields(self, which: Flags) -> ByFields:
         """Groups the numbers of those changes by their variables."""
         numbers, sets = np.flatnonzero(which), list(self._sets)
@@ -107,16 +120,23 @@ class WholeLog:
             if len(own):
                 yield sets[self["fields"][own[0]]], own
 
-    def by_acts(self) -> Iterator[tuple[Act, Numbers, Ints]]:
-        """Groups all changes by what they do to which variables. An upload may be in two groups."""
-        sets = list(self._sets)
+    def by_acts(self) -> Iterator[Alike]:
+        """Groups all changes. An upload that has copies among its fields is in several groups."""
         for act in Act:
-            for variables, numbers in self.by_fields(self["act"] == act):
-                mirrored = self["mirrored"][numbers]
-                for which in np.unique(mirrored).tolist():
-                    yield act, variables - sets[which], (own := numbers[mirrored == which])
-                    if which:
-                        yield Act.COPY, sets[which], own
+            for variables, numbers in self._without("copied", self.by_fields(self["act"] == act)):
+                yield Alike(act, variables, numbers, 0 * numbers)
+        for (variables, origin), (numbers, originals) in self._copies.items():
+            yield Alike(Act.COPY, variables, numbers, originals, origin)
+
+    def causes(self) -> bytes:
+        """Returns CAUSE rows. What one order or restart does has the same cause at every site.
+
+        An order's is positive, and sorts as its name does. A restart's is negative. Others are 0.
+        """
+        is_restart = self["opens"] & (self["order"] == 0)
+        causes = np.where(is_restart, -1 - self["epoch"], self["order"])
+        firsts = np.flatnonzero(np.diff(causes)) + 1
+        return np.rec.fromarrays([firsts, causes[firsts]], CAUSE).tobytes()
 
     def standing(self, heard: Flags) -> ByFields:
         """Yields the fields whose last heard change saved them, by the numbers of those changes."""
@@ -134,8 +154,32 @@ class WholeLog:
 
     def readable(self) -> ByFields:
         """Likewise for the fields that can be read now."""
-        for variables, numbers in self.standing(np.ones(self.last + 1, bool)):
-            yield variables, numbers[self["live"][numbers]]
+        standing = self.standing(np.ones(self.last + 1, bool))
+        return self._without("released", ((own, at[self["live"][at]]) for own, at in standing))
+
+    def _without(self, column: str, groups: ByFields) -> ByFields:
+        """Takes each change's set of variables in that column out of its group's."""
+        sets = list(self._sets)
+        for variables, numbers in groups:
+            for which in np.unique(own := self[column][numbers]).tolist():
+                if left := variables - sets[which] if which else variables:
+                    yield left, numbers[own == which]
+
+    def _join(self, column: str, numbers: Ints, variables: Numbers) -> None:
+        """Adds variables to the sets that these changes have in that column."""
+        sets, before = list(self._sets), self[column][numbers]
+        for which in np.unique(before).tolist():
+            self[column][numbers[before == which]] = self._number_of(sets[which] | variables)
+
+    def _note_releases(self) -> None:
+        spans, slots, since = self._state.spans, self["slot"], self._releases_noted
+        for slot in np.unique(slots[self["live"] & (spans.changed[slots] > since)]).tolist():
+            stream = spans.streams[slot]
+            for one in stream.hidings[stream.count_hidings_by(since) :] if stream else ():
+                if one.kind == "released" and one.variables:
+                    own = (slots == slot) & np.isin(self["sequence"], sequences_in(one.steps))
+                    self._join("released", np.flatnonzero(own), one.variables)
+        self._releases_noted = self._state.index
 
     def _note_expiries(self) -> None:
         spans, slots, live = self._state.spans, self["slot"], self["live"]
@@ -184,18 +228,20 @@ class WholeLog:
         if kind < ChangeKind.WITHDRAWAL:
             sets, which = altered.saved(stream, steps)
             self["fields"][numbers] = np.array([*map(self._number_of, sets)])[which]
-            self["checksum"][numbers] = _checksums(stream, steps)
-            mirrored = dict(stream.mirrored)
-            are_copies = np.isin(steps, sequences_in(stream.copied + mirrored.pop(None, ())))
+            for variables, origin, some, originals in self._copies_in(stream, steps, numbers):
+                own = np.stack([some - steps[0] + numbers[0], originals])
+                known = self._copies.get((variables, origin), own[:, :0])
+                self._copies[variables, origin] = np.hstack([known, own])
+                self._join("copied", own[0], variables)
+            are_copies = self["copied"][numbers] == self["fields"][numbers]
             self["act"][numbers] = np.where(are_copies, Act.COPY, Act.SAVE)
-            for variables, ranges in mirrored.items():
-                some = numbers[np.isin(steps, sequences_in(ranges))]
-                self["mirrored"][some] = self._number_of(variables or Numbers())
             return
         causes = zip(steps.tolist(), numbers.tolist(), logged["entry"].tolist(), strict=True)
         made = [altered.of(stream, step, number, kind, entry) for step, number, entry in causes]
         self["fields"][numbers] = [self._number_of(one.variables) for one in made]
         self["act"][numbers] = Act.REINSTATE
+        orders = (one.hiding.order for one in made)
+        self["order"][numbers] = [complex(one.rank + 1, one.stamp) if one else 0 for one in orders]
         if kind in WITHDRAWALS:
             hidings = [one.hiding for one in made]
             for_good = [one.kind == "superseded" for one in hidings]
@@ -203,6 +249,23 @@ class WholeLog:
             self["act"][numbers] = np.where(for_good, Act.SUPERSEDE, Act.WITHDRAW)
             if kind != ChangeKind.THINNING:
                 self["whole"][numbers] = [h.variables is None or h.leaves != SHOWN for h in hidings]
+
+    def _copies_in(
+        self, stream: Stream, steps: Ints, numbers: Ints
+    ) -> Iterator[tuple[Numbers, LogName | None, Ints, Ints]]:
+        """Yields the copies among consecutive steps: their variables, origin, steps, originals."""
+        tables, offset = self._state.tables, numbers[0] - steps[0]
+        for alike in stream.alike(all_variables(stream)):
+            own = stream.steps_of(alike[0], steps)
+            if tables.format < 5:
+                mirrored = (r for among, r in stream.mirrored if among is None or alike[0] in among)
+                own = own[np.isin(own, sequences_in(sum(mirrored, stream.copied)))]
+                yield from [(Numbers(alike), None, own, 0 * own)] if len(own) else ()
+                continue
+            for origin, some, originals in stream.versions_of(alike[0], own):
+                is_here = origin[:2] == (tables.site, stream.source) and not origin.untraced
+                if (copies := (originals != some + offset) | (not is_here)).any():
+                    yield Numbers(alike), origin[:2], some[copies], originals[copies]
 
     def _number_of(self, variables: Numbers) -> int:
         return self._sets.setdefault(variables, len(self._sets))
@@ -232,10 +295,3 @@ class WholeLog:
         moved = self["withdraws"][own] & (self["since"][own] < rank)
         moved &= (rank <= self["epoch"][own]) & (late["first"] <= time) & (time <= late["last"])
         self["epoch"][own][moved], self["opens"][own][moved] = rank, True
-
-
-def _checksums(stream: Stream, steps: Ints) -> Ints:
-    kept = np.frombuffer(stream.checksums, "<u4")
-    places, found = steps - 1 - stream.last + len(kept), np.zeros(len(steps), np.int64)
-    found[places >= 0] = kept[places[places >= 0]]
-    return found

@@ -10,7 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from cubelake.catalog.eras import Era
-from cubelake.catalog.records import NoteInquiry, NoteRepeat, Restart, StagePart
+from cubelake.catalog.records import NoteInquiry, NoteRepeat, Restart, SameBytes, StagePart
 from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.state.stream import Stream
 from cubelake.membership.clocks import ClockNote
@@ -104,6 +104,7 @@ class SimulationRow(
     stamps: bytes = b""  # see stamps.py
     epochs: bytes = b""  # see epochs.py, from format 3 on
     late: bytes = b""  # likewise
+    same_bytes: tuple[SameBytes, ...] = ()  # see same_bytes.py, from format 5 on
 
 
 class Restarted(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):

@@ -3,8 +3,9 @@
 import msgspec
 import xxhash
 
-from cubelake.catalog.simulations.bookmarks import Begun, Bookmark
-from cubelake.catalog.simulations.whole_log import Act
+from cubelake.catalog.records import SameBytes
+from cubelake.catalog.simulations.bookmarks import Begun, Bookmark, CursorPart
+from cubelake.catalog.simulations.whole_log import Act, LogName
 from cubelake.model.moments import Moment
 from cubelake.protocol.api import Cursor, EventKind
 from cubelake.query import Request
@@ -13,6 +14,7 @@ from cubelake.simulations.record import RunName, Versions
 from cubelake.transport import Call
 
 Epoch = tuple[int, float]  # the two parts of an attempt's rank
+Passed = tuple[str, str, str, CursorPart]  # with its subject, stream and name
 
 
 def epoch_of(rank: complex) -> Epoch:
@@ -48,16 +50,16 @@ class Entry(msgspec.Struct, array_like=True):
     opens: bool = False  # one of the withdrawals with which that attempt begins
     saved_at: float | None = None  # known for the latest ones
     behind: bool = False  # another site had later steps by then
-    unused: bool = False  # It keeps the places of the rest, for gateways of format 2.
-    stream: str = ""  # in full: names its variables
+    unused: bool = False  # Such fields keep the places of the rest, for gateways of format 4.
+    stream: str = ""  # names its variables
     partial: bool = False  # It leaves other fields of its step alone.
     undone_by: int = 0  # in full: the step's next whole withdrawal, even if it was reinstated since
-    undone_at: float | None = None  # Only gateways of format 2 set or read it.
+    unused_time: None = None
     rivalled: bool = False  # a withdrawal of other bytes than another site has
     named: int = 0
     saved_by: float | None = None  # no earlier than it was saved
-    lost: str = ""  # for gateways of format 3: names the variables of a partial withdrawal
-    own_key: dict[str, str] | None = None  # Only gateways of format 3 set or read it.
+    lost: str = ""  # in full: names the variables of a partial withdrawal
+    unused_key: None = None
     copied: bool = False  # in full: from another site
     varying: tuple[str, ...] = ()  # the keys in which its variables differ
     shown: str = ""  # in full: names those of its variables that are not hidden, unless all are
@@ -83,8 +85,9 @@ class Acts(msgspec.Struct, array_like=True):
 
     act: Act
     variables: str
-    numbers: bytes  # packed like moments, with no leads
+    numbers: bytes  # packed like moments, with the numbers of any originals as leads
     moments: bytes
+    origin: LogName | None = None  # of copies, if it is known
 
 
 class SiteSource(msgspec.Struct):
@@ -102,6 +105,8 @@ class SiteSource(msgspec.Struct):
     seen: list[tuple[RunName, Versions]] = []  # how far its copy of each record goes
     written_at: list[str] = []  # sites
     began: float | None = None
+    origins: set[LogName] = set()  # where the versions of its entries may have been saved first
+    listings: dict[str, dict[str, str]] = {}  # by `Entry.stream`: as from naming.listing
     # Only if asked for in full. Moments are packed.
     variables: dict[str, bytes] = {}  # by the name of a set of them: a hash of each
     standing: dict[str, bytes] = {}  # by their variables: moments heard, and not withdrawn
@@ -109,14 +114,9 @@ class SiteSource(msgspec.Struct):
     history: list[Acts] | None = None  # of the whole log
     live: dict[str, bytes] = {}  # by their variables: the moments that can be read
     keys: list[bytes] = []  # of the variables, packed: see naming.py
-    checksums: bytes = b""  # pairs of uint32: a save at a moment with unheard changes, and its own
-    stamps: bytes = b""  # of the unheard changes: see catalog/simulations/stamps.py
-    # Gateways before format 4 send and read these in place of the last five.
-    withdrawing: bytes = b""  # the moments of unheard withdrawals
-    losing: dict[str, bytes] = {}  # those of them that are partial, by the variables that they take
-    saving: bytes = b""  # the moments of unheard steps that are no copies
-    copying: bytes = b""  # those of unheard copies that stand
-    readable: list[bytes] = []  # the moments of its live steps, if other sites have had steps too
+    stamps: bytes = b""  # see catalog/simulations/stamps.py
+    causes: bytes = b""  # as from WholeLog.causes
+    same_bytes: list[SameBytes] = []
 
 
 class Looked(msgspec.Struct):
@@ -126,6 +126,10 @@ class Looked(msgspec.Struct):
     alternatives: dict[str, list[str]] = {}  # to a selector that matches nothing
     sequence: int = 0  # of the named cursor, as far as this site's part of it shows
     begun: dict[str, Begun] = {}  # of the named cursor, by source
+    format: int = 4  # of the catalog
+    forgotten: dict[str, int] = {}  # by source: its last withdrawal that the site has forgotten
+    rescued: bool = False  # whether a rescue may have lost changes
+    kept: dict[LogName, CursorPart] = {}  # of the named cursor, for other sites
 
 
 class Look(Call[Looked]):
@@ -150,13 +154,28 @@ class AwaitChange(Call[None]):
     wait: float
 
 
+class CompareSteps(Call[None]):
+    """Has a site find the fields of some steps for which another has saved the same bytes."""
+
+    source: str
+    site: str
+    moments: bytes
+
+
 class SaveCursor(Call[Cursor]):
     cursor: Cursor
     subject: str
     projects: Projects = ()
     ahead: tuple[tuple[int, int], ...] = ()  # as in MoveCursor
     events: int = 0
-    begun: Begun = ()  # only for a site whose gateways all read format 4
+    begun: Begun = ()
+
+
+class KeepCursors(Call[None]):
+    """Has a site keep another's parts of cursors, in case that one leaves the lake."""
+
+    site: str
+    parts: list[Passed]
 
 
 class ForgetCursor(Call[None]):

@@ -13,6 +13,11 @@ from cubelake.gateway.following.merging import Change, Silence, changes, move
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.following.site_log import Log
 
+SIDE_BY_SIDE = (
+    "several sites have written this run, not clearly one after another, so a sequence does not say"
+    " what was heard: resume with the `position` of an event"
+)
+
 
 class Count:
     def __init__(self, sequence: int) -> None:
@@ -23,19 +28,17 @@ class Count:
 
     def go_on(self, logs: list[Log]) -> bool:
         """Counts the changes that the sites have sent. Returns whether `found` is certain."""
-        for change in changes(logs, Silence(), exchanged=True):
+        for change in changes(logs, self.position, Silence(), exchanged=True):
             log, entry = change.log, change.log.entries[0]
             if change.counts and not self.found:
                 self._check_none_lost(log, logs)
+            if not self.found and change.told and change.told.is_side_by_side(log, entry):
+                raise BadRequest(SIDE_BY_SIDE)
             if change.events and not _gives_way(entry):
                 if not self.found:
                     self._note_heard(log, entry)
                 elif self._may_be_earlier(log, entry):
-                    raise BadRequest(
-                        "several sites have written this run, not clearly one after another, so a"
-                        " sequence does not say what was heard: resume with the `position` of an"
-                        " event"
-                    )
+                    raise BadRequest(SIDE_BY_SIDE)
             list(move(self.position, change))
             if not self.found and self.position.sequence == self._sequence:
                 self.found = Position.parse(self.position.text())

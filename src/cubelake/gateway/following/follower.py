@@ -24,7 +24,7 @@ EVENTS_A_CALL = 1000
 RETRY_PAUSE = 0.25  # while something is held back
 NUMBERS_A_REPLY = 20_000  # Every event has a position, with a number for each source.
 MOVES_AT_ONCE = 256  # of the parts of one cursor
-UNHEARD_ATTEMPT = "a site has yet to hear of an attempt: try again"
+UNHEARD_ATTEMPT = "a site has yet to hear of an attempt, or of another's steps: try again"
 
 
 class Follower:
@@ -77,9 +77,9 @@ class Follower:
             raise NotFound(self._notice())
         name, before = self._followed.cursor_name(name), since.parts() if since else {}
         moves = [
-            (Cursor(self.lookout.routes.check_site(site), source, name, heard.after), heard, begun)
+            (Cursor(site, source, name, heard.after), heard, begun)
             for (site, source), (heard, begun) in position.parts().items()
-            if (heard, begun) != before.get((site, source))
+            if (heard, begun) != before.get((site, source)) and site in self.lookout.routes.sites
         ]
         reached = [position.sequence]
         for first in range(0, len(moves), MOVES_AT_ONCE):
@@ -102,8 +102,7 @@ class Follower:
 
     async def _save(self, cursor: Cursor, heard: Bookmark, begun: Begun, events: int) -> int:
         reader, routes = self._reader, self.lookout.routes
-        call = SaveCursor(cursor, reader.subject, reader.sees, heard.ahead, events)
-        call.begun = begun if begun and routes.all_read(cursor.site, 4) else ()
+        call = SaveCursor(cursor, reader.subject, reader.sees, heard.ahead, events, begun)
         return (await routes.ask(cursor.site, call, 1.0)).sequence
 
     async def _read_on(
@@ -123,6 +122,8 @@ class Follower:
                     asked = [site for site in lookout.sites if site not in unsettled]
                 continue
             if not events and unread and not lookout.silence.sites:
+                if await lookout.compare_rivals(unread):
+                    continue
                 exchanged = not exchanged and await lookout.exchange_records(simulations)
                 if exchanged or lookout.look_further(unread):
                     continue
@@ -166,8 +167,9 @@ class Follower:
         while sequence:
             simulations = await self._look_back(count.position)
             logs = [log for own in simulations for log in own]
-            if not count.found and all(log.is_heard for log in logs):
+            if not count.found and len(logs) != 1 and all(log.is_heard for log in logs):
                 raise self._beyond(sequence, count.position.sequence)
+            await self._refuse_if_rescued(sequence, logs)
             if len(logs) == 1:
                 return await self._find_in(logs[0], sequence)
             if len(simulations) > 1:
@@ -175,12 +177,27 @@ class Follower:
                     f"{self._described()} has several simulations, so a sequence does not say what"
                     " was heard of each: resume with the `position` of an event"
                 )
+            if any(looked.forgotten for looked in lookout.looks.values()):
+                raise Conflict(
+                    f"withdrawals of {self._described()} have been forgotten, so its changes can no"
+                    " longer be counted: resume with the `position` of an event"
+                )
             lookout.limit = max(lookout.limit, EVENTS_A_CALL)
             if count.go_on(logs):
                 break
             if all(k.heard == k.source.heard for k in logs) and not lookout.look_further(logs):
                 raise Unavailable(UNHEARD_ATTEMPT)
         return count.found or Position()
+
+    async def _refuse_if_rescued(self, sequence: int, logs: list[Log]) -> None:
+        """Raises if a rescue may have lost a whole log of the run. Count checks those it ended."""
+        for site in (site for site, looked in self.lookout.looks.items() if looked.rescued):
+            own = [log.source.terminated for log in logs if log.site == site]
+            if not any(own) and (own or await self.lookout.may_hold(site)):
+                raise Conflict(
+                    f"a rescue of {site} may have lost earlier steps of this run, so {sequence} may"
+                    " now be the sequence of another: resume with the `position` of an event"
+                )
 
     async def _find_in(self, log: Log, sequence: int) -> Position:
         """With one log, a sequence is the number of a change."""
@@ -190,8 +207,9 @@ class Follower:
             Position(number, {log.site: {log.source.name: Bookmark(number)}})
             for number in (sequence - 1, sequence)
         )
-        for logs in await self._look_back(before):
-            change = next(changes(logs, Silence(), exchanged=True), None)
+        is_kept = sequence > log.source.heard.after  # It begins after any forgotten withdrawal.
+        for logs in await self._look_back(before) if is_kept else ():
+            change = next(changes(logs, before, Silence(), exchanged=True), None)
             if change and change.log.entries[0].number == sequence:
                 check_single(change, after)
         return after
@@ -202,7 +220,7 @@ class Follower:
         logs = [log for own in simulations for log in own]
         self._insist_on_all(logs)
         for log in logs:
-            log.settled = log.source.last
+            log.settled, log.compared = log.source.last, None
         return simulations
 
     def _longest_wait(self, wait: float, *, has_begun: bool) -> float:

@@ -1,4 +1,4 @@
-"""This site's side of subscriptions: its logs of changes, and its subscribers' cursors."""
+"""This site's side of subscriptions: its logs of changes."""
 
 import asyncio
 import contextlib
@@ -6,23 +6,16 @@ from collections.abc import Callable
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import DropCursor, MoveCursor
 from cubelake.catalog.simulations import cursors
 from cubelake.catalog.simulations.bookmarks import Bookmark, CursorPart
+from cubelake.catalog.simulations.whole_log import LogName
 from cubelake.catalog.view import View
 from cubelake.config import Settings
-from cubelake.errors import BadRequest, Conflict, NotFound, TooLarge
+from cubelake.errors import Conflict
 from cubelake.flow.turnstile import Turnstile
-from cubelake.gateway.following.calls import (
-    AwaitChange,
-    ForgetCursor,
-    Look,
-    Looked,
-    SaveCursor,
-)
+from cubelake.gateway.following.calls import AwaitChange, Look, Looked
 from cubelake.gateway.following.sources import SourceReader, names_of
 from cubelake.host.process import Pacer, until_tick
-from cubelake.protocol.api import Cursor
 from cubelake.runtime import runtime
 from cubelake.transport.server import Handlers
 
@@ -43,18 +36,23 @@ def _cursor_parts(view: View, names: list[str], call: Look) -> dict[str, CursorP
     return {name: view.cursor(subject, name, cursor) for name in names}
 
 
+def _kept_for_others(view: View, call: Look) -> dict[LogName, CursorPart]:
+    subject, cursor = call.cursor or ("", "")
+    logs = {stream: cursors.log_of(stream) for stream in view.streams_with_cursor(subject, cursor)}
+    return {
+        (site, name): view.cursor(subject, stream, cursor)
+        for stream, (site, name) in logs.items()
+        if site and call.followed.name in (None, name)
+    }
+
+
 class Logs:
     def __init__(self, site_name: str, catalog: Replica, settings: Settings) -> None:
         self._site_name, self._catalog, self._settings = site_name, catalog, settings
         self._waiting = 0
         self._turnstile = Turnstile()
         self._awaited = asyncio.Event()
-        self.handlers: Handlers = {
-            Look: self._look,
-            AwaitChange: self._await_change,
-            SaveCursor: self._save_cursor,
-            ForgetCursor: self._forget_cursor,
-        }
+        self.handlers: Handlers = {Look: self._look, AwaitChange: self._await_change}
 
     async def follow_catalog(self) -> None:
         """Keeps this gateway's catalog near the head, and nearer while subscribers wait."""
@@ -78,6 +76,10 @@ class Logs:
         bookmarks = {name: call.bookmarks.get(name, Bookmark()) for name in names}
         kept = _cursor_parts(view, names, call)
         bookmarks |= {name: bookmarks[name].union(part.bookmark) for name, part in kept.items()}
+        forgotten = view.forgotten_withdrawals({*names, *call.bookmarks})
+        bookmarks |= {
+            n: bookmarks[n].union(Bookmark(forgotten[n])) for n in names if n in forgotten
+        }
         reader = SourceReader(view, call.followed, in_full=call.in_full)
         unread = sum(heard.after < view.last_change(name) for name, heard in bookmarks.items())
         limit = max(1, call.limit // max(unread, 1))
@@ -89,6 +91,10 @@ class Logs:
             view.alternatives(call.followed.request) if call.followed.request and not names else {},
             max((part.sequence for part in kept.values()), default=0),
             {name: part.begun for name, part in kept.items() if part.begun},
+            view.format,
+            forgotten,
+            view.may_lack_runs,
+            _kept_for_others(view, call),
         )
 
     def _check_position(self, view: View, call: Look) -> None:
@@ -135,30 +141,3 @@ class Logs:
             self._waiting -= 1
             if not self._waiting:
                 self._awaited.clear()
-
-    async def _save_cursor(self, call: SaveCursor, body: memoryview) -> Cursor:
-        cursor, catalog = call.cursor, self._catalog
-        view = (await catalog.sync()).narrowed(call.projects)
-        if not (last := view.last_change(cursor.stream)):
-            raise NotFound(f"{self._site_name} has no stream named {cursor.stream[:300]!r}")
-        if not 0 <= cursor.sequence <= Bookmark(cursor.sequence, call.ahead).furthest <= last:
-            raise BadRequest(f"the stream {cursor.stream!r} has no step {cursor.sequence}")
-        move = MoveCursor(
-            cursor.stream, cursor.name, cursor.sequence, call.subject, call.ahead, call.events
-        )
-        move.begun = call.begun[-cursors.MOST_BEGUN :] if view.format >= 4 else ()
-        if not (view.has_room_for(move) and await catalog.propose(move)):
-            raise TooLarge(
-                f"a site keeps {cursors.MOST_CURSORS:,} cursors for each subject:"
-                " use an earlier name again, or delete one with DELETE /v1/cursors"
-            )
-        cursor.sequence = catalog.view.cursor(move.subject, move.stream, move.name).sequence
-        return cursor
-
-    async def _forget_cursor(self, call: ForgetCursor, body: memoryview) -> None:
-        catalog = self._catalog
-        streams = (await catalog.sync()).streams_with_cursor(call.subject, call.name)
-        chosen = [stream for stream in streams if call.stream in (None, stream)]
-        await asyncio.gather(
-            *[catalog.propose(DropCursor(stream, call.name, call.subject)) for stream in chosen]
-        )

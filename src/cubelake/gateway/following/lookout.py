@@ -10,22 +10,25 @@ from contextlib import AbstractAsyncContextManager
 from typing import TypeVar
 
 from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.config import Settings
-from cubelake.errors import Unavailable
+from cubelake.errors import Conflict, Unavailable
 from cubelake.flow.tasks import abandon, all_of
-from cubelake.gateway.following.calls import AwaitChange, Followed, Look, Looked
+from cubelake.gateway.following.calls import AwaitChange, CompareSteps, Followed, Look, Looked
 from cubelake.gateway.following.merging import Silence, differing_records
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.following.site_log import Log
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.simulations.spreading import relay
+from cubelake.model.moments import Moments
 from cubelake.security.tokens import Identity
 from cubelake.transport import Call
 
 R = TypeVar("R")
 FURTHER = 8  # times as many changes are asked for, if the next event is not among them
 SILENT_WAIT = 2.0  # Then the client tries another gateway, which may be beyond the cut.
+COMPARING = 5.0  # seconds that a site is expected to need for the steps of one look
 GONE_KEPT = 64  # sources in a position that their site no longer has
 Simulations = list[list[Log]]
 
@@ -52,6 +55,7 @@ class Lookout:
         self.silence = Silence()
         self.limit = 1  # of the changes that each site sends
         self._in_full = False
+        self._compared = defaultdict[tuple[str, str], set[int]](set)  # as in each Log
         # By site: how far all logs were known to go when it was last asked.
         self._known: dict[str, dict[tuple[str, str], int]] = {}
 
@@ -79,8 +83,9 @@ class Lookout:
         latest = self.looks | dict(zip(asked, replies, strict=True))
         self.looks = {site: looked for site in self.sites if (looked := latest.get(site))}
         await self._weigh_silence(position)
+        self._refuse_if_forgotten(position)
         simulations = self._group()
-        if not self._in_full and self._needs_whole_logs(simulations):
+        if not self._in_full and self._needs_whole_logs(simulations, position):
             self._in_full = True
             return await self.look(position, cursor)
         self._take_bookmarks(position)
@@ -106,6 +111,20 @@ class Lookout:
         with contextlib.suppress(Unavailable, TimeoutError):
             async with asyncio.timeout(self._settings.site_deadline):
                 return bool(await all_of(relays))
+        return False
+
+    async def compare_rivals(self, logs: list[Log]) -> bool:
+        """Has sites compare the versions that they saved unseen by each other. Says if they did."""
+        calls = []
+        for log in (waiting := [one for one in logs if one.to_compare]):
+            moments = Moments.of(sorted({one.moment for one in log.entries if one.moment})).pack()
+            pairs = sorted((own.place, other.site) for own, other in log.to_compare)
+            calls += [(site, CompareSteps(name, other, moments)) for (site, name), other in pairs]
+        with contextlib.suppress(Unavailable):
+            await all_of([self.routes.ask(site, call, COMPARING) for site, call in calls])
+            for log in waiting:
+                self._compared[log.place].update(entry.number for entry in log.entries)
+            return bool(waiting)
         return False
 
     async def wait(self, seconds: float) -> list[str]:
@@ -159,22 +178,51 @@ class Lookout:
         heard = min((self._summaries.last_heard(site) for site in unknown), default=0.0)
         self.silence = Silence(sorted({*holders, *unknown}), bool(holders), heard)
 
-    def _needs_whole_logs(self, simulations: Simulations) -> bool:
+    def _needs_whole_logs(self, simulations: Simulations, position: Position) -> bool:
         """Whether a change's kind may depend on steps that its own log does not show with it."""
         if any(log.entries for logs in simulations if len(logs) > 1 for log in logs):
             return True
+        # The originals of copies may have been heard in a log that is no longer there.
+        heard = {(site, name) for site, own in position.bookmarks.items() for name in own}
+        heard = heard.union(*(looked.kept for looked in self.looks.values()))
+        every = [log for logs in simulations for log in logs]
+        gone = heard.difference(log.place for log in every)
+        if any(gone & log.source.origins for log in every):
+            return True
         # A backfill may be the latest step that a selector has, and a key must spare other fields.
-        entries = (entry for logs in simulations for log in logs for entry in log.entries)
+        entries = (entry for log in every for entry in log.entries)
         return any(
             entry.partial or (self.followed.request and entry.kind == "backfill")
             for entry in entries
             if entry.selected
         )
 
+    def _refuse_if_forgotten(self, position: Position) -> None:
+        """Raises if a site has forgotten withdrawals in a log that the subscriber has begun."""
+        lost = {
+            (site, name): heard.union(Bookmark(last))
+            for site, looked in self.looks.items()
+            for name, last in looked.forgotten.items()
+            if (heard := position.bookmarks.get(site, {}).get(name)) and 0 < heard.after < last
+        }
+        if lost:
+            beyond = Position.parse(position.text())
+            for (site, name), heard in lost.items():
+                beyond.sequence += heard.after - beyond.bookmarks[site][name].after
+                beyond.bookmarks[site][name] = heard
+            raise Conflict(
+                f"{', '.join(sorted({repr(name) for _, name in lost})[:20])} has expired and been"
+                " forgotten, with withdrawals that came after this position: take the steps that"
+                f" you have of it for doubtful, and resume with {beyond.text()}"
+            )
+
     def _take_bookmarks(self, position: Position) -> None:
         """Starts the position where the sites say that it is, which a named cursor moves."""
         for site, looked in self.looks.items():
             marked = position.bookmarks.pop(site, {})
+            if not looked.sequence:  # A cursor's has counted the changes that were passed over.
+                new = (one.name for one in looked.sources if not marked.get(one.name, (0,))[0])
+                position.sequence += sum(looked.forgotten.get(name, 0) for name in new)
             if len(marked) > len(looked.sources) + GONE_KEPT:
                 marked = {}
             if marked := marked | {s.name: s.heard for s in looked.sources if s.heard.furthest}:
@@ -182,6 +230,11 @@ class Lookout:
             for source in (one for one in looked.sources if one.name in looked.begun):
                 begun = position.begun_in(site, source.name) + looked.begun[source.name]
                 position.begin(site, source.name, source.heard.unfinished(begun))
+            for (other, name), part in looked.kept.items():
+                if other not in self.routes.sites:
+                    own = position.bookmarks.setdefault(other, {})
+                    own[name] = part.bookmark.union(own.get(name, Bookmark()))
+                    looked.sequence = max(looked.sequence, part.sequence)
             position.marks.setdefault(site, looked.mark if marked else "")
 
     def _group(self) -> Simulations:
@@ -190,6 +243,8 @@ class Lookout:
         defaults = {name for source in at_named_site for name in source.default_names}
         known = [source.simulation for looked in self.looks.values() for source in looked.sources]
         named_logs = list[tuple[list[str], Log]]()
+        # A site of format 4 knows no `only`, and cannot note that two versions are the same.
+        is_upgraded = all(looked.format >= 5 for looked in self.looks.values())
         for site, looked in self.looks.items():
             if self.followed.name and at_named_site and site != self.named_site:
                 # A namesake with other keys is no part of the run that was asked for.
@@ -200,6 +255,10 @@ class Lookout:
                 owned = (one for one in known if one.startswith(f"{source.simulation} of "))
                 name = next(owned, source.simulation) if source.in_doubt else source.simulation
                 log = Log(site, source, looked.mark, min(lasts, default=source.last))
+                if is_upgraded:
+                    log.compared = self._compared[log.place]
+                else:
+                    source.listings = {}
                 named_logs.append((_parts_of(name, source.default_names), log))
         simulations, joined = defaultdict[str, list[Log]](list), _joined(n for n, _ in named_logs)
         for names, log in named_logs:

@@ -1,23 +1,22 @@
 """Makes one order of the logs that several sites keep of a simulation. No I/O.
 
-The invariant: a subscriber has been told of a field, and not of its withdrawal, just when the
-changes that its position has heard leave that field standing in some log. That holds in whatever
-order the logs are read, so a wrong clock can cost only order. A field that can be read is left
-untold only as the copy of one that stands.
+What a subscriber has follows from the set of changes that its position has heard: see versions.py.
+That holds in whatever order the logs are read, so a wrong clock can cost only order.
 """
 
 import math
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
+from itertools import compress
 from typing import NamedTuple
 
 import msgspec
 import xxhash
 
 from cubelake.gateway.following.calls import Entry, Epoch
-from cubelake.gateway.following.naming import Key, narrowed, split
+from cubelake.gateway.following.naming import Key, listing, narrowed, split
 from cubelake.gateway.following.position import Position
-from cubelake.gateway.following.site_log import AT_ONCE, Log
+from cubelake.gateway.following.site_log import AT_ONCE, Log, Variables
 from cubelake.gateway.following.told import News, Told
 from cubelake.model.moments import Moment
 from cubelake.protocol.api import Event, EventKind
@@ -43,6 +42,8 @@ class Change(NamedTuple):
     log: Log
     events: list[Event]
     counts: bool  # whether it has a sequence
+    codes: Sequence[tuple[int, int]] = ()  # of each event, if there are several: see `_codes`
+    told: Told | None = None
 
 
 def merge(
@@ -52,11 +53,13 @@ def merge(
 
     It yields None for one that is not told.
     """
-    for change in changes(logs, silence, exchanged=exchanged):
+    for change in changes(logs, position, silence, exchanged=exchanged):
         yield from move(position, change)
 
 
-def changes(logs: list[Log], silence: Silence, *, exchanged: bool) -> Iterator[Change]:
+def changes(
+    logs: list[Log], position: Position, silence: Silence, *, exchanged: bool
+) -> Iterator[Change]:
     """Yields those that can be told now. The caller must `move` over each before the next.
 
     `exchanged` says that the sites have given each other their records since the settled changes
@@ -64,37 +67,42 @@ def changes(logs: list[Log], silence: Silence, *, exchanged: bool) -> Iterator[C
     """
     if _differing(pair for log in logs for pair in log.source.heeded.items()):
         return  # One site has applied an attempt that may still hide steps at another.
-    told = Told(logs) if any(log.source.variables for log in logs) else None
+    told = Told(logs, position) if any(log.source.variables for log in logs) else None
     agreed = exchanged or not differing_records(logs)
     while log := _next_log(logs, told):
         entry = log.entries[0]
         if entry.selected and not (log.is_settled and silence.spares(entry.saved_by)):
             return  # A site that has not answered since may have a change that belongs before it.
-        if told and not agreed and (entry.copied or told.is_held_elsewhere(log, entry.moment)):
-            return  # What looks like a copy may be another attempt's, and either may have to go.
+        if told and not agreed and told.meets_another_site(log, entry):
+            return  # An attempt or an order that one of the sites has yet to hear may hide either.
         if told and entry.selected and entry.moment:
+            if log.compared is not None and entry.number not in log.compared:
+                log.to_compare = told.readable_rivals(log, entry)
+                if log.to_compare:
+                    return
             each = told.take(log, entry, entry.moment)
-            events = [one for news in each for one in _events(logs, log, told, news)]
-            counts = bool(events) or len(logs) == 1
+            coded = [one for news in each for one in _events(logs, log, told, news)]
+            events, codes = [one[0] for one in coded], [_codes(*one) for one in coded]
+            yield Change(log, events, bool(events) or len(logs) == 1, codes, told)
         else:
             # A forgotten step has no date left. Its copy is told in its place.
             counts = bool(entry.moment) or entry.number > sum(k.source.copied for k in logs)
             readers = {} if entry.expired or entry.hidden else {log: entry.fields}
-            is_told = counts and entry.selected
-            events = [_event(log, entry, entry.kind, entry.key, readers)] if is_told else []
-        yield Change(log, events, counts)
+            is_told, key = counts and entry.selected, _whole_key(log, entry)
+            yield Change(log, [_event(log, entry, entry.kind, key, readers)] * is_told, counts)
 
 
 def move(position: Position, change: Change) -> Iterator[Event | None]:
     """Yields the change's unheard events, and moves the position over it with the last of them."""
-    log, events, counts = change
-    place, number = (log.site, log.source.name), log.entries[0].number
+    log, events, counts, codes, _ = change
+    place, number = log.place, log.entries[0].number
     for event in events:
         event.sequence = position.sequence + 1
-    if begun := position.begun_in(*place):
-        events = [event for event in events if (number, _code(event)) not in begun]
-    for event in events[:-1]:
-        position.begin(*place, begun := (*begun, (number, _code(event))))
+    if (begun := position.begun_in(*place)) and codes:
+        unheard = [all((number, code) not in begun for code in own) for own in codes]
+        events, codes = [*compress(events, unheard)], [*compress(codes, unheard)]
+    for event, (code, _) in zip(events[:-1], codes, strict=False):
+        position.begin(*place, begun := (*begun, (number, code)))
         position.marks[log.site] = log.mark
         yield event
     log.hear(number)
@@ -106,30 +114,38 @@ def move(position: Position, change: Change) -> Iterator[Event | None]:
     yield events[-1] if events else None
 
 
-def _code(event: Event) -> int:
-    return xxhash.xxh32_intdigest(msgspec.msgpack.encode((event.kind, event.key), order="sorted"))
+def _codes(event: Event, variables: Variables, short_key: Key) -> tuple[int, int]:
+    """Returns how a position names an event of an unfinished change, and how format 4 did."""
+    facts = (event.kind, sum(variables) % (1 << 64)), (event.kind, short_key)
+    own, older = (xxhash.xxh32_intdigest(msgspec.msgpack.encode(f, order="sorted")) for f in facts)
+    return own, older
 
 
-def _events(logs: list[Log], log: Log, told: Told, news: News) -> Iterator[Event]:
-    """It takes several if one key would also name other fields that are in use."""
-    entry = log.entries[0]
+def _whole_key(log: Log, entry: Entry) -> Key:
+    return entry.key | log.source.listings.get(entry.stream, {})
+
+
+def _events(
+    logs: list[Log], log: Log, told: Told, news: News
+) -> Iterator[tuple[Event, Variables, Key]]:
+    """It takes several if one key's lists would also fit other fields that the subscriber has."""
+    entry, kind, holder = log.entries[0], news.kind, news.holder or log
     assert entry.moment
     others = told.known(entry.moment) - news.variables
-    if not (others and log.source.keys):
-        key = entry.own_key if entry.own_key and news.kind == "backfill" else entry.key
-        yield _event(
-            log, entry, news.kind, key, {k: len(own) for k, own in news.readers.items() if own}
-        )
+    if not others and news.variables == log.variables[entry.stream]:
+        readers = {one: len(own) for one, own in news.readers.items()}
+        event = _event(holder, entry, kind, _whole_key(log, entry), readers)
+        yield event, news.variables, entry.key
         return
     keys = {code: key for one in logs for code, key in one.keys.items()}
-    own, kind = {code: key for code, key in log.keys.items() if code in news.variables}, news.kind
-    spared = others & told.spared(entry.moment, news)
-    for part in split(own, [keys[code] for code in spared if code in keys]):
+    own = {code: key for code, key in log.keys.items() if code in news.variables}
+    for part in split(own, [keys[code] for code in others & told.had(entry.moment) & keys.keys()]):
         rest = (keys[code] for code in (others | news.variables) - part.keys() if code in keys)
-        readers = {
-            k: count for k, held in news.readers.items() if (count := len(held & part.keys()))
-        }
-        yield _event(log, entry, kind, narrowed(entry.key, [*part.values()], rest), readers)
+        key = short_key = narrowed(entry.key, [*part.values()], rest)
+        if log.source.listings:
+            key = short_key | listing([*part.values()])
+        readers = {k: n for k, held in news.readers.items() if (n := len(held & part.keys()))}
+        yield _event(holder, entry, kind, key, readers), frozenset(part), short_key
         kind = "backfill" if kind == "step" else kind
 
 
@@ -176,26 +192,21 @@ def _next_log(logs: list[Log], told: Told | None) -> Log | None:
 def _first_for(told: Told, log: Log) -> tuple[Log, Entry] | None:
     """Follows what the log's next change waits for, to a change that waits for nothing.
 
-    On the way, it lets no change overtake an earlier step, unless that step waits for it.
+    A log that is waited for goes on in its own order. If that would let a later step go first, or
+    if it waits itself, a withdrawal or a version that is gone is brought forward instead.
     """
-    path, tried = [(log, log.entries[0])], set[tuple[Log, Moment]]()
-    detour = 0  # the place in the path of the last earlier step that was taken
-    while other := told.in_the_way_of(*path[-1]):
-        moment = path[-1][1].moment
-        if not (entry := moment and other.next_of(moment)):
-            return None
-        if (earlier := other.earlier_step(entry)) and (other, earlier) not in tried:
-            tried.add((other, earlier))
-            if not (entry := other.next_of(earlier)):
+    path = [(log, log.entries[0])]
+    while (other := told.in_the_way_of(*path[-1])) and (moment := path[-1][1].moment):
+        entry = other.entries[0]
+        is_later = entry.kind != "withdrawn" and (entry.moment or moment) > moment
+        if is_later or (other, entry) in path:
+            if not (awaited := other.next_of(moment)):
                 return None
-            detour = len(path)
-        if (other, entry) not in path:
-            path.append((other, entry))
-        elif (start := path.index((other, entry))) < detour:
-            del path[detour:]
-            detour = 0
-        else:  # Jobs side by side can each replace fields of the other before they hear of it.
-            return max(path[start:], key=lambda change: _haste(change[1]))
+            is_gone = (awaited.is_undone or awaited.expired) and not other.has_earlier_step(awaited)
+            entry = awaited if is_gone or awaited.kind == "withdrawn" else entry
+        if (other, entry) in path:  # Jobs side by side can each replace fields of the other.
+            return max(path[path.index((other, entry)) :], key=lambda change: _haste(change[1]))
+        path.append((other, entry))
     return path[-1]
 
 

@@ -15,6 +15,9 @@ from cubelake.catalog.view import View
 from cubelake.model.caching import cached_property
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import TIME_AXES
+from cubelake.query.parse.only import only_text
+from cubelake.query.selection import ALL
+from cubelake.simulations.orders import code_of
 
 Key = dict[str, str]
 Keys = dict[int, Key]  # of variables, by their hashes
@@ -34,8 +37,7 @@ class VariableSet:
     @cached_property
     def hashes(self) -> list[int]:
         """They stand for the variables between sites, whose catalogs number them differently."""
-        identities = (msgspec.msgpack.encode(one.identity) for one in self.variables)
-        return [int.from_bytes(xxhash.xxh3_64_digest(one), "little") for one in identities]
+        return [*map(hash_of, self.variables)]
 
     @cached_property
     def packed_hashes(self) -> bytes:
@@ -62,11 +64,11 @@ class VariableSet:
     @cached_property
     def varying(self) -> tuple[str, ...]:
         """The keys that a request must leave free to have them all."""
-        names = {name for key in self.keys for name in key}
-        differing = {n for n in names if len({key.get(n) for key in self.keys}) > 1}
-        hard = sorted(differing.difference(SOFT_KEYS))
-        is_enough = len({tuple(map(key.get, hard)) for key in self.keys}) == len(self.keys)
-        return tuple(hard if is_enough else sorted(differing))
+        return varying(self.keys)
+
+    @cached_property
+    def listing(self) -> Key:
+        return listing(self.keys)
 
     @cached_property
     def is_mixed(self) -> bool:
@@ -92,6 +94,10 @@ def variable_set(view: View, numbers: Numbers) -> VariableSet:
     return found
 
 
+def hash_of(variable: Variable) -> int:
+    return int.from_bytes(code_of(variable).to_bytes(8, "big"), "little")
+
+
 def unpack_keys(packed: bytes) -> Keys:
     return msgspec.msgpack.decode(zlib.decompress(packed), type=Keys)
 
@@ -103,6 +109,37 @@ def listed(keys: Sequence[Key]) -> Key:
         for name in ("param", "number")
         if all(name in key for key in keys) and len(_parts_by(name, dict(enumerate(keys)))) < 2
     }
+
+
+def varying(keys: Sequence[Key]) -> tuple[str, ...]:
+    """Returns the names that tell the variables apart."""
+    names = {name for key in keys for name in key}
+    differing = {name for name in names if len({key.get(name) for key in keys}) > 1}
+    hard = sorted(differing.difference(SOFT_KEYS))
+    is_enough = len({tuple(map(key.get, hard)) for key in keys}) == len(keys)
+    return tuple(hard if is_enough else sorted(differing))
+
+
+def listing(keys: Sequence[Key]) -> Key:
+    """Returns keys that name exactly these variables. One that no list can give is `all`."""
+    names, by_place = varying(keys), dict(enumerate(keys))
+    found = {n: v for n, v in keys[0].items() if n not in names and n not in SOFT_KEYS}
+    for name in names:
+        values = dict.fromkeys(key.get(name, ALL) for key in keys)
+        found[name] = "/".join(values) if len(_parts_by(name, by_place)) < 2 else ALL
+    # With `only`, a request may still have a feature with levels of its own.
+    if apart := [name for name in names if found[name] == ALL or name == "levelist"]:
+        rests = {tuple((name, key[name]) for name in apart if name in key): None for key in keys}
+        found["only"] = only_text(_products(dict(enumerate(map(dict, rests))), apart))
+    return found
+
+
+def _products(keys: Keys, names: list[str]) -> list[dict[str, list[str]]]:
+    """Parts keys into sets that each have every combination of their values."""
+    if choices := [parts for name in names if len(parts := _parts_by(name, keys)) > 1]:
+        return [one for part in min(choices, key=len) for one in _products(part, names)]
+    first = next(iter(keys.values()))
+    return [{name: [*dict.fromkeys(key[name] for key in keys.values())] for name in first}]
 
 
 def narrowed(key: Key, own: Sequence[Key], others: Iterable[Key]) -> Key:

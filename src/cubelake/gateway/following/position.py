@@ -26,6 +26,9 @@ class Position(msgspec.Struct, array_like=True, omit_defaults=True):
         marked = sum(1 + len(one.ahead) for own in self.bookmarks.values() for one in own.values())
         return marked + begun
 
+    def has(self, site: str, source: str, number: int) -> bool:
+        return self.bookmarks.get(site, {}).get(source, Bookmark()).has(number)
+
     def begun_in(self, site: str, source: str) -> Begun:
         return self.begun.get(site, {}).get(source, ())
 

@@ -30,6 +30,11 @@ def names_of(view: View, followed: Followed) -> list[str]:
     return [followed.name] if followed.name and view.last_change(followed.name) else []
 
 
+def runs_in(view: View, name: str) -> list[RunName]:
+    kinds, owner = view.streams_in(name).of_each_kind(), view.owner_by_name(name) or OPEN
+    return sorted({RunName(own, owner.project) for one in kinds for own in one.default_names})
+
+
 class Selection:
     """The fields that a subscriber follows."""
 
@@ -100,10 +105,8 @@ class SourceReader:
         return source
 
     def _describe(self, name: str, heard: Bookmark) -> SiteSource:
-        view, kinds = self._view, self._view.streams_in(name).of_each_kind()
-        defaults = sorted({default for stream in kinds for default in stream.default_names})
-        project = (view.owner_by_name(name) or OPEN).project
-        runs = [RunName(default, project) for default in defaults]
+        view, runs = self._view, runs_in(self._view, name)
+        defaults, project = [run.name for run in runs], (view.owner_by_name(name) or OPEN).project
         is_forecast = any(name.startswith(default + "_") for default in defaults)
         by_keys = self._selection.request and defaults and not is_forecast
         simulation, in_doubt = "+".join(defaults) if by_keys else name, doubt.is_stand_in(project)
@@ -116,7 +119,7 @@ class SourceReader:
             in_doubt=in_doubt,
             terminated=view.is_terminated(name),
             heeded={run.name: view.heeded(run) for run in runs},
-            seen=[(run, view.record(run).seen) for run in runs if view.format >= 3],
+            seen=[(run, view.record(run).seen) for run in runs],
             written_at=sorted({site for run in runs for site in view.record(run).sites}),
             began=view.stamps(name).first,
         )
@@ -128,13 +131,15 @@ class _SourceWriter:
     def __init__(self, view: View, selection: Selection, source: SiteSource) -> None:
         self._view, self._selection, self._source = view, selection, source
         self._streams, self._stamps = view.streams_in(source.name), view.stamps(source.name)
-        simulation = view.simulation(source.name) or SimulationRow(source.name)
-        self._altered = Alterations(simulation, self._streams, view.format)
+        self._simulation = view.simulation(source.name) or SimulationRow(source.name)
+        self._altered = Alterations(self._simulation, self._streams, view.format)
         self._kinds = {all_variables(stream) for stream in self._streams.of_each_kind()}
         self._followed = selection.among(NONE.union(*self._kinds))
         self._keys: dict[tuple[str, Numbers, Numbers], Key] = {}
 
     def add_entries(self, changes: list[Change], log: WholeLog | None) -> None:
+        streams = {change.stream.name: change.stream for change in changes if change.stream}
+        self._source.origins = {o[:2] for one in streams.values() for o in one.versions.origins}
         for change, own in zip(changes, self._selection.of_each(changes), strict=True):
             self._source.entries.append(entry := self._entry(change))
             entry.selected = bool(own or not (self._selection.request or change.stream))
@@ -149,32 +154,17 @@ class _SourceWriter:
         heard[unheard] = False
         source.standing = self._packed((own, log.moments(at)) for own, at in log.standing(heard))
         source.history = [
-            Acts(act, self._name_of(own), Moments(at, 0 * at).pack(), log.moments(at).pack())
-            for act, variables, numbers in log.by_acts()
+            Acts(act, self._name_of(own), pairs.pack(), log.moments(pairs.base).pack(), origin)
+            for act, variables, numbers, originals, origin in log.by_acts()
             for own, flags in self._selection.of(variables, log.moments(numbers))
-            if len(at := numbers[flags])
+            if len(pairs := Moments(numbers, originals)[flags])
         ]
         followed = filter(None, map(self._selection.among, self._kinds))
         source.keys = [variable_set(self._view, own).packed_keys for own in followed]
         source.stamps = self._stamps.after(source.heard.after)
-        is_open = np.isin(log["time"], log["time"][unheard]) & (log["act"] == Act.SAVE)
-        summed = np.flatnonzero(is_open & (log["checksum"] > 0))
-        source.checksums = np.stack([summed, log["checksum"][summed]], 1).astype("<u4").tobytes()
+        source.causes, source.same_bytes = log.causes(), list(self._simulation.same_bytes)
         source.copied = int((log["act"] == Act.COPY).sum())
         source.live = self._packed((own, log.moments(at)) for own, at in log.readable())
-        self._add_for_older_gateways(log, ~heard)
-
-    def _add_for_older_gateways(self, log: WholeLog, unheard: Flags) -> None:
-        source, withdrawals = self._source, unheard & log["withdraws"]
-        source.withdrawing = log.moments(withdrawals).pack()
-        partial = defaultdict[str, list[Ints]](list)
-        for variables, numbers in log.by_fields(withdrawals & ~log["whole"]):
-            partial[self._name_of(self._selection.among(variables))].append(numbers)
-        source.losing = {n: log.moments(np.concatenate(own)).pack() for n, own in partial.items()}
-        copies = log["act"] == Act.COPY
-        source.saving = log.moments(unheard & log.saves & ~copies).pack()
-        source.copying = log.moments(unheard & copies & (log["undone_by"] == 0)).pack()
-        source.readable = list(source.live.values())
 
     def _entry(self, change: Change) -> Entry:
         saved_at, behind = self._stamps.of(change.number)
@@ -202,6 +192,7 @@ class _SourceWriter:
         if (key := self._keys.get(facts := (change.stream.name, own, others))) is None:
             key = self._keys[facts] = self._key_of(change.stream, own, others)
         entry.key = key | time_key(fields.axes, *change.moment)
+        entry.stream, self._source.listings[fields.name] = fields.name, fields.listing
         entry.partial, entry.varying = bool(others), fields.varying
         entry.fields = len(own & change.shown)
         entry.hidden |= own.isdisjoint(change.shown)

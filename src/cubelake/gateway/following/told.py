@@ -1,17 +1,13 @@
-"""Which fields a subscriber has been told of, and which changes are therefore news. No I/O.
+"""Which changes are news to a subscriber, and for which of their fields. No I/O."""
 
-A field is told when its first holder appears, and withdrawn when its last holder goes. The order of
-its changes is in versions.py. In doubt, a field is told again.
-"""
-
+import bisect
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from cubelake.catalog.simulations.whole_log import Act
 from cubelake.gateway.following.calls import Entry
-from cubelake.gateway.following.site_log import HIDES, NONE, Deed, Log, Variables
-from cubelake.gateway.following.twins import find_twins
-from cubelake.gateway.following.versions import versions_of
+from cubelake.gateway.following.position import Position
+from cubelake.gateway.following.site_log import NONE, Log, Variables
+from cubelake.gateway.following.versions import Turn, Versions
 from cubelake.model.moments import Moment
 from cubelake.protocol.api import EventKind
 
@@ -22,191 +18,120 @@ class News(NamedTuple):
     kind: EventKind
     variables: Variables
     readers: Readers
+    holder: Log | None = None  # where withdrawn fields were saved
+
+
+class Part(NamedTuple):
+    """The fields of a change that have all had the same changes."""
+
+    variables: Variables
+    versions: Versions
+    turn: Turn
 
 
 class Told:
-    def __init__(self, logs: list[Log]) -> None:
+    def __init__(self, logs: list[Log], position: Position) -> None:
         """The logs must have been looked at `in_full`."""
-        self._logs = logs
+        self._logs, self._position = logs, position
+        self._groups: dict[Moment, list[tuple[Variables, Versions]]] = {}
         wanted = {entry.moment for log in logs for entry in log.entries if entry.moment}
-        for log in logs if wanted else ():
-            log.unpack(wanted)
-        for moment in wanted if sum(bool(log.source.checksums) for log in logs) > 1 else ():
-            find_twins(logs, moment)
-        self._head = self._latest()
-
-    def is_held_elsewhere(self, log: Log, moment: Moment | None) -> bool:
-        return bool(moment and any(k.standing.get(moment) for k in self._others(log)))
-
-    def held(self, moment: Moment) -> Variables:
-        return NONE.union(*(log.standing.get(moment, NONE) for log in self._logs))
-
-    def spared(self, moment: Moment, news: News) -> Variables:
-        """The fields that the key of an event must not name, unless it is about them."""
-        if news.kind == "withdrawn":
-            return self.held(moment)
-        untold = (log.readable(moment) for log in self._logs if news.readers)
-        return NONE.union(*(log.holding(moment) for log in self._logs), *untold)
+        if wanted:
+            wanted |= {moment for log in logs for moment in log.latest_beside(wanted, logs)}
+            for log in logs:
+                log.unpack(wanted)
+        # The latest step that the subscriber has is among these.
+        self._steps = sorted(moment for moment in wanted if self.known(moment))
 
     def known(self, moment: Moment) -> Variables:
-        """Every field that the step has had."""
-        deeds = (deed for log in self._logs for deed in log.deeds.get(moment, ()))
-        return self.held(moment).union(*(deed.variables for deed in deeds))
+        """Returns the fields of a step that the subscriber has ever heard of."""
+        effects = ((log, one) for log in self._logs for one in log.effects.get(moment, ()))
+        return NONE.union(*(one.variables for log, one in effects if log.heard.has(one.number)))
+
+    def had(self, moment: Moment) -> Variables:
+        """Returns those that it has been told of, and not of their withdrawal."""
+        return NONE.union(*(own for own, versions in self._grouped(moment) if versions.is_had()))
 
     def in_the_way_of(self, log: Log, entry: Entry) -> Log | None:
         """Returns a log that must go first. The change is the next of its step in its own."""
-        if not ((moment := entry.moment) and entry.selected):
-            return None
-        coming = (deed.variables for other in self._others(log) for deed in other.coming(moment))
-        own = NONE.union(*(deed.variables for deed in _deeds_of(log, entry, moment)))
-        shared = versions_of(self._logs, moment, own & NONE.union(*coming))
-        return next(filter(None, (versions.ahead_of(log) for _, versions in shared)), None)
+        ahead = (part.versions.ahead_of(log) for part in self._parts(log, entry))
+        return next(filter(None, ahead), None)
 
-    def _of_new_version(self, moment: Moment, deed: Deed) -> Variables:
-        """The fields of an original, or those of a reinstatement that others may hold otherwise."""
-        if deed.act == Act.REINSTATE and self._was_copied(moment):
-            return deed.variables & self._in_several_versions(moment)
-        return deed.variables
+    def meets_another_site(self, log: Log, entry: Entry) -> bool:
+        rivals = (one.versions.rival_of(one.turn) for one in self._parts(log, entry))
+        return entry.copied or any(rivals)
 
-    def _was_copied(self, moment: Moment) -> bool:
-        return any(one.act == Act.COPY for k in self._logs for one in k.deeds.get(moment, ()))
+    def readable_rivals(self, log: Log, entry: Entry) -> set[tuple[Log, Log]]:
+        """Returns where the change's versions can be read, and where others of the same fields."""
+        return {
+            (own[0], theirs[0])
+            for _, versions, turn in self._parts(log, entry)
+            if not turn.effect.hides and (rival := versions.rival_of(turn))
+            if (own := versions.readers(turn)) and (theirs := versions.readers(rival))
+        }
 
-    def _in_several_versions(self, moment: Moment) -> Variables:
-        """The fields with more than one original that was not superseded."""
-        once = twice = NONE
-        for log in self._logs:
-            standing = NONE
-            for deed in log.deeds.get(moment, ()):
-                if deed.act == Act.SUPERSEDE:
-                    standing -= deed.variables
-                elif deed.act == Act.SAVE:
-                    twice, standing = twice | (standing & deed.variables), standing | deed.variables
-            once, twice = once | standing, twice | (once & standing)
-        return twice
-
-    def _with_rivals(self, moment: Moment, variables: Variables) -> Variables:
-        """Those of the fields for which several sites have saved originals that may still stand."""
-        if any(log.source.history is None for log in self._logs):
-            return variables
-        once = twice = NONE
-        for log in self._logs:
-            own = NONE
-            for deed in log.deeds.get(moment, ()):
-                if deed.act == Act.SAVE:
-                    own |= deed.variables
-                elif deed.act == Act.SUPERSEDE and log.heard.has(deed.number):
-                    own -= deed.variables
-            once, twice = once | own, twice | (once & own)
-        return variables & twice
+    def is_side_by_side(self, log: Log, entry: Entry) -> bool:
+        return any(part.versions.were_side_by_side() for part in self._parts(log, entry))
 
     def take(self, log: Log, entry: Entry, moment: Moment) -> list[News]:
-        """Notes a change. Returns what the subscriber must be told of it."""
-        deeds = _deeds_of(log, entry, moment)
-        if deeds[0].act in HIDES:
-            return self._withdraw(log, entry, moment, deeds[0])
-        if not (new := NONE.union(*(self._hold(log, entry, moment, deed) for deed in deeds))):
-            return []
-        is_latest = self._head is None or moment > self._head
-        self._head = moment if is_latest else self._head
-        return [News("step" if is_latest else "backfill", new, self._readers(log, entry, new))]
-
-    def _hold(self, log: Log, entry: Entry, moment: Moment, deed: Deed) -> Variables:
-        """Notes that the log has come to hold some fields. Returns those that are news."""
-        later = (one for one in log.deeds[moment] if one.number > deed.number)
-        passed = (one.variables for one in later if log.heard.has(one.number))
-        own = deed.variables.difference(*passed)  # Their withdrawal was heard ahead.
-        if deed.act == Act.COPY:
-            new = own.difference(*(self._told_by(other, moment) for other in self._logs))
-            if new == own and self._came_too_late(log, moment, deed):
-                new = own = self._pass_over(log, moment, deed._replace(variables=own))
+        """Returns what the subscriber must be told of the log's next change."""
+        parts = [part for part in self._parts(log, entry) if part.versions.is_news(part.turn)]
+        if entry.kind == "withdrawn":
+            # The subscriber drops the field, so a version that stays has to come again.
+            rivals = ((one, one.versions.rival_of(one.turn)) for one in parts)
+            staying = [one._replace(turn=rival) for one, rival in rivals if rival]
+            holder = parts[0].versions.first_holder(parts[0].turn) if parts else None
+            news = [News("withdrawn", _variables(parts), {}, holder), _arrival("backfill", staying)]
         else:
-            new = own - self._covered(log, moment, deed) - self._came_back(log, entry, moment, deed)
-            if entry.expired and not self._readers(log, entry, new):
-                new = new.difference(*(other.holding(moment) for other in self._others(log)))
-            if not new and own <= self._of_new_version(moment, deed):
-                own = self._pass_over(log, moment, deed._replace(variables=own))
-        log.standing[moment] |= own
-        return new
+            parts = _without_outdated(log, parts)
+            news = [_arrival("step" if parts and self._leads(moment) else "backfill", parts)]
+            bisect.insort(self._steps, moment)
+        return [one for one in news if one.variables]
 
-    def _told_by(self, log: Log, moment: Moment) -> Variables:
-        """The fields that stand in a log, but for expired ones that another has withdrawn."""
-        heard = (d for k in self._others(log) for d in k.deeds[moment] if k.heard.has(d.number))
-        withdrawn = (deed.variables for deed in heard if deed.act == Act.WITHDRAW)
-        return log.holding(moment) | log.standing[moment].difference(*withdrawn)
+    def _leads(self, moment: Moment) -> bool:
+        """Whether it is later than every step that the subscriber has."""
+        while self._steps and self._steps[-1] >= moment and not self.had(self._steps[-1]):
+            self._steps.pop()
+        return not self._steps or self._steps[-1] < moment
 
-    def _covered(self, log: Log, moment: Moment, deed: Deed) -> Variables:
-        """The fields that others hold, but for a version that is about to give way to this one.
+    def _parts(self, log: Log, entry: Entry) -> Iterator[Part]:
+        for own, versions in self._grouped(entry.moment) if entry.moment else ():
+            if (turn := versions.next_in(log)) and turn.effect.number == entry.number:
+                yield Part(own, versions, turn)
 
-        A copy covers no original, since it may have been heard too early.
-        """
-        new = self._of_new_version(moment, deed)
-        if deed.act == Act.REINSTATE:  # Its version does not matter if it goes again.
-            new -= log.hidden_next(moment, new, deed.number)
-        doubted = deed.variables if deed.act == Act.SAVE else NONE
-        held = ((k, k.holding(moment) - (doubted & k.copies(moment))) for k in self._others(log))
-        return NONE.union(*(own - other.hidden_next(moment, own & new) for other, own in held))
-
-    def _came_back(self, log: Log, entry: Entry, moment: Moment, deed: Deed) -> Variables:
-        """The fields that one call reinstated here and elsewhere. Those may have expired since."""
-        if deed.act != Act.REINSTATE or not entry.saved_at:
-            return NONE
-        told = (other.reinstated_at(moment, entry.saved_at) for other in self._others(log))
-        return NONE.union(*told) - self._of_new_version(moment, deed)
-
-    def _came_too_late(self, log: Log, moment: Moment, copy: Deed) -> bool:
-        """Whether the copy was on its way when its original was withdrawn, and followed that."""
-        deeds = (one for k in self._others(log) for one in k.deeds.get(moment, ()))
-        hidden = NONE.union(*(one.variables for one in deeds if one.act in HIDES))
-        return copy.variables <= hidden & log.hidden_next(moment, copy.variables, copy.number)
-
-    def _pass_over(self, log: Log, moment: Moment, deed: Deed) -> Variables:
-        """Hears the withdrawals of fields that were not told. Returns the fields that are left."""
-        left = deed.variables
-        for later in list(log.coming(moment)):
-            if later.number > deed.number and later.variables & left:
-                if later.act not in HIDES or later.number > log.source.last:
-                    break
-                if not later.variables <= left and log.source.history is not None:
-                    break
-                log.heard, left = log.heard.adding(later.number), left - later.variables
-        return left
-
-    def _withdraw(self, log: Log, entry: Entry, moment: Moment, deed: Deed) -> list[News]:
-        if entry.partial and not entry.lost:  # A site of format 2 does not say which variables.
-            return [News("withdrawn", deed.variables, {})]
-        gone = deed.variables & log.standing[moment]
-        log.standing[moment] -= gone
-        if moment == self._head and not self.held(moment):
-            self._head = self._latest()
-        holding = {other: other.holding(moment) & gone for other in self._others(log)}
-        staying: Readers = {}
-        if entry.rivalled:  # The subscriber may have read the bytes that have now gone.
-            rivals = self._with_rivals(moment, gone)
-            staying = {k: own & rivals - k.hidden_next(moment, own) for k, own in holding.items()}
-        replaced = NONE.union(*staying.values())
-        news = [News("withdrawn", gone.difference(*holding.values()) | replaced, {})]
-        return [one for one in (*news, News("backfill", replaced, staying)) if one.variables]
-
-    def _readers(self, log: Log, entry: Entry, variables: Variables) -> Readers:
-        """A later version of a field does not count, since that is told in its turn."""
-        moment, shown = entry.moment, log.variables.get(entry.shown, variables)
-        assert moment
-        readers = {log: NONE if entry.expired or entry.hidden else variables & shown}
-        lacking = variables - readers[log]
-        for deed in log.next_deeds(moment, lacking, entry.number) if lacking else ():
-            lacking -= deed.variables if deed.act == Act.SUPERSEDE else NONE
-        for own, versions in versions_of(self._logs, moment, lacking):
-            for other in versions.readers(log)[:1]:
-                readers[other] = readers.get(other, NONE) | own
-        return {one: own for one, own in readers.items() if own}
-
-    def _others(self, log: Log) -> Iterator[Log]:
-        return (other for other in self._logs if other is not log)
-
-    def _latest(self) -> Moment | None:
-        return max((at for k in self._logs for at, own in k.standing.items() if own), default=None)
+    def _grouped(self, moment: Moment) -> list[tuple[Variables, Versions]]:
+        if moment not in self._groups:
+            sets = {own for log in self._logs for own in log.sets_at(moment)}
+            changed = (one.variables for log in self._logs for one in log.effects.get(moment, ()))
+            groups = [NONE.union(*changed)]
+            for own in sets - {groups[0], NONE}:
+                groups = [part for group in groups for part in (group & own, group - own) if part]
+            self._groups[moment] = [
+                (group, Versions(self._logs, self._position, moment, next(iter(group))))
+                for group in groups
+                if group
+            ]
+        return self._groups[moment]
 
 
-def _deeds_of(log: Log, entry: Entry, moment: Moment) -> list[Deed]:
-    """An upload has two if only some of its fields are copies."""
-    return [one for one in log.deeds[moment] if one.number == entry.number]
+def _without_outdated(log: Log, parts: list[Part]) -> list[Part]:
+    """Passes over outdated versions with their withdrawals, unless those have other fields too."""
+    outdated = [part for part in parts if part.versions.is_outdated(part.turn)]
+    passed = []
+    for end in {part.turn.then and part.turn.then.effect for part in outdated}:
+        own = [part for part in outdated if (part.turn.then and part.turn.then.effect) == end]
+        if not end or end.variables <= _variables(own):
+            passed += own
+            log.heard = log.heard.adding(end.number) if end else log.heard
+    return [part for part in parts if part not in passed]
+
+
+def _variables(parts: list[Part]) -> Variables:
+    return parts[0].variables if len(parts) == 1 else NONE.union(*(one.variables for one in parts))
+
+
+def _arrival(kind: EventKind, parts: list[Part]) -> News:
+    readers = Readers()
+    for own, versions, turn in parts:
+        for log in versions.readers(turn)[:1]:
+            readers[log] = readers[log] | own if log in readers else own
+    return News(kind, _variables(parts), readers)

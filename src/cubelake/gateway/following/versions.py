@@ -1,176 +1,195 @@
-"""The order in which the unheard changes of one field are told, whichever logs have them. No I/O.
+"""The versions of one field at all sites, and which of them a subscriber has. No I/O."""
 
-Each original begins a version, and versions come in the order of their times. All that was done to
-one version, at any site, comes before the next. So a withdrawal comes before the original that
-replaces it and after the copy that outlasts it, even if a clock is wrong.
-"""
-
-import bisect
-import itertools
 import math
-from collections.abc import Iterator
-from typing import NamedTuple
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
 
 from cubelake.catalog.simulations.whole_log import Act
-from cubelake.gateway.following.site_log import HIDES, Deed, Log, Variables
+from cubelake.gateway.following.position import Position
+from cubelake.gateway.following.site_log import AT_ONCE, Effect, Log, VersionName
 from cubelake.model.moments import Moment
 
-
-class Version(NamedTuple):
-    """They sort in the order in which they are told."""
-
-    turn: float
-    lasts: bool  # whether its original has stayed readable
-    log: int = -1
-    number: int = 0
-    saved_at: float = -math.inf
-    is_superseded: bool = False
+Stage = tuple[float, ...]  # in the life of a version. They sort in the order in which they apply.
+SAVED, SUPERSEDED = (-math.inf,), (math.inf,)
 
 
-Saved = dict[tuple[Log, int], Version]  # by the change that begins each
+@dataclass(eq=False, slots=True)
+class Turn:
+    """One change of the field in one log."""
 
+    log: Log
+    effect: Effect
+    version: VersionName
+    stage: Stage
+    alike: VersionName  # the same for all versions that a subscriber need not tell apart
+    then: "Turn | None" = None  # the log's next
 
-class Place(NamedTuple):
-    version: Version
-    at: float
-    is_after: bool = False  # the other changes of that time
+    @property
+    def is_heard(self) -> bool:
+        return self.log.heard.has(self.effect.number)
+
+    @property
+    def last(self) -> "Turn":
+        """The log's last change of this version."""
+        turn = self
+        while turn.then and not turn.then.effect.version:
+            turn = turn.then
+        return turn
 
 
 class Versions:
-    """Those of one field."""
+    def __init__(self, logs: list[Log], position: Position, moment: Moment, field: int) -> None:
+        self._position, self._places = position, {log.place for log in logs}
+        self._by_log = {log: own for log in logs if (own := _turns_in(log, moment, field))}
+        self._turns = [turn for own in self._by_log.values() for turn in own]
+        self._readable = [own[-1] for k, own in self._by_log.items() if field in k.readable(moment)]
+        if len(self._by_log) > 1:
+            self._join_equal_versions(logs, field)
 
-    def __init__(self, logs: list[Log], moment: Moment, field: int) -> None:
-        self._deeds = {k: [d for d in k.coming(moment) if field in d.variables] for k in logs}
-        self._moment = moment
-        self._live = [log for log in logs if field in log.readable(moment)]
-        ends = (own[0].act == Act.SUPERSEDE for own in self._deeds.values() if own)
-        self._heard = Version(-math.inf, False, is_superseded=any(ends))  # stands for all such
-        every = [(k, d) for k in logs for d in k.deeds.get(moment, ()) if field in d.variables]
-        # Without copies, what one site reinstates has nothing to do with what the others hold.
-        self._is_copied = any(deed.act == Act.COPY for _, deed in every)
-        self._saved = self._originals()
-        self._all = sorted(self._saved.values())
-        if not self._all or any(log.heard.has(deed.number) for log, deed in every):
-            self._all.insert(0, self._heard)
-        self._places = {log: list(self._places_in(log)) for log in logs}
+    def next_in(self, log: Log) -> Turn | None:
+        return next((turn for turn in self._by_log.get(log, ()) if not turn.is_heard), None)
 
     def ahead_of(self, log: Log) -> Log | None:
-        """Returns a log whose next change comes before this one's."""
-        first = min((k for k, own in self._places.items() if own), key=lambda k: self._places[k][0])
-        return first if self._places[first][0] < self._places[log][0] else None
-
-    def readers(self, log: Log) -> list[Log]:
-        """Returns the logs that can now read the version which this one's next change is of."""
-        version, places = self._places[log][0].version, self._places
-        return [
-            k
-            for k in self._live
-            if version == (places[k][-1].version if places[k] else self._heard)
-        ]
-
-    def _originals(self) -> Saved:
-        found = {}
-        for place, (log, deeds) in enumerate(self._deeds.items()):
-            at = -math.inf
-            for deed in (one for one in deeds if self._begins(log, one)):
-                at = max(at, deed.at)
-                lasts, is_superseded = self._fate(log, deed)
-                found[log, deed.number] = Version(at, lasts, place, deed.number, at, is_superseded)
-        # An attempt that was cut off may have saved its field after the one that replaces it.
-        last = max((one.turn for one in found.values() if one.is_superseded), default=-math.inf)
-        return found | {k: v._replace(turn=max(v.turn, last)) for k, v in found.items() if v.lasts}
-
-    def _begins(self, log: Log, deed: Deed) -> bool:
-        """A reinstated field that is superseded next goes together with what the others hold."""
-        if deed.act == Act.REINSTATE and not self._is_copied:
-            return next(self._after(log, deed), None) != Act.SUPERSEDE
-        return deed.act == Act.SAVE
-
-    def _told_in_place_of(self, log: Log, saved: Deed) -> Version | None:
-        """If an original has expired, one that another site has saved since is told in its place.
-
-        Before format 4, nothing says whether the two had the same bytes.
-        """
-        own = self._saved[log, saved.number]
-        if own.lasts or next(self._after(log, saved), None) in HIDES:
+        """Returns a log whose next change of the field comes before this one's."""
+        if len(self._by_log) < 2:
             return None
-        rises = [
-            (other, deed)
-            for other in self._deeds
-            for deed in other.deeds.get(self._moment, ())
-            if other is not log and deed.act not in HIDES and deed.variables & saved.variables
-        ]
-        if len(rises) != 1:  # All the fields of a change must have one place.
-            return None
-        ((other, twin),) = rises
-        if twin.act != Act.SAVE or twin.number in other.checksums:  # It would have been marked.
-            return None
-        later = (one for one in log.deeds[self._moment] if one.number > saved.number)
-        if not saved.variables <= twin.variables or any(one.at < twin.at for one in later):
-            return None
-        ends = [one for one in self._deeds[other] if one.number > twin.number][:1]
-        if not (ends[0].act in HIDES if ends else other in self._live):
-            return None
-        if version := self._saved.get((other, twin.number)):
-            return version if version > own else None
-        return self._heard if ends and ends[0].at > saved.at else None
+        places = {k: self._place(turn) for k in self._by_log if (turn := self.next_in(k))}
+        first = min(places, key=places.__getitem__)
+        return first if places[first] < places[log] else None
 
-    def _after(self, log: Log, deed: Deed) -> Iterator[Act]:
-        deeds = self._deeds[log]
-        return (deeds[at].act for at in range(bisect.bisect_right(deeds, deed), len(deeds)))
+    def is_news(self, turn: Turn) -> bool:
+        """Whether hearing it gives the subscriber its version, or takes that away."""
+        return self._has(turn.alike, None) == turn.effect.hides != self._has(turn.alike, turn)
 
-    def _fate(self, log: Log, saved: Deed) -> tuple[bool, bool]:
-        """Whether the field has stayed readable, and whether it was superseded."""
-        ends = (act for act in self._after(log, saved) if act not in (Act.WITHDRAW, Act.REINSTATE))
-        lasts = saved is self._deeds[log][-1] and log in self._live
-        return lasts, next(ends, None) == Act.SUPERSEDE
+    def rival_of(self, turn: Turn) -> Turn | None:
+        """Returns another version that the subscriber has, and that had not expired by then."""
+        return next((one for one in self._held(None) if one.alike != turn.alike), None)
 
-    def _places_in(self, log: Log) -> Iterator[Place]:
-        version = self._heard
-        for deed in self._deeds[log]:
-            if (log, deed.number) in self._saved:
-                instead = self._told_in_place_of(log, deed)
-                version = instead or self._saved[log, deed.number]
-                yield Place(version, -math.inf, is_after=bool(instead))
-            elif deed.act == Act.COPY:
-                version = max(version, self._copied_by(log, deed))
-                yield Place(version, self._last_reinstated(deed.at), is_after=True)
-            elif deed.act == Act.REINSTATE:
-                yield Place(version := max(version, _current(self._all, deed.at)), deed.at)
-            else:
-                yield Place(version, deed.at if deed.act == Act.WITHDRAW else math.inf, True)
+    def readers(self, turn: Turn) -> list[Log]:
+        """Returns the logs that can read its version now, its own first."""
+        logs = [one.log for one in self._readable if one.alike == turn.alike]
+        return sorted(logs, key=lambda log: log is not turn.log)
 
-    def _copied_by(self, log: Log, copy: Deed) -> Version:
-        """What supersedes a version does so at every site, which says more than the times."""
-        lasts, is_superseded = self._fate(log, copy)
-        if lasts:
-            left = (one for one in self._all if not one.is_superseded)
-            return max(left, default=Version(math.inf, True))
-        fitting = [one for one in self._all if not (is_superseded and one.lasts)]
-        return _current(fitting or [self._heard], copy.at)
+    def first_holder(self, turn: Turn) -> Log:
+        saves = (one for one in self._turns if one.alike == turn.alike and one.is_heard)
+        return min(saves, key=lambda one: (one.effect.act, one.effect.at), default=turn).log
 
-    def _last_reinstated(self, by: float) -> float:
-        """A copy was made while its version could be read, so no withdrawal since comes first."""
-        deeds = itertools.chain(*self._deeds.values())
-        return max(
-            (d.at for d in deeds if d.act == Act.REINSTATE and d.at <= by), default=-math.inf
+    def is_outdated(self, turn: Turn) -> bool:
+        """Whether it brings a version that is gone, to one who has heard what came of the field."""
+        if self.readers(turn):
+            return False
+        is_late_copy = turn.effect.act == Act.COPY and turn.then is not None
+        ended = (one.effect.hides for one in self._heard(turn.alike, None))
+        return bool(self.rival_of(turn)) or (is_late_copy and any(ended))
+
+    def were_side_by_side(self) -> bool:
+        """Whether a site saved a version while another site had one that then stayed in use."""
+        saves = [turn for turn in self._turns if turn.effect.act == Act.SAVE]
+        return any(
+            first.effect.at <= second.effect.at < self._used_until(first) - AT_ONCE
+            for first in saves
+            for second in saves
+            if first.log is not second.log and not self._are_equal(first, second)
         )
 
+    def is_had(self) -> bool:
+        return any(self._has(alike, None) for alike in {turn.alike for turn in self._turns})
 
-def versions_of(
-    logs: list[Log], moment: Moment, variables: Variables
-) -> Iterator[tuple[Variables, Versions]]:
-    """Groups the fields that have had the same changes."""
-    if not variables:
-        return
-    groups = [variables]
-    changed = {deed.variables for log in logs for deed in log.deeds.get(moment, ())}
-    for own in changed | {log.readable(moment) for log in logs}:
-        if not (variables <= own or variables.isdisjoint(own)):
-            groups = [part for group in groups for part in (group & own, group - own) if part]
-    for field, group in sorted((min(group), group) for group in groups):
-        yield group, Versions(logs, moment, field)
+    def _has(self, alike: VersionName, also: Turn | None) -> bool:
+        """Whether the subscriber has that version, once it has `also` heard one more change."""
+        if not (heard := self._heard(alike, also)):
+            names = (turn.version for turn in self._turns if turn.alike == alike)
+            return any(self._position.has(*name) for name in names if name[:2] not in self._places)
+        last = max(heard, key=lambda turn: turn.stage)
+        return not last.effect.hides or any(one.alike == alike for one in self._held(also))
+
+    def _heard(self, alike: VersionName, also: Turn | None) -> list[Turn]:
+        return [one for one in self._turns if one.alike == alike and (one is also or one.is_heard)]
+
+    def _held(self, also: Turn | None) -> Iterator[Turn]:
+        """Yields what each site was last heard to hold, unless it has expired there.
+
+        An order holds for all sites once it is heard at one. Only live fields are ever hidden.
+        """
+        heard = [turn for turn in self._turns if turn is also or turn.is_heard]
+        orders = {t.version: t for t in sorted(heard, key=lambda t: t.stage) if t.effect.is_ordered}
+        for turn in {turn.log: turn for turn in heard}.values():
+            is_live = turn.then.effect.hides if turn.then else turn in self._readable
+            if is_live and not (turn.effect.hides or orders.get(turn.version, turn).effect.hides):
+                yield turn
+
+    def _place(self, turn: Turn) -> tuple[float, ...]:
+        """What is done to known versions comes first, and a version that can be read comes last."""
+        own = [one for one in self._turns if one.alike == turn.alike]
+        if any(one.is_heard for one in own):
+            return 0, *turn.stage
+        saved_at = min((one.effect.act != Act.SAVE, one.effect.at) for one in own)[1]
+        return 1, bool(self.readers(turn)), saved_at, turn.effect.act != Act.SAVE
+
+    def _used_until(self, save: Turn) -> float:
+        if save.then:
+            return save.then.effect.at if save.then.effect.is_ordered else 0.0
+        return math.inf if save in self._readable else 0.0
+
+    def _are_equal(self, one: Turn, other: Turn) -> bool:
+        return frozenset((one.version, other.version)) in self._equal
+
+    def _join_equal_versions(self, logs: list[Log], field: int) -> None:
+        """Those have the same bytes, or were hidden together, so that they go with one event."""
+        names = {turn.version for turn in self._turns}
+        self._equal = {
+            frozenset((name, other))
+            for name in names
+            for log in logs
+            for other in log.equal_to(name, field)
+        }
+        by_cause: dict[complex, set[VersionName]] = {}
+        for turn in (one for one in self._turns if one.effect.hides and one.effect.cause):
+            by_cause.setdefault(turn.effect.cause, set()).add(turn.version)
+        for group in (*self._equal, *by_cause.values()):
+            self._join(group)
+        for copy in filter(_is_untraced, self._turns):
+            self._join({copy.version, self._original_of(copy).version})
+
+    def _join(self, versions: Iterable[VersionName]) -> None:
+        names = {turn.alike for turn in self._turns if turn.version in versions}
+        for turn in (one for one in self._turns if one.alike in names):
+            turn.alike = min(names)
+
+    def _original_of(self, copy: Turn) -> Turn:
+        """A copy from before format 5 names none. It is of the version that was in use then."""
+
+        def likelihood(turn: Turn) -> tuple[float, ...]:
+            (number, act, _, at, *_), end = turn.effect, turn.last
+            # What supersedes a version hides it at every site.
+            first, last = sorted((end, copy.last), key=lambda one: one.stage)
+            fits = last.stage != SUPERSEDED or first not in self._readable
+            until = end.effect.at if end.effect.hides else math.inf
+            was_in_use = at <= copy.effect.at, copy.effect.at <= until
+            return fits, act == Act.SAVE, *was_in_use, at, until, end in self._readable, number
+
+        saves = (turn for turn in self._turns if turn.effect.version)
+        others = (t for t in saves if t.log != copy.log or t.effect.number <= copy.effect.number)
+        return max(others, key=likelihood)
 
 
-def _current(versions: list[Version], at: float) -> Version:
-    return max((one for one in versions if one.saved_at <= at), default=versions[0])
+def _turns_in(log: Log, moment: Moment, field: int) -> list[Turn]:
+    """A site has one version of a field at a time, so each order is for the one it saved last."""
+    turns = list[Turn]()
+    for effect in (one for one in log.effects.get(moment, ()) if field in one.variables):
+        last, stage = turns[-1] if turns else None, Stage(SAVED)
+        version = effect.version or (last.version if last else (*log.place, effect.number))
+        if effect.act == Act.SUPERSEDE:
+            stage = SUPERSEDED
+        elif effect.is_ordered:
+            stage = effect.cause.real, effect.cause.imag
+        elif not effect.version:  # Before format 5, an order had no name.
+            stage = 0, max(turn.at for turn in (effect, *(t.effect for t in turns))), effect.number
+        turns.append(Turn(log, effect, version, stage, version))
+        if last:
+            last.then = turns[-1]
+    return turns
+
+
+def _is_untraced(turn: Turn) -> bool:
+    return turn.effect.act == Act.COPY and turn.version == (*turn.log.place, turn.effect.number)

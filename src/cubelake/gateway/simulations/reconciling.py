@@ -1,24 +1,31 @@
-"""Finds the keys for which another site saved other bytes while it could not be asked."""
+"""Compares the fields that two sites both saved while they could not ask each other."""
 
 import asyncio
 import contextlib
 import logging
+from collections import defaultdict
 from collections.abc import Collection, Iterator
 
 import numpy as np
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import NoteRivals
+from cubelake.catalog.records import NoteRivals, NoteSameBytes
+from cubelake.catalog.simulations import same_bytes
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.veils import sequences_in
+from cubelake.catalog.view import Saved
 from cubelake.errors import Unavailable
+from cubelake.gateway.following.calls import CompareSteps
+from cubelake.gateway.following.naming import hash_of
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import Key, Run, Span, Tell
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.membership.gateways import Gateways
 from cubelake.model.arrays import Ints, distinct
-from cubelake.model.moments import Moment, Moments
+from cubelake.model.moments import Moment, Moments, ends_of
+from cubelake.simulations.versions import Version
+from cubelake.transport.server import Handlers
 
 log = logging.getLogger(__name__)
 SPANS_A_CALL = 100
@@ -41,6 +48,7 @@ class Reconciler:
         self._reader = reader
         self._comparer = comparer
         self._compared: dict[str, int] = {}  # by site: the entry here up to which steps have been
+        self.handlers: Handlers = {CompareSteps: self._compare_steps}
 
     async def look_for_rivals(self) -> None:
         for name in self._others():
@@ -56,6 +64,16 @@ class Reconciler:
             with contextlib.suppress(Unavailable):
                 if name in self._others():
                     await self._recheck(default_name, name, Moments.unpack(packed))
+
+    async def _compare_steps(self, call: CompareSteps, body: memoryview) -> None:
+        """A subscriber is waiting for these, so they do not wait for their turn."""
+        moments = Moments.unpack(call.moments)
+        streams = (await self._catalog.sync()).streams_in(call.source)
+        for stream in list(streams.reaching(*ends_of(call.moments))):
+            steps = stream.readable(None, stream.steps_at(moments))
+            for default_name in stream.default_names if len(steps) else ():
+                span = Span(self._run(default_name), *_ends(stream, steps))
+                await self._differing(call.site, span, stream, steps)
 
     def _run(self, default_name: str) -> Run:
         return Run(default_name, None, self._catalog.view.project_by_keys(default_name) or "")
@@ -111,11 +129,27 @@ class Reconciler:
                 view = await self._catalog.sync()
                 own = {place: saved for place in theirs if (saved := view.locate(*keys[place]))}
                 digests = await self._reader.digests([saved.address for saved in own.values()])
+            equal = list[tuple[Saved, int, Version]]()
             for place, digest in zip(own, digests, strict=True):
                 if digest != theirs[place] if digest and theirs[place] else or_lost:
                     found.add(keys[place][1])
+                elif digest and theirs[place] and place in compared.versions:
+                    equal.append((own[place], keys[place][0], compared.versions[place]))
+            await self._note_same_bytes(equal)
             await asyncio.sleep(REST)
         return found
+
+    async def _note_same_bytes(self, equal: list[tuple[Saved, int, Version]]) -> None:
+        """Takes fields of this site, each with its variable and another site's version."""
+        view, pairs = self._catalog.view, defaultdict[str, list[same_bytes.Pair]](list)
+        for saved, variable, theirs in equal if view.format >= 5 else ():
+            own = saved.stream.version(variable, saved.sequence)
+            if own != theirs and not (own.origin.untraced or theirs.origin.untraced):
+                pairs[saved.stream.source].append((hash_of(view.variable(variable)), own, theirs))
+        for name, some in pairs.items():
+            found, row = same_bytes.grouped(some), view.simulation(name)
+            if row and same_bytes.joined(row.same_bytes, found) != row.same_bytes:
+                await self._catalog.propose(NoteSameBytes(name, found))
 
 
 async def note_rivals(

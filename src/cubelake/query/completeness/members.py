@@ -18,6 +18,7 @@ from cubelake.model.ensembles import type_of_members
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.protocol.api import LastKnownVariable
 from cubelake.query.match.candidates import RowCodes
+from cubelake.query.match.index import VariableIndex
 from cubelake.query.match.table import Column, SeriesTable, Stock, combine, encode, like_groups
 from cubelake.query.match.timelines import Timelines
 from cubelake.query.parse.spelling import DAY
@@ -134,11 +135,15 @@ def holes(request: Request, table: SeriesTable, timelines: Timelines) -> list[La
         bool(timelines.schedule((stock.cadence,)).declared) for stock in table.stocks.values
     ]
     ragged[families[np.array(declared)[table.stocks.codes]]] = True
-    return [
+    found = [
         hole
         for family in np.flatnonzero(ragged)
         for hole in _holes_in(request, table, np.flatnonzero(families == family), names, timelines)
     ]
+    if request.only:
+        (index := VariableIndex()).add_all({at: one.variable for at, one in enumerate(found)})
+        return [found[at] for at in index.match(Request(only=request.only))]
+    return found
 
 
 def _holes_in(

@@ -79,7 +79,7 @@ def whole_runs(request: Request, *, listing: bool) -> Request | None:
     if not (listing or is_open or (request.valid and not request.valid.is_closed)):
         return None
     keys = {name: values for name, values in request.keys.items() if name not in WITHIN_A_RUN}
-    return replace(request, keys=keys, parts=Request().parts, exact=False)
+    return replace(request, keys=keys, parts=Request().parts, exact=False, only=())
 
 
 def told(request: Request, held: Iterable[Held]) -> list[tuple]:

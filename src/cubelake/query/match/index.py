@@ -9,6 +9,7 @@ from typing import TypeVar
 from cubelake.model.field import FROM_START, GRID_FILE_KEY, SOFT_KEYS, Variable
 from cubelake.query.parse.spelling import canonical_key, fold
 from cubelake.query.request import Request
+from cubelake.query.selection import KeyValues
 
 T = TypeVar("T")
 KEY_NAMES = "*"  # in alternatives: the keys that the site does have
@@ -81,7 +82,19 @@ class VariableIndex:
         for name, stored in self._postings.items() if request.exact else ():
             if name not in request.keys and name not in SOFT_KEYS:
                 found -= set().union(*(found & ids for ids in stored.values()))
-        return sorted(found)
+        return sorted(self._fitting(found, request.only) if request.only else found)
+
+    def _fitting(self, found: set[int], alternatives: Sequence[dict[str, KeyValues]]) -> set[int]:
+        names, fitting = {name for keys in alternatives for name in keys}, set[int]()
+        lacking = {
+            n: found.difference(*self._postings[n].values()) for n in names & {*self._postings}
+        }
+        for keys in alternatives:
+            asked = (name for name in keys if not keys[name].every)
+            sets = [set().union(*self._clause(Request(keys), name)) for name in asked]
+            sets += [found, *(ids for name, ids in lacking.items() if name not in keys)]
+            fitting |= set.intersection(*sorted(sets, key=len))
+        return fitting
 
     def values_of(self, name: str) -> tuple[str, ...]:
         return tuple(self._postings.get(name, ()))

@@ -24,6 +24,7 @@ from cubelake.query.parse.lists import (
     split_periods,
 )
 from cubelake.query.parse.native import plain_times, plain_value
+from cubelake.query.parse.only import only_without, read_only
 from cubelake.query.parse.reduce import read_stages, reduction_of, regions_by
 from cubelake.query.parse.spelling import A_POINT, bad_value, canonical_key, shorten, timespan_text
 from cubelake.query.parse.text import read_structure, read_text
@@ -86,8 +87,12 @@ def _take_options(given: dict[str, Any], request: Request, today: date | None) -
 
 
 def _take_variable_keys(given: dict[str, Any], request: Request) -> None:
-    """Takes `join`, and every key that is left except those of time."""
+    """Takes `join`, `only`, and every key that is left except those of time."""
     join = given.pop("join", None)
+    if "only" in given:
+        request.only = read_only(given.pop("only"))
+        given |= {name: ALL for keys in request.only for name in keys if name not in given}
+        check_limit(len(given), limits.MAX_KEYS, "keys")
     combinations = 1
     for key in [key for key in given if key not in TIME_AXES]:
         request.keys[key] = values = read_values(key, given.pop(key))
@@ -189,7 +194,11 @@ def _take_feature(given: dict[str, Any], by: str | None) -> Feature | None:
     )
     for name, value in implied.items():
         key = canonical_key(name)
-        if key in given:
+        if "only" in given and any(key in keys for keys in read_only(given["only"])):
+            # An event's key lists all the levels of its step, and the feature chooses among them.
+            if only := only_without(given.pop("only"), [key]):
+                given["only"] = only
+        elif key in given:
             raise BadRequest(f"{key} is given both in the request and in the feature: give it once")
         given[key] = value
     return feature

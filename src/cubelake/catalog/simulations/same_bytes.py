@@ -1,0 +1,42 @@
+"""Versions that two sites saved unseen by each other, and that turned out to have the same bytes.
+
+Subscribers hear of only one of them. The note outlasts both, which can then no longer be compared.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from msgspec.structs import replace
+
+from cubelake.catalog.records import NoteSameBytes, SameBytes
+from cubelake.catalog.state.indexed import State
+from cubelake.model.moments import Moments
+from cubelake.simulations.versions import Version
+
+Pair = tuple[int, Version, Version]  # a variable's hash, the version here, and the other
+
+
+def grouped(pairs: Iterable[Pair]) -> tuple[SameBytes, ...]:
+    steps = defaultdict[tuple[Version, Version], set[int]](set)
+    for variable, own, other in pairs:
+        steps[own, other].add(variable)
+    return joined(
+        SameBytes(frozenset(variables), own[:2], other[:2], Moments.of([(number, theirs)]).pack())
+        for ((own, number), (other, theirs)), variables in steps.items()
+    )
+
+
+def joined(*groups: Iterable[SameBytes]) -> tuple[SameBytes, ...]:
+    """Returns one note for each set of variables and pair of logs."""
+    numbers = defaultdict[SameBytes, set[tuple[int, int]]](set)
+    for one in (one for group in groups for one in group):
+        numbers[replace(one, numbers=b"")].update(Moments.unpack(one.numbers).pairs())
+    return tuple(
+        replace(one, numbers=Moments.of(sorted(own)).pack()) for one, own in numbers.items()
+    )
+
+
+def note(state: State, record: NoteSameBytes) -> None:
+    if row := state.tables.simulations.get(record.name):
+        known = joined(row.same_bytes, record.found)
+        state.put_simulation(record.name, replace(row, same_bytes=known))
