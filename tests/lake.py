@@ -29,6 +29,16 @@ class Simulation:
         dates = [f"{when(day):%Y%m%d}" for day in days]
         return {"expver": self.expver, "param": list(params), "date": dates, **more}
 
+    def restart(self, lake, day, attempt, site=None, **keys):
+        """From that day on."""
+        selector = {"expver": self.expver, "date": f"{when(day):%Y%m%d}/to/..", **keys}
+        return lake.restart(selector, attempt, site=site)
+
+    def rerun(self, lake, days, attempt, site=None, **terms):
+        """Restarts the run from the first of these days, and saves them."""
+        self.restart(lake, days[0], attempt, site)
+        return lake.ingest(self.steps(days), site, attempt=attempt, **terms)
+
     def check(self, result, days, params=PARAMS):
         """That the result is exactly these fields, bit for bit."""
         assert sorted(series.name for series in result.series()) == sorted(params)

@@ -318,7 +318,7 @@ def test_a_download_is_what_is_plotted_while_a_simulation_grows(page, cluster):
     before = pandas.read_csv(download(page, "CSV").path())
     assert len(before) == 3
     rerun = gribs.message({"dataDate": 20300103}, grid="global_ll", mars=False, seed=1)
-    lake.ingest(rerun, supersede=True)
+    lake.ingest(rerun, attempt=1)
     assert pandas.read_csv(download(page, "CSV").path()).equals(before)
 
 

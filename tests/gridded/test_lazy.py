@@ -228,7 +228,7 @@ def test_a_view_stays_on_its_snapshot(lake):
 
     lake.ingest(fields(1, range(3)))
     before, earlier = views()
-    lake.ingest(fields(2, range(3)), supersede=True)
+    lake.ingest(fields(2, range(3)), attempt=1)
     after, later = views()
     old, new = (np.array(list(map(grib.decode, fields(seed, range(3))))) for seed in (1, 2))
     assert np.array_equal(after.msl - before.msl, new - old) and (new != old).any()

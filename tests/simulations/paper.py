@@ -7,14 +7,18 @@ from cubelake.catalog.view import View
 from cubelake.gateway.simulations import selecting
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.simulations.comparing import Elsewhere
+from cubelake.gateway.simulations.restart_ranges import facts_for, read_selector
 from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.committing.replacing import Replacer
 from cubelake.gateway.writing.committing.steps import appends_for, number_steps
-from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, by_run
+from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField
 from cubelake.model.field import GridSpec, Variable
-from cubelake.model.moments import DAY, time_key
+from cubelake.model.moments import DAY, Moments, time_key
 from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.query import parse_request
+from cubelake.simulations import attempts
+from cubelake.simulations.attempts import claims_in
+from cubelake.simulations.ranking import Ranking
 from cubelake.simulations.record import RunName, RunRecord, Withdrawal, news_since
 
 NAME = "0001"
@@ -43,31 +47,69 @@ class Site:
         self.state.index += 1
         return apply(self.state, record)
 
-    def save(self, day, now, *, restart=False, behind=False, members=(0, 1), owner="", **terms):
-        """As a writer would that learns nothing from other sites. Returns its attempt."""
+    def save(
+        self,
+        day,
+        now,
+        *,
+        restart=False,
+        behind=False,
+        members=(0, 1),
+        owner="",
+        unchanged=(),
+        **terms,
+    ):
+        """As a writer would that learns nothing from other sites. Returns its attempt.
+
+        If it gives none, a restart is numbered by the time, and its range keeps that number.
+        """
         silent = [] if terms.pop("sees_others", False) else ["elsewhere"]
-        older = silent if terms.pop("beside_older", False) else []
-        now, terms, view = now + self.skew, Terms(supersede=restart, **terms), self.view
-        volume = self.apply(records.Open(["n"], "g", 0))
+        older = ["elsewhere"] if terms.pop("beside_older", False) else []
+        if restart:
+            highest = attempts.highest_of_run(claims_in(self.record.claims), None).number
+            terms.setdefault("attempt", max(highest + 1, round(1000 * (now + self.skew))))
+            self.restart(day, now, terms["attempt"], members, owner)
+        terms = Terms(**{"attempt": self._restarted_as(day, members)} | terms)
+        now, view, volume = now + self.skew, self.view, self.apply(records.Open(["n"], "g", 0))
         fields = [UploadedField(n, NAME, (day * DAY, 0), (volume, n, 0), 1, None) for n in members]
-        sorting, others = Sorting(), Elsewhere(silent=silent, perhaps_older={*older})
+        sorting, others = Sorting(), Elsewhere(silent=silent, not_upgraded=older)
         for one in fields:
-            (sorting.differing if view.locate(*one.key) else sorting.new).append(one)
-        if restart:  # A restart has other bytes for a step that is saved somewhere.
-            others.latest = {
-                (run, n): (day * DAY, 0) for run in by_run(view, fields) for n in members
-            }
+            if (saved := view.locate(*one.key)) and one.variable in unchanged:
+                sorting.replayed.append((one, saved))
+            else:
+                (sorting.differing if saved else sorting.new).append(one)
         owners = Owners({NAME: records.Owner(owner)}, {NAME: owner}) if owner else Owners()
         runs = owners.by_run(view, fields)
         found = Replacer(view, terms, sorting, others, {}, self.name, now).decide(runs)
-        appends = appends_for(number_steps(view, fields, terms, found.keys), 1e9)
+        fields = [one for one in fields if one in sorting.new + sorting.differing]
+        steps = number_steps(view, fields, terms, found.keys | found.first_of_attempt)
+        appends = appends_for(steps, 1e9)
         commit = records.Commit(appends, [], {volume: len(fields)}, at=now, behind=behind)
         commit.facts, commit.records_seen = found.facts, [(RUN, view.record_changed(RUN))]
         commit.unchecked = bool(silent) and view.format >= 4
         commit.ownership = owners.for_commit({(one.stream, 0): fields for one in appends}, {})
         assert self.apply(commit)
         self.apply(records.Close([volume]))
-        return found.attempt
+        return terms.attempt or 0
+
+    def restart(self, day, now, attempt, members=(0, 1), owner=""):
+        """From that day on. Before format 5, `supersede` made such a claim."""
+        variables, run = [*map(self.view.variable, members)], RunName(NAME, owner)
+        numbers = sorted({one.key["number"] for one in variables if "number" in one.key})
+        selector = {"expver": NAME, "date": f"{date(day)}/to/..", "number": numbers or "all"}
+        facts = facts_for(self.view.record(run), read_selector(selector), attempt, None)
+        if self.view.format < 5:
+            claims = claims_in(facts.claims).copy()
+            claims["scope"], claims["first"] = 0, day * DAY
+            claims["last"] = complex(*attempts.end_of(None))
+            facts = RunRecord(run, claims=claims.tobytes())
+        self.apply(records.AddFacts(facts, self.name, now + self.skew, urgent=True))
+
+    def _restarted_as(self, day, members):
+        claims = claims_in(self.record.claims)
+        ranking = Ranking(claims, self.record.scopes, Moments.of([(day * DAY, 0)]))
+        ranks = (ranking.of_restarts(self.view.variable(member)).item() for member in members)
+        return max(int(rank.real) for rank in ranks) or None
 
     def order(self, purpose, days, now, /, **keys):
         """Returns the order that a caller would give who looked at this site now."""

@@ -9,6 +9,8 @@ import pytest
 from cubelake.catalog.records import Learn, StagePart
 from cubelake.catalog.state.indexed import State
 from cubelake.errors import Conflict
+from cubelake.model.field import Variable
+from cubelake.simulations.attempts import claims_in
 from cubelake.simulations.record import RunName, RunRecord
 from tests.simulations.paper import NAME, RUN, Site
 
@@ -25,11 +27,13 @@ def test_every_site_ends_with_only_the_highest_attempt_of_each_step_and_member(s
         if dice.random() < 0.3:
             site.hear(dice.choice(sites), dice.choice([1, None]))
             continue
+        taken = DAYS[day - 1 :] if restart else []
         with contextlib.suppress(Conflict):
             site.save(day, now, attempt=attempt, restart=restart, members=members)
             saved |= {(site, day, member): attempt for member in members}
-            for step in itertools.product(DAYS[day - 1 :] if restart else [day], members):
-                highest[step] = max(highest[step], attempt)
+            taken = taken or [day]
+        for step in itertools.product(taken, members):
+            highest[step] = max(highest[step], attempt)
     for site, other in itertools.product(sites, sites):
         site.hear(other)
     assert sites[0].record == sites[1].record == sites[2].record
@@ -39,16 +43,37 @@ def test_every_site_ends_with_only_the_highest_attempt_of_each_step_and_member(s
         assert State(1, site.state.index, site.state.pack()).tables.runs == site.state.tables.runs
 
 
-def test_of_two_attempts_that_opened_on_both_sides_of_a_cut_the_later_wins():
+def test_of_two_restarts_on_both_sides_of_a_cut_the_higher_wins_whenever_it_was_made():
     orca, lynx = Site("orca"), Site("lynx")
-    assert [orca.save(1, now, restart=True) for now in (1, 2, 3)] == [1, 2, 3]
-    assert lynx.save(1, 4, restart=True) == 1
+    orca.save(1, 1, attempt=3, restart=True)
+    lynx.save(1, 4, attempt=2, restart=True)
     orca.hear(lynx)
     lynx.hear(orca)
-    assert lynx.holds(1) and not orca.holds(1)
-    assert orca.save(1, 5, restart=True) == 4
-    with pytest.raises(Conflict, match="belongs to attempt 4"):
-        orca.save(2, 6, attempt=3)
+    assert orca.holds(1) and not lynx.holds(1)
+    with pytest.raises(Conflict, match="belongs to attempt 3"):
+        lynx.save(2, 6, attempt=2)
+
+
+@pytest.mark.parametrize("changes", [False, True])
+def test_a_replay_behind_a_cut_hides_only_bytes_that_a_lower_attempt_changed(changes):
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    for site in sites:
+        site.save(1, 1, attempt=1)
+    orca.save(1, 2, attempt=2, unchanged=() if changes else MEMBERS)
+    lynx.save(1, 3, attempt=3, unchanged=MEMBERS)
+    orca.hear(lynx)
+    lynx.hear(orca)
+    assert lynx.holds(1) and bool(orca.holds(1)) != changes
+
+
+@pytest.mark.parametrize("attempt", [1, None])
+def test_a_job_with_variables_of_three_spacings_keeps_a_few_claims(attempt):
+    variables = [Variable({"expver": NAME, "param": n, "gridspec": "g"}, ("date",)) for n in "123"]
+    (site := Site("orca", variables=variables)).save(0, 0, members=[0, 1, 2], attempt=1)
+    for day in range(1, 120):
+        due = [number for number, spacing in enumerate([1, 6, 24]) if day % spacing == 0]
+        site.save(day, day, members=due, attempt=attempt)
+    assert len(claims_in(site.record.claims)) == 4
 
 
 def test_an_order_that_comes_late_spares_what_was_saved_or_reinstated_since():

@@ -6,8 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from cubelake.catalog.frozen.migration import records_of
-from cubelake.catalog.records import Learn, NoteRivals, Open, Restart, Upgrade
+from cubelake.catalog.records import NoteRivals, Open
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.gateway.coordinator import agreement, answer
@@ -22,32 +21,26 @@ from cubelake.gateway.following.lookout import Lookout
 from cubelake.gateway.following.position import Position
 from cubelake.gateway.reading.calls import ResultHistory, RunHistory
 from cubelake.gateway.simulations.calls import (
-    Compare,
     Compared,
-    Held,
-    ListRestarts,
     Place,
     Run,
-    Surveyed,
+    Span,
 )
-from cubelake.gateway.simulations.comparing import Comparer, Elsewhere
+from cubelake.gateway.simulations.comparing import Elsewhere
+from cubelake.gateway.simulations.occupants import occupants_of
 from cubelake.gateway.simulations.reconciling import Reconciler
 from cubelake.gateway.simulations.reinstating import VersionChooser
 from cubelake.gateway.simulations.spreading import Spreader
-from cubelake.gateway.writing.committing.claiming import RunUpload
 from cubelake.gateway.writing.committing.commit import Committer, Order
 from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.committing.parts import Parts
 from cubelake.gateway.writing.committing.replacing import Replacer
-from cubelake.gateway.writing.committing.restarting import Likeness, Restarter
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField
 from cubelake.model.moments import DAY, Moments
 from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.query import parse_request
 from cubelake.simulations.attempts import member_of
 from tests.simulations.paper import NAME, RUN, VARIABLES, Site, date
-
-UNHEARD = SimpleNamespace(last_known=lambda *_: asyncio.sleep(0, []))  # as a site's summaries
 
 
 class Catalog:
@@ -162,29 +155,7 @@ def test_a_part_that_is_sent_again_forms_no_step_alone_if_its_step_goes_meanwhil
     assert [step.status for step in receipt.steps] == ["pending"] and not orca.holds(1)
 
 
-def test_a_restart_opens_an_attempt_though_the_runs_site_answers_only_in_part():
-    orca, lynx = Site("orca"), Site("lynx")
-    for day in 1, 2, 3:
-        orca.save(day, day, restart=day == 1)
-    lynx.hear(orca)
-
-    async def ask(site, call, work=0.0):
-        if isinstance(call, Compare):
-            raise Unavailable("its nodes are silent")
-        return Surveyed([Held(True, True, (3 * DAY, 0))], [])
-
-    gateways = SimpleNamespace(site="lynx", by_site={"orca": []})
-    comparer = Comparer(
-        Catalog(lynx), gateways, SimpleNamespace(others=["orca"], ask=ask), 0, 0, UNHEARD
-    )
-    run, field = Run(NAME, None, ""), UploadedField(0, NAME, (2 * DAY, 0), (1, 0, 0), 1, None)
-    others = asyncio.run(comparer.look_elsewhere({run: [field.key]}, True, False))
-    upload = RunUpload(lynx.view, run, [field])
-    restarter = Restarter(lynx.view, upload, Terms(supersede=True), others, Likeness({}, {}, {}))
-    assert [one.attempt.number for one in restarter.choose(None, 9.0)] == [2]
-
-
-def test_answers_wait_for_a_claim_only_if_another_attempt_may_be_at_its_member():
+def test_answers_wait_for_a_claim_only_if_its_attempt_is_new():
     sites = orca, lynx = Site("orca"), Site("lynx")
     days = iter(range(1, 10))
 
@@ -196,39 +167,17 @@ def test_answers_wait_for_a_claim_only_if_another_attempt_may_be_at_its_member()
 
     assert is_urgent(orca, 0) and is_urgent(lynx, 1)  # Both attempts are new.
     assert not is_urgent(orca, 0) and not is_urgent(lynx, 1)
-    assert is_urgent(lynx, 0) and is_urgent(orca, 0)
 
 
 @pytest.mark.parametrize("theirs", [0, 1])
 def test_answers_wait_for_a_claim_only_if_another_site_has_that_members_steps(theirs):
     (orca := Site("orca")).save(1, 1, members=[0], attempt=1)
     run, field = Run(NAME, None), UploadedField(0, NAME, (2 * DAY, 0), None, 1, None)
-    steps = {member_of(VARIABLES[theirs]): Moments.of([field.moment]).pack()}
-    others = Elsewhere(overlapping={run}, steps={run: [steps]})
+    (lynx := Site("lynx")).save(2, 1, members=[theirs])
+    span, members = Span(run, field.moment, field.moment), {member_of(VARIABLES[0])}
+    others = Elsewhere(occupants={run: occupants_of(lynx.view, span, members, [field.key])})
     replacer = Replacer(orca.view, Terms(attempt=1), Sorting(), others, {}, "orca", 2)
     assert [one.urgent for one in replacer.decide({run: [field]}).facts] == [theirs == 0]
-
-
-@pytest.mark.parametrize("version", [2, 4])
-def test_a_site_hears_of_all_restarts_of_one_that_has_not_been_upgraded(version):
-    lynx = Site("lynx")
-    lynx.state.tables.format = version
-    restarts = [Restart(NAME, None, None, (day * DAY, 0), "orca", day, day) for day in (1, 2)]
-
-    async def ask(site, call, work=0.0):
-        if isinstance(call, ListRestarts):
-            return 1, restarts
-        return Surveyed([Held(True, False, None)], restarts[version // 4 :])
-
-    catalog, gateways = Catalog(lynx), SimpleNamespace(site="lynx", by_site={"orca": []})
-    catalog.format = version
-    comparer = Comparer(catalog, gateways, SimpleNamespace(others=["orca"], ask=ask), 0, 0, UNHEARD)
-    asyncio.run(comparer.look_elsewhere({Run(NAME, None): [(0, (3 * DAY, 0))]}, False, False))
-    lynx.apply(Upgrade(4))
-    assert lynx.record.claims == records_of(restarts)[RUN].claims
-    lynx.save(3, 9)
-    lynx.apply(Learn(records_of(restarts)[RUN]))
-    assert lynx.holds(3)
 
 
 def test_a_site_that_dies_before_it_has_passed_on_its_news_is_the_one_left_out(monkeypatch):

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from cubelake.catalog.records import Open
-from cubelake.errors import Conflict
+from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.simulations.comparing import Comparer
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.writing.committing.commit import Committer, Order
@@ -17,7 +17,7 @@ from tests.simulations.paper import NAME, Site
 from tests.simulations.test_between_sites import Catalog, Reader
 
 STEP = 20
-LONG_AFTER = 2000.0  # so that neither job is taken to be running still
+LONG_AFTER = 2000.0
 
 
 class Gateway:
@@ -34,7 +34,7 @@ class Gateway:
         )
         links = SimpleNamespace(site=site.name, by_site={other: []})
         spreader = Spreader(catalog, nodes, links, asker)
-        comparer = Comparer(catalog, links, asker, spreader, reader, None)
+        comparer = Comparer(catalog, links, asker, spreader, reader)
         self.handlers = comparer.handlers | spreader.handlers
         self._committer = Committer(catalog, nodes, reader, comparer, spreader, None, None)
 
@@ -54,6 +54,8 @@ class Gateway:
             await self._committer.commit(Order([field], Terms(attempt=attempt), Owners(), 1e9))
         except Conflict as refusal:
             assert attempt == 1 and "belongs to attempt 2" in str(refusal)
+        except Unavailable as refusal:
+            assert attempt == 2 and "until every site is upgraded" in str(refusal)
 
 
 async def race(sites, asks_first, commits_first):
@@ -68,12 +70,7 @@ async def race(sites, asks_first, commits_first):
             await saves[name]
 
 
-BEFORE_FORMAT_4 = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="both are readable until their records meet"
-)
-
-
-@pytest.mark.parametrize("version", [4, pytest.param(3, marks=BEFORE_FORMAT_4)])
+@pytest.mark.parametrize("version", [4, 5])
 @pytest.mark.parametrize("asks_first", ["orca", "lynx"])
 @pytest.mark.parametrize("commits_first", ["orca", "lynx"])
 def test_two_slow_attempts_that_save_one_step_at_once_are_never_read_together(
@@ -86,4 +83,5 @@ def test_two_slow_attempts_that_save_one_step_at_once_are_never_read_together(
         lynx.save(10 + day, 100.5 + day, attempt=2, sees_others=True)
         orca.hear(lynx)
     asyncio.run(race({"orca": orca, "lynx": lynx}, asks_first, commits_first))
-    assert lynx.holds(STEP) and not orca.holds(STEP)
+    assert bool(lynx.holds(STEP)) != bool(orca.holds(STEP))
+    assert lynx.holds(STEP) or version == 4  # During an upgrade, no saved step is replaced.

@@ -44,8 +44,9 @@ def any_facts(dice, record, site, now, ranks):
         )
     known = claims_in(record.claims)
     if kind == "o":
-        attempt, taken = attempts.following(known, None, now, 7), range(first, DAYS)
-        claims = attempts.claim_onwards(attempt, member, (first * DAY, 0), None)
+        number, taken = attempts.highest_of_run(known, None).number + 1, range(first, DAYS)
+        attempt = attempts.numbered(known, None, number)
+        claims = attempts.claim_range(attempt, member, first * DAY, DAYS * DAY, 7)
     else:
         attempt = attempts.numbered(known, None, dice.randint(1, 3))
         taken = sorted(dice.sample(range(DAYS), dice.choice([1, 1, 4])))

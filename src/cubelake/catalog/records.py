@@ -13,6 +13,7 @@ from cubelake.membership.clocks import ClockNote
 from cubelake.membership.editions import Edition
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
+from cubelake.model.slices import Address
 from cubelake.node.calls import ShardInfo
 from cubelake.security.tokens import Identity
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord
@@ -339,6 +340,7 @@ class Commit(Record):
     asked: tuple[int, list[Reach]] | None = None
     unchecked: bool = False  # whether a site could not be asked what it has withdrawn of its keys
     heirs: list[Heir] = []
+    unneeded: list[Address] = []  # of staged fields whose very bytes were saved already
 
 
 class Withdraw(Record):

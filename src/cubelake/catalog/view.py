@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.frozen import migration
-from cubelake.catalog.records import MoveCursor, NoteRepeat, NoteRivals, Owner, Reach, Restart
+from cubelake.catalog.records import MoveCursor, NoteRivals, Owner, Reach, Restart
 from cubelake.catalog.rules import filling, forgetting, scheduling
 from cubelake.catalog.simulations import (
     changes,
@@ -48,7 +48,7 @@ from cubelake.query import Request
 from cubelake.security import tokens
 from cubelake.security.tokens import Projects, is_member
 from cubelake.simulations import doubt
-from cubelake.simulations.attempts import Times
+from cubelake.simulations.attempts import claims_in
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
 
 CHANGES_KEPT = 1_000_000  # of the logs that subscribers merge, at about 100 bytes each
@@ -188,12 +188,12 @@ class View(StorageView):
     ) -> list[FieldSelection]:
         return recording.hidden_by(self._state, facts, spared)
 
-    def steps_with_fields(self, default_name: str, first: Moment, last: Moment) -> dict[int, Times]:
-        return overtaking.steps_with_fields(self._state, default_name, first, last)
+    def out_of_reach(self, facts: RunRecord) -> list[FieldSelection]:
+        before, new = self.record(facts.run), claims_in(facts.claims)
+        return overtaking.out_of_reach(self._state, before, new, facts.scopes)
 
-    def sent_by(self, job: int) -> tuple[FieldSelection, ...]:
-        """The fields that a job has sent with `supersede` before it opened an attempt."""
-        return self._tables.sent.get(job, ())
+    def variables_of_run(self, stream: Stream, default_name: str) -> list[int]:
+        return overtaking.variables_of_run(self._state, stream, default_name)
 
     def readable_among(self, selections: list[FieldSelection]) -> list[FieldSelection]:
         return [
@@ -501,10 +501,6 @@ class View(StorageView):
 
     def inquirers(self, since: int, reaches: list[Reach]) -> set[str]:
         return elsewhere.inquirers(self._tables, since, reaches)
-
-    @property
-    def repeats(self) -> Sequence[NoteRepeat]:
-        return self._tables.repeats
 
     def waiting_sites(self, now: float, reaches: list[Reach]) -> dict[str, float]:
         return elsewhere.waiting_sites(self._tables, now, reaches)

@@ -25,6 +25,7 @@ COMMANDS = {
     "extend": "data.ingest:extend",
     "copy": "data.copy:copy",
     "withdraw": "data.withdraw:withdraw",
+    "restart": "data.ingest:restart",
     "reinstate": "data.withdraw:reinstate",
     "declare": "data.declare:declare",
     "publish": "data.projects:publish",

@@ -29,12 +29,19 @@ from cubelake.client.result import Result
 from cubelake.client.results.regions import SentQuery
 from cubelake.client.write.affinity import Affinity
 from cubelake.client.write.copying import copy
-from cubelake.client.write.options import Expiry, WriteOptions, as_texts, expiry_text
+from cubelake.client.write.options import (
+    Expiry,
+    WriteOptions,
+    as_texts,
+    attempt_number,
+    expiry_text,
+)
 from cubelake.client.write.sealing import seal_sites
 from cubelake.client.write.step import Step
 from cubelake.errors import BadRequest, Conflict
 from cubelake.host.extras import naming_extras
 from cubelake.protocol.api import (
+    NO_SUPERSEDE,
     Copied,
     CopyOrder,
     Cost,
@@ -48,6 +55,8 @@ from cubelake.protocol.api import (
     Receipt,
     Reinstated,
     Reinstatement,
+    Restarted,
+    RestartOrder,
     Withdrawal,
     Withdrawn,
 )
@@ -264,15 +273,17 @@ class Lake:
         """Save files, folders or bytes, or an iterable of them. Returns once all are saved.
 
         `grid` is a grid file, as for `add_grid`. It replaces another only once all are saved.
-        A higher `attempt` replaces the steps that it writes, `supersede` also hides all later ones,
-        and `replace` corrects only these fields. `dry_run` says what would be hidden, and saves
-        nothing. With `part` and `of`, each step waits for the other parts. `schedule` says at which
-        times these variables are written.
+        A higher `attempt` replaces the whole steps that it brings, and `replace` corrects only
+        these fields. `dry_run` says what would be hidden, and saves nothing. With `part` and `of`,
+        each step waits for the other parts. `schedule` says at which times these variables are
+        written. `supersede` is refused: call `restart`.
         Only the members of a `project` see it, until it is published.
         """
         from cubelake.client.write.ingest import ingest
         from cubelake.client.write.sources import rereadable
 
+        if supersede:
+            raise BadRequest(NO_SUPERSEDE)
         replacement = None
         if grid is not None and not dry_run:
             paths_or_bytes = rereadable(paths_or_bytes)
@@ -292,7 +303,6 @@ class Lake:
             of=of,
             schedule=schedule,
             attempt=attempt,
-            supersede=supersede,
             replace=replace,
             dry_run=dry_run,
         )
@@ -331,6 +341,8 @@ class Lake:
         project: str | None = None,
     ) -> Step:
         """A step to `put` messages in. It commits on a clean exit from `with`, and only then."""
+        if supersede:
+            raise BadRequest(NO_SUPERSEDE)
         options = WriteOptions(
             site=self._gateways.site_named(site),
             stream=stream,
@@ -341,7 +353,6 @@ class Lake:
             of=of,
             schedule=schedule,
             attempt=attempt,
-            supersede=supersede,
         )
         site, path = options.site, options.target("step")
         if stream or part is not None:
@@ -349,6 +360,25 @@ class Lake:
         else:  # only the gateway will know the stream's name
             turn = self._own_turn
         return Step(self._gateways, site, path, self._affinity(site, turn))
+
+    def restart(
+        self,
+        selector: Mapping[str, Any] | str,
+        attempt: int,
+        *,
+        site: str | None = None,
+        dry_run: bool = False,
+    ) -> Restarted:
+        """Hide what lower attempts have saved in a range of a run, and keep them out of it.
+
+        The selector names the run, members and times, such as `date=20300108/to/..`. It acts at
+        every site, and `site` takes the order. `dry_run` only says what would be hidden.
+        """
+        site, named = self._gateways.site_named(site), self._as_name(selector) or jsonable(selector)
+        order = RestartOrder(named, attempt_number(attempt), dry_run)
+        return self._gateways.json(
+            Restarted, "POST", target("/v1/restarts", site=site), order, site
+        )
 
     def extend(
         self,

@@ -38,6 +38,7 @@ from cubelake.gateway.simulations.owning import Registry
 from cubelake.gateway.simulations.publishing import Publisher
 from cubelake.gateway.simulations.reconciling import Reconciler
 from cubelake.gateway.simulations.reinstating import VersionChooser
+from cubelake.gateway.simulations.restarting import Restarter
 from cubelake.gateway.simulations.schedules import Declarer
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.storage import open_storage
@@ -117,11 +118,12 @@ class Gateway:
         # Writes.
         asker = Asker(routes, settings)
         self.spreader = spreader = Spreader(catalog, nodes, gateways, asker)
-        comparer = Comparer(catalog, gateways, asker, spreader, reader, summaries)
+        comparer = Comparer(catalog, gateways, asker, spreader, reader)
         self.registry = registry = Registry(catalog, gateways, asker, spreader)
         versions = VersionChooser(catalog, asker, reader, nodes.site)
         self.amender = Amender(catalog, nodes, routes, spreader, versions, settings)
         self.publisher = Publisher(catalog, routes, spreader)
+        self.restarter = Restarter(catalog, nodes, asker, spreader)
         self.declarer = Declarer(catalog, nodes, routes, spreader)
         volumes = Volumes(catalog, nodes, gateways, settings)
         restorer = Restorer(catalog, nodes, locator, volumes)
@@ -170,6 +172,7 @@ class Gateway:
             self._reconciler,
             registry,
             versions,
+            self.restarter,
             LostFields(catalog, reader),
             outlaster,
             grid_files,

@@ -6,15 +6,24 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from cubelake.errors import Missing, Problem
+from cubelake.errors import BadRequest, Missing, Problem
 from cubelake.model.field import Variable
 
 JSON_LINES = "application/x-ndjson"
 IDEMPOTENCY_KEY = "Idempotency-Key"  # a header that is the same in every try at an upload
-JOB = "Cubelake-Job"  # a header that is the same in all of one job's uploads
-ATTEMPTS = "Cubelake-Attempts"  # a header with what the job's receipts asked it to `remember`
+HIGHEST_ATTEMPT = 10**15  # enough for a time in seconds, or a date and time as digits
+NO_SUPERSEDE = (
+    "nothing was saved, since `supersede` has been replaced. Call `lake.restart(selector,"
+    " attempt=N)` or `cubelake restart` with the members and times to hide, such as"
+    " date=20300108/to/.., and then send the fields with attempt=N"
+)
 DECLARE_COMMAND = "cubelake declare"
 EventKind = Literal["step", "backfill", "withdrawn"]
+
+
+def check_attempt(number: int) -> None:
+    if not 0 <= number <= HIGHEST_ATTEMPT:
+        raise BadRequest(f"`attempt` is a number from 0 to {HIGHEST_ATTEMPT:,}")
 
 
 def with_address(message: str, lake: str) -> str:
@@ -97,13 +106,6 @@ class Changed(msgspec.Struct):
     last: dict[str, str]
 
 
-# The attempt that a job is in, for each simulation and member: its number, and its rank.
-Count = Annotated[int, msgspec.Meta(ge=0, le=2 * 10**15)]
-Remembered = dict[str, tuple[Count, Count, Annotated[float, msgspec.Meta(ge=0)]]]
-OF_A_RUN = "r"  # begins the code under which a job keeps its highest attempt in a simulation
-MEMBERS_KEPT, RUNS_KEPT = 100, 50  # by a client, so that the header stays under 8 kB
-
-
 class Receipt(msgspec.Struct):
     site: str
     steps: list[StepReceipt] = []
@@ -112,12 +114,11 @@ class Receipt(msgspec.Struct):
     bytes: int = 0
     lighter_gateway: str | None = None  # a URL for this writer's next steps
     schedules: list[RunSchedule] = []  # as this site has recorded them
-    attempt: int = 0  # that the steps belong to, or the highest of those
-    hidden: list[Changed] = []  # what the upload replaced or superseded
+    attempt: int = 0  # that the upload gave
+    hidden: list[Changed] = []  # what the upload replaced
     unasked: list[str] = []  # sites that did not answer, and may hide more once they hear of it
     access: dict[str, Access] = {}  # by stream
     opened: list[str] = []  # streams that a project's member began with no project, open to all
-    remember: Remembered = {}  # for the job's next uploads
 
     def take(self, other: "Receipt") -> None:
         """Adds the steps of another part of the same call, and what it hid."""
@@ -127,8 +128,26 @@ class Receipt(msgspec.Struct):
         self.hidden += other.hidden
         self.unasked = sorted({*self.unasked, *other.unasked})
         self.access |= other.access
-        self.remember |= other.remember
         self.opened = sorted({*self.opened, *other.opened})
+
+
+class RestartOrder(msgspec.Struct, forbid_unknown_fields=True):
+    """Hide what lower attempts have saved in a range of a run, and keep them out of it.
+
+    The selector names the run, members and times. `..` leaves the end of a range open.
+    """
+
+    selector: dict[str, Any] | str  # or a simulation's name
+    attempt: int
+    dry_run: bool = False
+
+
+class Restarted(msgspec.Struct):
+    site: str  # that took the order
+    attempt: int
+    simulations: list[str]  # by their default names
+    hidden: list[Changed]
+    unasked: list[str]  # sites that did not answer, and may hide more once they hear of it
 
 
 class Extension(msgspec.Struct, forbid_unknown_fields=True):

@@ -1,11 +1,8 @@
-"""Which attempt at a simulation each step belongs to.
+"""Claims, by which an attempt at a simulation takes keys. See ranking.py for whose each key is.
 
-An attempt claims the steps that it writes, for each ensemble member. With `supersede` it claims
-all steps from its first one on. A step belongs to the highest attempt that has claimed it, and to
-attempt 0 if none has. A site hides the fields of a step when that step passes to a higher attempt.
-
-An upload that names no attempt must replace nothing, though it cannot see every site. So it makes
-continuing claims, which take a step with whatever fields it has.
+An upload claims the variables that it brought, at its steps, for each ensemble member. A restart
+claims all variables in a range. A claim whose scope is not in the record is for whole steps: only
+those were made before format 5.
 
 Claims are rows of one array, so that no question about them runs Python once for each.
 """
@@ -20,7 +17,7 @@ from numpy.typing import NDArray
 
 from cubelake.model.arrays import Flags
 from cubelake.model.field import Variable
-from cubelake.model.moments import ROW, Moment, Moments
+from cubelake.model.moments import ROW, Moments
 
 Times = NDArray[np.complex128]  # moments, as from `Moments.sortable`
 Ranks = NDArray[np.complex128]  # attempts, as from `Attempt.rank`
@@ -33,7 +30,7 @@ CLAIM = np.dtype(
         ("stamp", "<f8"),  # of its last change. It only ever grows longer
         ("rank", "<c16"),
         ("number", "<i8"),
-        ("job", "<u8"),
+        ("scope", "<u8"),  # the code of a Scope
         ("member", "<u8"),
         ("first", "<c16"),
         ("last", "<c16"),
@@ -43,30 +40,32 @@ CLAIM = np.dtype(
 _OPAQUE = np.dtype(f"V{CLAIM.itemsize}")  # Rows are copied far faster without their fields.
 MEMBER_KEY = "number"
 EVERY_MEMBER = 0
-_CONTINUES = 1  # in place of a job, from format 4 on. A job is a hash of 64 bits.
+CONTINUES = 1  # in place of a scope: it takes whole steps, and hides nothing
+NO_NUMBER = -1j  # the rank of a key that nobody has claimed
+_ANY_LEAD = -(2**53)  # with which a restart's range begins
 RESTARTS_TOLD, MOST_TOLD = 8, 256  # with a result, and their claims
 
 
 class Attempt(NamedTuple):
-    """A job's try at a simulation. One that `supersede` opened has a time, and a job."""
+    """A job's try at a simulation. Before format 5 the lake could number one, and noted when."""
 
     number: int = 0
     named: int = 0  # the highest number that a job had named by then
     opened: float = 0.0
-    job: int = 0
 
     @property
     def rank(self) -> complex:
-        """Orders attempts as their numbers do, unless they were opened on both sides of a cut.
-
-        Two sites may then have given out the same numbers, and the later attempt ranks higher.
-        """
+        """Orders attempts as their numbers do."""
         return complex(self.named, self.opened)
 
     @classmethod
     def of(cls, claim: np.void) -> "Attempt":
-        rank, job = claim["rank"], 0 if claim["job"] == _CONTINUES else int(claim["job"])
-        return cls(int(claim["number"]), int(rank.real), float(rank.imag), job)
+        return cls(int(claim["number"]), int(claim["rank"].real), float(claim["rank"].imag))
+
+
+def just_below(attempt: Attempt) -> Attempt:
+    """Stands for no number, in a run whose highest attempt is that one."""
+    return Attempt(0, attempt.named, NO_NUMBER.imag)
 
 
 def code_of(text: str) -> int:
@@ -100,34 +99,38 @@ def is_open_ended(claims: Claims) -> Flags:
     return np.isinf(claims["last"].imag)
 
 
+def is_restart(claims: Claims) -> Flags:
+    return claims["first"].imag == _ANY_LEAD
+
+
+def has_scope(claims: Claims, codes: list[int]) -> Flags:
+    return np.isin(claims["scope"], np.array(codes, "<u8"))
+
+
 def replacing(claims: Claims) -> Claims:
-    """Returns those that hide what lower attempts have saved."""
-    return chosen(claims, claims["job"] != _CONTINUES)
+    """Returns those that may hide what lower attempts have saved."""
+    return chosen(claims, (claims["scope"] != CONTINUES) & (claims["rank"].imag >= 0))
 
 
 # Making claims. Their site and stamps are filled in when the catalog takes them.
 
 
-def claim_steps(attempt: Attempt, member: int, moments: Moments) -> Claims:
+def claim_steps(attempt: Attempt, member: int, moments: Moments, scope: int = 0) -> Claims:
     rows = []
     for count, base, base_stride, lead, lead_stride in ROW.iter_unpack(moments.pack()):
         first, stride = complex(base, lead), complex(base_stride, lead_stride)
-        rows.append(_row(attempt, member, first, first + (count - 1) * stride, stride))
+        rows.append(_row(attempt, scope, member, first, first + (count - 1) * stride, stride))
     return np.array(rows, CLAIM)
 
 
-def claim_onwards(attempt: Attempt, member: int, first: Moment, forecast: int | None) -> Claims:
-    return np.array([_row(attempt, member, complex(*first), complex(*end_of(forecast)), 0)], CLAIM)
+def claim_range(attempt: Attempt, member: int, first: int, last: int, scope: int) -> Claims:
+    """For a restart, whose scope says which steps between these base times are meant."""
+    ends = complex(first, _ANY_LEAD), complex(last, math.inf)
+    return np.array([_row(attempt, scope, member, *ends, 0)], CLAIM)
 
 
-def continuing(claims: Claims) -> Claims:
-    marked = claims.copy()
-    marked["job"] = _CONTINUES
-    return marked
-
-
-def _row(attempt: Attempt, member: int, first: complex, last: complex, stride: complex) -> tuple:
-    return 0, 0, 0, attempt.rank, attempt.number, attempt.job, member, first, last, stride
+def _row(attempt: Attempt, scope: int, member: int, *times: complex) -> tuple:
+    return 0, 0, 0, attempt.rank, attempt.number, scope, member, *times
 
 
 def lengthening(claims: Claims, new: np.void) -> np.void | None:
@@ -136,7 +139,7 @@ def lengthening(claims: Claims, new: np.void) -> np.void | None:
     So a job that writes evenly spaced steps keeps one claim, however long it runs.
     """
     same = (claims["member"] == new["member"]) & (claims["site"] == new["site"])
-    same &= (claims["job"] == _CONTINUES) == (new["job"] == _CONTINUES)
+    same &= claims["scope"] == new["scope"]
     places = np.flatnonzero(same & (claims["rank"] == new["rank"]) & ~is_open_ended(claims))
     if not len(places) or np.isinf(new["last"].imag):
         return None
@@ -179,9 +182,9 @@ def is_for(claims: Claims, member: int) -> Flags:
     return (claims["member"] == member) | (claims["member"] == EVERY_MEMBER)
 
 
-def ranks_at(claims: Claims, member: int, times: Times) -> Ranks:
-    """Returns the rank of the attempt that each of a member's steps belongs to."""
-    ranks, unsettled = np.zeros(len(times), complex), np.ones(len(times), bool)
+def ranks_at(claims: Claims, member: int, times: Times, unclaimed: complex = 0j) -> Ranks:
+    """Returns the rank of the highest of these claims on each of a member's steps."""
+    ranks, unsettled = np.full(len(times), unclaimed), np.ones(len(times), bool)
     places = np.flatnonzero(is_for(claims, member))
     while len(places) and len(left := times[unsettled]):
         reaching = (claims["first"][places] <= left.max()) & (claims["last"][places] >= left.min())
@@ -203,26 +206,26 @@ def highest(claims: Claims, among: Flags) -> Attempt:
 
 def is_in_forecast(claims: Claims, forecast: int | None) -> Flags:
     """Each operational forecast counts its attempts by itself."""
-    return np.ones(len(claims), bool) if forecast is None else claims["first"].real == forecast
+    if forecast is None:
+        return np.ones(len(claims), bool)
+    return (claims["first"].real <= forecast) & (forecast <= claims["last"].real)
+
+
+def highest_of_run(claims: Claims, forecast: int | None) -> Attempt:
+    return highest(claims, is_in_forecast(claims, forecast) & (claims["rank"].imag >= 0))
 
 
 def numbered(claims: Claims, forecast: int | None, number: int) -> Attempt:
     """Returns the attempt that a job means by a number."""
     known = highest(claims, is_in_forecast(claims, forecast) & (claims["number"] == number))
-    return known if known.number == number else Attempt(number, number)
-
-
-def following(claims: Claims, forecast: int | None, now: float, job: int) -> Attempt:
-    """Returns a new attempt, higher than every one that is known."""
-    among = is_in_forecast(claims, forecast)
-    top, number = highest(claims, among), int(claims["number"][among].max(initial=0))
-    return Attempt(number + 1, top.named, max(now, math.nextafter(top.opened, math.inf)), job)
+    return known if known.opened > 0 else Attempt(number, number)
 
 
 def latest_restarts(claims: Claims, heeded: dict[str, float], bounds: tuple[int, int]) -> Claims:
-    """Returns the claims of the last few restarts that began between two base times."""
-    bases, is_heeded = claims["first"].real, claims["born"] <= max(heeded.values(), default=0)
-    within = is_open_ended(claims) & is_heeded & (bounds[0] <= bases) & (bases <= bounds[1])
+    """Returns the claims of the last few restarts that may begin or end between two base times."""
+    ends = np.stack([claims["first"].real, claims["last"].real])
+    is_near = (ends[0] <= bounds[1]) & (bounds[0] <= np.where(is_restart(claims), *ends[::-1]))
+    within = is_open_ended(claims) & is_near & (claims["born"] <= max(heeded.values(), default=0))
     latest = chosen(claims, np.flatnonzero(within)[-MOST_TOLD:])
     lowest = np.unique(latest["rank"])[-RESTARTS_TOLD:].min(initial=np.inf)
     return chosen(latest, latest["rank"] >= lowest)

@@ -20,6 +20,7 @@ from cubelake.simulations import attempts, schedules
 from cubelake.simulations.attempts import claims_in
 from cubelake.simulations.copies import Copies
 from cubelake.simulations.orders import Order
+from cubelake.simulations.scopes import Scopes, scopes_of
 
 Versions = dict[str, float]  # a stamp for each site
 _STAMP = attrgetter("stamp")
@@ -85,6 +86,7 @@ class RunRecord(
     reserved: bool = False  # whether a site has asked the others to keep the keys for this owner
     agreed: bool = False  # whether they all did, and none had the keys for another project
     orders: dict[str, tuple[Order, ...]] = {}  # by the site that took each
+    scopes: Scopes = {}  # of the claims
 
     def lacks(self, versions: Versions) -> bool:
         return is_behind(self.seen, versions)
@@ -112,6 +114,7 @@ def merge(one: RunRecord, other: RunRecord, site_format: int = 4) -> RunRecord:
         one.reserved or other.reserved,
         one.agreed or other.agreed,
         _united(one.orders, other.orders),
+        one.scopes | other.scopes if other.scopes else one.scopes,
     )
 
 
@@ -148,9 +151,11 @@ def news_since(record: RunRecord, seen: Versions, most: int | None = None) -> Ru
         stamps = np.sort(np.append(claims["stamp"][newer], ordered))
         reached[site] = float(stamps[most - 1]) if most and len(stamps) >= most else last
         parts.append(attempts.chosen(claims, newer & (claims["stamp"] <= reached[site])))
+    new = attempts.merged(claims[:0], attempts.joined(parts))
     return replace(
         record,
-        claims=attempts.merged(claims[:0], attempts.joined(parts)).tobytes(),
+        claims=new.tobytes(),
+        scopes=scopes_of(new, record.scopes),
         withdrawals=given_between(record.withdrawals, seen, reached),
         orders=given_between(record.orders, seen, reached),
         seen=reached,
@@ -172,7 +177,9 @@ def _between(orders: tuple[Stamped, ...], after: float, until: float) -> tuple[S
 
 def is_news(record: RunRecord, news: RunRecord, site_format: int = 4) -> bool:
     """Whether merging the news would change the record."""
-    known, told = (replace(one, claims=b"", withdrawals={}, orders={}) for one in (record, news))
+    known, told = (
+        replace(one, claims=b"", scopes={}, withdrawals={}, orders={}) for one in (record, news)
+    )
     return merge(known, told, site_format) != known
 
 
@@ -189,9 +196,10 @@ def stamped(
     lengthened = set()
     for claim in new:
         claim["born"] = stamp = math.nextafter(stamp, math.inf)
-        # Only a member's first new claim can carry on from an earlier one.
-        longer = None if claim["member"] in lengthened else attempts.lengthening(claims, claim)
-        lengthened.add(claim["member"])
+        # Only the first new claim of a kind can carry on from an earlier one.
+        kind = claim["member"], claim["scope"], claim["rank"]
+        longer = None if kind in lengthened else attempts.lengthening(claims, claim)
+        lengthened.add(kind)
         rows.append(claim if longer is None else longer)
         rows[-1]["stamp"] = stamp
     for order in facts.withdrawals.get(site, ()):

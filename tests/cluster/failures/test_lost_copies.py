@@ -109,23 +109,25 @@ def test_other_bytes_do_not_restore_one_lost_field_of_a_copied_step(cluster):
     Simulation("l004", seed=1).check_readable(lake, [0], ["2t"])
 
 
-def test_one_lost_field_that_comes_again_with_supersede_hides_no_sound_step(cluster):
+def test_one_lost_field_that_comes_again_with_a_higher_attempt_hides_no_sound_step(cluster):
     lake, run = cluster.connect("orca"), Simulation("l020")
     lake.ingest(run.steps(range(2)))
     lake.copy({"expver": run.expver}, "lynx")
     lose(cluster, run, delete)
-    assert not lake.ingest(run.field(0), "lynx", supersede=True).hidden
+    assert not lake.ingest(run.field(0), "lynx", attempt=1).hidden
     assert missing_at_lynx(lake, run) == []
     run.check_readable(lake, range(2))
 
 
-def test_supersede_needs_a_number_if_nobody_knows_what_a_lost_field_held(cluster):
+def test_a_higher_attempt_needs_the_whole_step_if_nobody_knows_what_a_lost_field_held(cluster):
     lake, run = cluster.connect("lynx"), Simulation("l021")
     lake.ingest(run.steps([0]))
     lake.ingest(run.steps([1]), "orca")
     lose(cluster, run, delete)
-    with pytest.raises(cubelake.Conflict, match=r"was lost.*add attempt=1"):
-        lake.ingest(run.field(0), supersede=True)
+    with pytest.raises(cubelake.Conflict, match="send the whole step"):
+        lake.ingest(run.field(0), attempt=1)
+    lake.ingest((new := Simulation("l021", seed=1)).steps([0]), attempt=1)
+    new.check_readable(lake, [0])
     run.check_readable(lake, [1])
 
 

@@ -152,7 +152,7 @@ def test_a_run_that_is_rerun_whole_may_have_another_schedule(lake):
     request = {"expver": "anew", "param": "2t", "date": "all"}
     lake.ingest(Simulation("anew").steps(range(9)))
     old = lake.extract(request, feature=POINT).snapshot
-    receipt = lake.ingest(Simulation("anew", seed=1).steps(range(0, 9, 2)), supersede=True)
+    receipt = Simulation("anew", seed=1).rerun(lake, range(0, 9, 2), attempt=1)
     assert [one.schedule for one in receipt.schedules] == ["every=2d"]
     assert len(lake.extract(request, feature=POINT)) == 5
     assert len(lake.extract(request, feature=POINT, as_of=old)) == 9
@@ -263,7 +263,7 @@ def test_a_schedule_follows_its_run_to_another_site_and_through_a_restart(lake):
         lake.ingest(new.steps([0]), "orca", schedule="1d")
     assert missing(lake, request, "date") == [("19900107",)]
     daily = "date=19900105/to/19901231, every=1d"
-    lake.ingest(new.steps([4, 5, 6, 8]), "kestrel", supersede=True, schedule=daily)
+    new.rerun(lake, [4, 5, 6, 8], 1, "kestrel", schedule=daily)
     assert missing(lake, request, "date") == [("19900108",)]
 
 

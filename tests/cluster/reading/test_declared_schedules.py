@@ -97,7 +97,8 @@ def test_a_forecast_whose_declared_end_is_hidden_is_not_whole(lake, how):
     if how == "withdrawn":
         lake.withdraw(run | {"step": 18}, "bad")
     else:
-        lake.ingest(forecast(0, [12]), set=run, attempt=2, supersede=True)
+        lake.restart(run | {"date": date(0), "step": "12/to/.."}, attempt=2)
+        lake.ingest(forecast(0, [12]), set=run, attempt=2)
     assert missing(lake, "step", **run, date=date(0), time=0, step="all") == ["18"]
 
 

@@ -234,7 +234,7 @@ def test_only_its_writers_change_a_simulation_before_and_after_it_is_published(c
                 (run.steps([0]), {}),
                 (rival.steps([0]), {"stream": "mine"}),
                 (rival.steps([7]), {"project": "p2"}),
-                (rival.steps([1]), {"supersede": True}),
+                (rival.steps([1]), {"attempt": 1}),
                 (rival.steps([3]), {"part": 0, "of": 2, "attempt": 0}),
                 (Simulation("p002").steps([0]), {"stream": f"{name}.side1"}),
             ]:
@@ -338,14 +338,14 @@ def test_a_restart_by_an_outsider_behind_a_cut_hides_nothing_of_the_project(make
     writer.ingest(Simulation("0002").steps([0]), project="p1")
     cluster.links.cut("orca", "lynx")
     with pytest.raises(cubelake.Forbidden):  # Lynx has heard whose those keys are.
-        other.ingest(Simulation("0002", seed=1).steps([0]), supersede=True)
+        other.ingest(Simulation("0002", seed=1).steps([0]), attempt=1)
     writer.ingest(run.steps(range(3)), stream="ours", project="p1")
-    other.ingest(Simulation(seed=1).steps([1]), supersede=True)
-    other.ingest(Simulation(seed=2).steps([0, 1]), supersede=True)
+    other.ingest(Simulation(seed=1).steps([1]), attempt=1)
+    Simulation(seed=2).rerun(other, [0, 1], attempt=2)
     cluster.links.heal("orca", "lynx")
     eventually(lambda: all(link["up"] for link in other.status()["links"]))
     with pytest.raises(cubelake.Forbidden):  # at once, though Orca's record may not have come
-        other.ingest(Simulation(seed=3).steps([0]), supersede=True)
+        other.ingest(Simulation(seed=3).steps([0]), attempt=3)
     other.withdraw(run.request([1]), "not ours", site="lynx")  # Orca now has the restarts too.
     Simulation(seed=2).check_readable(other, [0])
     writer.ingest(run.steps([3]), stream="ours")

@@ -85,7 +85,7 @@ def test_a_snapshot_keeps_its_verdict_when_a_silent_site_returns(make_cluster):
     cluster = make_cluster(sites=["orca", "lynx"])
     orca, old, new = cluster.connect("orca"), Simulation(), Simulation(seed=1)
     orca.ingest(old.steps(range(4)), attempt=1)
-    orca.ingest(new.steps([1, 2, 3]), attempt=2, supersede=True)
+    new.rerun(orca, [1, 2, 3], attempt=2)
     key, restarted = next(orca.keys(old.request([1], ["2t"]))), time.time()
 
     def heard_since(moment):
@@ -95,7 +95,7 @@ def test_a_snapshot_keeps_its_verdict_when_a_silent_site_returns(make_cluster):
     eventually(lambda: heard_since(restarted))
     cluster.links.cut("orca", "lynx")
     whole = orca.download(across_first := key | {"date": [19900101, 19900102]})
-    orca.ingest(Simulation(seed=2).steps([3]), attempt=3, supersede=True)
+    Simulation(seed=2).rerun(orca, [3], attempt=3)
     mixed = orca.download(across_last := key | {"date": [19900103, 19900104]}, partial=True)
     assert mixed.partial
     cluster.links.heal("orca", "lynx")

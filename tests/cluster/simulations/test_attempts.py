@@ -27,7 +27,7 @@ def hidden(receipt):
 def test_a_higher_attempt_replaces_the_steps_that_it_writes_and_no_others(lake, expver, site):
     first, second = versions(expver)
     lake.ingest(first.steps(range(6)), attempt=1)
-    receipt = lake.ingest(second.steps([1, 3], ["2t"]), site, attempt=2)
+    receipt = lake.ingest(second.steps([1, 3]), site, attempt=2)
     assert (receipt.attempt, hidden(receipt)) == (2, [("orca", 2, 4, date(1))])
     assert refusal(lake, first.request([1])) == {("superseded", f"replaced by attempt 2 at {site}")}
     assert not lake.ingest(second.steps([1, 3]), site, attempt=2).hidden
@@ -36,8 +36,8 @@ def test_a_higher_attempt_replaces_the_steps_that_it_writes_and_no_others(lake, 
     with pytest.raises(cubelake.Conflict, match="different bytes"):
         lake.ingest(first.steps([3]), attempt=2)
     assert send(lake, first, 6, attempt=1) == "saved"  # The two jobs run side by side.
-    assert send(lake, second, 7, site=site) == "saved"  # It continues the current attempt.
-    with pytest.raises(cubelake.Conflict, match="belongs to attempt 2"):
+    assert send(lake, second, 7, site=site) == "saved"
+    with pytest.raises(cubelake.Conflict, match="at least attempt=2"):
         send(lake, first, 7, attempt=1)
     first.check_readable(lake, [0, 2, 4, 5, 6])
     second.check_readable(lake, [1, 3, 7])
@@ -96,14 +96,16 @@ def test_a_dry_run_says_what_the_real_one_hides(
     name = lake.ingest(old.steps(range(4))).steps[0].stream
     lake.ingest(old.steps([4]), "lynx")
     monkeypatch.setattr("cubelake.client.write.ingest.BATCH_FIELDS", 1)
-    dry = lake.ingest(new.steps([2, 3]), supersede=True, dry_run=True)
-    assert hidden(dry) == [("orca", 2, 4, date(2)), ("lynx", 1, 2, date(4))]
-    assert [step.status for step in dry.steps] == ["planned"] * 2
+    dry = lake.ingest(new.steps([2, 3, 4]), attempt=3, dry_run=True)
+    assert hidden(dry) == [
+        (site, 1, 2, date(day)) for day, site in enumerate(["orca", "orca", "lynx"], 2)
+    ]
+    assert [step.status for step in dry.steps] == ["planned"] * 3
     assert hidden(lake.withdraw(old.request([0]), "a slip", dry_run=True)) == [
         ("orca", 1, 2, date(0))
     ]
-    (file := tmp_path / "restart.grib").write_bytes(new.steps([2, 3]))
-    command = "ingest", shared_cluster, file, "--site", "orca", "--attempt", 3, "--supersede"
+    (file := tmp_path / "restart.grib").write_bytes(new.steps([2, 3, 4]))
+    command = "ingest", shared_cluster, file, "--site", "orca", "--attempt", 3
     assert f"Would hide 4 fields in 2 steps of {name}" in run_cli(*command, "--dry-run").stdout
     old.check_readable(lake, range(5))
     assert len(changes(lake, name)) == 5
@@ -193,9 +195,9 @@ def test_projects_and_publications_hold_across_a_cut(make_cluster):
         return sorted(int(key["date"]) - 19900101 for key in keys)
 
     cluster.links.cut("orca", "lynx")
-    orca.ingest(private.steps([0, 1, 2]), project="p1")
+    orca.ingest(private.steps([0, 1]), project="p1")
     orca.publish(orca.ingest(published.steps([0]), project="p1").steps[0].stream, "orca")
-    lynx.ingest(Simulation("0001", seed=1).steps([1]), supersede=True)
+    lynx.ingest((rerun := Simulation("0001", seed=1)).steps([1]), attempt=1)
     lynx.ingest(published.steps([1]), project="p1")
     lynx.ingest(unnamed.steps([0]))
     assert days(lynx, private) == [1] and days(lynx, unnamed) == [0]
@@ -203,6 +205,8 @@ def test_projects_and_publications_hold_across_a_cut(make_cluster):
     cluster.links.heal("orca", "lynx")
     eventually(lambda: days(outsider, published) == [0, 1])
     eventually(lambda: days(member, private) == [0, 1])
+    eventually(lambda: not list(member.keys(private.request([1], site="orca"), partial=True)))
+    rerun.check_readable(member, [1])
     lynx.ingest(private.steps([2]))
     assert days(member, private) == [0, 1, 2] and not days(outsider, private)
     lynx.ingest(unnamed.steps([1]), project="p1")
@@ -213,13 +217,16 @@ def test_steps_that_are_in_doubt_at_one_site_still_keep_other_bytes_out_of_anoth
     cluster = make_cluster(sites=["kestrel", "orca", "lynx"])
     (run, rival), admin = versions("0001"), cluster.connect("kestrel")
     member = admin.with_token(admin.issue_token("ana", "write", "kestrel", projects=["p"])["token"])
-    writer = admin.with_token(admin.issue_token("bo", "write", "lynx")["token"])
+    writer = admin.with_token(token := admin.issue_token("bo", "write", "lynx")["token"])
     cluster.links.cut("kestrel", "orca")
     member.ingest(run.steps([0]))
     with pytest.raises(cubelake.Conflict, match="kestrel holds different bytes"):
         writer.ingest(rival.steps([0]), "lynx")
-    dry = writer.ingest(rival.steps([0]), "lynx", supersede=True, dry_run=True)
-    assert (dry.hidden, dry.unasked) == ([], ["kestrel"])  # It may turn out to be another run.
+    impatient = cluster.connect("lynx", timeouts=cubelake.Timeouts(retry=0)).with_token(token)
+    with pytest.raises(
+        cubelake.Unavailable, match="once both sites know"
+    ):  # It may be another run.
+        impatient.ingest(rival.steps([0]), "lynx", attempt=1, dry_run=True)
 
 
 def test_a_correction_is_refused_while_a_site_that_has_the_run_is_silent(make_cluster):

@@ -56,20 +56,19 @@ def test_a_subscriber_ends_with_the_values_that_were_first_sent_behind_a_cut(clu
 
 
 def test_a_restart_keeps_what_it_had_sent_to_a_site_that_is_now_cut_off(cluster):
-    (old, new), terms = versions("c002"), {"attempt": 2, "supersede": True}
+    old, new = versions("c002")
     orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
-    orca.ingest((constant := old.steps([0], ["10u"])) + old.steps(range(2)), attempt=1)
-    orca.ingest(constant, **terms)
+    orca.ingest(old.steps([1]), attempt=1)
+    orca.ingest(old.steps([0], ["10u"]), attempt=2)
     with cut(cluster):
-        lynx.ingest(new.steps([0]), **terms)
+        new.rerun(lynx, [0], attempt=2)
     eventually(lambda: not list(orca.keys(old.request([1], site="orca"), partial=True)))
     old.check_readable(orca, [0], ["10u"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is taken for a job that moved")
 def test_a_variable_for_a_run_that_began_behind_the_cut_hides_nothing(cluster):
     (run, _), orca, lynx = versions("c003"), cluster.connect("orca"), cluster.connect("lynx")
     with cut(cluster):
         orca.ingest(run.steps([0], ["2t"]))
-        lynx.ingest(run.steps([0], ["msl"]), supersede=True)
+        lynx.ingest(run.steps([0], ["msl"]), attempt=2)
     assert not lynx.download(run.request([0]), partial=True).partial

@@ -114,7 +114,7 @@ def test_a_saved_step_is_whole_while_two_attempts_go_on_at_two_sites(make_cluste
     assert [job.result() for job in jobs] == [None] * 4
     assert {one.reason for answer in answers for one in answer.missing} == set()
     assert {one.reason for answer in growing for one in answer.missing} <= {"absent"}
-    lake.ingest(run.steps([0]), "lynx", attempt=3, supersede=True)
+    run.rerun(lake, [0], 3, "lynx")
     for answer in growing:
         again = lake.download(everything, partial=True, as_of=answer.snapshot)
         assert sorted(again.messages()) == sorted(answer.messages())

@@ -93,7 +93,7 @@ def test_a_correction_lasts_as_long_as_the_copy_that_it_hides(lake):
 def test_hidden_fields_stay_behind_and_attempts_go_on_holding_for_both(lake):
     first, second = Simulation("c002"), Simulation("c002", seed=1)
     name = lake.ingest(first.steps(range(6)), attempt=1).steps[0].stream
-    lake.ingest(second.steps([3, 4]), attempt=2, supersede=True)
+    second.rerun(lake, [3, 4], attempt=2)
     lake.withdraw(first.request([0]), "wrong")
     heard = changes(lake, name)
     assert lake.copy(name, to="lynx").steps == 4

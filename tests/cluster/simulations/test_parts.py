@@ -25,12 +25,11 @@ def acting(lake, role, site=None, *projects):
     return lake.with_token(lake.issue_token("ana", role, site, projects=projects)["token"])
 
 
-@pytest.mark.parametrize("terms", [{}, {"supersede": True}])
-def test_a_part_that_names_no_attempt_is_refused(lake, terms):
+def test_a_part_that_names_no_attempt_is_refused(lake):
     with pytest.raises(cubelake.BadRequest, match="must name its `attempt`"):
-        lake.ingest(Simulation("p001").steps([0]), part=0, of=2, **terms)
+        lake.ingest(Simulation("p001").steps([0]), part=0, of=2)
     with pytest.raises(cubelake.BadRequest, match="must name its `attempt`"):
-        send(lake, Simulation("p001"), 0, part=0, of=2, **terms)
+        send(lake, Simulation("p001"), 0, part=0, of=2)
 
 
 @pytest.mark.parametrize(("expver", "attempt"), [("p002", 0), ("p003", 1)])
@@ -98,18 +97,20 @@ def test_a_replaced_jobs_part_is_refused_and_hides_no_step_of_the_restart(shared
 
     for day in 0, 1:
         write(0, day)
+    runs[1].restart(jobs[1][0], 1, attempt=1)
     for day in 1, 2, 3:
-        write(1, day, supersede=True)
+        write(1, day)
     with pytest.raises(cubelake.Conflict, match="has replaced this job"):
         write(0, 2, [0])
     runs[0].check_readable(jobs[0][0], [0])
     runs[1].check_readable(jobs[0][0], [1, 2, 3])
 
 
-def test_variables_that_are_added_in_parts_wait_for_each_other(lake):
+def test_variables_that_are_added_in_parts_hide_none_of_a_run_with_no_number(lake):
     run = Simulation("p005")
-    lake.ingest(run.steps([0], THIRD), attempt=1)
+    lake.ingest(run.steps([0], THIRD))
     assert [part(lake, run.field(0, PARAMS[n]), n) for n in (0, 1)] == ["pending", "saved"]
+    run.check_readable(lake, [0], [*PARAMS, *THIRD])
 
 
 def test_a_part_that_is_sent_again_lengthens_the_steps_expiry(lake):
@@ -146,7 +147,8 @@ def test_a_restart_of_a_projects_coupled_run_replaces_all_its_parts(lake, expver
     old, new = versions(expver)
     for day in range(3):
         coupled(lake, old, day, project="p")
-    assert coupled(lake, new, 1, site=site, attempt=2, supersede=True) == "saved"
+    lake.restart({"source": f"coupled-{expver}", "date": "19900102/to/.."}, 2, site=site)
+    assert coupled(lake, new, 1, site=site, attempt=2) == "saved"
     assert len(list(lake.keys({"expver": expver}))) == 4
 
 

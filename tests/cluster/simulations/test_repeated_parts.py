@@ -1,9 +1,9 @@
-"""Jobs that send the parts of a saved step again, and add variables to it."""
+"""Jobs that send the parts of a saved step again, changed or not."""
 
 import pytest
 
 from cubelake import Conflict
-from tests.lake import Simulation
+from tests.lake import PARAMS, Simulation
 
 
 @pytest.fixture(scope="module")
@@ -11,8 +11,8 @@ def lake(make_module_cluster):
     return make_module_cluster().connect()
 
 
-def send(lake, run, part, *params):
-    return lake.ingest(run.steps([0], params), part=part, of=2, attempt=1).steps[0].status
+def send(lake, run, part, *params, attempt=1):
+    return lake.ingest(run.steps([0], params), part=part, of=2, attempt=attempt).steps[0].status
 
 
 def saved_in_two_parts(lake, expver):
@@ -21,19 +21,13 @@ def saved_in_two_parts(lake, expver):
     return run
 
 
-def test_a_part_adds_its_variable_though_its_earlier_repeat_completed_the_other(lake):
-    run = saved_in_two_parts(lake, "r001")
+@pytest.mark.parametrize(("expver", "params"), [("r001", ["2t", "10u"]), ("r005", ["10u"])])
+def test_a_part_adds_nothing_to_a_saved_step_and_is_told_so_at_once(lake, expver, params):
+    run = saved_in_two_parts(lake, expver)
     assert send(lake, run, 1, "msl") == "replayed"
-    send(lake, run, 0, "2t", "10u")
-    assert send(lake, run, 1, "msl", "10v") == "saved"
-    run.check_readable(lake, [0], ["2t", "msl", "10u", "10v"])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repeat passes for the real part")
-def test_added_variables_appear_together_though_a_part_was_lately_repeated(lake):
-    run = saved_in_two_parts(lake, "r005")
-    send(lake, run, 1, "msl")
-    assert send(lake, run, 0, "2t", "10u") == "pending"
+    with pytest.raises(Conflict, match="without `part`"):
+        send(lake, run, 0, *params)
+    assert len(list(lake.keys({"expver": expver}))) == 2
 
 
 def test_a_part_with_other_bytes_and_a_new_variable_gets_the_conflict_itself(lake):
@@ -43,19 +37,30 @@ def test_a_part_with_other_bytes_and_a_new_variable_gets_the_conflict_itself(lak
     assert send(lake, run, 1, "msl") == "replayed"
 
 
-def test_a_part_with_only_new_variables_is_completed_by_a_later_one_with_none(lake):
-    run = saved_in_two_parts(lake, "r004")
-    assert [send(lake, run, 0, "10u"), send(lake, run, 1, "msl")] == ["pending", "replayed"]
-    run.check_readable(lake, [0], ["2t", "msl", "10u"])
+@pytest.mark.parametrize(("expver", "order"), [("r003", (0, 1)), ("r004", (1, 0))])
+def test_an_unchanged_part_counts_towards_its_attempts_step(lake, expver, order):
+    runs = old, new = saved_in_two_parts(lake, expver), Simulation(expver, seed=1)
+    assert [send(lake, runs[n], n, PARAMS[n], attempt=2) for n in order] == ["pending", "saved"]
+    assert [send(lake, runs[n], n, PARAMS[n], attempt=2) for n in order] == ["replayed"] * 2
+    old.check_readable(lake, [0], ["2t"])
+    new.check_readable(lake, [0], ["msl"])
 
 
-def test_one_members_repeat_completes_no_step_of_another_members_job(lake):
-    def send_member(number, part, *params):
-        fields, keys = Simulation("r003").steps([0], params), {"number": number}
-        return lake.ingest(fields, set=keys, part=part, of=2, attempt=1).steps[0].status
+def test_an_identical_rerun_in_parts_is_a_replay_that_keeps_lower_attempts_out(lake):
+    run = saved_in_two_parts(lake, "r006")
+    assert [send(lake, run, n, PARAMS[n], attempt=3) for n in (0, 1)] == ["pending", "replayed"]
+    assert len(list(lake.subscribe({"expver": "r006"}, timeout=0))) == 1
+    with pytest.raises(Conflict, match="belongs to attempt 3"):
+        send(lake, Simulation("r006", seed=1), 0, "2t", attempt=2)
 
-    for number in 1, 2:
-        send_member(number, 0, "2t")
-        send_member(number, 1, "msl")
-    send_member(1, 1, "msl")
-    assert send_member(2, 0, "2t", "10u") == "pending"
+
+def test_parts_that_lack_a_field_of_the_saved_step_replace_nothing(lake):
+    old, new = saved_in_two_parts(lake, "r007"), Simulation("r007", seed=1)
+    lake.ingest(old.field(0, "10u"))
+    assert send(lake, new, 0, "2t", attempt=2) == "pending"
+    with pytest.raises(Conflict, match="call `restart`"):
+        send(lake, new, 1, "msl", attempt=2)
+    old.check_readable(lake, [0])
+    old.restart(lake, 0, attempt=2)
+    assert send(lake, new, 1, "msl", attempt=2) == "saved"
+    new.check_readable(lake, [0])

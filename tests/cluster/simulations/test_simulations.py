@@ -82,17 +82,18 @@ def test_a_restart_replaces_the_run_and_an_earlier_snapshot_keeps_it(lake, expve
     old, new = Simulation(expver), Simulation(expver, seed=1)
     name = lake.ingest(old.steps(range(6))).steps[0].stream
     before = lake.extract(everything(old), feature=BOX)
-    with pytest.raises(cubelake.Conflict, match="supersede"):
+    with pytest.raises(cubelake.Conflict, match="restart"):
         lake.ingest(new.steps([3]), site=site)
+    new.restart(lake, 3, 1, site)
     for messages in new.steps([3], ["2t"]), new.steps([3], ["msl"]), new.steps([3]):
-        lake.ingest(messages, site=site, supersede=True)
-    with lake.step(site=site, supersede=True) as step:
+        lake.ingest(messages, site=site, attempt=1)
+    with lake.step(site=site, attempt=1) as step:
         step.put(new.steps([4]))
 
     old.check_readable(lake, range(3))
     new.check_readable(lake, [3, 4])
     assert len(lake.download(everything(old)).messages()) == 10
-    note = f"restarted at {site} from date={date(3)},time=0000"
+    note = f"restarted by attempt 1 at {site}"
     assert refusal(lake, old.request(range(6))) == {("superseded", note)}
     assert changes(lake, name)[6:9] == [("withdrawn", day) for day in (3, 4, 5)]
     for day in 5, 6:
@@ -105,8 +106,10 @@ def test_a_restart_replaces_the_run_and_an_earlier_snapshot_keeps_it(lake, expve
 
 def test_a_restart_on_another_grid_replaces_the_run_too(lake):
     old, new = Simulation("s009"), Simulation("s009", nside=4)
-    lake.ingest(old.steps(range(4)))
-    lake.ingest(new.steps([2]), site="lynx", supersede=True)
+    lake.ingest(old.steps(range(4)), attempt=1)
+    with pytest.raises(cubelake.Conflict, match="call `restart`"):
+        lake.ingest(new.steps([2]), "lynx", attempt=2)
+    new.rerun(lake, [2], 2, "lynx")
     grids = [key["gridspec"] for key in lake.keys({"expver": "s009", "param": "2t"})]
     assert sorted(grids) == ["h4-nested", "h8-nested", "h8-nested"]
 
@@ -114,12 +117,12 @@ def test_a_restart_on_another_grid_replaces_the_run_too(lake):
 def test_parts_of_a_restart_replace_a_step_together(lake):
     old, new = Simulation("s005"), Simulation("s005", seed=1)
     lake.ingest(old.steps(range(3)))
-    lake.ingest(old.steps([1], ["2t"]), part=0, of=2, attempt=1, supersede=True)
+    lake.ingest(old.steps([1], ["2t"]), part=0, of=2, attempt=1)
     old.check_readable(lake, range(3))
-    lake.ingest(new.steps([1], ["msl"]), part=1, of=2, attempt=1, supersede=True)
+    lake.ingest(new.steps([1], ["msl"]), part=1, of=2, attempt=1)
     assert lake.download(old.request([1], ["2t"])) == old.field(1)
     new.check_readable(lake, [1], ["msl"])
-    assert {reason for reason, _ in refusal(lake, old.request([2]))} == {"superseded"}
+    old.check_readable(lake, [0, 2])
 
 
 def test_a_withdrawal_reaches_every_site_and_deletes_nothing(
@@ -193,7 +196,7 @@ def test_rivals_and_restarts_made_during_a_cut_are_known_once_it_heals(make_clus
     key = next(orca.keys(run.request([1], ["2t"])))
     cluster.links.cut("orca", "lynx")
     lynx.ingest(rival.steps([1]))
-    lynx.ingest(new.steps([2]), supersede=True)
+    new.rerun(lynx, [2], attempt=1)
     cluster.links.heal("orca", "lynx")
 
     def whole():
@@ -220,11 +223,10 @@ def test_a_run_that_moves_away_and_back_during_a_cut_keeps_its_last_restart(make
     orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
     first, second, away, back = (Simulation(seed=seed) for seed in range(4))
     orca.ingest(first.steps(range(2)))
-    orca.ingest(second.steps([1]), supersede=True)
+    second.rerun(orca, [1], attempt=1)
     cluster.links.cut("orca", "lynx")
-    lynx.ingest(away.steps([2, 3]), supersede=True)
-    for param in "2t", "msl":  # Each connection is a job of its own.
-        cluster.connect("orca").ingest(back.steps([2], [param]), supersede=True)
+    away.rerun(lynx, [2, 3], attempt=2)
+    back.rerun(orca, [2], attempt=3)
     cluster.links.heal("orca", "lynx")
     eventually(lambda: not lynx.download(everything(first), partial=True).partial)
     expected = [run.field(day) for day, run in enumerate([first, second, back])]
@@ -238,8 +240,8 @@ def test_a_cursor_resumes_after_each_event_of_two_restarts_made_during_one_cut(m
     first, away, back = (Simulation(seed=seed) for seed in range(3))
     name = orca.ingest(first.steps(range(3))).steps[0].stream
     cluster.links.cut("orca", "lynx")
-    lynx.ingest(away.steps([1, 2]), supersede=True)
-    orca.ingest(back.steps([2]), supersede=True)
+    away.rerun(lynx, [1, 2], attempt=1)
+    back.rerun(orca, [2], attempt=2)
     cluster.links.heal("orca", "lynx")
     eventually(lambda: not lynx.download(everything(first), partial=True).partial)
     heard = []
@@ -267,10 +269,10 @@ def test_an_answer_across_a_restart_needs_every_site(make_cluster, begins_at):
 
     orca.ls()
     cluster.links.cut("orca", "lynx")
-    lynx.ingest(new.steps([2, 3]), supersede=True)
+    new.rerun(lynx, [2, 3], attempt=1)
     assert orca.download(spelt(1, 2, 3)) == old.steps([1, 2, 3], ["2t"])
     for day in 4, 5:
-        cluster.connect("orca").ingest(new.steps([day]), supersede=True)
+        new.rerun(orca, [day], attempt=day)
     for days in (3, 4), (4, 5):
         ((reason, note),) = refusal(orca, spelt(*days))
         assert reason == "unreachable" and "may have restarted this run" in note
@@ -278,18 +280,16 @@ def test_an_answer_across_a_restart_needs_every_site(make_cluster, begins_at):
     assert len(orca.download(spelt(3, 4) | {"site": "orca"}).messages()) == 2
 
 
-def test_one_jobs_files_are_one_attempt_in_any_order(lake, shared_cluster, monkeypatch):
-    old, new, fresh = Simulation("s011"), Simulation("s011", seed=1), Simulation("s012")
+def test_a_restarts_files_may_come_in_any_order(lake):
+    old, new = Simulation("s011"), Simulation("s011", seed=1)
     lake.ingest(old.steps(range(9)))
-    monkeypatch.setattr("cubelake.client.write.ingest.BATCH_FIELDS", 1)
-    for run in new, fresh:
-        for days in [5, 6], [3], [7], [4]:
-            assert lake.ingest(run.steps(days), supersede=True).attempt == 1
-        run.check_readable(lake, range(3, 8))
+    new.restart(lake, 3, attempt=1)
+    for days in [5, 6], [3], [7], [4]:
+        assert not lake.ingest(new.steps(days), attempt=1).hidden
+    new.check_readable(lake, range(3, 8))
     assert len(lake.download(everything(old)).messages()) == 16
-    receipt = shared_cluster.connect("orca").ingest(new.steps([2]), supersede=True)
-    assert (receipt.attempt, receipt.hidden[0].fields) == (2, 12)
-    assert len(lake.download(everything(old)).messages()) == 6
+    assert new.restart(lake, 2, attempt=2).hidden[0].fields == 12
+    assert len(lake.download(everything(old)).messages()) == 4
 
 
 def send(lake, run, day, params=PARAMS, **terms):
@@ -307,14 +307,14 @@ def test_a_replaced_job_that_is_level_with_the_new_one_is_refused(
         Simulation(expver, seed=1),
         shared_cluster.connect("orca"),
     )
-    assert [send(lake, old, day, supersede=True) for day in range(4)] == ["saved"] * 4
-    send(later_job, new, 3, site=site, supersede=True)
+    assert [send(lake, old, day, attempt=1) for day in range(4)] == ["saved"] * 4
+    new.rerun(later_job, [3], 2, site)
     with pytest.raises(cubelake.Conflict, match="belongs to attempt 2"):
-        send(lake, old, 4, supersede=True)
-    send(later_job, new, 4, supersede=True)
+        send(lake, old, 4, attempt=1)
+    send(later_job, new, 4, attempt=2)
     lake.withdraw(new.request([4]), reason="a slip")
-    send(later_job, new, 4)
-    send(later_job, new, 5)
+    send(later_job, new, 4, attempt=2)
+    send(later_job, new, 5, attempt=2)
     new.check_readable(lake, [3, 4, 5])
 
 
@@ -327,7 +327,7 @@ def test_parts_that_a_dead_job_left_make_no_step_with_those_of_its_restart(lake,
         assert send(lake, old, day, PARAMS[:1], part=0, of=2, attempt=0) == "pending"
     for part, status in (first, "pending"), (1 - first, "saved"):
         for day in range(start, 5):
-            terms = {"part": part, "of": 2, "attempt": 1, "supersede": day == start}
+            terms = {"part": part, "of": 2, "attempt": 1}
             assert send(lake, new, day, [PARAMS[part]], **terms) == status
     new.check_readable(lake, range(start, 5))
     send(lake, new, 5, PARAMS[:1], part=0, of=2, attempt=1)
@@ -338,18 +338,18 @@ def test_parts_that_a_dead_job_left_make_no_step_with_those_of_its_restart(lake,
 def test_a_restart_in_parts_leaves_a_step_of_one_job_until_it_is_replaced(lake):
     old, new, third = (Simulation("s142", seed=seed) for seed in range(3))
 
-    def part(run, day, number, supersede=True):
-        terms = {"attempt": [old, new, third].index(run), "supersede": supersede}
+    def part(run, day, number):
+        terms = {"attempt": [old, new, third].index(run)}
         return send(lake, run, day, [PARAMS[number]], part=number, of=2, **terms)
 
     for day, number in itertools.product(range(3), (0, 1)):
-        part(old, day, number, supersede=False)
+        part(old, day, number)
     assert part(new, 1, 0) == "pending"
     old.check_readable(lake, range(3))
     assert [part(new, 1, 1), part(new, 2, 0), part(new, 2, 1)] == ["saved", "pending", "saved"]
     assert [part(third, 1, number) for number in (0, 1)] == ["pending", "saved"]
     third.check_readable(lake, [1])
-    assert [reason for reason, _ in refusal(lake, new.request([2]))] == ["superseded"]
+    new.check_readable(lake, [2])
 
 
 def test_subscribers_hear_a_step_again_once_its_rival_bytes_are_withdrawn(make_cluster):
@@ -380,7 +380,7 @@ def test_files_that_restart_a_run_discard_the_parts_that_it_left(lake):
     old, new = Simulation("s014"), Simulation("s014", seed=1)
     lake.ingest(old.steps(range(3)))
     send(lake, old, 3, PARAMS[:1], part=0, of=2, attempt=0)
-    lake.ingest(new.steps([2]), supersede=True)
+    new.rerun(lake, [2], attempt=1)
     with pytest.raises(cubelake.Conflict, match="has replaced this job"):
         send(lake, old, 3, PARAMS[1:], part=1, of=2, attempt=0)
     assert send(lake, new, 3, PARAMS[1:], part=1, of=2, attempt=1) == "pending"

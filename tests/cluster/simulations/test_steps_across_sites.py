@@ -38,12 +38,10 @@ def test_a_first_step_that_is_alone_at_its_site_makes_another_parameter_due(shar
     assert not lake.download(request, as_of=before.snapshot).missing
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an attempt does not supersede what has expired"
-)
 def test_a_new_attempt_at_another_site_owes_no_variable_of_an_expired_one(shared_cluster):
     lake, run = shared_cluster.connect("orca"), Simulation("hf04")
     lake.ingest(run.steps([0, 1]), "orca", expires="2s", attempt=1)
     eventually(lambda: not list(lake.keys(run.request([0, 1]))))
-    lake.ingest(Simulation("hf04", seed=1).steps([0, 1], ["2t"]), "lynx", attempt=2, supersede=True)
+    run.restart(lake, 0, 2, "lynx")
+    lake.ingest(Simulation("hf04", seed=1).steps([0, 1], ["2t"]), "lynx", attempt=2)
     assert not lake.download(run.request([0, 1], param="all"), partial=True).missing

@@ -78,7 +78,7 @@ def test_steps_are_withdrawn_before_those_that_replace_them(shared_cluster):
     lake.ingest(run.steps([3]), site="kestrel")
     live = lake.subscribe(name, timeout=30)
     events = [next(live) for _ in range(4)]
-    lake.ingest(again.steps([1, 2]), site="lynx", supersede=True)
+    again.rerun(lake, [1, 2], 1, "lynx")
     events += [next(live) for _ in range(5)]
     lake.withdraw({"expver": "f002", "date": "19900103"}, "wrong forcing")
     lake.ingest(run.steps([2]), site="kestrel")

@@ -59,7 +59,7 @@ SET = {
 }
 EXPIRIES = ["2000y", "1s", "9999-12-31T23:59:59-23:00", datetime.max.replace(tzinfo=UTC)]
 SCHEDULES = ["irregular", "every=1s", "every=2000y", "step=0/to/700000d/by/1d", "date=00010101"]
-TERMS = {"attempt": [1, 2, 2**31 - 1, 2**64], "supersede": [True], "schedule": SCHEDULES}
+TERMS = {"attempt": [1, 2, 2**31 - 1, 2**64], "replace": [True], "schedule": SCHEDULES}
 
 
 @pytest.fixture(scope="module")

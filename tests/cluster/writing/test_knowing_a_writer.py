@@ -24,13 +24,12 @@ def test_a_replaced_job_of_101_members_is_kept_out(cluster):
     old, restart, saved = cluster.connect(), cluster.connect(), None
     for number in range(101):
         send(old, number, 0)
-    send(restart, 0, 0, seed=1, attempt=1, supersede=True)
+    restart.restart({"expver": "k001", "number": 0}, attempt=1)
     with contextlib.suppress(Conflict):
         saved = send(old, 0, 6)
     assert not saved
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job has forgotten the member")
 def test_a_job_of_101_members_is_kept_out_by_a_number_that_it_used_for_another(cluster):
     def send(lake, number, step, seed=0, **terms):
         field = gribs.message({"step": step}, seed=seed)
@@ -40,13 +39,12 @@ def test_a_job_of_101_members_is_kept_out_by_a_number_that_it_used_for_another(c
     for number in range(100):
         send(old, number, 0)
     send(old, 100, 0, attempt=1)
-    send(cluster.connect(), 0, 0, seed=1, attempt=1, supersede=True)
+    cluster.connect().restart({"expver": "k003", "number": 0}, attempt=1)
     with contextlib.suppress(Conflict):
         saved = send(old, 0, 6)
     assert not saved
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the job has forgotten the run")
 def test_a_replaced_job_of_51_runs_of_two_members_is_kept_out(cluster):
     def send(lake, run, number, step, seed=0, **terms):
         field = gribs.message({"step": step}, seed=seed)
@@ -55,7 +53,7 @@ def test_a_replaced_job_of_51_runs_of_two_members_is_kept_out(cluster):
     old, saved = cluster.connect(), None
     for run, number in itertools.product(range(51), range(2)):
         send(old, run, number, 0)
-    send(cluster.connect(), 0, 0, 0, seed=1, attempt=1, supersede=True)
+    cluster.connect().restart({"expver": "m000", "number": 0}, attempt=1)
     with contextlib.suppress(Conflict):
         saved = send(old, 0, 0, 6)
     assert not saved

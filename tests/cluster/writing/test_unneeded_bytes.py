@@ -38,12 +38,23 @@ def test_repeats_that_name_their_attempt_take_no_room(cluster):
 
 def test_the_refused_parts_of_a_replaced_job_take_no_room(cluster):
     lake, run = cluster.connect(), Simulation("u002", nside=128)
-    lake.ingest(run.field(0), attempt=2, supersede=True)
+    lake.ingest(run.field(0), attempt=2)
+    run.restart(lake, 0, attempt=2)
     before = used(cluster)
     for day in range(1, 1 + TRIES):
         with pytest.raises(Conflict):
             lake.ingest(run.field(day), attempt=1, part=0, of=2)
     assert falls_below(cluster, before + len(run.field(0)))
+
+
+def test_identical_reruns_in_parts_take_no_room(cluster):
+    lake, run, before = cluster.connect(), Simulation("u009", nside=128), 0
+    for attempt in range(1 + TRIES):
+        for part, param in enumerate(["2t", "msl"]):
+            lake.ingest(run.field(0, param), attempt=attempt, part=part, of=2)
+        before = before or used(cluster)
+    eventually(lambda: used(cluster) < before + len(run.field(0)))
+    run.check_readable(lake, [0])
 
 
 def test_a_waiting_part_that_is_sent_again_takes_its_room_once(cluster):

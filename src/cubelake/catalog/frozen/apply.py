@@ -1,7 +1,7 @@
 """The records that had another effect before format 5, or that only earlier formats have."""
 
 from cubelake.catalog import records as r
-from cubelake.catalog.frozen import migration, publishing, scheduling
+from cubelake.catalog.frozen import migration, publishing, scheduling, sparing
 from cubelake.catalog.frozen.old_schedule import OldSchedule
 from cubelake.catalog.simulations import hiding
 from cubelake.catalog.state.indexed import State
@@ -18,6 +18,10 @@ def apply_frozen(state: State, record: r.AnyRecord) -> int | None:
             publishing.publish(state, record.simulations)
         case r.CopySpacing():
             scheduling.copy_spacing(state, record.variables, OldSchedule.unpack(record.original))
+        case r.NoteSent():
+            sparing.note_sent(state.tables, record)
+        case r.NoteRepeat():  # Only gateways of an older release ask.
+            state.tables.repeats = [*state.tables.repeats[-9999:], record]
         case _:
             return None
     return True

@@ -23,7 +23,7 @@ from cubelake.catalog.state.tables import Restarted, SimulationRow, Tables
 from cubelake.catalog.state.veils import ranges_of
 from cubelake.grib.naming.streams import run_name, simulation_name
 from cubelake.model.field import GRID_FILE_KEY, Variable, key_text
-from cubelake.model.moments import Moment, time_key
+from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import MEMBER_KEY, Attempt, end_of
 from cubelake.simulations.record import (
@@ -52,6 +52,8 @@ def upgrade(state: State, newer: int) -> None:
         first_versions.migrate(state)
         publishing.migrate(state)
         scheduling.keep_earlier_spacings(state)
+        tables.format_before = tables.format if tables.runs else 0
+        tables.sent, tables.repeats, tables.jobs, tables.makers, tables.mixable = {}, [], {}, {}, {}
     tables.format = max(tables.format, newer)
     _drop_unmoved_cursors(tables)
 
@@ -162,8 +164,9 @@ def records_of(restarts: Iterable[Restart]) -> dict[RunName, RunRecord]:
 def _claims_of(restart: Restart) -> attempts.Claims:
     attempt, members = Attempt(opened=restart.issued), restart.members
     codes = [attempts.EVERY_MEMBER] if members is None else map(attempts.code_of, members)
-    rows = [attempts.claim_onwards(attempt, code, restart.start, restart.run) for code in codes]
+    rows = [attempts.claim_steps(attempt, code, Moments.of([restart.start])) for code in codes]
     claims = attempts.joined(rows).copy()
+    claims["last"], claims["stride"] = complex(*end_of(restart.run)), 0
     claims["site"] = attempts.code_of(restart.site)
     claims["stamp"] = restart.issued
     claims["born"] = restart.issued - math.ulp(restart.issued) * np.arange(len(claims))

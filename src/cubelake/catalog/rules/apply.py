@@ -14,14 +14,7 @@ from cubelake.catalog.rules import (
     volumes,
 )
 from cubelake.catalog.rules.forgetting import forget
-from cubelake.catalog.simulations import (
-    cursors,
-    elsewhere,
-    projects,
-    recording,
-    same_bytes,
-    sparing,
-)
+from cubelake.catalog.simulations import cursors, elsewhere, projects, recording, same_bytes
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Known
 from cubelake.errors import CubelakeError
@@ -56,8 +49,6 @@ def apply(state: State, record: r.AnyRecord) -> int:
             return commits.commit(state, record)
         case r.AddFacts():
             recording.add_facts(state, record)
-        case r.NoteSent():
-            sparing.note_sent(tables, record)
         case r.Learn():
             recording.learn(state, record.news)
         case r.SetQuota():
@@ -68,8 +59,6 @@ def apply(state: State, record: r.AnyRecord) -> int:
             elsewhere.note_writer(tables, record)
         case r.NoteInquiry():
             elsewhere.note_inquiry(tables, record, state.index)
-        case r.NoteRepeat():
-            staging.note_repeat(tables, record)
         case r.NoteFormat():
             tables.formats[record.site] = record.format
         case r.NoteSameBytes():

@@ -69,7 +69,6 @@ def commit(state: State, record: r.Commit) -> bool:
         return False
     parts = [part for step, _ in completed for part in tables.staged[step].parts.values()]
     for step, begun in completed:
-        staging.note_makers(state, step)
         staging.unstage(state, step, begun, is_saved=True)
     for restart in record.restarts:
         migration.apply_restart(state, restart)
@@ -99,6 +98,7 @@ def commit(state: State, record: r.Commit) -> bool:
     for step, _ in completed:
         revising.finish_staged(tables, step, [append.stream for append in record.appends])
     lengthen(state, *record.lengthen)
+    staging.discard(state, record.unneeded)
     return True
 
 

@@ -1,7 +1,8 @@
 """The rules by which the parts of a step wait for each other."""
 
+import itertools
 import math
-from typing import TypeVar
+from operator import itemgetter
 
 import numpy as np
 from msgspec.structs import replace
@@ -9,11 +10,8 @@ from msgspec.structs import replace
 from cubelake.catalog import records as r
 from cubelake.catalog.rules.volumes import close
 from cubelake.catalog.state.indexed import State
-from cubelake.catalog.state.tables import JobSeen, Staged, Tables
-
-K = TypeVar("K")
-V = TypeVar("V")
-REMEMBERED = 10_000  # steps that several jobs made, jobs, and repeats
+from cubelake.catalog.state.tables import Staged
+from cubelake.model.slices import Address
 
 
 def stage(state: State, record: r.StagePart) -> bool:
@@ -39,15 +37,7 @@ def stage(state: State, record: r.StagePart) -> bool:
         unstage(state, record.step, staged.begun)
         staged = state.tables.staged[record.step] = Staged(record.at, kept)
     staged.parts[record.part] = record
-    if record.job:
-        seen = state.tables.jobs.get(record.job, JobSeen(state.index, 0))
-        _remember(state.tables.jobs, record.job, seen._replace(last=state.index))
     return True
-
-
-def note_repeat(tables: Tables, record: r.NoteRepeat) -> None:
-    tables.repeats.append(record)
-    del tables.repeats[:-REMEMBERED]
 
 
 def _lasts_longer(record: r.StagePart, staged: Staged) -> bool:
@@ -64,12 +54,20 @@ def unstage(state: State, step: str, begun: float, *, is_saved: bool = False) ->
     del state.tables.staged[step]
     fields = np.frombuffer(b"".join(part.fields for part in staged.parts.values()), r.STAGED_FIELD)
     volumes = np.unique(fields["volume"]).tolist()
-    tables = state.tables
-    for number in filter(None, volumes) if tables.format >= 4 and not is_saved else ():
-        places = fields[fields["volume"] == number][["column", "position"]].tolist()
-        tables.discarded[number] = tables.discarded.get(number, frozenset()).union(places)
+    if state.tables.format >= 4 and not is_saved:
+        discard(state, fields[fields["volume"] > 0][["volume", "column", "position"]].tolist())
     state.note_shrunk(set(volumes) - state.open_volumes)
     return volumes
+
+
+def discard(state: State, addresses: list[Address]) -> None:
+    """Lets upkeep free these staged fields without keeping them aside."""
+    for number, own in itertools.groupby(sorted(addresses), itemgetter(0)):
+        places = ((column, position) for _, column, position in own)
+        state.tables.discarded[number] = state.tables.discarded.get(number, frozenset()).union(
+            places
+        )
+    state.note_shrunk({number for number, *_ in addresses} - state.open_volumes)
 
 
 def abandon(state: State, record: r.Abandon) -> bool:
@@ -81,37 +79,3 @@ def abandon(state: State, record: r.Abandon) -> bool:
             state.tables.staged[record.step] = Staged(math.nextafter(staged.begun, math.inf), kept)
     close(state, touched or [])  # Only a closed volume gives up fields that no commit named.
     return touched is not None
-
-
-def note_makers(state: State, step: str) -> None:
-    """Remembers who made a step that is now whole, if its parts named no attempt.
-
-    Only gateways that know no format 4 ask, but all of a site's must hold the same tables.
-    """
-    tables, parts = state.tables, state.tables.staged[step].parts
-    tables.mixable.pop(step, None)
-    step = _once_saved(tables, step)
-    tables.mixable.pop(step, None)
-    tables.makers.pop(step, None)
-    if any(part.named for part in parts.values()):
-        return
-    if sum(part.supersedes for part in parts.values()) > 1:
-        _remember(tables.mixable, step, None)
-    jobs = {number: part.job for number, part in parts.items() if part.job in tables.jobs}
-    if len(set(jobs.values())) > 1:
-        _remember(tables.makers, step, jobs)
-    for job in jobs.values():
-        if not tables.jobs[job].first_step:
-            tables.jobs[job] = tables.jobs[job]._replace(first_step=state.index)
-
-
-def _once_saved(tables: Tables, step: str) -> str:
-    """Drops the project from a staged step's name, since a project that was in doubt changes."""
-    return step.partition("\n")[0] if tables.format >= 3 else step
-
-
-def _remember(table: dict[K, V], key: K, value: V) -> None:
-    table.pop(key, None)
-    table[key] = value
-    if len(table) > REMEMBERED:
-        del table[next(iter(table))]

@@ -42,7 +42,7 @@ def change_fields(
                 steps=ranges_of(steps[groups == group]),
                 variables=frozenset[int]().union(*lost),
                 leaves=int(left[first]),
-                again=were != SHOWN,
+                again=blank.again or were != SHOWN,
             )
         )
     stream.hide(tuple(hidings))

@@ -1,84 +1,147 @@
 """Which of this site's fields an attempt replaces.
 
-A field belongs to the attempt that its step belonged to when it was saved, and it is hidden once
-that step passes to a higher one. So no stored field needs to say whose it is.
+A field belongs to the attempt that its key belonged to when it was saved. It is hidden once the key
+passes to a higher one, unless that only repeats its bytes. So no stored field says whose it is.
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 
 from cubelake.catalog.rules import scheduling
 from cubelake.catalog.simulations import epochs, hiding
-from cubelake.catalog.simulations.sparing import apart_from, sent_before
+from cubelake.catalog.simulations.field_states import change_fields
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import NO_STREAMS, SUPERSEDED, Bound
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.veils import ranges_of
+from cubelake.catalog.state.veils import SHOWN, WITHDRAWN, Hiding, ranges_of
 from cubelake.grib.naming.streams import simulation_name
-from cubelake.model.field import GRID_FILE_KEY, key_text
-from cubelake.model.moments import time_key
+from cubelake.model.arrays import Flags, Ints
+from cubelake.model.field import GRID_FILE_KEY
 from cubelake.simulations import attempts
-from cubelake.simulations.attempts import Claims, Times
-from cubelake.simulations.record import FieldSelection, RunName
+from cubelake.simulations.attempts import NO_NUMBER, Claims, Ranks, claims_in
+from cubelake.simulations.ranking import Ranking
+from cubelake.simulations.record import FieldSelection, RunName, RunRecord
+from cubelake.simulations.scopes import Scope, Scopes
 
 
-def overtaken(state: State, run: RunName, before: Claims, new: Claims) -> list[FieldSelection]:
-    """Returns the fields whose steps the new claims take from a lower attempt.
+class _Reached(NamedTuple):
+    """Some fields of a stream near new claims of one scope. The arrays go with `steps`."""
 
-    Those that are withdrawn are among them.
-    """
-    selections, new = [], attempts.replacing(new) if state.tables.format >= 4 else new
-    for stream in _streams_reached(state, run, new):
-        steps = stream.steps_between(*_bounds(new))
-        steps = stream.without_withdrawals().unhidden(None, steps)
-        times = stream.moments(steps).sortable()
-        for member, variables in _members(state, stream, run.name).items() if len(steps) else ():
-            ranks = attempts.ranks_at(new, member, times)
-            if ranks.any() and (lost := ranks > attempts.ranks_at(before, member, times)).any():
-                selections.append(FieldSelection(stream.name, ranges_of(steps[lost]), variables))
-    return selections
+    stream: Stream
+    variables: list[int]
+    steps: Ints
+    scope: Scope
+    before: Ranks  # of their keys
+    last_changed: Ranks  # as in `Scope.repeats`
+    claimed: Ranks  # by the new claims
+    step_claimed: Ranks  # by those, for whichever variables
 
+    @property
+    def are_replaced(self) -> Flags:
+        passed = self.claimed > np.maximum(self.before, 0)
+        repeats = self.scope.repeats
+        return passed & (self.last_changed != complex(*repeats)) if repeats else passed
 
-def steps_with_fields(state: State, name: str, first: Bound, last: Bound) -> dict[int, Times]:
-    """Returns each member's steps between two moments that have a field, even a withdrawn one."""
-    found = defaultdict[int, list[Times]](list)
-    for stream in state.by_default_name.get(name, NO_STREAMS).reaching(first, last, SUPERSEDED):
-        kept, steps = stream.without_withdrawals(), stream.steps_between(first, last)
-        for member, variables in _members(state, stream, name).items() if len(steps) else ():
-            own = (kept.readable(alike[0], steps) for alike in kept.alike(variables))
-            found[member] += [stream.moments(some).sortable() for some in own if len(some)]
-    return {member: np.unique(np.concatenate(own)) for member, own in found.items() if own}
+    def selection(self, which: Flags) -> FieldSelection:
+        steps = ranges_of(self.steps[which])
+        return FieldSelection(self.stream.name, steps, frozenset(self.variables))
 
 
-def hide_overtaken(
-    state: State,
-    run: RunName,
-    before: Claims,
-    new: Claims,
-    site: str,
-    spared: Sequence[FieldSelection] = (),
-) -> None:
+def overtaken(state: State, before: RunRecord, new: Claims, scopes: Scopes) -> list[FieldSelection]:
+    """Returns the fields that new claims take from a lower attempt, even withdrawn ones."""
+    selections = []
+    for one in _reached(state, before, attempts.replacing(new), scopes):
+        selections.append(one.selection(one.are_replaced))
+        # What was withdrawn from a replaced step must not come back beside the new attempt.
+        left = one.steps[(one.step_claimed > np.maximum(one.before, 0)) & ~one.are_replaced]
+        for alike in one.stream.alike(one.variables) if one.scope.replaces_step else ():
+            withdrawn = ranges_of(one.stream.in_state(WITHDRAWN, alike[0], left))
+            selections.append(FieldSelection(one.stream.name, withdrawn, frozenset(alike)))
+    return [one for one in selections if one.steps]
+
+
+def out_of_reach(
+    state: State, before: RunRecord, new: Claims, scopes: Scopes
+) -> list[FieldSelection]:
+    """Returns the fields with no number that new claims name, and are too low to hide."""
+    selections = (
+        one.selection((one.claimed != NO_NUMBER) & (one.before.imag < 0) & ~one.are_replaced)
+        for one in _reached(state, before, new, scopes)
+    )
+    return [one for one in selections if one.steps]
+
+
+def _reached(state: State, before: RunRecord, new: Claims, scopes: Scopes) -> Iterator[_Reached]:
+    for code in np.unique(new["scope"]).tolist():
+        claims = attempts.chosen(new, attempts.has_scope(new, [code]))
+        for stream in streams_reached(state, before.run, claims):
+            steps = stream.without_withdrawals().unhidden(None, stream.steps_between(*ends(claims)))
+            if not len(steps):
+                continue
+            moments = stream.moments(steps)
+            old = Ranking(claims_in(before.claims), before.scopes, moments)
+            rankings = old, old.by_last_change(), Ranking(claims, scopes, moments)
+            groups, ranks = defaultdict[tuple[int, ...], list[int]](list), {}
+            for number in variables_of_run(state, stream, before.run.name):
+                variable = state.tables.variables[number].variable
+                own = [ranking.of(variable) for ranking in rankings]
+                groups[kind := (attempts.member_of(variable), *map(id, own))].append(number)
+                ranks[kind] = own
+            for kind, numbers in groups.items():
+                (was, changed, claimed), scope = ranks[kind], scopes.get(code, Scope())
+                of_steps = rankings[-1].of_steps(kind[0])
+                yield _Reached(stream, numbers, steps, scope, was, changed, claimed, of_steps)
+
+
+def hide_overtaken(state: State, before: RunRecord, new: Claims, scopes: Scopes, site: str) -> None:
     """Hides them, for one attempt after another. `site` made the new claims."""
+    run = before.run
     for rank in np.unique(new["rank"]) if run.name in state.by_default_name else ():
         own = attempts.chosen(new, new["rank"] == rank)
-        is_own = site == state.tables.site
-        kept = spared if is_own else sent_before(state.tables, run.name, before, own)
-        selections = apart_from(overtaken(state, run, before, own), kept)
-        restarts = attempts.is_open_ended(own).any()
-        is_news = (selections or restarts) and not is_own
-        late_for = _late_for(state, run, own, rank) if is_news else []
-        if selections:
-            reason = _reason(state.tables.streams[selections[0].stream], own, site)
-            hiding.hide(state, selections, "superseded", reason, rank)
-        if restarts and rank >= before["rank"].max(initial=0):  # No later attempt's steps stay.
-            (base, lead), last = _bounds(own)
-            variables = sorted({number for one in selections for number in one.variables or ()})
-            scheduling.note_restart(state, variables, (int(base), int(lead)), last[0])
-        for simulation in map(state.tables.simulations.__getitem__, late_for):
-            late = epochs.with_late(simulation, rank, own["first"].min(), own["last"].max())
-            state.put_simulation(simulation.name, late)
+        verb = "restarted" if attempts.is_open_ended(own).any() else "replaced"
+        reason = f"{verb} by attempt {own['number'].max()} at {site}"
+        selections = overtaken(state, before, own, scopes)
+        hide_for_attempt(state, before, own, selections, reason, site)
+        if attempts.is_restart(own).any():
+            _supersede_expired(state, selections, reason)
+
+
+def _supersede_expired(state: State, selections: list[FieldSelection], reason: str) -> None:
+    """Nothing older is due in a restarted range. Subscribers need not hear of what had expired."""
+    blank, by_stream = (
+        Hiding((), None, state.index, "superseded", reason, again=True),
+        defaultdict(list),
+    )
+    for one in selections:
+        by_stream[one.stream].append(one)
+    for name, own in by_stream.items():
+        if change_fields(stream := state.tables.streams[name], own, SHOWN, blank):
+            state.note_change(stream)
+
+
+def hide_for_attempt(
+    state: State,
+    before: RunRecord,
+    claims: Claims,
+    selections: list[FieldSelection],
+    reason: str,
+    site: str,
+) -> None:
+    rank, restarts = claims["rank"][0], attempts.is_open_ended(claims).any()
+    is_news = (selections or restarts) and site != state.tables.site
+    late_for = _late_for(state, before.run, claims, rank) if is_news else []
+    if selections:
+        hiding.hide(state, selections, "superseded", reason, rank)
+    if restarts and rank >= claims_in(before.claims)["rank"].max(initial=0):
+        (base, lead), last = ends(claims)
+        variables = sorted({number for one in selections for number in one.variables or ()})
+        scheduling.note_restart(state, variables, (int(base), int(lead)), last[0])
+    for simulation in map(state.tables.simulations.__getitem__, late_for):
+        late = epochs.with_late(simulation, rank, claims["first"].min(), claims["last"].max())
+        state.put_simulation(simulation.name, late)
 
 
 def _late_for(state: State, run: RunName, claims: Claims, rank: np.complex128) -> list[str]:
@@ -90,35 +153,28 @@ def _late_for(state: State, run: RunName, claims: Claims, rank: np.complex128) -
     for name in sorted(state.by_default_name[run.name].sources):
         epoch = epochs.current(state.tables.simulations[name])
         is_late = rank <= epoch if restarts else rank < epoch
-        if is_late and state.by_simulation[name].reaches(*_bounds(claims)):
+        if is_late and state.by_simulation[name].reaches(*ends(claims)):
             names.append(name)
     return names
 
 
-def _reason(stream: Stream, claims: Claims, site: str) -> str:
-    if not attempts.is_open_ended(claims).any():
-        return f"replaced by attempt {claims['number'].max()} at {site}"
-    base, lead = _bounds(attempts.chosen(claims, attempts.is_open_ended(claims)))[0]
-    return f"restarted at {site} from {key_text(time_key(stream.axes, int(base), int(lead)))}"
-
-
-def _bounds(claims: Claims) -> tuple[Bound, Bound]:
+def ends(claims: Claims) -> tuple[Bound, Bound]:
     first, last = complex(claims["first"].min()), complex(claims["last"].max())
     return (first.real, first.imag), (last.real, last.imag)
 
 
-def _streams_reached(state: State, run: RunName, claims: Claims) -> list[Stream]:
+def streams_reached(state: State, run: RunName, claims: Claims) -> list[Stream]:
     streams = state.by_default_name.get(run.name, NO_STREAMS)
-    near = streams.reaching(*_bounds(claims), SUPERSEDED) if len(claims) else []
+    near = streams.reaching(*ends(claims), SUPERSEDED) if len(claims) else []
     return [one for one in near if state.tables.simulations[one.source].project == run.project]
 
 
-def _members(state: State, stream: Stream, name: str) -> dict[int, frozenset[int]]:
-    """Returns the stream's variables of that simulation, by member."""
-    found: defaultdict[int, list[int]] = defaultdict(list)
-    for number in stream.schema.variables.tolist():
-        variable = state.tables.variables[number].variable
-        is_own = len(stream.default_names) == 1 or simulation_name(variable) == name
-        if is_own and GRID_FILE_KEY not in variable.key:
-            found[attempts.member_of(variable)].append(number)
-    return {member: frozenset(numbers) for member, numbers in found.items()}
+def variables_of_run(state: State, stream: Stream, name: str) -> list[int]:
+    """Leaves out grid files, and other runs that were saved under the same name."""
+    knowns, is_alone = state.tables.variables, len(stream.default_names) == 1
+    return [
+        number
+        for number in stream.schema.variables.tolist()
+        if (is_alone or simulation_name(knowns[number].variable) == name)
+        and GRID_FILE_KEY not in knowns[number].variable.key
+    ]

@@ -7,9 +7,10 @@ from operator import itemgetter
 import numpy as np
 from msgspec.structs import replace
 
+from cubelake.catalog.frozen import older_attempts
 from cubelake.catalog.records import AddFacts
 from cubelake.catalog.rules import scheduling
-from cubelake.catalog.simulations import hiding, overtaking, projects, sparing
+from cubelake.catalog.simulations import hiding, overtaking, projects
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Tables
 from cubelake.simulations import attempts, doubt
@@ -23,6 +24,7 @@ from cubelake.simulations.record import (
     merge,
     stamped,
 )
+from cubelake.simulations.scopes import Scopes, scopes_of
 
 
 def record_of(tables: Tables, run: RunName) -> RunRecord:
@@ -56,10 +58,18 @@ def is_surely_open(tables: Tables, name: str) -> bool:
 def hidden_by(
     state: State, facts: RunRecord, spared: Sequence[FieldSelection] = ()
 ) -> list[FieldSelection]:
-    """Returns the fields of this site that facts would hide, if they were added now."""
-    before = claims_in(record_of(state.tables, facts.run).claims)
-    selections = overtaking.overtaken(state, facts.run, before, claims_in(facts.claims))
-    selections = sparing.apart_from(selections, spared)
+    """Returns the fields of this site that facts are meant to hide, if they are added now.
+
+    A claim on keys that were found free is not, so a field that has come since stops its commit.
+    """
+    before, new = record_of(state.tables, facts.run), claims_in(facts.claims)
+    if state.tables.format < 5:
+        selections = older_attempts.overtaken(state, before, new, spared)
+    else:
+        scopes = scopes_of(new, before.scopes | facts.scopes)
+        free = [code for code, one in scopes.items() if one.variables and not one.replaces_step]
+        meant = attempts.chosen(new, ~attempts.has_scope(new, free))
+        selections = overtaking.overtaken(state, before, meant, scopes)
     orders = (order for own in facts.withdrawals.values() for order in own)
     return selections + [one for o in orders if o.site == state.tables.site for one in o.fields]
 
@@ -82,8 +92,8 @@ def learn(state: State, news: RunRecord, spared: Sequence[FieldSelection] = ()) 
     known = claims_in(before.claims)
     for site in sorted(news.seen, key=news.seen.__getitem__):
         seen = before.seen.get(site, 0.0)
-        overtaking.hide_overtaken(
-            state, run, known, _unheard(known, news, site, seen), site, spared
+        _hide_overtaken(
+            state, before, _unheard(known, news, site, seen), after.scopes, site, spared
         )
         for order in news.withdrawals.get(site, ()):
             if order.site == tables.site and order.stamp > seen:
@@ -92,6 +102,20 @@ def learn(state: State, news: RunRecord, spared: Sequence[FieldSelection] = ()) 
                 hiding.obey_for_copies(state, run, order, epoch_of(tables, [run]))
     projects.publish(state, sorted(news.published - before.published), run.project)
     settle_doubts(state, run.name)
+
+
+def _hide_overtaken(
+    state: State,
+    before: RunRecord,
+    new: Claims,
+    scopes: Scopes,
+    site: str,
+    spared: Sequence[FieldSelection],
+) -> None:
+    if state.tables.format < 5:
+        older_attempts.hide_overtaken(state, before, new, site, spared)
+    else:
+        overtaking.hide_overtaken(state, before, new, scopes, site)
 
 
 def _store(state: State, record: RunRecord) -> None:
@@ -150,10 +174,10 @@ def settle_doubts(state: State, name: str, *, after_commit: bool = False) -> Non
 
 def _hide_what_lost(state: State, doubtful: RunRecord, record: RunRecord) -> None:
     """Hides the steps in doubt that higher attempts had claimed under the run's real owner."""
-    own, theirs = claims_in(doubtful.claims), claims_in(record.claims)
+    theirs = claims_in(record.claims)
     for site in sorted(record.seen):
         news = attempts.chosen(theirs, theirs["site"] == attempts.code_of(site))
-        overtaking.hide_overtaken(state, doubtful.run, own, news, site)
+        _hide_overtaken(state, doubtful, news, record.scopes, site, ())
 
 
 def _join(state: State, doubtful: RunRecord, record: RunRecord) -> None:

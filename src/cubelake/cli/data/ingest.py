@@ -1,4 +1,4 @@
-"""`ingest` and `extend`: putting data in, and keeping it longer."""
+"""`ingest`, `restart` and `extend`: putting data in, making way for a rerun, and keeping data."""
 
 import io
 import os
@@ -14,14 +14,14 @@ import msgspec
 from cubelake.cli.access import access_options, open_lake
 from cubelake.cli.data.declare import schedule_lines
 from cubelake.cli.data.projects import access_text
-from cubelake.cli.data.withdraw import DRY_RUN, describe_changes, dry_run_option
+from cubelake.cli.data.withdraw import DRY_RUN, describe_changes, dry_run_option, read_selector
 from cubelake.cli.display import counted, printable, size_text, time_text
 from cubelake.cli.options import assignments, holder, json_option
 from cubelake.errors import BadRequest
 from cubelake.host.extras import naming_extras
 from cubelake.model.field import key_text
 from cubelake.model.moments import TIME_AXES
-from cubelake.protocol.api import Receipt, StepReceipt
+from cubelake.protocol.api import NO_SUPERSEDE, Receipt, Restarted, StepReceipt
 
 OUTCOMES = {
     "replayed": "already there",
@@ -58,9 +58,9 @@ OUTCOMES = {
 @click.option(
     "--attempt",
     type=click.IntRange(0),
-    help="The job's number. A higher one replaces the steps that it writes.",
+    help="The job's number. A higher one replaces the whole steps that it brings.",
 )
-@click.option("--supersede", is_flag=True, help="Hide all of the old run from the first step on.")
+@click.option("--supersede", is_flag=True, hidden=True)  # It is refused, with what to call.
 @click.option("--replace", is_flag=True, help="Correct only these fields.")
 @dry_run_option
 @click.option("--project", help="Only its members see the run, until it is published. - for none.")
@@ -102,11 +102,13 @@ def ingest(
         text = printable(when + describe_receipt(receipt, dry_run))
         click.echo(msgspec.json.encode(receipt) if as_json else text)
 
+    if supersede:
+        raise BadRequest(NO_SUPERSEDE)
     if follow and (len(files) > 1 or os.path.isdir(files[0]) or grid or replace or dry_run):
         raise BadRequest("--follow reads one pipe, and takes no --grid, --replace or --dry-run")
     if fields and not follow:
         raise BadRequest("--fields goes with --follow")
-    of_a_job: dict[str, Any] = {"attempt": attempt, "supersede": supersede, "project": project}
+    of_a_job: dict[str, Any] = {"attempt": attempt, "project": project}
     of_a_job |= {"part": part, "of": of, "schedule": schedule}
     with open_lake(lake, site) as connected:
         if follow:
@@ -145,14 +147,17 @@ def describe_receipt(receipt: Receipt, dry_run: bool = False) -> str:
         lines += [f"  {name}: {line}" for line in schedule_lines(receipt.schedules, name)]
     if receipt.attempt:
         lines[0] += f", as attempt {receipt.attempt}"
-    lines += describe_changes("Would hide" if dry_run else "Hid", receipt.hidden)
-    if receipt.unasked:
-        lines.append(f"{', '.join(receipt.unasked)} could not be asked, and may hide more later.")
-    if dry_run:
-        lines.append(DRY_RUN)
+    lines += _describe_hidden(receipt, dry_run)
     for name in receipt.side_streams:
         lines.append(f"Used the side stream {name}, which subscribers follow by that name.")
     return "\n".join(lines)
+
+
+def _describe_hidden(done: Receipt | Restarted, dry_run: bool) -> list[str]:
+    lines = describe_changes("Would hide" if dry_run else "Hid", done.hidden)
+    if done.unasked:
+        lines.append(f"{', '.join(done.unasked)} could not be asked, and may hide more later.")
+    return lines + [DRY_RUN] * dry_run
 
 
 def _time_of(step: StepReceipt) -> str:
@@ -164,6 +169,29 @@ def _describe_steps(steps: list[StepReceipt]) -> str:
     text = ", ".join(f"{counted(n, 'step')} {OUTCOMES.get(s, s)}" for s, n in counts.items())
     expiries = [step.expires for step in steps if step.expires and step.status != "expired"]
     return f"{text}; none expires before {time_text(min(expiries))}" if expiries else text
+
+
+@click.command()
+@click.argument("lake")
+@click.argument("selector")
+@click.option("--attempt", required=True, type=click.IntRange(0), help="The new job's number.")
+@click.option("--site", help="The site that takes the order, such as the new job's.")
+@dry_run_option
+@json_option
+@access_options
+def restart(
+    lake: str, selector: str, attempt: int, site: str | None, dry_run: bool, as_json: bool
+) -> None:
+    """Hide lower attempts in a range of a run, and keep them out of it.
+
+    It acts at every site. SELECTOR is a simulation's name, or names the run, members and times,
+    such as expver=0002,date=20300108/to/..
+    """
+    with open_lake(lake, site) as connected:
+        done = connected.restart(read_selector(selector), attempt, site=site, dry_run=dry_run)
+    lines = [f"{', '.join(done.simulations)}: {'to be ' * dry_run}restarted as attempt {attempt}"]
+    text = printable("\n".join(lines + _describe_hidden(done, dry_run)))
+    click.echo(msgspec.json.encode(done) if as_json else text)
 
 
 @click.command()

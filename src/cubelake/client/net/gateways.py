@@ -18,7 +18,6 @@ import msgspec
 
 from cubelake.client.net.connection import Endpoint, Timeouts
 from cubelake.client.net.exchange import Exchange, GatewayLate, GatewayLost, Untrusted
-from cubelake.client.net.job import Job
 from cubelake.client.net.lateness import Lateness
 from cubelake.client.net.login import Login
 from cubelake.errors import BadRequest, CubelakeError, Incomplete, Unauthorized, Unavailable
@@ -124,7 +123,6 @@ class Endpoints:
     def __init__(self, token: str | Login, ca: Path | str | None, timeouts: Timeouts) -> None:
         """`ca` is a PEM file, or its text."""
         self._ca = ca
-        self.job = Job()  # One connection counts as one job.
         self._credential = token
         self._tls = functools.cache(lambda: _trusting(ca))
         self.node_tls = functools.cache(lambda: _offering_bulk(_trusting(ca)))
@@ -160,7 +158,6 @@ class Endpoints:
     def with_token(self, token: str) -> "Endpoints":
         other = copy.copy(self)
         other._credential = token
-        other.job = Job()
         return other
 
     def adopt(self, sites: Mapping[str, list[str]]) -> None:
@@ -209,7 +206,6 @@ class Endpoints:
     ) -> Exchange:
         """Its body follows in chunks. Every try at one upload gives the same `key`."""
         headers = {"Content-Type": "application/octet-stream", IDEMPOTENCY_KEY: key}
-        headers |= self.job.headers()
         return Exchange(endpoint, "POST", path, self._authorization() | headers, None, lateness)
 
     def json(

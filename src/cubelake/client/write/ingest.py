@@ -78,7 +78,7 @@ class _Sending:
         progress: Progress | None,
     ) -> None:
         self._gateways, self._site, self._target = gateways, options.site, target
-        self._streams, self._options, self._progress = streams, options, progress
+        self._streams, self._progress = streams, progress
         self._total = sum(len(fields) for steps in streams.values() for fields in steps.values())
         self._saved = 0
         self._lock = threading.Lock()
@@ -110,10 +110,6 @@ class _Sending:
                 self._stopped.set()
                 raise
             self._report(len(batch))
-        if self._options.dry_run and self._options.supersede:
-            # The first batch to hide anything hides all that the later ones would.
-            for receipt in [one for one in receipts if one.hidden][1:]:
-                receipt.hidden = []
         return receipts
 
     def _send_batch(self, batch: list[Kept], affinity: int) -> Receipt:

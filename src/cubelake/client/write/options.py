@@ -16,6 +16,14 @@ def as_texts(overrides: Mapping[str, Any] | None) -> dict[str, str]:
     return {str(key): str(value) for key, value in (overrides or {}).items()}
 
 
+def attempt_number(attempt: object) -> int:
+    """Takes what an upload would, such as the text of a batch system's variable."""
+    try:
+        return int(str(attempt))
+    except ValueError:
+        raise BadRequest(f"`attempt` is a whole number, not {attempt!r}") from None
+
+
 def expiry_text(expires: Expiry) -> str:
     if isinstance(expires, timedelta):
         return f"{round(expires.total_seconds())}s"
@@ -35,14 +43,13 @@ class WriteOptions:
     of: int | None
     schedule: Any
     attempt: int | None
-    supersede: bool
     replace: bool = False
     dry_run: bool = False
 
     def target(self, mode: Literal["files", "step"]) -> str:
         if (self.part is None) != (self.of is None):
             raise BadRequest("part= and of= go together")
-        switches = {"supersede": self.supersede, "replace": self.replace, "dry_run": self.dry_run}
+        switches = {"replace": self.replace, "dry_run": self.dry_run}
         return target(
             "/v1/ingest",
             site=self.site,

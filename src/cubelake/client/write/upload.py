@@ -55,8 +55,6 @@ class OutgoingUpload:
     def finish(self, exchange: Exchange) -> Receipt:
         exchange.end_chunks()
         receipt = exchange.read_json(Receipt)
-        self._gateways.job.remember(receipt.remember)
-        receipt.remember = {}
         for stream in receipt.opened:
             log.warning(OPENED, stream)
         if self._deposited:

@@ -76,16 +76,12 @@ class Agreement:
         self, name: str, lags: list[Lag], streams: Streams, may_stand: bool
     ) -> set[str]:
         news = [lag for lag in lags if not lag.in_doubt]
-        is_older = any(stream.opened.history.restarts for stream in streams.values())
-        can_compare = self._routes.all_read(name, 4) and not is_older
-        if self._is_fixed and news and not can_compare:
-            raise _mixed(name, news[0])
         for lag in lags:
             try:
                 await relay(self._ask, [lag.run], lag.ahead, name)
             except Unavailable:
                 return {name, lag.ahead}  # That shows which of the two has fallen silent.
-        if not (news and may_stand and can_compare):
+        if not (news and may_stand):
             return {name}
         try:
             stands = await self._is_untouched(name, news, streams)

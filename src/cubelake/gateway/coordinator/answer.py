@@ -350,7 +350,7 @@ class Answer:
             await note_rivals(self._routes, simulation_name(variable), sites, rivals)
         raise Conflict(
             f"{duplicate.site_a} and {duplicate.site_b} hold different bytes for {key}:"
-            " add `site` to the request, or have a writer withdraw or supersede one of them"
+            " add `site` to the request, or have a writer withdraw one of them"
         )
 
     def _runs_of(self, variable: Variable) -> list[RunHistory]:

@@ -8,17 +8,18 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.frozen.migration import records_of
 from cubelake.errors import Conflict, Missing
 from cubelake.gateway.reading.calls import Opened, ResultHistory, RunHistory
 from cubelake.gateway.reading.packing import unpack
-from cubelake.grib.naming.streams import simulation_keys, simulation_name
-from cubelake.model.moments import Moments, time_key
+from cubelake.grib.naming.streams import is_operational_forecast, simulation_keys, simulation_name
+from cubelake.model.field import Variable
+from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.protocol.snapshot import silent_since
 from cubelake.query import Request
 from cubelake.simulations import attempts, doubt
 from cubelake.simulations.record import RunName
+from cubelake.simulations.scopes import RestartRange, Scope
 
 _MAY_BE_MIXED = "it may have restarted this run. To go on without it, list the others in `site`"
 _MAY_BE_HIGHER = "it may hold other versions of these steps, and they cannot be compared yet"
@@ -32,15 +33,9 @@ class Lag(NamedTuple):
     in_doubt: bool = False  # It does not know the project yet, whatever it knew at a snapshot.
 
 
-def runs_in(history: ResultHistory) -> list[RunHistory]:
-    """A site of format 2 tells its restarts instead."""
-    older = records_of(history.restarts).values() if history.restarts else ()
-    return history.runs + [RunHistory(one.run, one.urgent, one.claims) for one in older]
-
-
 def lagging(opened: Mapping[str, Opened]) -> dict[str, list[Lag]]:
     """Returns the sites whose results may hold a replaced attempt, or lack the one after it."""
-    runs = {site: {one.run: one for one in runs_in(own.history)} for site, own in opened.items()}
+    runs = {site: {one.run: one for one in own.history.runs} for site, own in opened.items()}
     lags = defaultdict(list)
     for (site, own), (ahead, theirs) in itertools.permutations(runs.items(), 2):
         for run, news in theirs.items():
@@ -101,9 +96,12 @@ def _delivers(opened: Opened, name: str) -> bool:
 
 
 def _name_of(series: SeriesRows) -> str:
-    """Returns its default name. A joined series has its own run's keys apart."""
-    variable = series.variable
-    return simulation_name(replace(variable, key=variable.key | (series.own_keys or {})))
+    return simulation_name(_variable_of(series))
+
+
+def _variable_of(series: SeriesRows) -> Variable:
+    """A joined series has its own run's keys apart."""
+    return replace(series.variable, key=series.variable.key | (series.own_keys or {}))
 
 
 def doubts(histories: Sequence[ResultHistory], silent: Sequence[str]) -> list[Missing]:
@@ -119,38 +117,54 @@ def seams(
 
     The job may have come back from a restart there, and the steps before would be the old run's.
     """
-    found = {}
-    for run, _, packed in (one for history in histories for one in runs_in(history)):
+    found, scopes = {}, {code: one for own in histories for code, one in own.scopes.items()}
+    for run, _, packed in (one for history in histories for one in history.runs):
         claims = attempts.claims_in(packed)
         unchecked = (claims["born"] > last_heard) & (claims["site"] != attempts.code_of(site))
         for claim in attempts.chosen(claims, unchecked):
-            if run not in found and (key := _first_before(results, run.name, claim)):
+            restart = scopes.get(int(claim["scope"]), Scope()).restart
+            if run not in found and (key := _first_outside(results, run.name, claim, restart)):
                 found[run] = Missing(key, "unreachable", None, site, _MAY_BE_MIXED)
     return list(found.values())
 
 
-def _first_before(results: Sequence[SiteResult], name: str, claim: np.void) -> dict[str, str]:
-    """Returns the key of the answer's first step, if it has steps on both sides of the restart."""
+def _first_outside(
+    results: Sequence[SiteResult], name: str, claim: np.void, restart: RestartRange | None
+) -> dict[str, str]:
+    """Returns the key of the answer's first step outside the restart, if it also has any inside.
+
+    Before format 5, a restart had no range, and took all steps from its first one on.
+    """
     timelines = {
-        result.timelines[series.timeline]: series.variable
+        result.timelines[series.timeline]: _variable_of(series)
         for result in results
         for series in result.series
         if _name_of(series) == name
         and claim["member"] in (attempts.EVERY_MEMBER, attempts.member_of(series.variable))
     }
-    times = np.concatenate([[], *(Moments.unpack(own).sortable() for own in timelines)])
-    if np.isfinite(forecast := claim["last"].real):
-        times = times[times.real == forecast]
-    if not (len(times) and times.min() < claim["first"] <= times.max()):
+    has_inside, outside = False, list[tuple[Moment, Variable]]()
+    for packed, variable in timelines.items():
+        moments = Moments.unpack(packed)
+        inside = (
+            restart.covers(variable, moments)
+            if restart
+            else attempts.covers(claim, moments.sortable())
+        )
+        has_inside |= bool(inside.any())
+        is_same_run = not is_operational_forecast(variable) or np.isin(
+            moments.base, moments.base[inside]
+        )
+        outside += [(at, variable) for at in moments[~inside & is_same_run][:1].pairs()]
+    if not (has_inside and outside):
         return {}
-    variable, first = next(iter(timelines.values())), times.min()
-    return simulation_keys(variable) | time_key(variable.axes, int(first.real), int(first.imag))
+    first, variable = min(outside, key=lambda pair: pair[0])
+    return simulation_keys(variable) | time_key(variable.axes, *first)
 
 
 def marks_of(
     sites: Sequence[str], histories: Mapping[str, ResultHistory], heard: Mapping[str, float]
 ) -> dict[str, str]:
     """`heard` is by silent site. A snapshot keeps it wherever `seams` would ask for it."""
-    has_restarts = any(run.restarts for own in histories.values() for run in runs_in(own))
+    has_restarts = any(run.restarts for own in histories.values() for run in own.runs)
     unheard = {name: silent_since(heard.get(name, 0.0) * has_restarts) for name in sites}
     return unheard | {name: own.mark for name, own in histories.items()}

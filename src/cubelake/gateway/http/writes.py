@@ -26,20 +26,18 @@ from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.writing.fields import Terms
 from cubelake.model.field import UNDATED_KEY
 from cubelake.protocol.api import (
-    ATTEMPTS,
     IDEMPOTENCY_KEY,
-    JOB,
+    NO_SUPERSEDE,
     Declaration,
     Extension,
     Publication,
     Reinstatement,
-    Remembered,
+    RestartOrder,
     Withdrawal,
 )
 from cubelake.protocol.deposits import LARGEST
 from cubelake.query import parse_request
 from cubelake.security import tokens
-from cubelake.simulations.attempts import Attempt
 
 routes = web.RouteTableDef()
 MOST_HEADER_BYTES = 4 << 20
@@ -62,7 +60,7 @@ class IngestQuery(AtSite):
     part: int | None = None
     of: int | None = None
     set: list[str] = []
-    supersede: bool = False
+    supersede: bool = False  # It is refused, with what to call instead.
     written: float | None = None  # These three are passed over. Clients of format 2 send them.
     last_base: int = 0
     last_lead: int = 0
@@ -96,6 +94,13 @@ async def permit_deposit(request: web.Request) -> web.Response:
         raise BadRequest(f"`bytes` is the field's size, from 1 to {LARGEST:,}")
     header = bytes(await read_bytes(request, MOST_HEADER_BYTES))
     return reply(await request.app[GATEWAY].ingest.permit(header, query.bytes, terms))
+
+
+@routes.post("/v1/restarts")
+async def restart(request: web.Request) -> web.Response:
+    writer, gateway = authorize(request, "write"), request.app[GATEWAY]
+    read_query(request, AtSite).check(gateway)
+    return reply(await gateway.restarter.restart(await read_body(request, RestartOrder), writer))
 
 
 @routes.post("/v1/expiry")
@@ -165,6 +170,8 @@ def _hashed(writer: tokens.Identity, key: str | None) -> int:
 
 def _terms(request: web.Request, query: IngestQuery, writer: tokens.Identity) -> Terms:
     query.check(request.app[GATEWAY])
+    if query.supersede:
+        raise BadRequest(NO_SUPERSEDE)
     if malformed := [pair for pair in query.set if "=" not in pair]:
         raise BadRequest(f"`set` takes KEY=VALUE, not {malformed[0]!r}")
     overrides = dict(pair.split("=", 1) for pair in query.set)
@@ -176,27 +183,16 @@ def _terms(request: web.Request, query: IngestQuery, writer: tokens.Identity) ->
         query.mode == "step",
         query.part,
         query.of,
-        query.supersede,
         None if is_open else query.project,
         () if is_open else writer.sees,
         _hashed(writer, request.headers.get(IDEMPOTENCY_KEY)),
-        _hashed(writer, request.headers.get(JOB)),
         query.attempt,
         query.replace,
         query.dry_run,
-        _remembered(request),
         is_open and writer.sees != (),
         is_open,
         writer=writer,
     )
-
-
-def _remembered(request: web.Request) -> dict[str, Attempt]:
-    try:
-        given = msgspec.json.decode(request.headers.get(ATTEMPTS, "{}"), type=Remembered)
-    except (msgspec.DecodeError, UnicodeError) as error:
-        raise BadRequest(f"{ATTEMPTS} is not the `remember` of a receipt: {error}") from None
-    return {code: Attempt(*own) for code, own in given.items()}
 
 
 def steps_named(given: dict[str, Any] | str, writer: tokens.Identity) -> StepQuery:

@@ -5,7 +5,6 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from cubelake.catalog.records import Restart
 from cubelake.catalog.simulations.publications import SingleRun
 from cubelake.errors import Missing
 from cubelake.flow.effort import ALLOWANCE, Size
@@ -19,6 +18,7 @@ from cubelake.query.completeness.reasons import Gone
 from cubelake.query.selection import Axis
 from cubelake.security.tokens import Projects
 from cubelake.simulations.record import RunName, Versions
+from cubelake.simulations.scopes import Scopes
 from cubelake.transport import Call
 
 Want = Literal["values", "messages", "keys", "cost"]
@@ -38,13 +38,13 @@ class ResultHistory(msgspec.Struct):
 
     mark: str = ""  # of its snapshot
     gone: list[Gone] = []
-    restarts: list[Restart] = []  # in place of `runs`, from a site of format 2
     rivals: list[Missing] = []  # what it delivers that another site has with other bytes
     lapsed: list[Missing] = []  # what may have expired since the snapshot that was asked for
     runs: list[RunHistory] = []
     stamp: float = math.inf  # of the last urgent fact that the site had stated, in any record
     last_gone: int = 0  # no later entry hid or expired any field which was asked for
     closed: list[tuple[str, SingleRun]] = []  # projects' runs that the reader may not see here
+    scopes: Scopes = {}  # of the runs' restarts
 
 
 class Opened(msgspec.Struct):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Collection, Iterable, Sequence
 
 import numpy as np
@@ -12,7 +13,7 @@ from cubelake.catalog.simulations.numbering import latest_step
 from cubelake.catalog.state.spans import HIDDEN, SUPERSEDED
 from cubelake.catalog.state.veils import WITHDRAWN
 from cubelake.catalog.view import View
-from cubelake.errors import Unavailable
+from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import (
@@ -20,24 +21,21 @@ from cubelake.gateway.simulations.calls import (
     Compared,
     Held,
     Key,
-    ListRestarts,
     Place,
     Preview,
     Run,
     Span,
-    Standing,
     Survey,
     Surveyed,
     Tell,
 )
-from cubelake.gateway.simulations.restarts import adopt, restarts_in
+from cubelake.gateway.simulations.occupants import occupants_of, steps_with_fields
 from cubelake.gateway.simulations.selecting import summarize
-from cubelake.gateway.simulations.standing import all_of, pack_times, standing_at
-from cubelake.model.moments import Moment, Moments
-from cubelake.protocol.api import Changed
+from cubelake.model.moments import Moments
+from cubelake.protocol.api import NO_SUPERSEDE, Changed
 from cubelake.runtime import runtime
 from cubelake.simulations import doubt
-from cubelake.simulations.attempts import end_of
+from cubelake.simulations.attempts import end_of, member_of
 from cubelake.transport.server import Handlers
 
 NOTE_WAIT = 1.0  # A site whose catalog takes no changes saves nothing, and must still answer.
@@ -51,7 +49,6 @@ class Answerer:
             Compare: self._compare,
             Preview: self.preview,
             Tell: self._take_news,
-            ListRestarts: self._list_restarts,
         }
 
     async def _propose(self, records: Sequence[Record]) -> None:
@@ -62,44 +59,46 @@ class Answerer:
         unheard = [name for name in names if not view.is_written_at(name, call.caller)]
         notes = [NoteWriter(name, call.caller) for name in unheard if not call.rehearsing]
         await asyncio.gather(self._propose(notes), self._note_inquiry(call))
-        await adopt(self._catalog, self._asker, call.restarts)
         view, spans = self._catalog.view, call.spans
-        held, steps = [_held(view, one) for one in spans], [_steps_in(view, one) for one in spans]
+        held = [_held(view, one) for one in spans]
+        steps = [steps_with_fields(view, one) if has_run(view, one.run) else {} for one in spans]
         writers = known_writers(view, [span.run for span in spans], self._asker.others)
         owners = {name: view.project_by_keys(name) for (name, _, own), *_ in spans if not own}
         taken = {name: own for name, own in owners.items() if own and not doubt.is_stand_in(own)}
-        return Surveyed(held, restarts_in(view, spans), view.format, steps, writers, taken)
+        return Surveyed(held, [], view.format, steps, writers, taken)
 
     async def _note_inquiry(self, call: Survey) -> None:
         reaches = [Reach(span.run.name, span.first, span.last) for span in call.spans]
-        if call.saving and self._catalog.format >= 4:
+        if call.saving:
             until = call.turn and runtime().wall_time() + call.turn
             with contextlib.suppress(TimeoutError, Unavailable):
                 async with asyncio.timeout(NOTE_WAIT):
                     await self._catalog.propose(NoteInquiry(call.caller, reaches, until))
 
     async def _compare(self, call: Compare, body: memoryview) -> Compared:
+        if call.ahead:
+            raise Conflict(NO_SUPERSEDE)
         with self._catalog.pinned():
             view, run = await self._catalog.current(), call.span.run
             if not has_run(view, run):
-                return Compared({}, [None] * len(call.variables), standing=Standing())
+                return Compared({}, [None] * len(call.variables), occupants=[])
             numbers = [view.numbers.get(variable.identity) for variable in call.variables]
             latest = view.last_of_series(call.variables, call.span.first, end_of(run.base))
             compared = Compared({}, latest, mark=str(view.mark()))
             compared.in_doubt = view.project_by_keys(run.name) != run.project
-            compared.seen = view.record(run.of_record).seen if view.format >= 3 else None
-            compared.sent = view.sent_by(call.job)
+            compared.seen = view.record(run.of_record).seen
             which, held = np.frombuffer(call.which, "<i8").tolist(), {}
             fields = [*zip(which, Moments.unpack(call.moments).pairs(), strict=True)]
-            if call.ahead:
-                compared.standing = standing_at(view, call.span, call.variables, fields)
+            members = {member_of(call.variables[variable]) for variable in set(which)}
+            sent = ((numbers[variable], moment) for variable, moment in fields)
+            compared.occupants = occupants_of(view, call.span, members, sent)
             for at, (variable, moment) in enumerate(fields):
                 number = numbers[variable] if latest[variable] else None
                 if number is not None and (saved := view.locate(number, moment)):
                     held[at] = saved, number, saved.stream.expiry(saved.sequence)
             digests = await self._reader.digests([saved.address for saved, *_ in held.values()])
             for (at, (saved, number, expiry)), digest in zip(held.items(), digests, strict=True):
-                if call.places or compared.sent or not digest:
+                if call.places or not digest:
                     compared.places[at] = Place(saved.stream.name, saved.sequence, number)
                     compared.expiries[at] = expiry
                 if view.format >= 5:
@@ -136,21 +135,12 @@ class Answerer:
         for name, project in (facts.run for facts in call.facts):
             if has_run(view, Run(name, None, project)) and view.project_by_keys(name) != project:
                 raise Unavailable("what that hides is not known until the run's project is")
-        selections = [one for facts in call.facts for one in view.hidden_by(facts, call.spared)]
+        selections = [one for facts in call.facts for one in view.hidden_by(facts)]
         return summarize(view, self._here, view.readable_among(selections))
 
     async def _take_news(self, call: Tell, body: memoryview) -> None:
         await self._catalog.current()
-        await adopt(self._catalog, self._asker, call.restarts)
         await self._propose([one for one in call.rivals if not self._catalog.view.has_noted(one)])
-        for note in call.sent:
-            await self._catalog.propose(note)
-
-    async def _list_restarts(self, call: ListRestarts, body: memoryview) -> tuple[int, list]:
-        view = await self._catalog.current()
-        if view.format >= 3:
-            return call.generation, []
-        return view.generation, view.restarts[call.heard * (call.generation == view.generation) :]
 
 
 def known_writers(view: View, runs: Collection[Run], sites: Iterable[str]) -> list[str]:
@@ -175,16 +165,6 @@ def has_run(view: View, run: Run) -> bool:
     )
 
 
-def head_of(view: View, run: Run) -> Moment | None:
-    return latest_step(view.streams_by_default_name(run.name), *all_of(run))
-
-
-def _steps_in(view: View, span: Span) -> dict[int, bytes]:
-    run, first, last = span
-    steps = view.steps_with_fields(run.name, first, last) if has_run(view, run) else {}
-    return {member: pack_times(own) for member, own in steps.items()}
-
-
 def _held(view: View, span: Span) -> Held:
     run, first, last = span
     if not has_run(view, run):
@@ -192,4 +172,6 @@ def _held(view: View, span: Span) -> Held:
     streams = view.streams_by_default_name(run.name)
     near = streams.reaching(first, last, HIDDEN)
     in_span = any(len(one.readable(None, one.steps_between(first, last))) for one in near)
-    return Held(any(one.expiries for one in reversed(streams)), in_span, head_of(view, run))
+    start = -math.inf if run.base is None else run.base, -math.inf
+    head = latest_step(streams, start, end_of(run.base))
+    return Held(any(one.expiries for one in reversed(streams)), in_span, head)

@@ -5,7 +5,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
-from cubelake.catalog.records import NoteRivals, NoteSent, Restart
+from cubelake.catalog.records import NoteRivals
 from cubelake.errors import Conflict
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment
@@ -57,7 +57,7 @@ class Held(NamedTuple):
 
 class Surveyed(msgspec.Struct):
     held: list[Held]
-    restarts: list[Restart]  # of a site of format 2
+    restarts: list[None]  # A release that knows no format 5 requires it, empty.
     format: int = 2
     # For each span and member, the packed moments that have a field, even a withdrawn one.
     steps: list[dict[int, bytes]] | None = None  # None from a release that knows no format 4
@@ -73,13 +73,10 @@ class Survey(Call[Surveyed]):
 
     caller: str
     spans: list[Span]
-    restarts: list[Restart]  # as in Surveyed
+    restarts: list[None]  # as in Surveyed
     saving: bool = False  # whether the caller is about to save those steps
     rehearsing: bool = False  # whether it asks for a dry run
     turn: float = 0.0  # seconds for which the site's own uploads of them should wait, if `saving`
-
-    def needs_format(self) -> int:
-        return 4 if self.saving or self.rehearsing else 2
 
 
 class Place(NamedTuple):
@@ -90,12 +87,14 @@ class Place(NamedTuple):
     variable: int
 
 
-class Standing(msgspec.Struct):
-    """What a site can read of a run, from a span's first step on."""
+class Occupants(NamedTuple):
+    """Some fields that one member has in steps of an upload."""
 
-    heads: dict[int, Moment] = {}  # each member's last step
-    steps: dict[int, bytes] = {}  # each member's steps within the span
-    on_other_grids: list[int] = []  # the fields asked that it has only so, by their places
+    member: int
+    moments: bytes
+    rank: tuple[float, float] | None  # of their keys. None if it is that of their whole steps.
+    is_sent: bool = False  # whether the upload has their keys
+    is_readable: bool = True  # or else withdrawn
 
 
 class Compared(msgspec.Struct):
@@ -106,10 +105,9 @@ class Compared(msgspec.Struct):
     mark: str = ""
     in_doubt: bool = False  # Just one of the two sites knows the project, so their records differ.
     expiries: dict[int, float] = {}  # as `places`
-    sent: tuple[FieldSelection, ...] = ()  # by the job, as in NoteSent. `places` come with them.
     # From format 4 on: the withdrawn versions of the fields asked, each with its digest.
     withdrawn: list[tuple[int, Place, bytes]] = []
-    standing: Standing | None = None  # if asked for
+    occupants: list[Occupants] | None = None  # None from a release that knows no format 5
     versions: dict[int, Version] = {}  # of the fields that it can read or has lost
 
 
@@ -119,37 +117,21 @@ class Compare(Call[Compared]):
     which: bytes  # int64 for each field: its place among the variables
     moments: bytes
     places: bool = False
-    job: int = 0  # as in NoteSent
-    ahead: bool = False  # whether to find the `standing`. It goes with a job.
-
-    def needs_format(self) -> int:
-        return 4 if self.job else 3 if self.places else 2
+    job: int = 0  # Only a release that knows no format 5 sets these two.
+    ahead: bool = False  # for `supersede`, which is refused
 
 
 class Preview(Call[list[Changed]]):
     """Asks what these facts would hide at the site."""
 
     facts: list[RunRecord]
-    spared: tuple[FieldSelection, ...] = ()
-
-    def needs_format(self) -> int:
-        return 4 if self.spared else 3
+    spared: tuple[FieldSelection, ...] = ()  # Only a release that knows no format 5 sets it.
 
 
 class Tell(Call[None]):
-    restarts: list[Restart] = []  # of a site of format 2
+    restarts: list[None] = []  # A release that knows no format 5 sends this and `sent`, empty.
     rivals: list[NoteRivals] = []
-    sent: list[NoteSent] = []
-
-    def needs_format(self) -> int:
-        return 4 if self.sent else 2
-
-
-class ListRestarts(Call[tuple[int, list[Restart]]]):
-    """A site of format 2 asks this every few seconds. It hears of attempts once it is upgraded."""
-
-    generation: int
-    heard: int
+    sent: list[None] = []
 
 
 class StepQuery(msgspec.Struct):

@@ -55,7 +55,7 @@ class Reconciler:
             with contextlib.suppress(Unavailable):
                 await self._compare_new_steps(name)
                 # Its upgrade must be known before it falls silent, even if no upload asks it.
-                if self._catalog.view.format_of(name) < 4 <= self._catalog.format:
+                if self._catalog.view.format_of(name) < 5 <= self._catalog.format:
                     await self._comparer.survey(name, [])
 
     async def recheck_rivals(self) -> None:

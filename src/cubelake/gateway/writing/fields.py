@@ -5,7 +5,6 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.simulations.sparing import job_code
 from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.state.stream import EXPIRED
 from cubelake.catalog.view import View
@@ -18,7 +17,6 @@ from cubelake.model.field import GRID_FILE_KEY, key_text
 from cubelake.model.moments import Moment
 from cubelake.model.slices import Address
 from cubelake.security.tokens import Identity, Projects
-from cubelake.simulations.attempts import Attempt
 
 
 @dataclass(frozen=True)
@@ -31,16 +29,12 @@ class Terms:
     running: bool = False  # one step of a running simulation, not files
     part: int | None = None
     of: int | None = None
-    supersede: bool = False
     project: str | None = None
     projects: Projects = ()  # that the writer is a member of
     upload: int = 0  # a hash of the idempotency key, which a retry repeats; 0 if there is none
-    job: int = 0  # a hash that is the same in all of one connection's uploads; 0 if there is none
     attempt: int | None = None
     replace: bool = False
     dry_run: bool = False
-    # The attempts that the job is in, by the codes that its receipts gave. See claiming.py.
-    remembered: Mapping[str, Attempt] = field(default_factory=dict)
     waives_projects: bool = False  # The writer is in some, and has said that it means none.
     means_open: bool = False  # It has said so, whether it is in any or not.
     has_rescued: bool = False  # whether it brings back fields that a rescue saved as files
@@ -48,11 +42,7 @@ class Terms:
 
     @property
     def may_replace(self) -> bool:
-        return self.supersede or self.replace or self.attempt is not None
-
-    def job_in(self, run: Run) -> int:
-        """As in NoteSent."""
-        return job_code(run.name, run.base, self.job, self.attempt)
+        return self.replace or self.attempt is not None
 
 
 @dataclass(frozen=True, slots=True)
@@ -83,7 +73,6 @@ class Sorting:
     lost: list[tuple[Address, Saved]] = field(default_factory=list)  # a copy that was sent again
     # The saved fields among all those that are lost, and may have had other bytes.
     unknown: dict[tuple[int, Moment], Saved] = field(default_factory=dict)
-    repeated: list[tuple[UploadedField, Saved]] = field(default_factory=list)  # new, but unchanged
 
     def doubt(self, rivalled: Collection[tuple[int, Moment]]) -> None:
         """Counts the `unknown` fields as differing where another site has other bytes."""
@@ -93,10 +82,7 @@ class Sorting:
 
     def save_again(self, keys: set[tuple[int, Moment]]) -> None:
         """Counts these keys as new, even with unchanged bytes, since the saved ones give way."""
-        self.repeated = [pair for pair in self.replayed if pair[0].key in keys]
-        again = [*self.differing, *(one for one, _ in self.repeated)]
-        if not all(one.address for one in again):
-            raise Conflict("a part without the `attempt` repeats a field that the attempt replaces")
+        again = self.differing + [one for one, _ in self.replayed if one.key in keys]
         self.new, self.differing = self.new + again, []
         self.replayed = [pair for pair in self.replayed if pair[0].key not in keys]
         resent = {one.address for one in again}
@@ -128,7 +114,6 @@ async def sort_out(
 ) -> Sorting:
     """Compares the fields with those saved."""
     view, sorting = catalog.view, Sorting()
-    may_correct = terms.replace or (terms.supersede and terms.attempt is not None)
     pairs = _pair_up(view, fields, terms.upload, sorting)
     if sorting.gone:
         await _compare_gone(view, reader, sorting)
@@ -150,7 +135,9 @@ async def sort_out(
         if isinstance(other, UploadedField):
             if differs:
                 raise Conflict(f"two different fields have the key {key_of(view, one)}")
-        elif differs or (one.key in sorting.unknown and (may_correct or other.address in are_same)):
+        elif differs or (
+            one.key in sorting.unknown and (terms.replace or other.address in are_same)
+        ):
             sorting.differing.append(one)
         elif not (theirs or one.address):
             raise Unavailable("a saved field was lost during the upload; send it again")

@@ -31,16 +31,15 @@ from cubelake.host.process import Background
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Buffer
-from cubelake.protocol.api import Receipt
+from cubelake.protocol.api import Receipt, check_attempt
 from cubelake.protocol.deposits import Permit
 from cubelake.query import parse_expiry
-from cubelake.query.parse.schedules import SchedulePart, read_schedule
+from cubelake.query.parse.schedules import read_schedule
 from cubelake.runtime import runtime
 from cubelake.security.tokens import check_project, is_member
 
 LONGEST_NAME = 200
 MOST_PARTS = 10_000
-HIGHEST_ATTEMPT = 10**15  # enough for a time in seconds, or a date and time as digits
 
 
 def check_name(kind: str, name: str) -> str:
@@ -95,7 +94,6 @@ class Ingest:
         """A copy gives the original of each field that `receive` returns."""
         self._check(terms)
         receipt, declared = None, [] if schedule is None else read_schedule(schedule)
-        await self._require_format(terms, declared)
         upload = self._new_upload(terms, self._uploads)
         self._uploads.add(upload)
         brought, order = self.intake.total, None
@@ -143,13 +141,6 @@ class Ingest:
         receipt.opened = opened
         return receipt
 
-    async def _require_format(self, terms: Terms, declared: list[SchedulePart]) -> None:
-        require = self._catalog.require_format
-        if any(one.output.irregular for one in declared):
-            await require(3, "That schedule")
-        if terms.may_replace or terms.dry_run:
-            await require(3, "`attempt`, `supersede`, `replace` or `dry_run`")
-
     async def permit(self, header: Buffer, size: int, terms: Terms) -> Permit:
         """Lets a writer send a field to the node that suits its header. It is named later."""
         named = await self._upload_threads.run(grib.describe, header, terms.overrides)
@@ -187,19 +178,16 @@ class Ingest:
             raise Forbidden(f"this token is not a member of the project {project}")
         if terms.stream is not None:
             check_name("stream", terms.stream)
-        if terms.attempt is not None and not 0 <= terms.attempt <= HIGHEST_ATTEMPT:
-            raise BadRequest(f"`attempt` is a number from 0 to {HIGHEST_ATTEMPT:,}")
-        if terms.replace and (terms.supersede or terms.part is not None):
-            raise BadRequest(
-                "`replace` corrects single fields, so it takes no `supersede` or `part`"
-            )
+        check_attempt(terms.attempt or 0)
+        if terms.replace and terms.part is not None:
+            raise BadRequest("`replace` corrects single fields, so it takes no `part`")
         if terms.part is None and terms.of is None:
             return
         if terms.part is None or terms.of is None:
             raise BadRequest("`part` and `of` go together")
         if not (0 <= terms.part <= terms.of and 0 < terms.of <= MOST_PARTS):
             raise BadRequest(f"there is no part {terms.part} of {terms.of} (at most {MOST_PARTS})")
-        if terms.attempt is None and self._catalog.format >= 3:
+        if terms.attempt is None:
             raise BadRequest(
                 "a part must name its `attempt`, so that a dead job's parts cannot join those of"
                 " its restart. Give all of a job's parts one number, and a higher one at a restart"

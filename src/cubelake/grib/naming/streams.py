@@ -1,12 +1,13 @@
 """The default name of the stream that a field belongs to."""
 
 import re
+from collections.abc import Mapping, Sequence
 from datetime import datetime
 
 from cubelake.model.field import Variable
 from cubelake.model.moments import EPOCH, time_key
 
-_SIMULATION_KEYS = {
+SIMULATION_KEYS = {
     "class": "{}",
     "dataset": "{}",
     "centre": "{}",
@@ -40,7 +41,7 @@ def is_operational_forecast(variable: Variable) -> bool:
 
 
 def simulation_keys(variable: Variable) -> dict[str, str]:
-    return {name: variable.key[name] for name in _SIMULATION_KEYS if name in variable.key}
+    return {name: variable.key[name] for name in SIMULATION_KEYS if name in variable.key}
 
 
 def run_name(simulation: str, base: int) -> str:
@@ -62,5 +63,15 @@ def simulation_name(variable: Variable) -> str:
         del key["domain"]
     if is_operational_forecast(variable) or ("dataset" in key and key.get("type") == "fc"):
         key.pop("type", None)  # a run's control and members share their steps
-    parts = (form.format(key[name]) for name, form in _SIMULATION_KEYS.items() if name in key)
+    parts = (form.format(key[name]) for name, form in SIMULATION_KEYS.items() if name in key)
     return "_".join(_UNSAFE.sub("-", part) for part in parts)
+
+
+def may_have_keys(name: str, choices: Mapping[str, Sequence[str]]) -> bool:
+    """Whether a simulation of that default name may have one of the values given for each key."""
+    parts = set(name.lower().split("_"))
+    return all(
+        any(_UNSAFE.sub("-", SIMULATION_KEYS[key].format(one)).lower() in parts for one in values)
+        for key, values in choices.items()
+        if values and key not in ("domain", "type")  # A name may leave these out.
+    )

@@ -22,6 +22,7 @@ from cubelake.query import Request
 from cubelake.query.completeness.reasons import MOST_NOTES, Gone
 from cubelake.simulations import attempts
 from cubelake.simulations.record import RunName
+from cubelake.simulations.scopes import scopes_of
 
 MOST_LISTED = 100  # steps of a rival, and series of a snapshot that have expired
 SINCE_THE_SNAPSHOT = "since the snapshot"
@@ -45,12 +46,12 @@ def history_of(
     history = ResultHistory(str(mark), past.gone, lapsed=past.lapsed, last_gone=past.last_gone)
     history.closed = view.closed_runs(request)
     for name in past.names:
-        history.restarts += view.restarts_of(name, mark.entry)
         run = RunName(name, view.project_by_keys(name) or "")
         heeded, claims = view.heeded(run, mark.entry), view.record(run).claims
         if heeded or run.project:
             latest = attempts.latest_restarts(attempts.claims_in(claims), heeded, past.bounds)
             history.runs.append(RunHistory(run, heeded, latest.tobytes()))
+            history.scopes |= scopes_of(latest, view.record(run).scopes)
     if view.as_of is not None:
         forgotten = islice(view.forgotten_since(request), MOST_LISTED)
         gone = [Missing(key, "expired", note=SINCE_THE_SNAPSHOT) for key in forgotten]

@@ -1,307 +1,277 @@
-"""Which attempt an upload belongs to, and what it adds to its simulation's record. No I/O."""
+"""Judges an upload's steps by the rules for attempts, and finds its claims. No I/O."""
 
-import math
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Set
-from typing import TypeVar
+from collections.abc import Callable, Iterator, Set
+from typing import NamedTuple
 
 import numpy as np
 
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
-from cubelake.gateway.simulations.answering import head_of
-from cubelake.gateway.simulations.calls import Key, Run
+from cubelake.gateway.simulations.answering import known_writers
+from cubelake.gateway.simulations.calls import Key, Occupants, Run, Span
 from cubelake.gateway.simulations.comparing import Elsewhere
+from cubelake.gateway.simulations.occupants import occupants_of
 from cubelake.gateway.writing.fields import Terms, UploadedField, key_of
+from cubelake.model.field import Variable
 from cubelake.model.moments import Moment, Moments
-from cubelake.protocol.api import MEMBERS_KEPT, OF_A_RUN
 from cubelake.simulations import attempts
-from cubelake.simulations.attempts import Attempt, Claims, claims_in
+from cubelake.simulations.attempts import Attempt, Claims, Ranks, claims_in
+from cubelake.simulations.ranking import Ranking
+from cubelake.simulations.scopes import Scope, Scopes, variable_code
 
-Kind = TypeVar("Kind", bound=Hashable)
+Rank = tuple[float, float]  # the two parts of `Attempt.rank`, which Python can compare
+MemberStep = tuple[int, Moment]
+SCOPES_TRIED = 16  # of a job's latest claims, to find those that its next step lengthens
+
+
+class HalfStep(Conflict):
+    """The fields would be accepted together with the rest of their step."""
+
+
+class Likeness(NamedTuple):
+    """The upload's keys that the lake has."""
+
+    changed: Set[Key]
+    unchanged: Set[Key]
+    unknown: Set[Key] = frozenset()  # Those of the unchanged that are lost, and may have differed.
+
+
+class _Kind(NamedTuple):
+    """All of a claim but its keys. See Scope."""
+
+    attempt: Attempt
+    repeats: Rank | None = None
+    replaces_step: bool = False
 
 
 class RunUpload:
-    """The fields that one upload has of one simulation."""
+    """The fields that one upload has of one run."""
 
-    def __init__(self, view: View, run: Run, fields: list[UploadedField]) -> None:
-        self._view, self.run, self.fields = view, run, fields
-        self._claims = claims_in(view.record(run.of_record).claims)
-        self.first = min(one.moment for one in fields)
+    def __init__(self, view: View, run: Run, fields: list[UploadedField], terms: Terms) -> None:
+        self._view, self.run, self.fields, self._terms = view, run, fields, terms
+        record = view.record(run.of_record)
+        self._claims, self._scopes = claims_in(record.claims), record.scopes
         numbers = {one.variable for one in fields}
-        self._member = {number: attempts.member_of(view.variable(number)) for number in numbers}
-        steps: defaultdict[int, set[Moment]] = defaultdict(set)
+        members = {number: attempts.member_of(view.variable(number)) for number in numbers}
+        self.members = set(members.values())
+        self._steps = defaultdict[MemberStep, list[UploadedField]](list)
         for one in fields:
-            steps[self._member[one.variable]].add(one.moment)
-        self._steps = {member: Moments.of(sorted(steps[member])) for member in sorted(steps)}
-        self._ranks = self._ranks_by(self._claims)
+            self._steps[members[one.variable], one.moment].append(one)
+        moments = sorted({one.moment for one in fields})
+        self._span = Span(run, moments[0], moments[-1])
+        self._places = {moment: at for at, moment in enumerate(moments)}
+        self._ranking = Ranking(self._claims, self._scopes, Moments.of(moments))
+        self._ranks = self._by_key(self._ranking.of)
+        self._step_ranks = {member: self._ranking.of_steps(member) for member in self.members}
+        self._highest = attempts.highest_of_run(self._claims, run.base)
+        self.attempt = attempts.numbered(self._claims, run.base, terms.attempt or 0)
+        self._own = _rank(self.attempt.rank)
+        self.replaced = set[Key]()  # whose saved fields give way to this attempt
+        self.first_of_attempt = set[Key]()  # in steps where the attempt has no field yet
+        self.takes_saved_keys = False  # whether any pass to this attempt, changed or not
+        self._claimed = defaultdict[tuple[_Kind, int], list[Key]](list)  # by kind and member
 
-    @property
-    def members(self) -> list[int]:
-        return [*self._steps]
-
-    def member_of(self, one: UploadedField) -> int:
-        return self._member[one.variable]
-
-    def rank_of(self, one: UploadedField) -> complex:
-        """Returns the rank of the attempt that the field's step belongs to so far."""
-        return self._ranks[self._member[one.variable], one.moment]
-
-    def numbered(self, number: int) -> Attempt:
-        return attempts.numbered(self._claims, self.run.base, number)
-
-    def is_open_to(self, attempt: Attempt) -> bool:
-        """Whether no higher attempt has taken any of its steps."""
-        return not any(_is_lower(attempt.rank, rank) for rank in self._ranks.values())
-
-    def is_new(self, attempt: Attempt) -> bool:
-        return not (self._claims["rank"] == attempt.rank).any()
-
-    def is_contested(self, attempt: Attempt, site: str, since: float) -> bool:
-        """Whether another attempt has claimed steps at another site since that time.
-
-        It may then be saving one of these steps at this very instant, unseen. Claims for other
-        members count only as this attempt begins a member, which the other may be beginning too.
-        """
-        claims = self._claims
-        others = (claims["site"] != attempts.code_of(site)) & (claims["rank"] != attempt.rank)
-        others &= claims["stamp"] > since
-        own = claims["rank"] == attempt.rank
-        members = (attempts.is_for(claims, member) for member in self._steps)
-        return bool(others.any()) and any(
-            (others & alike).any() or not (own & alike).any() for alike in members
-        )
-
-    def refuse_if_lower(self, attempt: Attempt) -> None:
-        for one in self.fields:
-            if _is_lower(attempt.rank, rank := self.rank_of(one)):
-                following = attempts.following(self._claims, self.run.base, 0.0, 0)
-                raise Conflict(
-                    f"{self._replaced(one, attempt, rank)}. If this job is the later one, give it"
-                    f" attempt={following.number}"
-                )
-
-    def to_remember(self, attempt: Attempt) -> dict[str, tuple[int, int, float]]:
-        """Returns what the writer is to give with its next uploads, as `Terms.remembered`."""
-        codes = [*map(self._code_of, self._steps), self._code_of_run()]
-        return dict.fromkeys(codes, attempt[:3])
-
-    def claims_for(self, attempt: Attempt, *, onwards: bool) -> Claims:
-        """Returns the claims that the attempt does not have yet."""
-        rows = []
-        for member, moments in self._steps.items():
-            own = self._is_of([member]) & (self._claims["rank"] == attempt.rank)
-            is_open = own & attempts.is_open_ended(self._claims)
-            if onwards and not (self._claims["first"][is_open] <= complex(*self.first)).any():
-                rows.append(attempts.claim_onwards(attempt, member, self.first, self.run.base))
-            # An attempt without a number also claims each step, to show how far its job has come.
-            if attempt.job or not onwards:
-                claimed = attempts.chosen(self._claims, own & ~is_open if attempt.job else own)
-                unclaimed = attempts.ranks_at(claimed, member, moments.sortable()) == 0
-                rows.append(attempts.claim_steps(attempt, member, moments[unclaimed]))
-        return attempts.joined(rows if attempt.rank else [])
-
-    # An upload that names no attempt
-
-    def by_attempt_continued(self, terms: Terms) -> list[tuple[Attempt, "RunUpload"]]:
-        """Parts the members by the attempt that the job is in, or else by their current one.
-
-        A job that may have forgotten a member is in no higher attempt than it has been in before.
-        """
-        is_full = sum(not code.startswith(OF_A_RUN) for code in terms.remembered) >= MEMBERS_KEPT
-        most = terms.remembered.get(self._code_of_run()) if is_full else None
-
-        def continued(member: int) -> Attempt:
-            if (known := terms.remembered.get(self._code_of(member))) is None:
-                known = attempts.highest(self._claims, self._is_of([member]))
-                if most is None or not _is_lower(most.rank, known.rank):
-                    return known
-                known = most
-            opened = self._opened_by(terms.job, self._is_of([member]))
-            return opened if opened and _is_lower(known.rank, opened.rank) else known
-
-        return self._parted_by(continued)
-
-    def refuse_if_replaced(self, attempt: Attempt, unchanged: Set[Key], *, corrects: bool) -> None:
-        """Keeps a job's new fields out of the steps that a later job has taken.
-
-        An upload that `corrects` may change a step that only joined a higher attempt, since any
-        connection that has once written the run stays in the attempt that it had then.
-        """
-        if self.is_open_to(attempt):
-            return
-        ranks = self._ranks_by(attempts.replacing(self._claims)) if corrects else self._ranks
-        for one in (one for one in self.fields if one.key not in unchanged):
-            if _is_lower(attempt.rank, rank := ranks[self._member[one.variable], one.moment]):
-                raise Conflict(
-                    f"{self._replaced(one, attempt, rank)}. If this upload is meant for that"
-                    " attempt, name its `attempt`, or connect anew"
-                )
-
-    def claims_to_continue(self, attempt: Attempt, others: Elsewhere) -> tuple[Claims, int]:
-        """Returns claims that give the attempt the steps which have no field yet.
-
-        Other steps stay with the attempt that they have. It also returns the highest number that
-        any of the steps will then have.
-        """
-        rows, ranks = [], set(self._ranks.values())
-        if any(_is_lower(rank, attempt.rank) for rank in ranks):
-            last = max(one.moment for one in self.fields)
-            here, ranks = self._view.steps_with_fields(self.run.name, self.first, last), set()
-            for member, moments in self._steps.items():
-                own = np.array([self._ranks[member, at] for at in moments.pairs()])
-                taken = np.isin(moments.sortable(), here.get(member, ()))
-                taken |= others.has_fields(self.run, member, moments) | (own >= attempt.rank)
-                self._refuse_if_before(attempt, member, moments[~taken], others)
-                rows.append(attempts.claim_steps(attempt, member, moments[~taken]))
-                ranks.update(own[taken].tolist())
-        claims, numbers = attempts.joined(rows), [self._ranked(rank).number for rank in ranks]
-        if not len(claims):
-            return claims, max(numbers)
-        # Before format 4 every claim hides, and a silent site may have begun to write the run.
-        if unsafe := set(others.silent) if self._view.format < 4 else others.perhaps_older:
-            raise Unavailable(
-                f"{min(unsafe)} cannot be asked whether it has these steps, and the lake is being"
-                f" upgraded. Nothing was saved: try again later, or give attempt={attempt.number}"
-            )
-        claims = attempts.continuing(claims) if self._view.format >= 4 else claims
-        return claims, max([attempt.number, *numbers])
-
-    def _refuse_if_before(
-        self, attempt: Attempt, member: int, steps: Moments, others: Elsewhere
-    ) -> None:
-        """A job goes on alone from where its attempt began. Earlier steps may be elsewhere."""
-        if not (len(steps) and (silent := self.silent_writers(others))):
-            return
-        own = self._is_of([member]) & (self._claims["rank"] == attempt.rank)
-        if own.any() and steps.sortable()[0] < self._claims["first"][own].min():
-            raise Unavailable(
-                f"{min(silent)} has steps of this run, and cannot be asked whether these are of an"
-                f" attempt before {attempt.number}. Nothing was saved: try again later, or name the"
-                " `attempt` that they belong to"
-            )
-
-    # An upload with `supersede`
-
-    def without_constants(self, unchanged: Set[Key], others: Elsewhere) -> "RunUpload | None":
-        """Leaves out the repeated fields that come first, if their variables have no other time.
-
-        A restart writes its orography again, under the date on which the run began.
-        """
-        end = max(self.head(others) or self.first, *(one.moment for one in self.fields))
-        times: defaultdict[int, set[Moment]] = defaultdict(set)
-        for one in self.fields:
-            times[one.variable].add(one.moment)
-        for one in sorted(self.fields, key=lambda one: one.moment):
-            is_lone = one.key in unchanged and len(times[one.variable]) == 1 and one.moment < end
-            if not is_lone or self._has_other_times(one, others):
-                rest = [other for other in self.fields if other.moment >= one.moment]
-                return self if one.moment == self.first else RunUpload(self._view, self.run, rest)
-        return None
-
-    def by_attempt_opened(self, job: int) -> list[tuple[Attempt | None, "RunUpload"]]:
-        """Parts the members by the attempt that the job has opened, for them or else for others."""
-        latest = self._opened_by(job, attempts.is_in_forecast(self._claims, self.run.base))
-
-        def opened(member: int) -> tuple[Attempt | None, bool]:
-            own = self._opened_by(job, self._is_of([member]))
-            return own or latest, own is None
-
-        return [(own, upload) for (own, _), upload in self._parted_by(opened)]
-
-    def next_attempt(self, job: int, now: float) -> Attempt:
-        return attempts.following(self._claims, self.run.base, now, job)
-
-    def has_restarted(self, own: Attempt, *, these_members: bool) -> bool:
-        """Whether the job has done more in its attempt than go further than the run had."""
-        claims = (self._claims["rank"] == own.rank) & (self._claims["job"] == own.job)
-        return bool((claims & self._is_of(self.members) if these_members else claims).any())
-
-    def has_left(self, own: Attempt, terms: Terms) -> bool:
-        """Whether these steps have passed from that attempt only to higher ones of the same job."""
-        return not self.is_open_to(own) and not any(
-            _is_lower(own.rank, rank)
-            and _is_lower(terms.remembered.get(self._code_of(member), own).rank, rank)
-            for (member, _), rank in self._ranks.items()
-        )
-
-    def last_step_of(self, own: Attempt) -> Moment | None:
-        """Returns how far the attempt is known to have come with these members."""
-        claimed = self._is_of(self.members) & (self._claims["rank"] == own.rank)
-        lasts = self._claims["last"][claimed & ~attempts.is_open_ended(self._claims)]
-        return (int(lasts.max().real), int(lasts.max().imag)) if len(lasts) else None
-
-    def _has_other_times(self, one: UploadedField, others: Elsewhere) -> bool:
-        variables, (base, lead) = [self._view.variable(one.variable)], one.moment
-        start = -math.inf if self.run.base is None else self.run.base, -math.inf
-        spans = (start, (base, lead - 1)), ((base, lead + 1), attempts.end_of(self.run.base))
-        here = any(self._view.last_of_series(variables, *span)[0] for span in spans)
-        return here or others.latest.get((self.run, one.variable), one.moment) != one.moment
-
-    # For all kinds
-
-    def _ranked(self, rank: complex) -> Attempt:
-        among = attempts.is_in_forecast(self._claims, self.run.base)
-        return attempts.highest(self._claims, among & (self._claims["rank"] == rank))
-
-    def _ranks_by(self, claims: Claims) -> dict[tuple[int, Moment], complex]:
-        found: dict[tuple[int, Moment], complex] = {}
-        for member, moments in self._steps.items():
-            ranks = attempts.ranks_at(claims, member, moments.sortable()).tolist()
-            found |= zip(((member, at) for at in moments.pairs()), ranks, strict=True)
+    def occupants(self, others: Elsewhere | None = None) -> dict[MemberStep, list[Occupants]]:
+        """Returns what each of the steps has already, here and at the other sites."""
+        found = defaultdict[MemberStep, list[Occupants]](list)
+        here = occupants_of(self._view, self._span, self.members, (one.key for one in self.fields))
+        for one in here + (others.occupants.get(self.run, []) if others else []):
+            for moment in Moments.unpack(one.moments).pairs():
+                if (step := (one.member, moment)) in self._steps:
+                    found[step].append(one._replace(rank=one.rank or self._rank_of_step(step)))
         return found
 
-    def _replaced(self, one: UploadedField, attempt: Attempt, rank: complex) -> str:
-        return (
-            f"{key_of(self._view, one)} belongs to attempt {self._ranked(rank).number}, which has"
-            f" replaced this job's attempt {attempt.number}"
-        )
+    def in_steps_of_its_attempt(self) -> Iterator[UploadedField]:
+        """Yields the fields of the steps that this site serves from the upload's attempt."""
+        # Before format 5, attempt 0 made no claims.
+        unclaimed = _rank(attempts.NO_NUMBER) if self._terms.attempt == 0 else None
+        for step, there in self.occupants().items():
+            shown = (one for one in there if one.is_readable)
+            if any(
+                one.rank == self._own or (one.is_sent and one.rank == unclaimed) for one in shown
+            ):
+                yield from self._steps[step]
 
-    def _parted_by(self, kind_of: Callable[[int], Kind]) -> list[tuple[Kind, "RunUpload"]]:
-        kinds = {member: kind_of(member) for member in self._steps}
-        if len(distinct := dict.fromkeys(kinds.values())) == 1:
-            return [(kind, self) for kind in distinct]
-        fields = defaultdict(list)
-        for one in self.fields:
-            fields[kinds[self._member[one.variable]]].append(one)
-        return [(kind, RunUpload(self._view, self.run, own)) for kind, own in fields.items()]
+    def in_steps_of_higher_attempts(self) -> Iterator[UploadedField]:
+        for step, fields in self._steps.items():
+            yield from fields if self._own < self._top(step, fields) else ()
 
-    def _is_of(self, members: list[int]) -> np.ndarray:
-        own = np.isin(self._claims["member"], np.array([*members, attempts.EVERY_MEMBER], "<u8"))
-        return own & attempts.is_in_forecast(self._claims, self.run.base)
+    def judge(self, keys: Likeness, others: Elsewhere) -> None:
+        """Raises Conflict if any step breaks a rule. Other bytes may still need `replace`."""
+        self._there = self.occupants(others)
+        if self._terms.attempt is not None:
+            last_changes = self._by_key(self._ranking.by_last_change().of) if keys.unchanged else {}
+            for step, fields in self._steps.items():
+                self._judge_numbered(step, fields, keys, last_changes)
+            return
+        if not self._terms.replace:
+            self._refuse_if_restarted([one for one in self.fields if one.key not in keys.unchanged])
+        for (member, _), fields in self._steps.items():
+            self._claim_without_number(member, [f for f in fields if f.key not in keys.unchanged])
 
-    def _opened_by(self, job: int, among: np.ndarray) -> Attempt | None:
-        codes = self._claims["job"]
-        own = among & ((codes == job) | (codes == going_further(job)))
-        return attempts.highest(self._claims, own)._replace(job=job) if job and own.any() else None
+    def _judge_numbered(
+        self,
+        step: MemberStep,
+        fields: list[UploadedField],
+        keys: Likeness,
+        last_changes: dict[Key, Rank],
+    ) -> None:
+        own, ranks, there, member = self._own, self._ranks, self._there.get(step, []), step[0]
+        doubted = {one.key for one in fields if one.key in keys.unknown and ranks[one.key] < own}
+        fresh = [one for one in fields if one.key not in keys.unchanged or one.key in doubted]
+        changed = [one for one in fresh if one.key in keys.changed or one.key in doubted]
+        if own < self._top(step, fields) and not fresh:
+            return
+        self._refuse_if_lower(step, fresh, changed)
+        lacking = any(one.is_readable and not one.is_sent and one.rank != own for one in there)
+        is_whole = not lacking and (not there or any(one.is_sent for one in there))
+        staying = (one.rank for one in there if one.rank and (one.is_readable or not one.is_sent))
+        if is_whole and all(self._outranks(ranks[one.key]) for one in changed):
+            self.replaced.update(one.key for one in changed)
+            self._claim(_Kind(self.attempt, None, bool(there)), member, fresh)
+            for one in set(fields).difference(fresh):
+                if self._outranks(ranks[one.key]):
+                    self._claim(_Kind(self.attempt, last_changes[one.key]), member, [one])
+            self.takes_saved_keys |= any(one.rank and self._outranks(one.rank) for one in there)
+        elif not changed and all(rank == own or _has_no_number(rank) for rank in staying):
+            self._claim(_Kind(self.attempt), member, fresh)
+        elif self._terms.replace:
+            self._claim_without_number(member, fresh)
+        elif fresh and all(self._outranks(ranks[one.key]) for one in changed):
+            raise HalfStep(
+                f"{key_of(self._view, (changed or fresh)[0])} is of a step with other fields, which"
+                f" attempt {self.attempt.number} does not bring. Nothing was saved: send the whole"
+                f" step in one upload, or first call `restart` with attempt={self.attempt.number}."
+                " To correct only these fields, pass `replace`. To add a variable, give the step's"
+                " attempt or none"
+            )
+        if not any(one.is_readable and one.rank == own for one in there):
+            self.first_of_attempt.update(one.key for one in fields)
 
-    def _code_of(self, member: int) -> str:
-        """Leaves out the project, since one that was in doubt changes."""
-        return f"{attempts.code_of(f'{self.run.name} {self.run.base} {member}') >> 16:x}"
+    def _outranks(self, rank: Rank) -> bool:
+        if _has_no_number(rank) and self._own < _rank(self._highest.rank):
+            return False
+        return self._own > max(rank, (0, 0))
 
-    def _code_of_run(self) -> str:
-        return OF_A_RUN + self._code_of(attempts.EVERY_MEMBER)
+    def _top(self, step: MemberStep, fields: list[UploadedField]) -> Rank:
+        """Returns the highest attempt that has written the step, or restarted these fields."""
+        numbered = (rank for one in fields if not _has_no_number(rank := self._ranks[one.key]))
+        return max([self._rank_of_step(step), *numbered])
 
-    def silent_writers(self, others: Elsewhere) -> set[str]:
-        """Returns the silent sites that are known to have written the run."""
-        known = self._view.record(self.run.of_record).sites | others.writers
-        return {
-            site
-            for site in others.silent
-            if site in known
-            or self._view.is_written_at(self.run.name, site)
-            or others.last_heard.get((self.run, site))
-        }
+    def _refuse_if_lower(
+        self, step: MemberStep, fresh: list[UploadedField], changed: list[UploadedField]
+    ) -> None:
+        number, highest = self.attempt.number, self._highest
+        if fresh and self._own < (top := self._top(step, self._steps[step])):
+            raise Conflict(
+                f"{key_of(self._view, fresh[0])} belongs to attempt {self._number_of(top)}, which"
+                f" has replaced this job's attempt {number}. If this job is the later one, give it"
+                f" attempt={highest.number + 1}"
+            )
+        barred = [one for one in changed if _has_no_number(self._ranks[one.key])]
+        barred += [one for one in fresh if self._own < self._ranks[one.key]]
+        if barred and self._own < _rank(highest.rank):
+            raise Conflict(
+                f"{key_of(self._view, barred[0])} was saved with no number, and attempt {number} is"
+                f" below the run's highest. To replace it, give at least attempt={highest.number}"
+            )
 
-    def head(self, others: Elsewhere) -> Moment | None:
-        heads = head_of(self._view, self.run), others.heads.get(self.run)
-        return max(filter(None, heads), default=None)
+    def _refuse_if_restarted(self, fresh: list[UploadedField]) -> None:
+        restarts = self._by_key(self._ranking.of_restarts)
+        for one in fresh:
+            if not _has_no_number(rank := restarts[one.key]):
+                raise Conflict(
+                    f"{key_of(self._view, one)} is in a range that attempt {self._number_of(rank)}"
+                    " has restarted. If this upload belongs to that restart, give"
+                    f" attempt={self._number_of(rank)}. If it is a correction, pass `replace`"
+                )
+
+    def _claim_without_number(self, member: int, fields: list[UploadedField]) -> None:
+        """Keeps the attempts below the run's highest from hiding them, even behind a cut."""
+        self._claim(_Kind(attempts.just_below(self._highest)), member, fields)
+
+    def _claim(self, kind: _Kind, member: int, fields: list[UploadedField]) -> None:
+        rank = _rank(kind.attempt.rank)
+        if keys := [one.key for one in fields if self._ranks[one.key] < rank]:
+            self._claimed[kind, member] += keys
+
+    # The claims that follow from `judge`
+
+    def claims(self, others: Elsewhere) -> tuple[Claims, Scopes]:
+        if self._view.format < 5 or others.not_upgraded:
+            return self._claims_of_whole_steps(others), {}
+        rows, scopes = [], Scopes()
+        for (kind, member), keys in self._claimed.items():
+            for variables, moments in self._by_moments(keys):
+                for some in self._as_claimed_before(variables, kind, member):
+                    scope = Scope(some, kind.repeats, kind.replaces_step)
+                    scopes[code := scope.code] = scope
+                    rows.append(attempts.claim_steps(kind.attempt, member, moments, code))
+        return attempts.joined(rows), {c: one for c, one in scopes.items() if c not in self._scopes}
+
+    @property
+    def is_new(self) -> bool:
+        """Whether no site has heard of its attempt."""
+        return not (self._claims["rank"] == self.attempt.rank).any()
+
+    def _by_moments(self, keys: list[Key]) -> Iterator[tuple[frozenset[int], Moments]]:
+        moments, alike = defaultdict[int, list[Moment]](list), defaultdict(list)
+        for number, moment in sorted(set(keys)):
+            moments[number].append(moment)
+        for number, own in moments.items():
+            alike[tuple(own)].append(variable_code(self._view.variable(number)))
+        return ((frozenset(codes), Moments.of(own)) for own, codes in alike.items())
+
+    def _as_claimed_before(
+        self, variables: frozenset[int], kind: _Kind, member: int
+    ) -> Iterator[frozenset[int]]:
+        """Parts the variables, so that hourly and daily ones each lengthen a claim of their own."""
+        claims = self._claims
+        is_own = (claims["member"] == member) & (claims["rank"] == kind.attempt.rank)
+        latest = claims["scope"][is_own][np.argsort(claims["stamp"][is_own])][::-1]
+        for code in latest[:SCOPES_TRIED].tolist():
+            known = self._scopes.get(code, Scope())
+            is_alike = (known.repeats, known.replaces_step) == kind[1:]
+            if is_alike and known.variables and known.variables <= variables:
+                variables -= known.variables
+                yield known.variables
+        if variables:
+            yield variables
+
+    def _claims_of_whole_steps(self, others: Elsewhere) -> Claims:
+        """A site in format 4 knows no others, and they are safe only for steps with no field."""
+        rows, silent = [], known_writers(self._view, [self.run], others.silent)
+        for (kind, member), keys in self._claimed.items():
+            moments = sorted({moment for _, moment in keys})
+            empty = Moments.of(at for at in moments if (member, at) not in self._there)
+            if kind.attempt != self.attempt:
+                rows.append(attempts.claim_steps(self._highest, member, empty, attempts.CONTINUES))
+            elif self.attempt.rank and (silent or len(empty) < len(moments)):
+                raise Unavailable(
+                    f"attempt {self.attempt.number} cannot take steps that are saved, or may be at"
+                    " a silent site, until every site is upgraded. Nothing was saved"
+                )
+            elif self.attempt.rank:
+                rows.append(attempts.claim_steps(self.attempt, member, empty))
+        return attempts.joined(rows)
+
+    def _by_key(self, ranks_of: Callable[[Variable], Ranks]) -> dict[Key, Rank]:
+        numbers = {one.variable for one in self.fields}
+        ranks = {number: ranks_of(self._view.variable(number)) for number in numbers}
+        places = self._places
+        return {f.key: _rank(ranks[f.variable].item(places[f.moment])) for f in self.fields}
+
+    def _rank_of_step(self, step: MemberStep) -> Rank:
+        return _rank(self._step_ranks[step[0]].item(self._places[step[1]]))
+
+    def _number_of(self, rank: Rank) -> int:
+        return attempts.highest(self._claims, self._claims["rank"] == complex(*rank)).number
 
 
-def going_further(job: int) -> int:
-    """Stands for the job in claims that hide nothing, so that its additions stay additions."""
-    return job and attempts.code_of(f"{job} goes further")
+def _rank(rank: complex) -> Rank:
+    return rank.real, rank.imag
 
 
-def _is_lower(rank: complex, other: complex) -> bool:
-    return (rank.real, rank.imag) < (other.real, other.imag)
+def _has_no_number(rank: Rank) -> bool:
+    return rank[1] < 0

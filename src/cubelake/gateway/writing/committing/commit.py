@@ -6,13 +6,14 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import AddFacts, Commit, NoteSent, Reach
+from cubelake.catalog.records import AddFacts, Commit, Reach
 from cubelake.catalog.simulations.elsewhere import LONGEST_TURN
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.simulations.access import require_owner
 from cubelake.gateway.simulations.answering import known_writers
-from cubelake.gateway.simulations.calls import Key, Place, not_upgraded
+from cubelake.gateway.simulations.calls import Key, Place
 from cubelake.gateway.simulations.comparing import Comparer, Elsewhere
 from cubelake.gateway.simulations.lost_fields import LOST
 from cubelake.gateway.simulations.outlasting import Outlaster
@@ -26,7 +27,7 @@ from cubelake.gateway.writing.committing.originals import (
     versions_kept,
 )
 from cubelake.gateway.writing.committing.owners import Owners, refuse_if_taken
-from cubelake.gateway.writing.committing.replacing import Replacement, Replacer, saved_among
+from cubelake.gateway.writing.committing.replacing import Replacement, Replacer
 from cubelake.gateway.writing.committing.restoring import Restorer
 from cubelake.gateway.writing.committing.staged import fields_of, place_of
 from cubelake.gateway.writing.committing.steps import (
@@ -34,7 +35,6 @@ from cubelake.gateway.writing.committing.steps import (
     add_checksums_and_sizes,
     add_parts,
     appends_for,
-    heirs_among,
     is_there,
     lengthenings,
     mark_mirrored,
@@ -47,6 +47,7 @@ from cubelake.gateway.writing.fields import (
     Terms,
     UploadedField,
     digests_of,
+    key_of,
     refuse_unverified,
     sort_out,
 )
@@ -101,6 +102,14 @@ class Order:
             is_there(view, *at, own) or view.is_terminated(at[0]) for at, own in places.items()
         )
 
+    def refuse_lone_part(self, view: View, new: list[UploadedField]) -> None:
+        for one in new if self.is_part else ():
+            if not (view.locate(*one.key) or view.is_terminated(one.stream)):
+                raise Conflict(
+                    f"{key_of(view, one)} is new, but its step is already saved, and parts make"
+                    " only whole steps. Add variables with `ingest`, without `part`"
+                )
+
 
 @dataclass
 class Decision:
@@ -152,6 +161,7 @@ class Committer:
                 continue
             if not order.still_applies(self._catalog.view, decision.sorting.new):
                 return None
+            order.refuse_lone_part(self._catalog.view, decision.sorting.new)
             if await self._save(order, decision, receipt, restored):
                 return receipt
             inquirers = self._catalog.view.inquirers(*decision.asked)
@@ -188,18 +198,9 @@ class Committer:
         if saving:
             await self._give_way(reaches, wants_turn=bool(turn))
         began, asked = runtime().monotonic(), (catalog.view.index, reaches)
-        jobs = {run: terms.job_in(run) for run in runs if terms.may_replace}
-        others = await self._comparer.look_elsewhere(
-            keys, terms.supersede, terms.replace or bool(order.originals), saving, jobs, turn
-        )
+        places = terms.replace or bool(order.originals)
+        others = await self._comparer.look_elsewhere(keys, places, saving, turn)
         refuse_if_taken(others.taken, terms)
-        if terms.may_replace and (older := others.older & others.holders):
-            raise not_upgraded(older)
-        if terms.supersede and others.older:  # It would hide the steps that are saved there later.
-            raise Conflict(
-                f"nothing was changed, since {', '.join(sorted(others.older))} must be upgraded"
-                " before any run is superseded. `cubelake status` there shows what it waits for"
-            )
         view = await catalog.current() if terms.may_replace else catalog.view
         if terms.replace:
             correcting.check_answered(view, runs, others)
@@ -214,20 +215,15 @@ class Committer:
         sorting.doubt(rivals)
         site, now = self._nodes.site, self._nodes.now()
         replacer = Replacer(catalog.view, terms, sorting, others, rivals, site, now, outdated)
-        replacement = replacer.decide(runs if catalog.format >= 3 else {})
-        if any(set(own).intersection(sorting.new) for own in replacement.unclaimed.values()):
-            await catalog.require_format(4, "Adding variables with `supersede`")
-        if replacement.unclaimed and terms.attempt is not None:
-            await catalog.require_format(4, "Repeating a constant field in a restart")
-        if catalog.format >= 3:
-            vouched = replacement.keys | others.digests.keys()
-            refuse_unverified(catalog.view, sorting, vouched, terms.upload)
-        if catalog.format >= 4:
-            replacement.give_up(sorting.unknown, others)
+        replacement = replacer.decide(runs, is_copy=bool(order.originals))
+        vouched = replacement.keys | others.digests.keys()
+        refuse_unverified(catalog.view, sorting, vouched, terms.upload)
+        replacement.give_up(sorting.unknown, others)
         sorting.save_again(replacement.keys)
         behind = any(others.is_ahead(run, min(at for _, at in own)) for run, own in keys.items())
         alike = others.digests.keys() - rivals.keys() - replacement.keys
         mirrored = set() if order.originals else alike
+        await require_owner(self._spreader, replacement.amended, terms.writer)
         return Decision(
             seen,
             records_seen,
@@ -298,12 +294,10 @@ class Committer:
         """Returns a receipt that says what is about to be hidden, at every site that answers."""
         size, facts = sum(one.size for one in order.fields), decision.replacement.facts
         receipt = Receipt(self._nodes.site, fields=len(order.fields), bytes=size)
-        receipt.attempt = decision.replacement.attempt
+        receipt.attempt = order.terms.attempt or 0
         if order.terms.may_replace:
             holders = decision.others.holders if any(one.urgent for one in facts) else set()
-            hidden = await self._comparer.preview(
-                [one.facts for one in facts], sorted(holders), decision.replacement.spared
-            )
+            hidden = await self._comparer.preview([one.facts for one in facts], sorted(holders))
             receipt.hidden = [changed for own in hidden.values() for changed in own]
             receipt.unasked = sorted({*decision.others.silent, *(holders - hidden.keys())})
         return receipt
@@ -324,22 +318,17 @@ class Committer:
     ) -> bool:
         """Proposes the commit, and fills in the receipt. Returns False if it was turned down."""
         view, sorting = self._catalog.view, decision.sorting
-        steps = number_steps(view, sorting.new, order.terms, decision.replacement.keys)
+        replacing = decision.replacement.keys | decision.replacement.first_of_attempt
+        steps = number_steps(view, sorting.new, order.terms, replacing)
         replayed = Counter((saved.stream.name, saved.sequence) for _, saved in sorting.replayed)
         record = self._record(order, decision, steps, replayed)
         news = [added.facts.run for added in record.facts if self._is_pressing(added)]
-        for site, notes in decision.replacement.notes.items():
-            await self._comparer.note_sent(site, notes)
         if steps or record.lengthen or record.completes or record.facts:
             order.named.update(one.address for one in sorting.new)
             if not await self._catalog.propose(record):
                 return False
         elif not (await self._catalog.sync()).has_records(decision.records_seen):
             return False
-        if view.format < 4 and record.lengthen and _lacks_any(self._catalog.view, sorting):
-            return False  # It took the commit, though a repeated step had just expired.
-        await self._note_sent(decision.replacement)
-        receipt.remember = decision.replacement.to_remember
         untold = await self._spreader.spread(news) if news else []
         if order.terms.replace:
             await self._outlast(order, decision, untold)
@@ -372,11 +361,6 @@ class Committer:
                 f"the correction is saved, but {', '.join(unconfirmed)} did not confirm it, and may"
                 " keep the old fields for longer: send it again"
             )
-
-    async def _note_sent(self, replacement: Replacement) -> None:
-        for job, fields in replacement.unclaimed.items() if self._catalog.format >= 4 else ():
-            if saved := saved_among(self._catalog.view, (one.key for one in fields)):
-                await self._catalog.propose(NoteSent(job, saved))
 
     def _is_pressing(self, added: AddFacts) -> bool:
         """Whether other sites should hear of the facts before the writer does.
@@ -421,7 +405,6 @@ class Committer:
             add_checksums_and_sizes(record.appends, steps)
             add_parts(record.appends, steps, order.parts_in(view))
             mark_mirrored(record.appends, steps, decision.mirrored)
-            record.heirs = heirs_among(steps, decision.sorting)
             older = (view.format_of(site) < 4 for site in self._comparer.others)
             record.unchecked = bool(decision.others.silent) or any(older)
         if view.format >= 5:
@@ -430,6 +413,8 @@ class Committer:
         if steps:
             owned = order.owners.first_writers(view, order.terms)
             record.facts = [*(AddFacts(one, self._nodes.site, 0.0) for one in owned), *record.facts]
+        if order.completes and view.format >= 5:
+            record.unneeded = [one.address for one, _ in decision.sorting.replayed if one.address]
         lost = decision.replacement.given_up.items()
         record.given_up = selections_of(Place(s.stream.name, s.sequence, n) for (n, _), s in lost)
         return record

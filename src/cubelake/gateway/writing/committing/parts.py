@@ -6,20 +6,18 @@ and one with a lower number is refused, so the parts of two attempts never form 
 
 import asyncio
 import dataclasses
-import itertools
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 
 import numpy as np
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import STAGED_FIELD, NoteRepeat, StagePart
+from cubelake.catalog.records import STAGED_FIELD, StagePart
 from cubelake.catalog.state.tables import Staged
-from cubelake.catalog.state.veils import ranges_of
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, OverQuota, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
-from cubelake.gateway.writing.committing.claiming import RunUpload
+from cubelake.gateway.writing.committing.claiming import HalfStep, RunUpload
 from cubelake.gateway.writing.committing.commit import TRIES, Committer, Order
 from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.committing.restoring import Restorer
@@ -29,16 +27,15 @@ from cubelake.gateway.writing.committing.staged import (
     fields_of,
     members_of,
     place_of,
-    project_staged_for,
     step_name,
 )
-from cubelake.gateway.writing.committing.steps import is_there, was_saved
+from cubelake.gateway.writing.committing.steps import is_there
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run, sort_out
 from cubelake.membership.nodes import Nodes
-from cubelake.model.moments import Moments, time_key
+from cubelake.model.moments import time_key
 from cubelake.model.slices import VOLUME, Address
 from cubelake.node.table import digest
-from cubelake.protocol.api import Receipt, StepReceipt
+from cubelake.protocol.api import NO_SUPERSEDE, Receipt, StepReceipt
 from cubelake.simulations import doubt
 
 Whole = dict[str, Staged]  # all the parts of a step, by the names that they wait under
@@ -62,7 +59,6 @@ class Parts:
         self._committer, self._order, self._terms = committer, order, order.terms
         self._waiting = defaultdict[str, list[UploadedField]](list)  # by step, until settled
         self._restorer, self._find_owners = restorer, find_owners
-        self._differing = set[UploadedField]()  # from the saved fields with their keys
         size = sum(one.size for one in order.fields)
         self._receipt = Receipt(nodes.site, fields=len(order.fields), bytes=size)
 
@@ -71,7 +67,6 @@ class Parts:
         await self._catalog.sync()
         self._name_steps(sorted(order.fields, key=lambda one: one.moment))
         sorting = await sort_out(self._catalog, self._reader, order.fields, self._terms)
-        self._differing = set(sorting.differing)
         unsure = {one.address for one in sorting.unknown.values()}
         for sent, lost in sorting.lost:  # A part that waits may have left them out, as saved.
             if lost.address not in unsure:
@@ -102,20 +97,28 @@ class Parts:
         """
         view, first = self._catalog.view, fields[0]
         own, theirs = self._order.owners.project_of(first), self._terms.projects
-        others = [doubt.stand_in(theirs)] if theirs != () and view.format >= 3 else []
+        others = [doubt.stand_in(theirs)] if theirs != () else []
         if doubt.is_stand_in(own):
             others += ["", *(view.projects_known if theirs is None else theirs)]
-        members = members_of(view, fields) if view.format >= 4 else ()
+        members = members_of(view, fields)
         projects = dict.fromkeys([own, *others])
         return [step_name(first.stream, first.moment, name, members) for name in projects]
 
     async def _settle_those_there(self) -> None:
-        """Settles the steps that are saved already, so that this part is a replay or late."""
+        """Settles the steps of this attempt or a higher one. The part is a replay, or refused."""
         view, terms = self._catalog.view, self._terms
-        there = [step for step, own in self._waiting.items() if self._is_saved(own)]
+        uploads = self._uploads([one for own in self._waiting.values() for one in own])
+        saved = {one for upload in uploads for one in upload.in_steps_of_its_attempt()}
+        taken = {one for upload in uploads for one in upload.in_steps_of_higher_attempts()}
+        there = [
+            step
+            for step, own in self._waiting.items()
+            if view.is_terminated(own[0].stream)
+            or not taken.isdisjoint(own)
+            or (not saved.isdisjoint(own) and is_there(view, own[0].stream, own[0].moment, own))
+        ]
         left = [step for step in there if step in view.staged and self._is_left_over(step)]
         await abandon(self._catalog, [(step, view.staged[step].begun) for step in left])
-        repeats = [] if terms.running or view.format < 4 else [self._waiting[s] for s in there]
         there += [
             step
             for step, (first, *_) in self._waiting.items()
@@ -123,62 +126,8 @@ class Parts:
         ]
         if there:
             fields = [one for step in there for one in self._waiting[step]]
-            terms = dataclasses.replace(terms, supersede=False)
-            order = dataclasses.replace(self._order, fields=fields, terms=terms, is_part=True)
-            self._settle(there, receipt := await self._committer.commit(order))
-            if receipt and repeats:
-                await self._stand_for_itself(repeats)
-
-    async def _stand_for_itself(self, repeats: list[list[UploadedField]]) -> None:
-        """Lets a part with nothing new complete the steps to which other parts add variables."""
-        samples = [fields[0] for fields in repeats]
-        terms, places = self._terms, {(one.stream, one.moment) for one in samples}
-        assert terms.part is not None
-        await self._note_repeats((terms.part, fields) for fields in repeats)
-        projects = set(map(self._order.owners.project_of, samples))
-        view, steps = self._catalog.view, dict[str, Whole]()
-        gatherer = Gatherer(view, self._nodes.now())
-        for step, staged in view.staged.items():
-            part = next(iter(staged.parts.values()))
-            is_own = place_of(step) in places and project_staged_for(step) in projects
-            is_own &= (part.attempt, part.of) == (terms.attempt, terms.of)
-            if is_own and (whole := gatherer.whole(step, part)):
-                steps[min(whole)] = whole
-        for _, alike in itertools.groupby(steps.items(), lambda pair: _supersedes(pair[1])):
-            await self._complete(dict(alike))
-
-    async def _note_repeats(self, parts: Iterable[tuple[int, list[UploadedField]]]) -> None:
-        """Lets these parts count as present for a while. Each is a number, and a step's fields."""
-        attempt, of, alike = self._terms.attempt or 0, self._terms.of, defaultdict(set)
-        assert of is not None
-        for part, fields in parts:
-            variables = ranges_of(np.unique([one.variable for one in fields]))
-            alike[part, fields[0].stream, variables].add(fields[0].moment)
-        for (part, stream, variables), own in sorted(alike.items()):
-            moments, now = Moments.of(sorted(own)).pack(), self._nodes.now()
-            note = NoteRepeat(stream, attempt, part, of, moments, now, variables)
-            await self._catalog.propose(note)
-
-    def _is_saved(self, fields: list[UploadedField]) -> bool:
-        """Whether the step is saved, and not by an attempt that this part is to replace.
-
-        Files may add variables to a saved step, and those then wait for each other. A part with
-        other bytes does not wait, or another writer would get its Conflict.
-        """
-        view, terms = self._catalog.view, self._terms
-        if view.is_terminated(fields[0].stream):
-            return True
-        if not is_there(view, fields[0].stream, fields[0].moment, fields):
-            return False
-        is_repeat = all if view.format >= 4 else any  # Before that, no repeat could be noted.
-        is_late = terms.running or not self._differing.isdisjoint(fields)
-        if not (is_late or is_repeat(was_saved(view, one) for one in fields)):
-            return False
-        return terms.attempt is None or all(
-            upload.rank_of(one) == upload.numbered(terms.attempt).rank
-            for upload in self._uploads(fields)
-            for one in upload.fields
-        )
+            order = dataclasses.replace(self._order, fields=fields, is_part=True)
+            self._settle(there, await self._committer.commit(order))
 
     def _is_left_over(self, step: str) -> bool:
         """Whether the parts that wait were only sent again while their step was being saved."""
@@ -190,7 +139,8 @@ class Parts:
 
     async def _stage_or_complete(self) -> None:
         """Stages any part that is not staged yet. Once all are, commits the whole steps."""
-        await self._drop_refused(own := self._own_parts())
+        own = {step: self._part_of(step, fields) for step, fields in self._waiting.items()}
+        await self._drop_refused(own)
         view = self._catalog.view
         if unstaged := [step for step in own if not await self._is_staged(step, own[step])]:
             addresses = filter(None, (one.address for s in unstaged for one in self._waiting[s]))
@@ -202,19 +152,18 @@ class Parts:
         view = self._catalog.view
         if not all([await self._is_staged(step, own[step]) for step in own]):
             return  # Their steps were saved or given up meanwhile.
-        gatherer = Gatherer(view, self._nodes.now())
+        gatherer = Gatherer(view)
         whole = {step: all_ for step in own if (all_ := gatherer.whole(step, own[step]))}
         pending = [step for step in own if step not in whole]
         waits = Receipt(self._nodes.site, list(map(self._pending, pending)))
         waits.attempt = self._terms.attempt or 0
         self._settle(pending, waits)
-        for _, alike in itertools.groupby(whole.items(), lambda pair: _supersedes(pair[1])):
-            steps = dict(alike)
-            self._settle(list(steps), await self._complete(steps))
+        if whole:
+            self._settle(list(whole), await self._complete(whole))
 
     async def _drop_refused(self, own: dict[str, StagePart]) -> None:
         """A waiting part that gives its step a Conflict makes way for one that gives none."""
-        for step, part in own.items() if self._catalog.format >= 4 else ():
+        for step, part in own.items():
             staged = self._catalog.view.staged.get(step)
             if not (staged and (first := staged.parts.get(part.part))):
                 continue
@@ -231,7 +180,7 @@ class Parts:
         try:
             await self._committer.rehearse(order)
         except (Conflict, OverQuota) as error:  # The quota counts a waiting part already.
-            return isinstance(error, Conflict)
+            return isinstance(error, Conflict) and not isinstance(error, HalfStep)
         return False
 
     async def _stage(self, parts: dict[str, StagePart]) -> None:
@@ -283,28 +232,17 @@ class Parts:
             if not sound:
                 await self._restorer.restore(sent[lost], lost)
 
-    def _own_parts(self) -> dict[str, StagePart]:
-        """Returns this writer's part of each waiting step, unless its attempt has been replaced."""
-        if self._terms.attempt is not None:
-            for upload in self._uploads([one for own in self._waiting.values() for one in own]):
-                upload.refuse_if_lower(attempt := upload.numbered(self._terms.attempt))
-                self._receipt.remember |= upload.to_remember(attempt)
-        return {step: self._part_of(step, own) for step, own in self._waiting.items()}
-
     async def _is_staged(self, step: str, own: StagePart) -> bool:
         """Whether the part waits, with as long an expiry. Raises if it cannot join the others."""
         staged = self._catalog.view.staged.get(step)
         if not (staged and _is_among(staged, own)):
             return False
-        longer_by = own.expires - staged.parts[own.part].expires
-        if self._catalog.format < 4 and longer_by > RESEND_TIME:
-            await self._catalog.require_format(4, "A longer expiry for a part that waits")
-        return longer_by <= 0 or self._catalog.format < 4
+        return own.expires <= staged.parts[own.part].expires
 
     def _uploads(self, fields: list[UploadedField]) -> list[RunUpload]:
         view = self._catalog.view
         runs = self._order.owners.by_run(view, fields)
-        return [RunUpload(view, run, own) for run, own in runs.items()]
+        return [RunUpload(view, run, own, self._terms) for run, own in runs.items()]
 
     def _part_of(self, step: str, fields: list[UploadedField]) -> StagePart:
         terms = self._terms
@@ -320,37 +258,28 @@ class Parts:
             expires=self._order.expires,
             at=self._nodes.now(),
             upload=terms.upload,
-            supersedes=terms.supersede,
             attempt=terms.attempt or 0,
             named=terms.attempt is not None,
             unless=[name for name in self._names_of(fields) if name != step],
-            digests=[one.digest for one in fields] if self._catalog.format >= 4 else [],
+            digests=[one.digest for one in fields],
         )
 
     async def _complete(self, steps: dict[str, Whole]) -> Receipt | None:
-        # A repeat may be of an earlier job. The real part must then still find these ones.
-        await self._note_repeats(
-            (number, fields_of(name, [part]))
-            for whole in steps.values()
-            if sum(len(one.parts) for one in whole.values()) != self._terms.of
-            for name, one in whole.items()
-            for number, part in one.parts.items()
-        )
         staged = {name: one for whole in steps.values() for name, one in whole.items()}
         fields = [
             one for name, own in staged.items() for one in fields_of(name, own.parts.values())
         ]
         expiries = (part.expires for own in staged.values() for part in own.parts.values())
-        # The steps are of several writers, so the one that came last speaks for no job.
-        terms = dataclasses.replace(self._terms, supersede=_supersedes(staged), job=0)
         expires = max(self._order.expires, *expiries)
         completes = [(name, one.begun) for name, one in staged.items()]
         try:
-            order = Order(fields, terms, await self._owners_of(fields), expires, completes)
+            if any(part.supersedes for own in staged.values() for part in own.parts.values()):
+                raise Conflict(NO_SUPERSEDE)  # A gateway of an older release took that part.
+            order = Order(fields, self._terms, await self._owners_of(fields), expires, completes)
             return await self._committer.commit(order)
         except Conflict:  # Only this writer hears of it, so the others' parts must go on waiting.
-            own = self._terms.part if self._catalog.format >= 4 else None
-            refused = (at for at in completes if own is None or own in staged[at[0]].parts)
+            own = self._terms.part
+            refused = (at for at in completes if own in staged[at[0]].parts)
             await abandon(self._catalog, refused, own)
             raise
 
@@ -379,10 +308,6 @@ def _staged_like(view: View, part: StagePart) -> bytes | None:
     return first.fields if first and first.digest == part.digest and part.fits(first) else None
 
 
-def _supersedes(whole: Whole) -> bool:
-    return any(part.supersedes for staged in whole.values() for part in staged.parts.values())
-
-
 def _is_among(staged: Staged, own: StagePart) -> bool:
     if any(map(own.replaces, staged.parts.values())):
         return False
@@ -394,11 +319,6 @@ def _is_among(staged: Staged, own: StagePart) -> bool:
             )
         if other.of != own.of:
             raise Conflict(f"part {other.part} of this step said of={other.of}, not {own.of}")
-        if not own.fits(other):
-            raise Conflict(
-                f"part {other.part} of this step came with `supersede` and named no attempt. Send"
-                " every part again with a higher `attempt`"
-            )
         if other.part == own.part and other.digest != own.digest:
             raise Conflict(
                 f"part {own.part} of this step is already saved, with different bytes."

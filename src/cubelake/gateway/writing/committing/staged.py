@@ -2,7 +2,6 @@
 
 import asyncio
 import dataclasses
-import functools
 import itertools
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
@@ -12,22 +11,18 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import STAGED_FIELD, Abandon, NoteRepeat, StagePart
+from cubelake.catalog.records import STAGED_FIELD, Abandon, StagePart
 from cubelake.catalog.state.tables import Staged
-from cubelake.catalog.state.veils import sequences_in
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
-from cubelake.gateway.writing.committing.steps import is_there
 from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.ensembles import product_of, type_of_members
 from cubelake.model.field import Variable
-from cubelake.model.moments import Moment, Moments
+from cubelake.model.moments import Moment
 from cubelake.security.tokens import is_member
 from cubelake.simulations import doubt
 from cubelake.simulations.attempts import MEMBER_KEY, code_of
-
-REPEAT_COUNTS = 3600.0  # seconds for which a part that had nothing new stands for itself
 
 
 def step_name(stream: str, moment: Moment, project: str, members: Collection[str] = ()) -> str:
@@ -115,9 +110,8 @@ class _Contents(NamedTuple):
 class Gatherer:
     """Finds all the parts of a step, under whatever names they wait."""
 
-    def __init__(self, view: View, now: float) -> None:
+    def __init__(self, view: View) -> None:
         self._view, self._by_place = view, defaultdict[str, list[str]](list)
-        self._since, self._repeats = now - REPEAT_COUNTS, functools.cache(self._find_repeats)
         for name in view.staged:
             self._by_place[name.partition("\n")[0]].append(name)
 
@@ -134,45 +128,9 @@ class Gatherer:
             fitting = (name for name in rest if self._may_join(name, step, own, numbers))
             name = next((name for name in fitting if self._is_related(name, found)), None)
             if name is None:
-                return found if self._rest_was_repeated(step, own, found, numbers) else None
+                return None
             found[name] = self._view.staged[name]
             numbers.update(found[name].parts)
-        return found
-
-    def _rest_was_repeated(
-        self, step: str, own: StagePart, found: dict[str, Staged], numbers: set[int]
-    ) -> bool:
-        """Whether a job is adding to a saved step, and its other parts had nothing new.
-
-        A repeat from before these parts came may be of an earlier job. It counts only if they
-        repeat a field too, and so show that their job sends the whole step again.
-        """
-        view, (stream, moment) = self._view, place_of(step)
-        if not (repeats := self._repeats(stream, own.attempt, own.of).get(moment)):
-            return False
-        fields, since = _fields_in(found), min(one.begun for one in found.values())
-        if not is_there(view, stream, moment, fields):
-            return False
-        if any(view.locate(*one.key) for one in fields):
-            since = self._since
-        contents = self._contents(one.variable for one in fields)
-        related = (
-            one.part
-            for one in repeats
-            if one.at >= since
-            and contents.is_related_to(self._contents(sequences_in(one.variables).tolist()))
-        )
-        return len(numbers.union(related)) >= own.of
-
-    def _find_repeats(self, *wanted: str | int) -> dict[Moment, list[NoteRepeat]]:
-        """Returns the parts that were lately repeated, for a stream, an attempt and an `of`."""
-        found = defaultdict[Moment, list[NoteRepeat]](list)
-        for one in itertools.takewhile(
-            lambda one: one.at > self._since, reversed(self._view.repeats)
-        ):
-            if (one.stream, one.attempt, one.of) == wanted:
-                for moment in Moments.unpack(one.moments).pairs():
-                    found[moment].append(one)
         return found
 
     def _may_join(self, name: str, step: str, own: StagePart, numbers: set[int]) -> bool:

@@ -6,7 +6,7 @@ from collections.abc import Container, Iterable, Sequence
 
 import numpy as np
 
-from cubelake.catalog.records import Append, Heir, Lengthen
+from cubelake.catalog.records import Append, Lengthen
 from cubelake.catalog.simulations.changes import step_key
 from cubelake.catalog.simulations.numbering import has_step, numbers_of, side_stream_name
 from cubelake.catalog.state.extents import EXTENT, add_extent
@@ -50,7 +50,7 @@ def was_saved(view: View, one: UploadedField) -> bool:
 def number_steps(
     view: View, new: list[UploadedField], terms: Terms, replacing: Container[tuple[int, Moment]]
 ) -> dict[Step, list[UploadedField]]:
-    """Gives each step a stream and a sequence. The keys `replacing` are about to be hidden."""
+    """Gives each step a stream and a sequence. The keys `replacing` begin their steps anew."""
     groups: defaultdict[str, defaultdict[Moment, list[UploadedField]]] = defaultdict(
         lambda: defaultdict(list)
     )
@@ -160,14 +160,6 @@ def mark_mirrored(
             fields = steps[append.stream, at]
             if own := frozenset(one.variable for one in fields if one.key in alike):
                 append.mirrored.append((at, own if len(own) < len(fields) else None))
-
-
-def heirs_among(steps: dict[Step, list[UploadedField]], sorting: Sorting) -> list[Heir]:
-    sound = (pair for pair in sorting.repeated if pair[0].key not in sorting.unknown)
-    if not (olds := {one.key: (saved.stream.name, saved.sequence) for one, saved in sound}):
-        return []
-    pairs = ((olds.get(one.key), step) for step, own in steps.items() for one in own)
-    return sorted({Heir(old, new) for old, new in pairs if old})
 
 
 def lengthenings(view: View, replayed: Iterable[Step], expires: float) -> list[Lengthen]:

@@ -27,13 +27,14 @@ def sent_before(tables: Tables, name: str, before: Claims, new: Claims) -> list[
 
     A job that opens a second attempt is starting again, and gives up what it had sent.
     """
-    attempt, bases = Attempt.of(new[new["job"].argmax()]), np.unique(new["first"].real).tolist()
+    claim, bases = new[new["scope"].argmax()], np.unique(new["first"].real).tolist()
+    attempt, job = Attempt.of(claim), int(claim["scope"])  # That column then named the job.
     found = list[FieldSelection]()
     for forecast in [None, *map(int, filter(math.isfinite, bases))] if tables.sent else ():
         found += tables.sent.get(job_code(name, forecast, 0, attempt.number), ())
-        if attempt.job:
-            own = attempts.is_in_forecast(before, forecast) & (before["job"] == attempt.job)
-            code, ranks = job_code(name, forecast, attempt.job, None), before["rank"][own]
+        if job > attempts.CONTINUES:
+            own = attempts.is_in_forecast(before, forecast) & (before["scope"] == job)
+            code, ranks = job_code(name, forecast, job, None), before["rank"][own]
             if len(ranks) and attempt.rank not in ranks:
                 tables.sent.pop(code, None)
             found += tables.sent.get(code, ())

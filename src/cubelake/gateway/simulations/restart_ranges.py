@@ -1,0 +1,83 @@
+"""Reads a restart's selector, and turns it into claims."""
+
+import re
+from typing import Any
+
+from msgspec.structs import replace
+
+from cubelake.errors import BadRequest
+from cubelake.grib.naming.streams import SIMULATION_KEYS
+from cubelake.model.moments import DAY
+from cubelake.query import Request, parse_request
+from cubelake.query.parse.spelling import canonical_key
+from cubelake.query.selection import Axis
+from cubelake.simulations import attempts
+from cubelake.simulations.attempts import MEMBER_KEY, claims_in
+from cubelake.simulations.record import RunRecord
+from cubelake.simulations.scopes import RestartRange, Scope
+
+# What `..` stands for, at the start and at the end of a range. `valid` has open ends of its own.
+_ENDS = {"date": ("00010101", "99991231"), "year": ("1", "9999"), "step": ("0", "700000d")}
+
+
+def read_selector(selector: dict[str, Any] | str) -> Request:
+    """Text is a run's name."""
+    if isinstance(selector, str):
+        return Request(streams=[selector])
+    request = parse_request({key: _with_ends(key, value) for key, value in selector.items()})
+    others = sorted(request.keys.keys() - {*SIMULATION_KEYS, MEMBER_KEY})
+    plain = Request(request.keys, request.axes, streams=request.streams, valid=request.valid)
+    if others or request != plain:
+        raise BadRequest(
+            "a restart names a run, its members and times, and takes no"
+            f" {_listed(others, request)}. It hides every variable at every site. To hide only some"
+            " fields, call `withdraw`"
+        )
+    if not (request.streams or any(not request.keys[k].every for k in run_keys(request).keys)):
+        raise BadRequest("a restart must name its run, by a key such as `expver` or by `source`")
+    return request
+
+
+def _listed(others: list[str], request: Request) -> str:
+    names = others + ["site"] * bool(request.sites)
+    return ", ".join(f"`{name}`" for name in names) or "feature, period or other option"
+
+
+def _with_ends(key: str, value: Any) -> Any:
+    ends = _ENDS.get(canonical_key(key))
+    if not (ends and isinstance(value, str)) or ":" in value:  # Date-times stand for `valid`.
+        return value
+    return re.sub(r"/\s*\.\.\s*$", f"/{ends[1]}", re.sub(r"^\s*\.\.\s*/", f"{ends[0]}/", value))
+
+
+def run_keys(request: Request) -> Request:
+    """Returns as much of the selector as says which runs are meant."""
+    keys = {name: values for name, values in request.keys.items() if name != MEMBER_KEY}
+    return Request(keys, streams=request.streams)
+
+
+def facts_for(record: RunRecord, request: Request, number: int, forecast: int | None) -> RunRecord:
+    """Returns the restart as facts for a record. `forecast` narrows it to that base time."""
+    if forecast is not None:
+        day, time = (Axis(((one, one, 1),)) for one in divmod(forecast, DAY))
+        request = replace(request, axes=request.axes | {"date": day, "time": time})
+    keys = {name: values for name, values in request.keys.items() if not values.every}
+    scope = Scope(restart=RestartRange(keys, request.axes, request.valid))
+    first, last = request.base_bounds()
+    if (times := request.axes.get("time")) and not times.every:
+        first, last = first + times.bounds[0], last + 1 - DAY + times.bounds[1]
+    numbers = keys.get(MEMBER_KEY)
+    is_list = numbers and not numbers.spans
+    members = map(attempts.code_of, numbers.listed) if numbers and is_list else None
+    attempt = attempts.numbered(claims_in(record.claims), forecast, number)
+    rows = [
+        attempts.claim_range(attempt, member, first, last, scope.code)
+        for member in members or [attempts.EVERY_MEMBER]
+    ]
+    return RunRecord(record.run, claims=attempts.joined(rows).tobytes(), scopes={scope.code: scope})
+
+
+def is_recorded(record: RunRecord, facts: RunRecord) -> bool:
+    known, new = claims_in(record.claims), claims_in(facts.claims)
+    alike = (known["scope"] == new["scope"][0]) & (known["rank"] == new["rank"][0])
+    return set(new["member"].tolist()) <= set(known["member"][alike].tolist())

@@ -1,0 +1,55 @@
+"""Which fields of its steps a claim is for. A run's record keeps each scope once, by its code."""
+
+import msgspec
+import numpy as np
+import xxhash
+
+from cubelake.model.arrays import Flags
+from cubelake.model.field import Variable
+from cubelake.model.moments import Moments
+from cubelake.query import Request
+from cubelake.query.parse.schedules import fits
+from cubelake.query.selection import Axis, KeyValues
+from cubelake.query.window import Window
+from cubelake.simulations.attempts import MEMBER_KEY, Claims
+
+
+class RestartRange(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """A restart's selector. It also holds for variables and steps that no site has yet."""
+
+    keys: dict[str, KeyValues]
+    axes: dict[str, Axis]
+    valid: Window | None
+
+    def covers(self, variable: Variable, moments: Moments) -> Flags:
+        times = Request(axes=self.axes, valid=self.valid)
+        if not (fits(self.keys, variable) and times.fits(variable.axes)):
+            return np.zeros(len(moments), bool)
+        mask = times.mask(times.timing(variable), moments)
+        return np.ones(len(moments), bool) if mask is None else mask
+
+
+class Scope(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    variables: frozenset[int] = frozenset()  # that an upload brought, as from `variable_code`
+    # If their bytes were there already: the rank of the attempt that had saved those bytes.
+    repeats: tuple[float, float] | None = None
+    replaces_step: bool = False  # whether they are all of a saved step, and some are new bytes
+    restart: RestartRange | None = None  # in place of all the above
+
+    @property
+    def code(self) -> int:
+        parts = sorted(self.variables), self.repeats, self.replaces_step, self.restart
+        return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(parts, order="sorted"))
+
+
+Scopes = dict[int, Scope]
+
+
+def scopes_of(claims: Claims, known: Scopes) -> Scopes:
+    return {code: known[code] for code in np.unique(claims["scope"]).tolist() if code in known}
+
+
+def variable_code(variable: Variable) -> int:
+    """Stands for a variable at every site. All members of an ensemble share it."""
+    key = sorted(pair for pair in variable.key.items() if pair[0] != MEMBER_KEY)
+    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((key, variable.axes)))
