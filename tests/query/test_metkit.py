@@ -19,11 +19,13 @@ OTHERS = "class=od,type=fc,stream=oper,levtype=pl,levelist=500,param=130,date=20
 METKIT = Path(__file__).parents[2] / ".tools" / "metkit"
 LANGUAGE = METKIT / "metkitlib" / "share" / "metkit" / "language.yaml"
 PARSER = """
-import json, sys, pymetkit
+import json, os, sys, pymetkit
+answers = open(os.dup(1), "w")
+os.dup2(2, 1)  # for its warnings
 for key, text in map(json.loads, sys.stdin):
     [request] = pymetkit.parse_mars_request(text)
-    values = request[key]
-    print(json.dumps([values] if isinstance(values, str) else list(values)), flush=True)
+    values = [request[key]] if isinstance(request[key], str) else list(request[key])
+    print(json.dumps(values), file=answers, flush=True)
 """
 
 
