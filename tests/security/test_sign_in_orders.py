@@ -92,9 +92,10 @@ def test_the_lakes_admin_readmits_a_user_whom_a_sites_admin_revoked(cluster, pro
     assert is_let_in(cluster, provider.token("max"))
 
 
-def test_the_wait_for_a_confirmation_outlasts_an_error_of_the_providers_proxy():
+@pytest.mark.parametrize("trouble", [(503, "busy"), (429, {"error": "too_many_requests"})])
+def test_the_wait_for_a_confirmation_outlasts_an_error_of_the_providers_proxy(trouble):
     prompt = {"device_code": "d", "user_code": "u", "verification_uri": "", "expires_in": 9}
-    answers = [(200, prompt | {"interval": 0}), (503, "busy"), (200, {"access_token": "t"})]
+    answers = [(200, prompt | {"interval": 0}), trouble, (200, {"access_token": "t"})]
 
     class Proxy(BaseHTTPRequestHandler):
         def do_POST(self):

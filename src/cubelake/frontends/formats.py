@@ -18,7 +18,8 @@ async def answer_in_format(request: web.Request, handler: Handler) -> web.Stream
     if not request.query_string or request.path not in FORMATS or request.method != "POST":
         return await handler(request)
     asked, offered = request.query.get("format", "frames"), FORMATS[request.path]
-    if stray := sorted(set(request.query) - {"format"}):  # An ignored `as_of` would mislead.
+    known = {"format"} if asked in ("frames", "grib") else {"format", "lacking"}
+    if stray := sorted(set(request.query) - known):  # An ignored `as_of` would mislead.
         raise BadRequest(f"only `format` goes in the URL: put {stray[0][:64]!r} in the body")
     if asked == "frames":
         return await handler(request)
@@ -26,5 +27,6 @@ async def answer_in_format(request: web.Request, handler: Handler) -> web.Stream
     for form in offered:
         if form == asked:
             order = await read_order(request, subject, token, form)
+            order.lacking = request.query.getall("lacking", [])
             return await convert_and_send(request, subject, order)
     raise BadRequest(f"`format` must be one of frames, {', '.join(offered)}")

@@ -18,7 +18,7 @@ class Holding(msgspec.Struct):
     last: int
     steps: int  # of the variable that has most
     fields: int
-    gaps: list[tuple[int, int]] = []  # the times around each stretch that was hidden
+    gaps: list[tuple[int, int]] = []  # the times around each stretch without steps
     bytes: int = 0  # A gateway of release 0.2 gives these three only for all sites together.
     first_expiry: float = 0.0
     last_expiry: float = 0.0

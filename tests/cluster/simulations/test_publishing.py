@@ -32,7 +32,7 @@ def test_a_run_opens_under_all_its_names_at_all_sites(lake):
 def test_a_run_that_shares_a_name_is_published_only_with_the_other(lake):
     run, other, outsider = Simulation("u002"), Simulation("u003"), outsider_of(lake)
     lake.ingest(run.steps([0]), project="p1", stream="u002-alone")
-    lake.ingest([*run.steps([1]), *other.steps([1])], "lynx", project="p1", stream="u002-shared")
+    lake.ingest(run.steps([1]) + other.steps([1]), "lynx", project="p1", stream="u002-shared")
     with pytest.raises(cubelake.Conflict, match="u002-alone, u002-shared"):
         lake.publish("u002-alone")
     assert seen(outsider, run) == seen(outsider, other) == (0, False)
@@ -46,7 +46,7 @@ def test_new_keys_are_not_published_by_their_name(lake):
     lake.publish("u004-name")
     for fields, name in (
         (new.steps([1]), "u004-name"),
-        ([*run.steps([1]), *new.steps([1])], "u004-unused"),
+        (run.steps([1]) + new.steps([1]), "u004-unused"),
     ):
         with pytest.raises(cubelake.Conflict, match="would open a private run"):
             lake.ingest(fields, project="p1", stream=name)
@@ -61,11 +61,11 @@ def test_a_part_that_was_saved_beside_a_private_run_behind_a_cut_is_missed(make_
     orca.ingest(run.steps([0, 1]), project="p1", stream="early")
     cluster.links.cut("orca", "lynx")
     orca.publish("early", "orca")
-    lynx.ingest([*run.steps([2]), *other.steps([2])], project="p1", stream="late")
+    lynx.ingest(run.steps([2]) + other.steps([2]), project="p1", stream="late")
     cluster.links.heal("orca", "lynx")
     eventually(lambda: seen(orca, run) == (3, True))
     assert (seen(outsider, run), seen(outsider, other)) == ((2, False), (0, False))
     with pytest.raises(cubelake.Incomplete, match="has not opened all of it"):
-        outsider.download({"expver": run.expver, "date": "all"})
+        outsider.download({"expver": run.expver, "param": "2t", "date": "all"})
     orca.publish("late")
     assert seen(outsider, run) == (3, True)

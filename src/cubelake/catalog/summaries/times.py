@@ -10,6 +10,7 @@ from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import Moment, Moments
 from cubelake.model.slices import table_of
+from cubelake.simulations.attempts import Times
 
 MOST_BREAKS = 16
 
@@ -23,6 +24,7 @@ class TimeExtent(msgspec.Struct, frozen=True, array_like=True):
     first_expiry: float
     last_expiry: float
     breaks: tuple[tuple[Moment, Moment], ...] = ()  # the steps around those that are hidden
+    moments: bytes = b""  # all of them, packed. Without these they are evenly spaced.
 
 
 def pack_members(numbers: Ints) -> bytes:
@@ -33,12 +35,12 @@ def unpack_members(members: bytes) -> Ints:
     return np.cumsum(np.frombuffer(zlib.decompress(members), "<i4"))
 
 
-def is_uniform(stream: Stream, live_steps: int) -> bool:
-    """Whether every variable has every step, and the first and last are also the extremes."""
-    is_full = stream.live_fields == live_steps * len(stream.schema.variables)
+def is_uniform(stream: Stream, live: Times) -> bool:
+    """Whether every variable has every live step, and those are evenly spaced."""
+    is_full = stream.live_fields == len(live) * len(stream.schema.variables)
     return (
         is_full
-        and not stream.hidings
+        and not (stream.hidings or np.diff(live, 2).any())
         and ("step" not in stream.axes or stream.begins[0] == stream.ends[0])
     )
 
@@ -55,7 +57,8 @@ def extents_of(stream: Stream, by_run: bool) -> list[TimeExtent]:
         for steps in filter(len, runs):
             ends = float(expiries[steps].min()), float(expiries[steps].max())
             breaks = _breaks(moments, steps) if stream.hidings else ()
-            extents.append(TimeExtent(members, _corners(moments[steps]), len(steps), *ends, breaks))
+            own = moments[steps]
+            extents.append(TimeExtent(members, _corners(own), len(own), *ends, breaks, own.pack()))
     return extents
 
 

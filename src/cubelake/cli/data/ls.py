@@ -150,6 +150,7 @@ def _holding_cells(simulation: Simulation, held: Holding) -> list[str | Text]:
     where = held.site if held.reachable else f"{held.site} (UNREACHABLE)"
     site = [Text(f"{where}: {counted(held.steps, 'step')}", "red" * (not held.reachable))]
     site += [Text(f"  {_times(held.first, held.last)}")] * simulation.dated
+    site += [Text(f"  with {counted(len(held.gaps), 'gap')}")] * bool(held.gaps)
     if held.streams != [simulation.name]:
         site.append(Text(printable(f"  in {_some(held.streams)}")))
     kept = held if held.first_expiry else simulation

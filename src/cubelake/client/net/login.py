@@ -217,7 +217,7 @@ def _post(url: str, form: dict[str, str], kind: type[T], answer_wait: float = 0.
             return msgspec.json.decode(reply.read(), type=kind, strict=False)
     except urllib.error.HTTPError as error:
         with error, contextlib.suppress(OSError, msgspec.MsgspecError):
-            if error.code < 500:
+            if error.code < 500 and error.code != 429:
                 return msgspec.json.decode(error.read(), type=Refusal)
         if error.code == 429 or error.code >= 500:
             raise Unavailable(f"the provider at {url} answered with {error.code}") from error

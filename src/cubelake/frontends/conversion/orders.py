@@ -33,6 +33,7 @@ class Order(msgspec.Struct):
     format: Format
     body: bytes
     crop: Crop = msgspec.field(default_factory=Crop)
+    lacking: list[str] = []  # runs that the caller misses, and that the file is to list as absent
 
 
 class Assignment(msgspec.Struct):

@@ -9,7 +9,7 @@ from cubelake.client.export.lazy_json import write_json
 from cubelake.client.lake import Lake
 from cubelake.client.read.download import Download
 from cubelake.client.result import Result
-from cubelake.errors import BadRequest, StorageFull
+from cubelake.errors import BadRequest, Missing, StorageFull
 from cubelake.frontends.conversion.orders import MEDIA, Assignment, Format, Order, Product
 from cubelake.frontends.covjson import polytope, standard
 from cubelake.frontends.polytope.regridding import changes_the_grid, write_regridded
@@ -46,6 +46,7 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
                 str(path), form, *facts, snapshot=saved.snapshot, inferred=saved.inferred
             )
         result = lake.extract(query, most_values=assignment.most_bytes // BYTES_A_VALUE)
+        result.missing += [Missing({"source": name}, "absent") for name in assignment.order.lacking]
         _write(result, form, assignment.order, path)
     except (OSError, BadRequest) as error:
         cause = error if isinstance(error, OSError) else error.__cause__

@@ -88,7 +88,10 @@ def _describe(operation: Operation, schemas: _Schemas) -> Json:
 def _parameters(operation: Operation) -> list[Json]:
     if operation.formats:
         schema = {"enum": ["frames", *operation.formats], "default": "frames"}
-        return [{"name": "format", "in": "query", "schema": schema}]
+        schemas: Json = {"format": schema}
+        if "csv" in operation.formats:
+            schemas["lacking"] = {"type": "array", "items": {"type": "string"}}
+        return [{"name": name, "in": "query", "schema": own} for name, own in schemas.items()]
     if operation.query is None:
         return []
     struct = msgspec.json.schema(operation.query)["$defs"][operation.query.__name__]

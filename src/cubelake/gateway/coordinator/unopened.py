@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from cubelake.catalog.simulations.publications import SingleRun
 from cubelake.errors import Missing
-from cubelake.gateway.reading.calls import Opened
+from cubelake.gateway.reading.calls import ClosedRun, Opened
 from cubelake.gateway.reading.packing import unpack
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.moments import Moments
@@ -17,17 +17,27 @@ NOT_OPENED = (
 
 def unopened_parts(opened: Mapping[str, Opened]) -> list[Missing]:
     """Names only runs of which the reader gets a part, and so tells nothing of private ones."""
-    return [
-        Missing({"source": str(run)}, "unreachable", None, site, NOT_OPENED)
+    if not any(own.history.closed for own in opened.values()):
+        return []
+    shown = [
+        (ClosedRun.code_of(one.run), one.run.name, own)
+        for own in opened.values()
+        for one in own.history.runs
+    ]
+    lacking = {
+        (site, str(run))
         for site, own in opened.items()
-        for project, run in own.history.closed
-        if any(_delivers(other, project, run) for other in opened.values())
+        for closed in own.history.closed
+        for code, name, result in shown
+        if code == closed.code and _delivers(result, run := SingleRun(name, closed.base))
+    }
+    return [
+        Missing({"source": name}, "unreachable", None, site, NOT_OPENED)
+        for site, name in sorted(lacking)
     ]
 
 
-def _delivers(opened: Opened, project: str, run: SingleRun) -> bool:
-    if all(one.run != (run.name, project) for one in opened.history.runs):
-        return False
+def _delivers(opened: Opened, run: SingleRun) -> bool:
     result = unpack(opened.site_result)
     own = {one.timeline for one in result.series if simulation_name(one.variable) == run.name}
     bases = (Moments.unpack(result.timelines[at]).base for at in own)

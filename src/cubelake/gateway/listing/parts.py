@@ -1,5 +1,6 @@
 """A stream's summary, divided among the simulations that it holds. No I/O."""
 
+import builtins
 import functools
 from dataclasses import dataclass
 from datetime import date
@@ -84,6 +85,13 @@ class GroupSteps:
     corners: tuple[Moment, ...]
     breaks: list[tuple[int, int]]  # the valid times around hidden steps
     sequence: int = 0  # of the stream's last change
+    packed: builtins.bytes = b""  # as TimeExtent.moments
+
+    def moments(self) -> Moments:
+        if self.packed:
+            return Moments.unpack(self.packed)
+        even = np.linspace(min(self.corners), max(self.corners), self.steps)
+        return Moments(*even.round().astype(np.int64).T.copy())
 
     @property
     def fields(self) -> int:
@@ -113,6 +121,7 @@ def parts_of(site: str, summary: StreamSummary) -> list[GroupSteps]:
                     extent.corners,
                     list(zip(around[::2], around[1::2], strict=True)),
                     stream.sequence,
+                    extent.moments,
                 )
             )
     return parts

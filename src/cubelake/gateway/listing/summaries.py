@@ -9,6 +9,7 @@ import xxhash
 from cubelake.gateway.listing.parts import GroupSteps
 from cubelake.gateway.listing.rhythm import describe_rhythm, time_keys
 from cubelake.gateway.listing.search import variables_found
+from cubelake.gateway.listing.steps import count_steps, find_gaps
 from cubelake.model.dating import RUN_KEYS
 from cubelake.model.field import Variable
 from cubelake.model.measures import offered_statistics, shared_units
@@ -88,36 +89,19 @@ def _version(parts: list[GroupSteps]) -> str:
 
 
 def _holding(parts: list[GroupSteps], silent: list[str]) -> Holding:
-    by_group = grouped(parts, lambda part: part.group)
-    totals = {group: sum(part.steps for part in own) for group, own in by_group.items()}
-    steps: Counter[Hashable] = Counter()
-    for group, total in totals.items():
-        for series in group.series if len(totals) > 1 else [()]:
-            steps[series] += total
     return Holding(
         site=parts[0].site,
         reachable=parts[0].site not in silent,
         streams=sorted({part.stream for part in parts}),
         first=min(part.first for part in parts),
         last=max(part.last for part in parts),
-        steps=max(steps.values()),
+        steps=count_steps(grouped(parts, lambda part: part.group)),
         fields=sum(part.fields for part in parts),
-        gaps=_gaps(parts),
+        gaps=find_gaps(parts),
         bytes=sum(part.bytes for part in parts),
         first_expiry=min(part.first_expiry for part in parts),
         last_expiry=max(part.last_expiry for part in parts),
     )
-
-
-def _gaps(parts: list[GroupSteps]) -> list[tuple[int, int]]:
-    """The breaks in which no variable has a step, in any stream."""
-    breaks = sorted({pair for part in parts for pair in part.breaks})
-    return [pair for pair in breaks if all(_is_empty(part, *pair) for part in parts)]
-
-
-def _is_empty(part: GroupSteps, after: int, before: int) -> bool:
-    is_outside = part.last <= after or part.first >= before
-    return is_outside or any(low <= after and before <= high for low, high in part.breaks)
 
 
 def _parameters(

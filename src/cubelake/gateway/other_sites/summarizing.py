@@ -116,11 +116,11 @@ class Summarizer:
         if (owner := view.owner_by_name(name)) and owner.project:
             summary.projects[name] = owner
         keys, summary.members[name], by_run, same_axes = self._shape(view, stream)
-        listed = list_streams(name, view.last_change(name), [tally(stream)], keys)
+        listed = list_streams(name, view.last_change(name), [counted := tally(stream)], keys)
         summary.streams.append(listed)
         if len(siblings := view.streams_in(stream.source)) > 1:
             summary.simulation_of |= dict.fromkeys((siblings[0].name, name), stream.source)
-        if listed.steps and not (same_axes and is_uniform(stream, listed.steps)):
+        if listed.steps and not (same_axes and is_uniform(stream, counted.shown)):
             summary.extents[name] = extents_of(stream, by_run)
 
     def _shape(self, view: View, stream: Stream) -> Shaped:

@@ -4,8 +4,8 @@ import math
 from typing import Literal, NamedTuple
 
 import msgspec
+import xxhash
 
-from cubelake.catalog.simulations.publications import SingleRun
 from cubelake.errors import Missing
 from cubelake.flow.effort import ALLOWANCE, Size
 from cubelake.model.field import Variable
@@ -33,6 +33,17 @@ class RunHistory(NamedTuple):
     restarts: bytes  # the claims of the latest ones within the times asked
 
 
+class ClosedRun(NamedTuple):
+    """A run that was asked for, and that the reader may not see at the site."""
+
+    code: int  # in place of its name and project
+    base: int | None  # of an operational forecast
+
+    @staticmethod
+    def code_of(run: RunName) -> int:
+        return xxhash.xxh3_64_intdigest("\n".join(run).encode())
+
+
 class ResultHistory(msgspec.Struct):
     """What a result says of its simulations' past. See planning/history.py."""
 
@@ -43,8 +54,8 @@ class ResultHistory(msgspec.Struct):
     runs: list[RunHistory] = []
     stamp: float = math.inf  # of the last urgent fact that the site had stated, in any record
     last_gone: int = 0  # no later entry hid or expired any field which was asked for
-    closed: list[tuple[str, SingleRun]] = []  # projects' runs that the reader may not see here
     scopes: Scopes = {}  # of the runs' restarts
+    closed: list[ClosedRun] = []
 
 
 class Opened(msgspec.Struct):

@@ -7,6 +7,7 @@ import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.geometry.grids.base import FoundCells
+from cubelake.geometry.grids.repeated import repeated_cells
 from cubelake.geometry.grids.scattered import ScatteredGrid
 from cubelake.geometry.grids.weights import in_triangles
 from cubelake.geometry.sphere import fold, to_vectors
@@ -81,9 +82,13 @@ class UnstructuredGrid(ScatteredGrid):
         return self._area is not None
 
     def areas(self, cells: FoundCells) -> Floats:
+        return self._area_once[cells.index]
+
+    @cached_property
+    def _area_once(self) -> Floats:
         if self._area is None:
             raise BadRequest("the grid file has no cell areas, which an area mean or sum needs")
-        return self._area[cells.index]
+        return np.where(repeated_cells(*self._cells[1:], self._area), 0.0, self._area)
 
 
 def checked_columns(size: int, columns: Sequence[Any]) -> list[Floats]:

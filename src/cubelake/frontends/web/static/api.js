@@ -39,12 +39,12 @@ export const stations = async (table) => (await call("v1/stations", { method: "P
 
 export const cost = async (request) => (await call("v1/cost", { method: "POST", body: JSON.stringify({ request }) })).json();
 
-export const extract = (query, format, signal) =>
-  call(`v1/extract?format=${format}`, { method: "POST", body: JSON.stringify(query), signal });
+export const extract = (query, format, { signal, lacking = [] }) =>
+  call(`v1/extract?${new URLSearchParams([["format", format], ...lacking.map(({ name }) => ["lacking", name])])}`, { method: "POST", body: JSON.stringify(query), signal });
 
 export async function series(query, signal) {
   const began = performance.now();
-  const response = await extract(query, "json", signal);
+  const response = await extract(query, "json", { signal });
   const answer = await response.json();
   const header = (name) => Number(response.headers.get(name));
   return {

@@ -19,14 +19,16 @@ export function fullTitle(simulation) {
 
 const times = (...ends) => [...new Set(ends)].map((seconds) => words.instant(seconds * 1000)).join(" to ");
 
-/** A bar from the first time to the last, which is broken where steps were withdrawn. */
+/** A bar from the first time to the last, which is broken where a site has no steps. Sites with the same times get a lane each. */
 function timeline({ first, last, sites }) {
   const share = (seconds) => `${(100 * seconds) / (last - first || 1)}%`;
   const segments = (held) => {
+    const beside = sites.filter((other) => other.first <= held.last && held.first <= other.last);
+    const lane = beside.length > 1 && { top: `${(100 * sites.indexOf(held)) / sites.length}%`, height: `${100 / sites.length}%` };
     const ends = [held.first, ...held.gaps.flat(), held.last];
     return ends.flatMap((start, n) => (n % 2 ? [] : element("span", {
       className: held.reachable ? "" : "down",
-      style: { left: `min(${share(start - first)}, 100% - 4px)`, width: share(ends[n + 1] - start), background: colour(held.site) },
+      style: { left: `min(${share(start - first)}, 100% - 4px)`, width: share(ends[n + 1] - start), background: colour(held.site), ...lane },
     })));
   };
   return element("span", { className: "timeline" }, ...sites.flatMap(segments));

@@ -14,6 +14,7 @@ const growth = new Map(); // by name: the latest time that a simulation has had,
 let cards = new Map(); // by name: the simulations that are listed
 let ticked = new Map(); // by name: the simulation with its parameters, or why it cannot be had
 let searched = "";
+let unticked = ""; // why the last tick took the others away
 
 const isGrowing = ({ name }) => Date.now() - growth.get(name)?.at < GROWING_FOR;
 
@@ -68,7 +69,7 @@ export function show(listing) {
     growth.set(name, { last: Math.max(last, before?.last ?? last), at: last > before?.last ? Date.now() : before?.at });
   }
   const unlisted = current().chosen.filter(({ name }) => !cards.has(name)).map(title).join(", ");
-  $("unlisted").textContent = unlisted && `Ticked, but not in this list: ${unlisted}. Ticking another replaces it.`;
+  $("unlisted").textContent = unlisted ? `Ticked, but not in this list: ${unlisted}. Ticking another replaces it.` : unticked;
   $("totals").textContent = `${words.fields(listing.fields)}, ${words.bytes(listing.bytes)}`;
   $("ticked").textContent = current().chosen.map(title).join(", ");
   const cardOf = (each) => card(each, { checked: state.simulations.includes(each.name), isGrowing: isGrowing(each), onchange: () => toggle(each) });
@@ -87,19 +88,21 @@ function variableFound({ keys, found: { param, gridspec, ...others } = {} }) {
   return { param: param.includes($("param").value) ? $("param").value : param[0], keys: Object.fromEntries(single.map(([name, [value]]) => [name, value])) };
 }
 
-/** One request is a cross product, so it can hold simulations that differ in one key only. */
-function fitOneRequest(simulations) {
-  const values = (pick) => new Set(simulations.map(({ keys }) => pick(keys))).size;
-  const varying = Object.keys(simulations[0].keys).filter((name) => values((keys) => keys[name]) > 1);
-  const follows = (name) => name === "activity" && varying.includes("experiment");
-  return values((keys) => Object.keys(keys).join()) === 1 && varying.filter((name) => !follows(name)).length <= 1;
+/** One request is a cross product, so it can hold simulations that differ in one key only. Returns the keys that prevent it. */
+function keysAtOdds(simulations) {
+  const names = [...new Set(simulations.flatMap(({ keys }) => Object.keys(keys)))];
+  const varying = names.filter((name) => new Set(simulations.map(({ keys }) => keys[name])).size > 1);
+  const free = varying.filter((name) => name !== "activity" || !varying.includes("experiment"));
+  return free.length > 1 || varying.some((name) => simulations.some(({ keys }) => !(name in keys))) ? varying : [];
 }
 
 /** The last one stays ticked. Ticks that cannot be seen in the list are dropped. */
 function toggle(simulation) {
   const others = state.simulations.filter((name) => name !== simulation.name).map((name) => cards.get(name)).filter(Boolean);
   const isLeaving = state.simulations.includes(simulation.name) && others.length > 0;
-  const kept = isLeaving ? others : fitOneRequest([...others, simulation]) ? [...others, simulation] : [simulation];
+  const atOdds = isLeaving ? [] : keysAtOdds([...others, simulation]);
+  const kept = isLeaving ? others : atOdds.length ? [simulation] : [...others, simulation];
+  unticked = atOdds.length ? `Unticked ${others.map(title).join(", ")}. Simulations share a plot only if they differ in the value of one key, and these differ in ${atOdds.join(", ")}.` : "";
   const isElsewhen = ({ first, last }) => state.from > words.day(last * 1000) || (state.to && state.to < words.day(first * 1000));
   choose({ simulations: kept.map(({ name }) => name), ...variableFound(kept.at(-1)), ...(kept.every(isElsewhen) && { from: "", to: "" }) });
   for (const box of $("simulations").querySelectorAll("input")) box.checked = state.simulations.includes(box.name);

@@ -2,6 +2,7 @@
 
 import { followsGap } from "./curves.js";
 import { $, element, onTheme, swatch, themed } from "./dom.js";
+import { changes } from "./state.js";
 import { uPlot } from "./vendor/libraries.js";
 import * as words from "./words.js";
 
@@ -16,9 +17,11 @@ const TIME_LABELS = [
 
 let plot = null;
 let shown = [];
+let readAt; // the time that is read out, which outlasts a refresh of the plot
 let isTouched = false; // After a tap a browser mimics a mouse, whose leaving would clear the values.
 
 const colourOf = (n, count) => (count > COLOURS.length ? `hsl(${(330 * n) / count} 70% ${n % 2 ? 58 : 38}%)` : COLOURS[n]);
+const pointAt = (u, time) => u.setCursor({ left: u.valToPos(time, "x"), top: 1 });
 const size = () => ({ width: $("chart").clientWidth, height: $("chart").clientHeight });
 
 /** A point with a gap on both sides has no line to show it. */
@@ -82,6 +85,7 @@ export function show(curves) {
   const margin = (span) => Math.max(period / 2, span / 80) || words.DAY / 2;
   const padded = (u) => [u.data[0][0], u.data[0].at(-1)].map((time, n, [low, high]) => time + (n ? 1 : -1) * margin(high - low));
   const space = (_, __, low, high, pixels) => Math.max(48, (0.85 * pixels * period) / (high - low));
+  const wasRead = readAt;
   plot = new uPlot({
     ...size(),
     ms: 1,
@@ -97,7 +101,10 @@ export function show(curves) {
       { ...axis, size: widthOf, values: (_, ticks) => ticks.map((tick) => words.value(tick, 8)) },
     ],
     series: [{}, ...layers.map(({ style }) => style)],
-    hooks: { setCursor: [(u) => readOut(indexed, u.data[0][u.cursor.idx])] },
+    hooks: {
+      setCursor: [(u) => readOut(indexed, (readAt = u.data[0][u.cursor.idx]))],
+      ready: [(u) => u.data[0].includes(wasRead) && pointAt(u, wasRead)],
+    },
   }, uPlot.join(layers.map(({ data }) => data)), $("chart"));
   // A finger reads values as a mouse does.
   const follow = ({ offsetX }) => plot.setCursor({ left: offsetX, top: 1 });
@@ -109,7 +116,8 @@ $("chart").addEventListener("keydown", (event) => {
   const to = { ArrowRight: at + 1, ArrowLeft: at - 1, Home: 0, End: times.length - 1 }[event.key];
   if (to === undefined || !plot) return;
   event.preventDefault();
-  plot.setCursor({ left: plot.valToPos(times[Math.max(0, Math.min(to, times.length - 1))], "x"), top: 1 });
+  pointAt(plot, times[Math.max(0, Math.min(to, times.length - 1))]);
 });
 new ResizeObserver(() => plot?.setSize(size())).observe($("chart"));
+changes.addEventListener("change", () => (readAt = undefined));
 onTheme(() => show(shown));

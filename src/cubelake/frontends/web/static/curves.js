@@ -15,7 +15,7 @@ function pointsOf(series, cell, areRuns) {
     const isRunning = series.key.timespan === "fs" && !series.whole;
     const x = start === undefined || isRunning ? Date.parse(time) : (start + end) / 2;
     const whole = series.whole?.[row] ?? true;
-    return { x, start, end, whole, value: series.values[row][cell], key: series.key, run: series.reference_times?.[row] ?? (areRuns && time) };
+    return { x, start, end, whole, isStatistic: Boolean(series.whole) && start < end, value: series.values[row][cell], key: series.key, run: series.reference_times?.[row] ?? (areRuns && time) };
   });
 }
 
@@ -35,6 +35,8 @@ function split(points, areRuns) {
 /** Whether steps are missing before the point. Steps may thin out, as a forecast's do. */
 export function followsGap(points, n) {
   const distance = (at) => points[at]?.x - points[at - 1]?.x || 0;
+  const [before, point] = [points[n - 1], points[n]];
+  if (before && point?.isStatistic) return point.start > before.end;
   const around = Math.max(distance(n - 1), distance(n + 1));
   return around > 0 && distance(n) > 1.5 * around;
 }

@@ -10,11 +10,11 @@ import { isLinkable, state } from "./state.js";
 /** The button is marked and not disabled, which would take the keyboard's focus from it. */
 async function download(button) {
   if (!shown || button.ariaBusy === "true") return;
-  const { query, fields, snapshot, name } = shown;
+  const { query, fields, snapshot, name, lacking } = shown;
   button.ariaBusy = true;
   try {
     const request = snapshot ? { ...query.request, as_of: snapshot } : query.request;
-    const response = await api.extract({ ...query, request }, button.dataset.format);
+    const response = await api.extract({ ...query, request }, button.dataset.format, { lacking });
     if (Number(response.headers.get("X-Fields")) !== fields) throw new Error("the data changed after it was plotted");
     const [, ending] = response.headers.get("Content-Disposition").match(/filename="cubelake(.*)"/);
     const href = URL.createObjectURL(await response.blob());

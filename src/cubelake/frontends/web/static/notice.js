@@ -5,6 +5,7 @@ import { changes } from "./state.js";
 import * as words from "./words.js";
 
 const LINES_UNFOLDED = 4;
+const LONGEST_LIST = 100; // characters
 const TIME_KEYS = ["date", "year", "month"];
 const REASONS = { incomplete: "only in part", uncovered: "off the grid" };
 
@@ -38,13 +39,19 @@ export function aboutAction(notice) {
 /** Whether the entry says only that a site is silent, and names no field that it is known to hold. */
 export const mayHoldMore = ({ reason, count, key }) => reason === "unreachable" && !count && Boolean(key.valid?.includes("/to/"));
 
+/** A long list keeps its ends. Downloads have all of it. */
+function abridged(list) {
+  const values = list.replace(/\/by\/[^/]*/g, "").split("/");
+  return list.length > LONGEST_LIST && values.length > 2 ? `some from ${values[0]} to ${values.at(-1)}` : list;
+}
+
 /** What the lake lists as missing, with its reasons. Keys that only repeat the request are left out. */
 export function missingLines(missing = [], { request }) {
   const line = ({ key, reason, count, site, note }) => {
     if (key.share_covered) return `the grid covers only ${Math.floor(100 * key.share_covered)}% of ${key.region ?? "the area"}`;
     if (mayHoldMore({ reason, count, key })) return `${site} is unreachable, and may hold more of this`;
     const isTelling = ([name, value]) => name !== "param" && (request[name] !== value || TIME_KEYS.includes(name));
-    const keys = Object.entries(key).filter(isTelling).map((pair) => pair.join("=")).join(", ");
+    const keys = Object.entries(key).filter(isTelling).map(([name, value]) => `${name}=${abridged(value)}`).join(", ");
     const why = [REASONS[reason] ?? reason, ...[site, note].filter(Boolean).map((text) => `(${text})`)].join(" ");
     return `${why}${count ? `, ${words.fields(count)}` : ""}${keys && `: ${keys}`}`;
   };

@@ -13,7 +13,7 @@ from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.catalog.state.veils import KINDS, SHOWN
 from cubelake.catalog.view import View
 from cubelake.errors import Missing
-from cubelake.gateway.reading.calls import ResultHistory, RunHistory
+from cubelake.gateway.reading.calls import ClosedRun, ResultHistory, RunHistory
 from cubelake.grib.naming.streams import simulation_keys, simulation_name
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import Moment, Moments, time_key
@@ -44,7 +44,10 @@ def history_of(
 ) -> ResultHistory:
     """`mark` is where the view stood when the result was planned."""
     history = ResultHistory(str(mark), past.gone, lapsed=past.lapsed, last_gone=past.last_gone)
-    history.closed = view.closed_runs(request)
+    history.closed = [
+        ClosedRun(ClosedRun.code_of(RunName(run.name, project)), run.base)
+        for project, run in view.closed_runs(request)
+    ]
     for name in past.names:
         run = RunName(name, view.project_by_keys(name) or "")
         heeded, claims = view.heeded(run, mark.entry), view.record(run).claims
