@@ -56,6 +56,10 @@ them afterwards. The whole variable is the real one, so that a reader without th
 CDO 2.1.1 took 1.3 s over one part's mean, and 2.2 s on its own plain copy. netCDF4 and h5netcdf read the parts from
 disk and from memory. netCDF-Java, and so Panoply, could not be fetched and is untried.
 
+**That was undone.** R's ncdf4 cannot open a file that has a virtual dataset, and NCO cannot cut one, even for the whole
+variable. So the parts are copies again, at the sizes in the table's third column, and both tools read the file.
+The virtual design is `client/export/aliases.py` at commit 238e1e2e.
+
 ## What is still warned of
 
 The checker finds no error. Three of its recommendations are declined: `2t` starts with a digit (renaming

@@ -27,6 +27,8 @@ anything re-dated by a tool would become one variable a field, all at one time. 
 or far from the counted one, is ignored. A stale end that is exactly one period early cannot be told from NDFD's
 files, and there we follow ecCodes.
 
+Such a message is now refused until its writer chooses: see [doubtful input](doubtful-input.md).
+
 When the end disagrees, the start stays if it can. NDFD gives its end as `forecastTime`, so there the length stays.
 
 ## Totals coded as plain steps

@@ -1,6 +1,6 @@
 # 314. A CCSDS stream that ecCodes refuses, a late checksum, and GRIB without a mark
 
-**Status:** open.
+**Status:** the third is fixed, and the others are closed as not reproduced.
 
 **Found by** a model reading the journal's open leads.
 
@@ -8,10 +8,10 @@
 
 **Cause.** libaec reads on past a stream's last value, and the kernel does not. HDF5 writes its file itself, so only the finished file can be read. GRIB has no place for a mark.
 
-**Fix.** None. The first did not show again: of 121,582 streams with one byte changed the kernel took 64,045, and ecCodes read them all. Nor did 1,536 with junk appended show it.
-The second needs the file to change between its writing and its reading a moment later, and was not reproduced. For the third no fix is known: a mark between messages would change the bytes that a download promises.
-A partial download must be asked for, and its result and headers list what is missing.
+**Fix.** A partial download lists its missing keys in `NAME.missing.txt`, which is written before the file appears. A whole download to that name removes the list.
+The first did not show again: of 121,582 streams with one byte changed the kernel took 64,045, and ecCodes read them all. Nor did 1,536 with junk appended show it.
+The second needs the file to change between its writing and its reading a moment later, and was not reproduced.
 
-**Cost.** None.
+**Cost.** Over plain HTTP, the mark is still only in the headers.
 
-**Tests.** None.
+**Tests.** `tests/client/test_doubtful_files.py`.

@@ -1,6 +1,6 @@
 # 315. Keys that collide or split, and a stale end of a period
 
-**Status:** open.
+**Status:** the stale end is fixed. The two refusals are open.
 
 **Found by** a model reading the journal's open leads.
 
@@ -9,8 +9,10 @@ The same keys on a second grid are saved, and a request that worked is then refu
 
 **Cause.** A key must follow from one message alone. ecCodes leaves a period's stated end as it was when the date is set, and real files state ends that differ from their steps. The grid may change along a series, so it is part of the key.
 
-**Fix.** None yet. Each fix renames fields that are stored, or refuses what the manual allows. Only the stale end gives a wrong answer, and it shows as the key `endoffset`.
+**Fix.** A message whose stated end contradicts its steps is refused until its writer says which holds: see [doubtful input](../doubtful-input.md).
+The other two give no wrong answer, and each error names its cure. A `Conflict` for a second grid would stop models that write two grids side by side, and could not hold across a cut.
+A key for analyses would split every series of them that is still growing, and every forecast whose step 0 is coded as one.
 
-**Cost.** None.
+**Cost.** Files with such ends need `--set endoffset=`.
 
-**Tests.** `tests/client/test_open_doubts.py`, as expected failures.
+**Tests.** `tests/grib/test_times.py`. The open two are expected failures in `tests/client/test_open_doubts.py`.

@@ -12,4 +12,6 @@
 
 **Cost.** `Latitude -N` and `Latitude North-` were read as northwards, and are now refused. So is a title such as `Longitude West of the station`.
 
+**Since then.** [A short list of titles](../station-tables.md) has replaced this fix and its cost. What is not on it is refused, or named by the caller.
+
 **Tests.** `tests/client/test_column_titles.py`.

@@ -12,4 +12,6 @@
 
 **Cost.** None. A column of only N and S, or E and W, beside a coordinate is also still refused, on purpose, though it may be a wind or a region.
 
+**Since then.** [A short list of titles](../station-tables.md) has replaced this fix and its cost. What is not on it is refused, or named by the caller.
+
 **Tests.** `tests/client/test_column_titles.py`.

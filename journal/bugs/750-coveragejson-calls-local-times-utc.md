@@ -8,8 +8,8 @@
 
 **Cause.** A statistic's times are local. The writers in `frontends/covjson` put a Z on every time, and leave out `cell_methods`.
 
-**Fix.** Standard CoverageJSON writes local times with their offset. Polytope's dialect keeps its Z, since its decoder would turn any other time to UTC and so put a month's mean in the month before. Both name `utc_offset` in `mars:metadata`.
+**Fix.** Standard CoverageJSON writes local times with their offset. Polytope's dialect refuses `utc_offset`, since its decoder would turn such a time to UTC and so put a month's mean in the month before.
 
-**Cost.** None.
+**Cost.** Polytope's clients cannot ask for local days.
 
 **Tests.** `tests/frontends/test_labels_and_units.py`.

@@ -12,4 +12,6 @@
 
 **Cost.** A last station whose name begins with a digit is again judged by its place alone.
 
+**Since then.** [A short list of titles](../station-tables.md) has replaced this fix and its cost. What is not on it is refused, or named by the caller.
+
 **Tests.** `tests/client/test_misread_stations.py`.

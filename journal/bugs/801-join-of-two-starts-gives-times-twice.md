@@ -1,6 +1,6 @@
 # A join of runs that start on different dates gives shared times twice
 
-**Status.** Open. The release does the same.
+**Status.** Fixed.
 
 **Found by.** A model testing the fixes of the clients and of tokens.
 
@@ -8,6 +8,8 @@
 
 **Cause.** `settle_precedence` in `query/match/choice.py` compares fields by date, time and step.
 
-**Fix.** None yet. Comparing valid times throughout would drop forecasts that a request names, as where ERA5's last forecast overlaps ERA5T's first. It could be done for requests by `valid`, but must keep the step from which a running total is subtracted, and what is due must follow.
+**Fix.** A join in which two runs deliver one valid time is refused, with that time and both runs. Refusing every such join would have ended joins of forecast archives, where each run repeats its own valid times. Those are still joined by date, time and step.
 
-**Tests.** `tests/reductions/test_two_runs.py`, as an expected failure.
+**Cost.** Such runs must be asked for steps that do not overlap.
+
+**Tests.** `tests/reductions/test_two_runs.py`.

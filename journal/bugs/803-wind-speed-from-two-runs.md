@@ -1,6 +1,6 @@
 # A join makes a wind speed of two runs' components
 
-**Status.** Fixed for stored components. The fix of [745](745-join-subtracts-another-runs-total.md) left it.
+**Status.** Fixed.
 
 **Found by.** A model testing the fixes of the clients and of tokens.
 
@@ -8,8 +8,8 @@
 
 **Cause.** A join chooses the run for each parameter by itself, and the planner paired the rows by their time alone.
 
-**Fix.** A speed from two runs is listed as incomplete, with the reason.
+**Fix.** A speed from two runs is listed as incomplete, with the reason. This page used to say that a statistic over time before `wind-speed` still paired two runs. That was never tried, and is wrong: the parser refuses `wind-speed` anywhere but first.
 
-**Cost.** A statistic over time that comes before `wind-speed` still pairs two runs' components unmarked.
+**Cost.** None.
 
-**Tests.** `tests/reductions/test_two_runs.py`.
+**Tests.** `tests/reductions/test_two_runs.py`, in both orders.
