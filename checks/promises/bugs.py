@@ -9,7 +9,7 @@ from typing import Any
 from checks.promises.judge import Promise
 from cubelake import query
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.simulations import hiding, overtaking
+from cubelake.catalog.simulations import obeying, overtaking
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.view import View
 from cubelake.gateway.following import merging
@@ -98,7 +98,7 @@ def keep_the_old_run() -> None:
 
 def keep_withdrawn_steps() -> None:
     """A withdrawal is confirmed, and changes nothing."""
-    hiding.obey = lambda state, order, epoch: None
+    obeying.obey = lambda state, before, news, epoch: None
 
 
 def ignore_as_of() -> None:

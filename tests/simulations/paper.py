@@ -1,13 +1,19 @@
 """A site's real catalog and its rules for writers, with no servers."""
 
+import numpy as np
+
 from cubelake.catalog import records
 from cubelake.catalog.rules.apply import apply
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.veils import KINDS, SHOWN, WITHDRAWN
 from cubelake.catalog.view import View
 from cubelake.gateway.simulations import selecting
-from cubelake.gateway.simulations.calls import StepQuery
+from cubelake.gateway.simulations.calls import Place, StepQuery
 from cubelake.gateway.simulations.comparing import Elsewhere
+from cubelake.gateway.simulations.outlasting import REPLACED
 from cubelake.gateway.simulations.restart_ranges import facts_for, read_selector
+from cubelake.gateway.versions.calls import SelectHoldings
+from cubelake.gateway.versions.holdings import selected
 from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.committing.replacing import Replacer
 from cubelake.gateway.writing.committing.steps import appends_for, number_steps
@@ -18,8 +24,10 @@ from cubelake.protocol.formats import NEWEST_FORMAT
 from cubelake.query import parse_request
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import claims_in
+from cubelake.simulations.copies import Copies, Keys
+from cubelake.simulations.orders import Order, code_of
 from cubelake.simulations.ranking import Ranking
-from cubelake.simulations.record import RunName, RunRecord, Withdrawal, news_since
+from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Withdrawal, news_since
 
 NAME = "0001"
 RUN = RunName(NAME)
@@ -78,6 +86,10 @@ class Site:
                 sorting.replayed.append((one, saved))
             else:
                 (sorting.differing if saved else sorting.new).append(one)
+        corrections = []
+        if terms.replace and view.format < 5:
+            corrections = self._older_correction(fields, now)
+            sorting.new, sorting.differing = sorting.new + sorting.differing, []
         owners = Owners({NAME: records.Owner(owner)}, {NAME: owner}) if owner else Owners()
         runs = owners.by_run(view, fields)
         found = Replacer(view, terms, sorting, others, {}, self.name, now).decide(runs)
@@ -86,7 +98,8 @@ class Site:
         appends = appends_for(steps, 1e9)
         commit = records.Commit(appends, [], {volume: len(fields)}, at=now, behind=behind)
         commit.facts, commit.records_seen = found.facts, [(RUN, view.record_changed(RUN))]
-        commit.unchecked = bool(silent) and view.format >= 4
+        commit.facts += corrections
+        commit.unchecked = bool(silent) and view.format == 4
         commit.ownership = owners.for_commit({(one.stream, 0): fields for one in appends}, {})
         assert self.apply(commit)
         self.apply(records.Close([volume]))
@@ -116,14 +129,39 @@ class Site:
         query = StepQuery(
             request=parse_request({"expver": NAME, "date": [*map(date, days)]} | keys)
         )
-        chosen = selecting.select(self.view, query, hidden=purpose == "reinstate")
-        chosen = selecting.saved_by(chosen, mark := self.view.mark())
-        fields = selecting.fields_for(self.view, chosen, purpose, mark)
-        found = selecting.describe(self.view, chosen, fields, purpose, mark, self.name)
         kind = "withdrawn" if purpose == "withdraw" else "reinstated"
-        orders = [Withdrawal(kind, self.name, found.mark, own, "wrong") for _, own in found.fields]
-        facts = RunRecord(RUN, withdrawals={self.name: tuple(orders)})
+        if self.view.format >= 5:
+            holdings = selected(self.view, self.name, SelectHoldings(query, None)).holdings
+            were = "shown" if purpose == "withdraw" else "withdrawn"
+            fields = tuple(one.fields for one in holdings if one.state == were)
+            rank = 1 + max((one.rank for one in self.view.orders(NAME)), default=0)
+            facts = RunRecord(RUN, orders={self.name: (Order(kind, fields, "wrong", rank=rank),)})
+        else:
+            fields = self._older_selections(query, SHOWN if purpose == "withdraw" else WITHDRAWN)
+            order = Withdrawal(kind, self.name, str(self.view.mark()), fields, "wrong")
+            facts = RunRecord(RUN, withdrawals={self.name: (order,) * bool(fields)})
         return records.AddFacts(facts, self.name, now + self.skew)
+
+    def _older_selections(self, query, state):
+        """As formats 3 and 4 named them, with the fields that were withdrawn last coming first."""
+        found = []
+        for stream, variables, steps in selecting.select(self.view, query, hidden=True):
+            for step in stream.in_state(state, min(variables), steps).tolist():
+                code = int(stream.veil_codes(min(variables), np.array([step]))[0])
+                entry = stream.hidings[code // KINDS - 1].entry if state == WITHDRAWN else 0
+                found.append((-entry, FieldSelection(stream.name, ((step, step),), variables)))
+        return tuple(one for _, one in sorted(found, key=lambda pair: pair[0]))
+
+    def _older_correction(self, fields, now):
+        """The order with which formats 3 and 4 replaced fields."""
+        saved = [(one, self.view.locate(*one.key)) for one in fields]
+        places = [Place(at.stream.name, at.sequence, one.variable) for one, at in saved if at]
+        codes = frozenset(code_of(self.view.variable(one.variable)) for one in fields)
+        keys, mark = Keys(codes, Moments.of([fields[0].moment]).pack()), str(self.view.mark())
+        copies, hidden = Copies((keys,), ((self.name, mark),)), selecting.selections_of(places)
+        order = Withdrawal("superseded", self.name, mark, hidden, REPLACED, copies=copies)
+        facts = RunRecord(RUN, withdrawals={self.name: (order,)})
+        return [records.AddFacts(facts, self.name, now)] * bool(places)
 
     def withdraw(self, days, now, **keys):
         self.apply(self.order("withdraw", days, now, **keys))

@@ -360,11 +360,12 @@ class Keep(Record):
 
 
 class Release(Record):
-    """Frees this site's copies of fields that others keep. See simulations/releasing.py."""
+    """Frees this site's copies of fields that others keep. See rules/releasing.py."""
 
     fields: tuple[FieldSelection, ...]
     mark: str  # from before any other site was asked to keep them
     at: float
+    steps: list[Lengthen]  # all that were named, with the expiries that they had at the mark
 
 
 class Learn(Record):

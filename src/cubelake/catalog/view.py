@@ -23,6 +23,7 @@ from cubelake.catalog.simulations import (
     elsewhere,
     hiding,
     numbering,
+    obeying,
     overtaking,
     projects,
     recording,
@@ -49,6 +50,7 @@ from cubelake.security import tokens
 from cubelake.security.tokens import Projects, is_member
 from cubelake.simulations import doubt
 from cubelake.simulations.attempts import claims_in
+from cubelake.simulations.orders import Order, OrderName
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
 
 CHANGES_KEPT = 1_000_000  # of the logs that subscribers merge, at about 100 bytes each
@@ -66,6 +68,7 @@ class View(StorageView):
     def __init__(self, state: State) -> None:
         super().__init__(state)
         self.as_of: int | None = None  # the last entry that counts, for `match` and `locate`
+        self.later_orders: frozenset[OrderName] = frozenset()  # that count for `match` all the same
         self._projects: Projects = None
         self.whole = self  # the view that it was narrowed from
         self._whole_logs = LRUCache[tuple, WholeLog](
@@ -202,8 +205,8 @@ class View(StorageView):
             if len(steps := stream.readable(alike[0], asked))
         ]
 
-    def reinstatable(self, selection: FieldSelection, entry: int) -> list[FieldSelection]:
-        return hiding.reinstatable(self._state, selection, entry)
+    def variable_codes(self) -> obeying.VariableCodes:
+        return obeying.VariableCodes(self._tables)
 
     def stream_of(self, selection: FieldSelection) -> Stream:
         return self._tables.streams[selection.stream]
@@ -218,6 +221,16 @@ class View(StorageView):
     def record(self, run: RunName) -> RunRecord:
         """The site's copy of a simulation's record, as it is now. It is empty if there is none."""
         return recording.record_of(self._tables, run)
+
+    def orders(self, default_name: str) -> Iterator[Order]:
+        """Those about a run, whichever project it was taken to be of."""
+        return obeying.orders_in(self._tables.runs.get(default_name, {}).values())
+
+    def orders_applied(self, run: RunName, entry: int) -> Versions:
+        return obeying.applied(self._tables, run, entry)
+
+    def streams_of_run(self, name: str) -> Streams:
+        return obeying.streams_of_run(self._state, name)
 
     def record_changed(self, run: RunName) -> int:
         """The entry that last changed the record, or 0."""
@@ -608,7 +621,7 @@ class View(StorageView):
         sees_all = len(streams) == len(group[0].streams)
         if self.as_of is None or streams.last_changed <= self.as_of:
             return group if sees_all else _held_by(streams, group)
-        streams = streams.as_of(self.as_of)
+        streams = streams.as_of(self.as_of, self.later_orders)
         if not sees_all:
             return _held_by(streams, group)
         # Only a schedule that has changed since then must be worked out again.

@@ -28,7 +28,7 @@ from cubelake.client.read.subscription import Interest, Subscription
 from cubelake.client.result import Result
 from cubelake.client.results.regions import SentQuery
 from cubelake.client.write.affinity import Affinity
-from cubelake.client.write.copying import copy
+from cubelake.client.write.copying import copy, release
 from cubelake.client.write.options import (
     Expiry,
     WriteOptions,
@@ -55,6 +55,8 @@ from cubelake.protocol.api import (
     Receipt,
     Reinstated,
     Reinstatement,
+    Released,
+    ReleaseOrder,
     Restarted,
     RestartOrder,
     Withdrawal,
@@ -415,6 +417,24 @@ class Lake:
         with reporting(progress, "copying") as report:
             return copy(self._gateways, site, order, report)
 
+    def release(
+        self,
+        selector: Mapping[str, Any] | str,
+        site: str,
+        *,
+        dry_run: bool = False,
+        progress: Progress | bool | None = None,
+    ) -> Released:
+        """Free one site's copy of a run, once other sites have verified theirs and keep it as long.
+
+        Raises Conflict, and frees nothing, if any field has no sound copy at another site.
+        """
+        order = ReleaseOrder(self._as_name(selector) or jsonable(selector), dry_run)
+        if not site:
+            raise BadRequest("a release frees one site's copy: name that with `site`")
+        with reporting(progress, "verifying") as report:
+            return release(self._gateways, self._gateways.site_named(site), order, report)
+
     def withdraw(
         self,
         selector: Mapping[str, Any] | str,
@@ -424,21 +444,14 @@ class Lake:
         free: bool = False,
         dry_run: bool = False,
     ) -> Withdrawn:
-        """Take steps, or all of a named simulation, out of answers, at every site or at `site`.
+        """Take steps, or all of a named simulation, out of answers, at every site.
 
         Snapshots still read them, and `reinstate` brings them back. With `free`, whole steps expire
         after the lake's `keep_aside`. `dry_run` says what would be hidden, and changes nothing.
+        `site` only chooses between rival versions. To free one site's copy, use `release`.
         """
         order = Withdrawal(self._as_name(selector) or jsonable(selector), reason, free)
-        try:
-            return self._as_first_seen(Withdrawn, "/v1/withdrawals", order, site, dry_run)
-        except BadRequest as error:
-            if "unknown field" not in str(error):
-                raise
-            if site or free or dry_run:
-                raise BadRequest("`site`, `free` and `dry_run` need an upgraded gateway") from None
-        order.dry_run = False  # A gateway of version 0.2 cannot look first.
-        return self._gateways.json(Withdrawn, "POST", "/v1/withdrawals", order, self.site)
+        return self._as_first_seen(Withdrawn, "/v1/withdrawals", order, site, dry_run)
 
     def reinstate(
         self, selector: Mapping[str, Any] | str, *, site: str | None = None, dry_run: bool = False

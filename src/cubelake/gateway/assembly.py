@@ -37,7 +37,6 @@ from cubelake.gateway.simulations.outlasting import Outlaster
 from cubelake.gateway.simulations.owning import Registry
 from cubelake.gateway.simulations.publishing import Publisher
 from cubelake.gateway.simulations.reconciling import Reconciler
-from cubelake.gateway.simulations.reinstating import VersionChooser
 from cubelake.gateway.simulations.restarting import Restarter
 from cubelake.gateway.simulations.schedules import Declarer
 from cubelake.gateway.simulations.spreading import Spreader
@@ -56,6 +55,10 @@ from cubelake.gateway.upkeep.catalog.upgrade import upgrade_when_ready
 from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing.orders import SealNow
+from cubelake.gateway.versions.gathering import Gatherer
+from cubelake.gateway.versions.holdings import HoldingsServer
+from cubelake.gateway.versions.releasing import Releaser
+from cubelake.gateway.versions.withdrawing import Withdrawer
 from cubelake.gateway.writing.committing.commit import Committer
 from cubelake.gateway.writing.committing.restoring import Restorer
 from cubelake.gateway.writing.ingest import Ingest
@@ -120,8 +123,9 @@ class Gateway:
         self.spreader = spreader = Spreader(catalog, nodes, gateways, asker)
         comparer = Comparer(catalog, gateways, asker, spreader, reader)
         self.registry = registry = Registry(catalog, gateways, asker, spreader)
-        versions = VersionChooser(catalog, asker, reader, nodes.site)
-        self.amender = Amender(catalog, nodes, routes, spreader, versions, settings)
+        self.amender, gatherer = Amender(catalog, routes), Gatherer(routes, threads)
+        self.withdrawer = Withdrawer(catalog, nodes, gatherer, spreader, threads, settings)
+        self.releaser = Releaser(nodes, gatherer, spreader)
         self.publisher = Publisher(catalog, routes, spreader)
         self.restarter = Restarter(catalog, nodes, asker, spreader)
         self.declarer = Declarer(catalog, nodes, routes, spreader)
@@ -171,8 +175,8 @@ class Gateway:
             self._cursors,
             self._reconciler,
             registry,
-            versions,
             self.restarter,
+            HoldingsServer(catalog, reader, site),
             LostFields(catalog, reader),
             outlaster,
             grid_files,

@@ -41,6 +41,10 @@ class Moments:
     def pairs(self) -> list[Moment]:
         return list(zip(self.base.tolist(), self.lead.tolist(), strict=True))
 
+    def ends(self) -> tuple[Moment, Moment]:
+        """The first and the last."""
+        return self[:1].pairs()[0], self[-1:].pairs()[0]
+
     @classmethod
     def of(cls, pairs: Iterable[Moment]) -> "Moments":
         return cls(*np.array(list(pairs), np.int64).reshape(-1, 2).T.copy())

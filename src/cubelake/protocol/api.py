@@ -96,7 +96,7 @@ class RunSchedule(msgspec.Struct):
 
 
 class Changed(msgspec.Struct):
-    """Fields of one simulation at one site that were hidden or reinstated."""
+    """Fields of one simulation at one site that were hidden, reinstated or released."""
 
     site: str
     stream: str
@@ -240,6 +240,29 @@ class Copied(msgspec.Struct):
     after: CopyPosition | None = None
     finished: bool = False
     expires: float | None = None  # Once it is finished, no step at the site expires before this.
+    error: Problem | None = None
+
+
+class ReleaseOrder(msgspec.Struct, forbid_unknown_fields=True):
+    """Free one site's copy of some fields, once other sites have verified theirs and keep them.
+
+    The reply has a line each second, until one is `finished` or has an `error`.
+    """
+
+    selector: dict[str, Any] | str  # or a simulation's name
+    dry_run: bool = False
+
+
+class Released(msgspec.Struct):
+    site: str = ""
+    simulations: list[str] = []
+    steps: int = 0  # without those that had been released already
+    fields: int = 0
+    released: list[Changed] = []
+    kept_at: list[str] = []  # the sites that keep them
+    verified: int = 0  # fields that those sites have read so far
+    left: int = 0
+    finished: bool = False
     error: Problem | None = None
 
 

@@ -108,8 +108,8 @@ def merge(one: RunRecord, other: RunRecord, site_format: int = 4) -> RunRecord:
         schedules.merge(one.schedule, other.schedule, site_format),
         claims,
         _united(one.withdrawals, other.withdrawals),
-        _latest(one.seen, other.seen),
-        _latest(one.urgent, other.urgent),
+        latest(one.seen, other.seen),
+        latest(one.urgent, other.urgent),
         one.writers | other.writers,
         one.reserved or other.reserved,
         one.agreed or other.agreed,
@@ -118,7 +118,7 @@ def merge(one: RunRecord, other: RunRecord, site_format: int = 4) -> RunRecord:
     )
 
 
-def _latest(one: Versions, other: Versions) -> Versions:
+def latest(one: Versions, other: Versions) -> Versions:
     return {site: max(one.get(site, 0.0), other.get(site, 0.0)) for site in sorted({*one, *other})}
 
 

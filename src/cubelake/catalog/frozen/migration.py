@@ -13,7 +13,13 @@ from collections.abc import Iterable
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.frozen import first_versions, older_hiding, publishing, scheduling
+from cubelake.catalog.frozen import (
+    first_versions,
+    older_hiding,
+    publishing,
+    scheduling,
+    site_orders,
+)
 from cubelake.catalog.records import Restart
 from cubelake.catalog.simulations import epochs, hiding, numbering
 from cubelake.catalog.simulations.stamps import Stamps
@@ -106,13 +112,13 @@ def _number_changes(state: State) -> None:
 
 def _give_fields_their_states(state: State) -> None:
     older_hiding.migrate(state)
-    hiding.supersede_all_saved_again(state)
-    hiding.supersede_all_outlived(state)
+    site_orders.supersede_all_saved_again(state)
+    site_orders.supersede_all_outlived(state)
     runs = state.tables.runs
     for record in (runs[name][project] for name in sorted(runs) for project in sorted(runs[name])):
         for _, orders in sorted(record.withdrawals.items()):
             for order in orders:
-                hiding.supersede_corrected(state, record.run, order)
+                site_orders.supersede_corrected(state, record.run, order)
 
 
 def _make_records(state: State) -> None:

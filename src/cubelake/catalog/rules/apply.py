@@ -7,6 +7,7 @@ from cubelake.catalog.frozen import migration
 from cubelake.catalog.frozen.apply import apply_frozen
 from cubelake.catalog.rules import (
     commits,
+    releasing,
     revising,
     scheduling,
     staging,
@@ -51,6 +52,10 @@ def apply(state: State, record: r.AnyRecord) -> int:
             recording.add_facts(state, record)
         case r.Learn():
             recording.learn(state, record.news)
+        case r.Keep():
+            return releasing.keep(state, record)
+        case r.Release():
+            return releasing.release(state, record)
         case r.SetQuota():
             projects.set_quota(tables, record.project, record.bytes)
         case r.AcceptGridFile():

@@ -17,6 +17,7 @@ from cubelake.catalog.simulations import (
     heirs,
     hiding,
     numbering,
+    obeying,
     projects,
     recording,
     stamps,
@@ -56,6 +57,8 @@ def expire(state: State, now: float) -> None:
     heirs.keep_due_steps(state, now)
     for _, name in state.live_streams.up_to(now):
         stream = state.tables.streams[name]
+        if state.tables.format >= 5:
+            stream.note_lifetimes(now, state.index)
         state.note_shrunk(stream.expire(now))
         if state.tables.format >= 2:
             stream.expired_at = state.index
@@ -90,6 +93,9 @@ def commit(state: State, record: r.Commit) -> bool:
     _fill_volumes(state, record)
     if tables.format >= 2:  # A stored log may begin with entries of format 1.
         _add_to_simulations(state, record, parts, newcomers)
+    for append in record.appends:
+        for facts in obeying.saved_again(state, append):
+            recording.add_facts(state, r.AddFacts(facts, tables.site, record.at))
     for run, _ in record.records_seen:
         recording.settle_doubts(state, run.name, after_commit=True)
     if record.at and record.appends:

@@ -92,13 +92,13 @@ class Alterations:
             return [
                 Altered(one.variables or self.saved_in(stream, step), one)
                 for one in stream.hidings_made_by(entry)
-                if one.has_step(step) and not one.again
+                if one.has_step(step) and not one.again and one.kind != "released"
             ]
         # A hiding of an older format may name more fields than it changed.
         history, saved = [], self.saved_in(stream, step)
         hidden, (first, last) = Numbers(), self._reach_of_hidings(stream)
         for place in np.flatnonzero((first <= step) & (step <= last)).tolist():
-            if (one := stream.hidings[place]).has_step(step):
+            if (one := stream.hidings[place]).has_step(step) and one.kind != "released":
                 named = saved if one.variables is None else saved & one.variables
                 if changed := named & hidden if one.kind == "reinstated" else named - hidden:
                     history.append(Altered(changed, one))

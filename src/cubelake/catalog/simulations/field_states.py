@@ -30,7 +30,7 @@ def change_fields(
         return ()
     steps, after = distinct(np.concatenate([own for _, own in taken])), replace(stream)
     after.hide(tuple(replace(blank, steps=ranges_of(own), variables=v) for v, own in taken))
-    left, are_taken = _states_of(after, steps), [np.isin(steps, own) for _, own in taken]
+    left, are_taken = states_of(after, steps), [np.isin(steps, own) for _, own in taken]
     groups, hidings = left, []
     for flags in are_taken:
         groups = np.unique(2 * groups + flags, return_inverse=True)[1]
@@ -49,7 +49,7 @@ def change_fields(
     return tuple(hidings)
 
 
-def _states_of(stream: Stream, steps: Ints) -> Ints:
+def states_of(stream: Stream, steps: Ints) -> Ints:
     """Returns each step's state, as `Hiding.leaves` has it."""
     states = np.full(len(steps), SUPERSEDED)
     for alike in stream.alike(stream.schema.variables.tolist()):

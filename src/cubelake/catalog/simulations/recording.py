@@ -7,10 +7,10 @@ from operator import itemgetter
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.frozen import older_attempts
+from cubelake.catalog.frozen import older_attempts, site_orders
 from cubelake.catalog.records import AddFacts
 from cubelake.catalog.rules import scheduling
-from cubelake.catalog.simulations import hiding, overtaking, projects
+from cubelake.catalog.simulations import obeying, overtaking, projects
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Tables
 from cubelake.simulations import attempts, doubt
@@ -70,6 +70,8 @@ def hidden_by(
         free = [code for code, one in scopes.items() if one.variables and not one.replaces_step]
         meant = attempts.chosen(new, ~attempts.has_scope(new, free))
         selections = overtaking.overtaken(state, before, meant, scopes)
+    named = (fields for order in obeying.orders_in([facts]) for fields in order.fields)
+    selections += obeying.held_of(state, facts.run.name, named)
     orders = (order for own in facts.withdrawals.values() for order in own)
     return selections + [one for o in orders if o.site == state.tables.site for one in o.fields]
 
@@ -97,9 +99,11 @@ def learn(state: State, news: RunRecord, spared: Sequence[FieldSelection] = ()) 
         )
         for order in news.withdrawals.get(site, ()):
             if order.site == tables.site and order.stamp > seen:
-                hiding.obey(state, order, epoch_of(tables, [run]))
+                site_orders.obey(state, order, epoch_of(tables, [run]))
             if order.copies and order.stamp > seen:
-                hiding.obey_for_copies(state, run, order, epoch_of(tables, [run]))
+                site_orders.obey_for_copies(state, run, order, epoch_of(tables, [run]))
+    if news.orders:
+        obeying.obey(state, before, news, epoch_of(tables, [run]))
     projects.publish(state, sorted(news.published - before.published), run.project)
     settle_doubts(state, run.name)
 

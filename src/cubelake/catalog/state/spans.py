@@ -7,12 +7,13 @@ thousands. Their first and last moments are therefore also kept in arrays.
 import copy
 import itertools
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 
 import numpy as np
 
 from cubelake.catalog.state.stream import Stream
 from cubelake.model.arrays import Ints
+from cubelake.simulations.orders import OrderName
 
 Bound = tuple[float, float]  # a moment, or one with an infinite part
 ALL_TIME = (-math.inf, -math.inf), (math.inf, math.inf)
@@ -110,13 +111,14 @@ class Streams(Sequence[Stream]):
         both._slots = np.concatenate([self._slots, both._slots])
         return both
 
-    def as_of(self, entry: int) -> "Streams":
+    def as_of(self, entry: int, orders: Container[OrderName | None] = ()) -> "Streams":
         """As they were after that entry. Only those that have changed since are visited.
 
         The result is only for reading steps, and its `sources` may include later simulations.
         """
         if self._spans is None or len(self) <= FEW:
-            return Streams(then for one in self._streams if (then := one.as_of(entry)).last)
+            each = (one.as_of(entry, orders) for one in self._streams)
+            return Streams(one for one in each if one.last)
         spans, streams = self._spans.taken(self._slots), list(self._streams)
         is_unchanged, begun = spans.changed <= entry, np.ones(len(self), bool)
         for at in np.flatnonzero(~is_unchanged).tolist():
@@ -124,7 +126,7 @@ class Streams(Sequence[Stream]):
                 duplicates = (spans.begins == spans.begins[at]) & (spans.ends == spans.ends[at])
                 duplicates &= is_unchanged & (spans.shapes == spans.shapes[at])
                 spans.flags[np.flatnonzero(duplicates)[-1:]] &= ~np.uint8(BURIED)
-            streams[at] = then = streams[at].as_of(entry)
+            streams[at] = then = streams[at].as_of(entry, orders)
             begun[at], spans.ends[at] = then.last > 0, complex(*then.ends)
             spans.flags[at] &= TERMINATED
         earlier = copy.copy(self)

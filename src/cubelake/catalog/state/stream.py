@@ -5,7 +5,7 @@ import copy
 import math
 import struct
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from operator import attrgetter
 
 import msgspec
@@ -25,12 +25,14 @@ from cubelake.catalog.state.extents import (
     sequences_of,
     without_volume,
 )
+from cubelake.catalog.state.lifetimes import Lifetimes
 from cubelake.catalog.state.schema import NO_TRACK, TRACK, Schema
 from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding, Ranges, Variables, Veils
 from cubelake.catalog.state.versions import NO_VERSIONS, StreamVersions
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.moments import Beat, Moment, Moments
 from cubelake.model.slices import Address, table_of
+from cubelake.simulations.orders import OrderName
 from cubelake.simulations.versions import Origin, Version
 
 # A stretch of evenly spaced steps, from the sequence `first` on: as an array, and one at a time.
@@ -103,6 +105,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     # From format 5 on.
     versions: StreamVersions = NO_VERSIONS
     kept_at: int = 0  # the last entry at which another site came to rely on any of its fields
+    lifetimes: Lifetimes | None = None  # of the steps that have expired
 
     @property
     def source(self) -> str:
@@ -142,12 +145,19 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         )
         return upload in rows["upload"][start:stop].tolist()
 
-    def as_of(self, entry: int) -> "Stream":
-        """A copy without the steps and hidings of later entries. What has expired stays so."""
+    def as_of(self, entry: int, orders: Container[OrderName | None] = ()) -> "Stream":
+        """A copy without the steps of later entries, or their hidings but for those `orders`.
+
+        What has expired stays so.
+        """
         earlier = copy.copy(self)
         if self.hidings and self.hidings[-1].entry > entry:
             earlier.hidings, earlier.veils = (), ()
-            earlier.hide(self.hidings[: self.count_hidings_by(entry)])
+            count = self.count_hidings_by(entry)
+            later = (one for one in self.hidings[count:] if one.order in orders)
+            # Without the hidings in between, one may no longer leave its steps empty.
+            ordered = tuple(msgspec.structs.replace(one, leaves=SHOWN) for one in later)
+            earlier.hide(self.hidings[:count] + ordered)
         if (last := self.last_at(entry)) < self.last:
             earlier.last, earlier.ends = last, self.moment(max(last, 1))
             earlier.expiries = self.expiries[: 8 * max(last + 1 - self.first_kept, 0)]
@@ -404,6 +414,20 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         if own := [sequence for sequence in sequences.tolist() if sequence in self.freed]:
             self.freed = dict(self.freed)
             self.lengthen(np.array(own), np.array([self.freed.pop(sequence) for sequence in own]))
+
+    def note_lifetimes(self, now: float, entry: int) -> None:
+        """Call it before that entry expires the steps that are due."""
+        expiries, savings = self.expiry_array(), np.frombuffer(self.savings, SAVING)
+        due = np.flatnonzero((expiries != EXPIRED) & (expiries <= now)) + self.first_kept
+        saved = np.append(0, savings["entry"])[np.searchsorted(savings["first"], due, "right")]
+        known = self.lifetimes or Lifetimes(earlier=self.expired_at)
+        self.lifetimes = known.plus(due, saved, entry)
+
+    def has_lost_since(self, entry: int, expired: Ints) -> bool:
+        """Whether any of these expired steps may have been live after that entry."""
+        if self.expired_at <= entry:
+            return False
+        return not self.lifetimes or bool(self.lifetimes.may_have_lived(expired, entry).any())
 
     def expire(self, now: float) -> list[int]:
         """Expires the steps that are due, of which there must be one. Returns their volumes."""

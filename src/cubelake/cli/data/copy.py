@@ -1,11 +1,11 @@
-"""`copy`: keeping a run at another site."""
+"""`copy` and `release`: moving a run to another site."""
 
 import sys
 
 import click
 
 from cubelake.cli.access import access_options, open_lake
-from cubelake.cli.data.withdraw import read_selector
+from cubelake.cli.data.withdraw import DRY_RUN, describe_changes, dry_run_option, read_selector
 from cubelake.cli.display import counted, printable, size_text, time_text
 
 
@@ -30,3 +30,24 @@ def copy(lake: str, selector: str, site: str, expires: str | None) -> None:
     there = f" It had {counted(done.present, 'field')} already." if done.present else ""
     kept = f" No step there expires before {time_text(done.expires)}." if done.expires else ""
     click.echo(printable(line + there + kept))
+
+
+@click.command()
+@click.argument("lake")
+@click.argument("selector")
+@click.option("--site", required=True, help="The site whose copy is to be freed.")
+@dry_run_option
+@access_options
+def release(lake: str, selector: str, site: str, dry_run: bool) -> None:
+    """Free one site's copy of a run, once other sites have verified theirs.
+
+    SELECTOR is as for `copy`. The other sites then keep the run for at least as long.
+    """
+    with open_lake(lake) as connected:
+        done = connected.release(
+            read_selector(selector), site, dry_run=dry_run, progress=sys.stderr.isatty()
+        )
+    lines = describe_changes("Would release" if dry_run else "Released", done.released)
+    kept = f"They are kept at {', '.join(done.kept_at)}."
+    lines.append(kept if lines else f"{done.site} has none of those fields left to release.")
+    click.echo(printable("\n".join(lines + [DRY_RUN] * dry_run)))

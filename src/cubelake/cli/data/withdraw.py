@@ -14,7 +14,7 @@ DRY_RUN = "This was a dry run: nothing has changed."
 dry_run_option = click.option(
     "--dry-run", is_flag=True, help="Say what would happen, and change nothing."
 )
-site_option = click.option("--site", help="Only at this site.")
+site_option = click.option("--site", help="Of rival versions, the one at this site.")
 
 
 @click.command()

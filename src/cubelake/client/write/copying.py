@@ -1,4 +1,4 @@
-"""Has a site copy a run, and takes that up again wherever it breaks off."""
+"""Copies a run or releases a copy, and takes that up again wherever it breaks off."""
 
 import time
 
@@ -6,10 +6,10 @@ import msgspec
 
 from cubelake.client.net.connection import Endpoint
 from cubelake.client.net.exchange import GatewayLost
-from cubelake.client.net.gateways import Endpoints
+from cubelake.client.net.gateways import Endpoints, target
 from cubelake.client.progress import Progress
 from cubelake.errors import CubelakeError, Unavailable
-from cubelake.protocol.api import Copied, CopyOrder
+from cubelake.protocol.api import Copied, CopyOrder, Released, ReleaseOrder
 
 PATIENCE = 3600.0  # seconds without a further step, for a copy that has begun
 
@@ -41,6 +41,26 @@ def copy(gateways: Endpoints, site: str, order: CopyOrder, progress: Progress | 
         except Unavailable:
             if not total.sources or time.monotonic() > moved + PATIENCE:
                 raise
+
+
+def release(
+    gateways: Endpoints, site: str, order: ReleaseOrder, progress: Progress | None
+) -> Released:
+    path, body = target("/v1/releases", site=site), msgspec.json.encode(order)
+
+    def attempt(endpoint: Endpoint) -> Released:
+        with gateways.open(endpoint, "POST", path, body) as exchange:
+            for line in exchange.read_lines():
+                done = msgspec.json.decode(line, type=Released)
+                if done.error:
+                    raise CubelakeError.from_problem(done.error)
+                if progress and (done.left or done.finished):
+                    progress(done.verified, done.verified + done.left)
+                if done.finished:
+                    return done
+        raise GatewayLost(f"lost the gateway {endpoint.url}")
+
+    return gateways.call(attempt, site=site, relayed=True)
 
 
 def _sum(earlier: Copied, done: Copied) -> Copied:

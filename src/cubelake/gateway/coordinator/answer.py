@@ -17,11 +17,19 @@ from cubelake.gateway.coordinator.admission import Admission, Slots
 from cubelake.gateway.coordinator.agreement import Agreement
 from cubelake.gateway.coordinator.histories import marks_of, refuse_two_owners, uncompared
 from cubelake.gateway.coordinator.judging import Evidence, Judge, Ruling
+from cubelake.gateway.coordinator.orders import Lacking, lacking_orders
 from cubelake.gateway.coordinator.site_stream import FetchedCells, Outlet, SiteOrder, SiteStream
 from cubelake.gateway.coordinator.strays import stray_places
 from cubelake.gateway.coordinator.unopened import unopened_parts
 from cubelake.gateway.other_sites.routes import Routes
-from cubelake.gateway.reading.calls import STRAYS, Digests, Opened, RunHistory
+from cubelake.gateway.reading.calls import (
+    STRAYS,
+    Digests,
+    Opened,
+    Reread,
+    ResultHistory,
+    RunHistory,
+)
 from cubelake.gateway.simulations.reconciling import note_rivals
 from cubelake.gateway.simulations.spreading import relay
 from cubelake.grib.naming.streams import simulation_name
@@ -96,9 +104,11 @@ class Answer:
                 raise
             for done in range(CATCH_UPS):
                 stale = await self._agreement.outdated(self._streams_in_order(), at_first=not done)
-                if not stale:
+                if not (stale := stale or await self._share_orders()):
                     break
                 await all_of(list(map(self._reopen, sorted(stale))))
+            else:
+                await self._share_orders()
             await self._settle()
         except BaseException:
             self.close()
@@ -162,13 +172,16 @@ class Answer:
         self._places.leave(self._place)
         self._place = None
 
-    async def _open_stream(self, name: str, *, last_try: bool = False) -> None:
+    async def _open_stream(
+        self, name: str, *, last_try: bool = False, reread: Reread | None = None
+    ) -> None:
         """Fields on silent nodes are given up last, since another gateway may reach them."""
         if is_unheard((self._order.request.as_of or {}).get(name, "")):
             return
         tolerated = [LOST, UNCOVERED] + [UNREACHABLE] * last_try + [STRAYS] * self._order.partial
         eager = bool(self._place) and self._order.size == "small"
-        terms = self._routes, name, self._order, self._admission, tolerated, self._cells
+        order = replace(self._order, reread=reread) if reread else self._order
+        terms = self._routes, name, order, self._admission, tolerated, self._cells
         try:
             opening = functools.partial(SiteStream.open, *terms, eager=eager)
             self._streams[name] = await self._agreement.reading(name, opening)
@@ -178,7 +191,7 @@ class Answer:
             if last_try:
                 log.warning("%s is left out of an answer: %s", name, error)
             else:
-                await self._open_stream(name, last_try=True)
+                await self._open_stream(name, last_try=True, reread=reread)
         except Unavailable as error:
             log.warning("%s is left out of an answer: %s", name, error)
 
@@ -198,6 +211,24 @@ class Answer:
     async def _reopen(self, name: str) -> None:
         self._withdraw(name)
         await self._open_stream(name)
+
+    async def _share_orders(self) -> set[str]:
+        """Gives each result the orders that others have. Returns the sites where that failed."""
+        ask, failed = functools.partial(self._routes.ask, expected=1.0), set[str]()
+
+        async def catch_up(name: str, lacking: Lacking) -> None:
+            self._withdraw(name)
+            try:
+                for run, ahead in lacking.news:
+                    await relay(ask, [run], ahead, name)
+            except Unavailable:
+                failed.update((name, ahead))  # Reading both again shows which has fallen silent.
+            else:
+                await self._open_stream(name, reread=lacking.reread)
+
+        histories = {name: stream.opened.history for name, stream in self._streams.items()}
+        await all_of([catch_up(*one) for one in lacking_orders(histories).items()])
+        return failed
 
     async def _refuse_if_ambiguous(self) -> None:
         """A grid that cannot be cut is beside the point if it may not be meant."""
@@ -222,6 +253,7 @@ class Answer:
 
     async def _draw_stream(self, name: str, outlet: Outlet, *, again: bool) -> bool:
         """False if it broke off. With `again`, the site is then asked anew."""
+        before = self._streams[name].opened.history
         try:
             await self._streams[name].relay(outlet, may_restart=again)
         except PeerBug:
@@ -230,9 +262,18 @@ class Answer:
             log.warning("the stream from %s broke off: %s", name, error)
             self._withdraw(name)
             if again:
-                await self._open_stream(name, last_try=isinstance(error, NodesSilent))
+                await self._resume(name, before, last_try=isinstance(error, NodesSilent))
             return False
         return True
+
+    async def _resume(self, name: str, before: ResultHistory, *, last_try: bool) -> None:
+        """The other results are on their way, so this one must keep to their orders."""
+        await self._open_stream(name, last_try=last_try)
+        histories = {site: stream.opened.history for site, stream in self._streams.items()}
+        if lacking_orders(histories):
+            self._withdraw(name)
+            reread = Reread(before.mark, before.orders)
+            await self._open_stream(name, last_try=last_try, reread=reread)
 
     def _streams_in_order(self) -> dict[str, SiteStream]:
         return {name: self._streams[name] for name in self._names if name in self._streams}

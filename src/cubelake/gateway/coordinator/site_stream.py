@@ -25,6 +25,7 @@ from cubelake.gateway.reading.calls import (
     ReadCells,
     ReduceBatch,
     ReductionInputs,
+    Reread,
     ShortBatch,
     Want,
 )
@@ -71,6 +72,7 @@ class SiteOrder:
     guess: Guess | None = None
     whole: bool = False  # a listing of keys is judged as an extraction is
     size: Size = "small"  # of its work at a site
+    reread: Reread | None = None
 
     @property
     def may_be_large(self) -> bool:
@@ -240,6 +242,7 @@ class SiteStream:
             tolerated,
             order.projects,
             order.newest_tiles,
+            order.reread,
         )
         self._opened = await self._route.call(call, bulk=order.size != "small")
         self.site_result = unpack(self.opened.site_result)

@@ -1,6 +1,8 @@
-"""The route that copies a run to this site, and tells how far it has come."""
+"""The routes that copy a run and release a copy, and tell how far they have come."""
 
 import asyncio
+from collections.abc import Coroutine
+from typing import Any
 
 import msgspec
 from aiohttp import web
@@ -15,8 +17,8 @@ from cubelake.gateway.http.common import (
     read_body,
     read_query,
 )
-from cubelake.gateway.http.writes import AtSite, steps_named
-from cubelake.protocol.api import JSON_LINES, Copied, CopyOrder
+from cubelake.gateway.http.writes import AtSite, steps_named, target_of
+from cubelake.protocol.api import JSON_LINES, Copied, CopyOrder, Released, ReleaseOrder
 
 routes = web.RouteTableDef()
 LINE_PAUSE = 1.0
@@ -24,15 +26,36 @@ LINE_PAUSE = 1.0
 
 @routes.post("/v1/copies")
 async def copy(request: web.Request) -> web.StreamResponse:
-    """The copy ends if the caller leaves. A failure after the first line is in the last."""
     writer, gateway = authorize(request, "write"), request.app[GATEWAY]
     read_query(request, AtSite).check(gateway)
     order = await read_body(request, CopyOrder)
     gateway.isolation.require_over()
     steps, done = steps_named(order.selector, writer), Copied(gateway.site_name, after=order.after)
+    try:
+        work = gateway.copier.copy(steps, order.expires, writer.subject, done)
+        return await _report(request, work, done)
+    finally:
+        note(copied=done.simulations, fields=done.fields)
+
+
+@routes.post("/v1/releases")
+async def release(request: web.Request) -> web.StreamResponse:
+    writer, gateway = authorize(request, "write"), request.app[GATEWAY]
+    order, done = await read_body(request, ReleaseOrder), Released()
+    target = target_of(request, order.selector, writer)
+    try:
+        work = gateway.releaser.release(target, writer, done, dry_run=order.dry_run)
+        return await _report(request, work, done)
+    finally:
+        note(released=done.simulations, fields=done.fields)
+
+
+async def _report(
+    request: web.Request, job: Coroutine[Any, Any, None], done: Copied | Released
+) -> web.StreamResponse:
+    """The job ends if the caller leaves. A failure after the first line is in the last."""
     response = web.StreamResponse(headers={"Content-Type": JSON_LINES})
-    work = asyncio.create_task(gateway.copier.copy(steps, order.expires, writer.subject, done))
-    is_last = False
+    work, is_last = asyncio.create_task(job), False
     try:
         while not is_last:
             await asyncio.wait([work], timeout=LINE_PAUSE)
@@ -50,5 +73,4 @@ async def copy(request: web.Request) -> web.StreamResponse:
             await response.write(line)
     finally:
         abandon([work])
-        note(copied=done.simulations, fields=done.fields)
     return response

@@ -124,16 +124,16 @@ async def extend(request: web.Request) -> web.Response:
 async def withdraw(request: web.Request) -> web.Response:
     writer = authorize(request, "write")
     order = await read_body(request, Withdrawal)
-    target = _target(request, order.selector, writer)
-    return reply(await request.app[GATEWAY].amender.withdraw(target, order))
+    target = target_of(request, order.selector, writer)
+    return reply(await request.app[GATEWAY].withdrawer.withdraw(target, order, writer))
 
 
 @routes.post("/v1/reinstatements")
 async def reinstate(request: web.Request) -> web.Response:
     writer = authorize(request, "write")
     order = await read_body(request, Reinstatement)
-    target = _target(request, order.selector, writer)
-    return reply(await request.app[GATEWAY].amender.reinstate(target, order.dry_run, order.as_of))
+    target = target_of(request, order.selector, writer)
+    return reply(await request.app[GATEWAY].withdrawer.reinstate(target, order, writer))
 
 
 @routes.post("/v1/schedules")
@@ -160,7 +160,7 @@ def _permit(writer: tokens.Identity) -> Callable[[str], None]:
     return functools.partial(tokens.require, writer, "write")
 
 
-def _target(request: web.Request, given: dict[str, Any] | str, writer: tokens.Identity) -> Target:
+def target_of(request: web.Request, given: dict[str, Any] | str, writer: tokens.Identity) -> Target:
     return Target(steps_named(given, writer), read_query(request, AtSite).site, _permit(writer))
 
 

@@ -44,6 +44,16 @@ class ClosedRun(NamedTuple):
         return xxhash.xxh3_64_intdigest("\n".join(run).encode())
 
 
+Orders = dict[RunName, Versions]  # for each run, the stamp of each site's last order
+
+
+class Reread(msgspec.Struct, forbid_unknown_fields=True):
+    """Asks for a result as it was at a mark, but after some orders that the site heard of later."""
+
+    mark: str
+    orders: Orders
+
+
 class ResultHistory(msgspec.Struct):
     """What a result says of its simulations' past. See planning/history.py."""
 
@@ -56,6 +66,7 @@ class ResultHistory(msgspec.Struct):
     last_gone: int = 0  # no later entry hid or expired any field which was asked for
     scopes: Scopes = {}  # of the runs' restarts
     closed: list[ClosedRun] = []
+    orders: Orders = {}  # that it is the outcome of, for every run that it reaches
 
 
 class Opened(msgspec.Struct):
@@ -85,6 +96,7 @@ class OpenResult(Call[Opened], tag="OpenShare"):
     tolerated: list[str] = []  # reasons for a gap, and a size. Any other makes the call fail
     projects: Projects = ()  # A gateway that knows nothing of projects gets only open data.
     newest_tiles: int = FIRST_TILES  # The encoding. An older gateway sends an older one.
+    reread: Reread | None = None
 
     @property
     def size(self) -> Size | None:
@@ -92,10 +104,7 @@ class OpenResult(Call[Opened], tag="OpenShare"):
         return next((size for size in ALLOWANCE if size in self.tolerated), None)
 
     def needs_format(self) -> int:
-        request = self.request
-        if request.by_calendar and (request.valid or request.axes.get("step", STEP_0) != STEP_0):
-            return 3  # An older site would test the months and years in which runs start.
-        return 2
+        return 5 if self.reread else 4
 
 
 class HoldResult(Call[None], tag="HoldShare"):

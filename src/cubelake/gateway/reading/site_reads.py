@@ -37,7 +37,7 @@ from cubelake.gateway.reading.calls import (
 )
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.packing import pack
-from cubelake.gateway.reading.planning.history import history_of
+from cubelake.gateway.reading.planning.history import history_of, later_orders
 from cubelake.gateway.reading.planning.plan import Plan
 from cubelake.gateway.reading.planning.plans import Plans
 from cubelake.gateway.reading.reducing import Reducer, reducing_turns
@@ -113,12 +113,12 @@ class SiteReads:
             await self._turnstile.enter(call.analyst)
         with contextlib.ExitStack() as pin:
             pin.enter_context(self._catalog.pinned())
-            view = await self._view((call.request.as_of or {}).get(self._site_name))
-            view = view.narrowed(call.projects, view.as_of)
+            view = await self._view_for(call)
             mark, stamp = view.mark(), view.last_stamp
             plan = await self._plans.plan(view, call.request, listing=call.want == "keys")
             history = history_of(view, mark, call.request, plan.site_result, plan.past)
             history.stamp = stamp
+            history.orders = call.reread.orders if call.reread else history.orders
             if call.want != "keys":
                 batches = await self._batcher.divide(plan, call, view.as_of)
             else:  # A lazy view places its cells by these.
@@ -150,6 +150,14 @@ class SiteReads:
         self._opened = asyncio.Event()
         held = {grid: encoded.digest for grid, encoded in batches.held_cells.items()}
         return Reply(Opened(pack(plan.site_result), cost, count, 0, batches.gaps, history, held))
+
+    async def _view_for(self, call: OpenResult) -> View:
+        mark = call.reread.mark if call.reread else (call.request.as_of or {}).get(self._site_name)
+        view = await self._view(mark)
+        view = view.narrowed(call.projects, view.as_of)
+        if call.reread:
+            view.later_orders = later_orders(view, self._site_name, call.reread.orders)
+        return view
 
     async def _view(self, as_of: str | None) -> View:
         view = await self._catalog.current()

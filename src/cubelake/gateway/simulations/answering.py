@@ -10,8 +10,7 @@ import numpy as np
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteInquiry, NoteWriter, Reach, Record
 from cubelake.catalog.simulations.numbering import latest_step
-from cubelake.catalog.state.spans import HIDDEN, SUPERSEDED
-from cubelake.catalog.state.veils import WITHDRAWN
+from cubelake.catalog.state.spans import HIDDEN
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.other_sites.asking import Asker
@@ -20,7 +19,6 @@ from cubelake.gateway.simulations.calls import (
     Compare,
     Compared,
     Held,
-    Key,
     Place,
     Preview,
     Run,
@@ -103,32 +101,8 @@ class Answerer:
                     compared.expiries[at] = expiry
                 if view.format >= 5:
                     compared.versions[at] = saved.stream.version(number, saved.sequence)
-            if view.format >= 4:
-                keys = {
-                    (n, when): at
-                    for at, (v, when) in enumerate(fields)
-                    if (n := numbers[v]) is not None
-                }
-                compared.withdrawn = await self._withdrawn(view, call.span, keys)
         compared.digests = {at: own for at, own in zip(held, digests, strict=True) if own}
         return compared
-
-    async def _withdrawn(
-        self, view: View, span: Span, places: dict[Key, int]
-    ) -> list[tuple[int, Place, bytes]]:
-        """Returns the withdrawn versions of the keys, as in Compared."""
-        streams = view.streams_by_default_name(span.run.name).reaching(*span[1:], SUPERSEDED)
-        numbers, found = {number for number, _ in places}, []
-        for stream in (one for one in streams if one.veils):
-            near = stream.steps_between(span.first, span.last)
-            for number in sorted(numbers.intersection(stream.schema.variables.tolist())):
-                own = stream.steps_of(number, near[stream.are_live(near)])
-                for step in stream.in_state(WITHDRAWN, number, own).tolist():
-                    at = places.get((number, stream.moment(step)))
-                    if at is not None and (address := stream.address(number, step)):
-                        found.append((at, Place(stream.name, step, number), address))
-        digests = await self._reader.digests([address for *_, address in found]) if found else []
-        return [(at, place, own or b"") for (at, place, _), own in zip(found, digests, strict=True)]
 
     async def preview(self, call: Preview, body: memoryview) -> list[Changed]:
         view = await self._catalog.current()

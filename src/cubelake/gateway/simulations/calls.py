@@ -1,7 +1,7 @@
 """What sites ask each other about simulations. A name here is a default name, without any run."""
 
 from collections.abc import Iterable
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 
@@ -12,13 +12,11 @@ from cubelake.model.moments import Moment
 from cubelake.protocol.api import Changed
 from cubelake.query import Request
 from cubelake.security.tokens import Projects
-from cubelake.simulations.copies import Keys
 from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
 from cubelake.simulations.versions import Version
 from cubelake.transport import Call
 
 Key = tuple[int, Moment]  # a variable's number here, and a moment
-Purpose = Literal["withdraw", "free", "reinstate", "publish"]
 
 
 def not_upgraded(sites: Iterable[str]) -> Conflict:
@@ -105,8 +103,6 @@ class Compared(msgspec.Struct):
     mark: str = ""
     in_doubt: bool = False  # Just one of the two sites knows the project, so their records differ.
     expiries: dict[int, float] = {}  # as `places`
-    # From format 4 on: the withdrawn versions of the fields asked, each with its digest.
-    withdrawn: list[tuple[int, Place, bytes]] = []
     occupants: list[Occupants] | None = None  # None from a release that knows no format 5
     versions: dict[int, Version] = {}  # of the fields that it can read or has lost
 
@@ -149,23 +145,12 @@ class StepCounts(msgspec.Struct):
 
     live: int = 0
     expired: int = 0
-    withdrawn: int = 0
     first_expiry: float | None = None
     sources: list[str] = []
     keys: dict[str, dict[str, str]] = {}  # of each simulation, by its default name
     foreign: bool = False  # whether any is of a project that the caller is not in
-    whole: bool = True  # whether all that the simulations have is meant
-    format: int = 2  # of the site
     live_at: bytes = b""  # the packed moments of the live steps, and of the expired ones
     expired_at: bytes = b""
-    # The rest answers a purpose.
-    meant: int = 0  # steps that it applies to, or had already been applied to
-    unexpired: int = 0  # steps, even if they are superseded
-    mark: str = ""
-    fields: list[tuple[RunName, tuple[FieldSelection, ...]]] = []  # to name in an order
-    keys_meant: list[tuple[Keys, ...]] = []  # of each of those
-    changes: list[Changed] = []  # that such an order would make
-    private: list[tuple[RunName, str]] = []  # projects' simulations, by record and name
 
 
 class Amend(Call[StepCounts]):
@@ -173,11 +158,3 @@ class Amend(Call[StepCounts]):
 
     steps: StepQuery
     expires: float | None = None
-    withdrawal_reason: str | None = None  # Only a gateway of format 2 sets these two.
-    publish: bool = False
-    purpose: Purpose | None = None
-    marks: dict[str, str] = {}  # by site. What was saved or withdrawn since then is left out.
-    sites: list[str] = []  # that a reinstatement is put to
-
-    def needs_format(self) -> int:
-        return 3 if self.purpose else 2

@@ -52,19 +52,15 @@ class Elsewhere:
     holders: set[str] = field(default_factory=set)  # sites with live steps of any
     not_upgraded: list[str] = field(default_factory=list)  # sites last known to be in format 4
     in_doubt: set[str] = field(default_factory=set)  # sites whose attempts cannot be ranked here
-    overlapping: set[Run] = field(default_factory=set)  # those with steps among the upload's
     occupants: dict[Run, list[Occupants]] = field(default_factory=dict)
     heads: dict[Run, Moment] = field(default_factory=dict)
     digests: dict[Key, dict[str, bytes]] = field(default_factory=dict)  # by site
     versions: dict[tuple[Key, str], Version] = field(default_factory=dict)  # readable or lost
-    # If asked for, or lost: where each site has each key and until when. And its catalog's mark.
+    # If asked for, or lost: where each site has each key and until when.
     places: dict[tuple[Key, str], Place] = field(default_factory=dict)
     expiries: dict[tuple[Key, str], float] = field(default_factory=dict)
-    marks: dict[str, str] = field(default_factory=dict)
     seen: dict[tuple[Run, str], Versions] = field(default_factory=dict)  # of each site's record
     taken: dict[str, str] = field(default_factory=dict)  # as in Surveyed
-    # Each withdrawn version of a key: its site, its place there and its digest.
-    withdrawn: dict[Key, list[tuple[str, Place, bytes]]] = field(default_factory=dict)
 
     def is_ahead(self, run: Run, moment: Moment) -> bool:
         return moment < self.heads.get(run, moment)
@@ -157,7 +153,6 @@ class Comparer:
         try:
             for span, held, steps in await self._holdings(name, spans, places, found):
                 if held.in_span or steps:
-                    found.overlapping.add(span.run)
                     await self._compare_keys(name, span, keys[span.run], steps or {}, places, found)
                 if held.head:
                     found.heads[span.run] = max(held.head, found.heads.get(span.run, held.head))
@@ -203,9 +198,7 @@ class Comparer:
         if (occupants := compared.occupants) is None:
             occupants = [Occupants(member, moments, None) for member, moments in steps.items()]
         found.occupants.setdefault(span.run, []).extend(occupants)
-        for at, place, digest in compared.withdrawn:
-            found.withdrawn.setdefault(keys[at], []).append((name, place, digest))
-        found.marks[name], found.seen[span.run, name] = compared.mark, compared.seen or {}
+        found.seen[span.run, name] = compared.seen or {}
         found.in_doubt.update([name] * compared.in_doubt)
         for at, digest in compared.digests.items():
             found.digests.setdefault(keys[at], {})[name] = digest

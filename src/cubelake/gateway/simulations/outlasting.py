@@ -5,6 +5,8 @@ An extension that comes later still finds the correction: see `Amender.extend`.
 """
 
 from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 
@@ -18,14 +20,20 @@ from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.simulations.answering import has_run
 from cubelake.gateway.simulations.calls import Run
-from cubelake.gateway.simulations.reinstating import Keys, streams_with
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints
+from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
 REPLACED = "replaced by a correction"
+
+
+class Keys(NamedTuple):
+    project: str
+    variables: list[Variable]
+    moments: bytes
 
 
 class MatchExpiries(Call[list[list[float]]]):
@@ -58,7 +66,7 @@ class Outlaster:
             moments, latest = Moments.unpack(own.moments), np.max([one[place] for one in told], 0)
             if latest.any():
                 corrected.append(own._replace(moments=moments[latest > 0].pack()))
-            for _, number, stream in streams_with(view, own, HIDDEN):
+            for number, stream in _streams_with(view, own, HIDDEN):
                 steps = stream.readable(number, stream.steps_at(moments))
                 records += _lengthenings(stream, steps, latest[_places(stream, steps, moments)])
         await self._propose(records)
@@ -79,7 +87,7 @@ class Outlaster:
         for keys in call.keys:
             moments = Moments.unpack(keys.moments)
             latest = np.zeros(len(moments))
-            for _, number, stream in streams_with(view, keys, 0):
+            for number, stream in _streams_with(view, keys, 0):
                 if len(steps := _corrected(stream, number, moments)):
                     places = _places(stream, steps, moments)
                     latest[places] = np.maximum(latest[places], _expiries(stream, steps))
@@ -92,6 +100,16 @@ class Outlaster:
     async def _propose(self, records: list[Lengthen]) -> None:
         if unique := {(one.stream, one.first, one.last, one.expires): one for one in records}:
             await self._catalog.propose(Commit([], list(unique.values()), {}))
+
+
+def _streams_with(view: View, keys: Keys, left_out: int) -> Iterator[tuple[int, Stream]]:
+    """Yields each variable's number here, with each stream that may have its keys."""
+    ends = Moments.unpack(keys.moments).ends()
+    for variable in keys.variables:
+        number = view.numbers.get(variable.identity)
+        if number is not None and has_run(view, Run(simulation_name(variable), None, keys.project)):
+            for stream in view.streams_of(number).reaching(*ends, left_out):
+                yield number, stream
 
 
 def _corrected(stream: Stream, variable: int, moments: Moments) -> Ints:

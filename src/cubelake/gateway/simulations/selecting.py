@@ -8,14 +8,13 @@ from typing import NamedTuple
 import numpy as np
 
 from cubelake.catalog.eras import Mark
-from cubelake.catalog.records import OPEN
 from cubelake.catalog.simulations.numbering import numbers_of
-from cubelake.catalog.state.spans import ALL_TIME, BURIED
+from cubelake.catalog.state.spans import BURIED
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.veils import ranges_of, sequences_in
 from cubelake.catalog.view import View, is_asked
 from cubelake.errors import BadRequest
-from cubelake.gateway.simulations.calls import Place, Purpose, StepCounts, StepQuery
+from cubelake.gateway.simulations.calls import Place, StepCounts, StepQuery
 from cubelake.grib.naming.streams import run_name, simulation_keys, simulation_name
 from cubelake.model.arrays import Ints, distinct, without
 from cubelake.model.moments import Moments, time_key
@@ -23,9 +22,7 @@ from cubelake.protocol.api import Changed
 from cubelake.query import Request, Timing
 from cubelake.query.match.choice import leads_of_part
 from cubelake.security.tokens import Projects, is_member
-from cubelake.simulations import doubt
-from cubelake.simulations.copies import Keys
-from cubelake.simulations.record import FieldSelection, RunName
+from cubelake.simulations.record import FieldSelection
 
 
 class Chosen(NamedTuple):
@@ -42,6 +39,11 @@ class Chosen(NamedTuple):
     @property
     def readable(self) -> Ints:
         return self.stream.readable(self.sample, self.steps)
+
+    @property
+    def unexpired(self) -> Ints:
+        """The steps that can be read, or are only withdrawn."""
+        return self.stream.without_withdrawals().readable(self.sample, self.steps)
 
     @property
     def other_steps(self) -> Ints:
@@ -65,28 +67,28 @@ def count(view: View, chosen: list[Chosen]) -> StepCounts:
         own = (one.stream.moments(steps(one)).sortable() for one in chosen)
         return distinct(np.concatenate([np.zeros(0, complex), *own]))
 
-    def unexpired(one: Chosen) -> Ints:
-        return one.stream.without_withdrawals().readable(one.sample, one.steps)
-
     def expired(one: Chosen) -> Ints:
         return one.stream.unhidden(one.sample, one.steps[~one.stream.are_live(one.steps)])
 
     live = moments(lambda one: one.readable)
     gone = without(moments(expired), live)
     expiries = [one.stream.expiry_array()[one.readable - one.stream.first_kept] for one in chosen]
-    numbers = {n for one in chosen if len(unexpired(one)) for n in one.variables or ()}
-    variables = map(view.variable, sorted(numbers))
     return StepCounts(
         live=len(live),
         expired=len(gone),
-        withdrawn=len(moments(lambda one: without(unexpired(one), one.readable))),
         first_expiry=min((float(own.min()) for own in expiries if len(own)), default=None),
         sources=sorted({one.stream.source for one in chosen}),
-        keys={simulation_name(variable): simulation_keys(variable) for variable in variables},
-        format=view.format,
+        keys=run_keys(view, chosen),
         live_at=_packed(live),
         expired_at=_packed(gone),
     )
+
+
+def run_keys(view: View, chosen: list[Chosen]) -> dict[str, dict[str, str]]:
+    """Returns the keys of each run that has any of the steps left, by its default name."""
+    numbers = {n for one in chosen if len(one.unexpired) for n in one.variables or ()}
+    variables = map(view.variable, sorted(numbers))
+    return {simulation_name(variable): simulation_keys(variable) for variable in variables}
 
 
 def _packed(times: np.ndarray) -> bytes:
@@ -100,102 +102,10 @@ def is_foreign(view: View, chosen: list[Chosen], projects: Projects) -> bool:
     return not all(is_member(projects, project) for project in theirs)
 
 
-def is_whole(view: View, chosen: list[Chosen]) -> bool:
-    """Whether the chosen steps hold every field of their simulations, withdrawn ones too."""
-    covered: defaultdict[str, set[int]] = defaultdict(set)
-    for one in chosen:
-        if not len(one.stream.without_withdrawals().readable(one.sample, one.other_steps)):
-            covered[one.stream.name].update(one.variables or one.stream.schema.variables.tolist())
-    sources = sorted({one.stream.source for one in chosen})
-    streams = (stream for name in sources for stream in view.streams_in(name).reaching(*ALL_TIME))
-    return all(len(covered[s.name]) == len(s.schema.variables) or not s.expiries for s in streams)
-
-
 def saved_by(chosen: list[Chosen], mark: Mark) -> list[Chosen]:
     """Returns the steps that had been saved by the mark."""
     then = (c._replace(steps=c.steps[c.steps <= c.stream.last_at(mark.entry)]) for c in chosen)
     return [one for one in then if len(one.steps)]
-
-
-def fields_for(
-    view: View, chosen: list[Chosen], purpose: Purpose, mark: Mark
-) -> list[FieldSelection]:
-    """Returns the fields that an order names."""
-    fields = [FieldSelection(c.stream.name, ranges_of(c.steps), c.variables) for c in chosen]
-    if purpose == "reinstate":
-        return _last_withdrawn(
-            view, [own for one in fields for own in view.reinstatable(one, mark.entry)]
-        )
-    return view.readable_among(fields) if purpose == "withdraw" else fields
-
-
-def _last_withdrawn(view: View, fields: list[FieldSelection]) -> list[FieldSelection]:
-    """Keeps one version of each key. Only fields that were saved before format 4 can have more."""
-    versions: defaultdict[int, list[int]] = defaultdict(list)
-    for place, one in enumerate(fields):
-        for variable in one.variables or ():
-            versions[variable].append(place)
-    alike: defaultdict[tuple[int, ...], list[int]] = defaultdict(list)
-    for variable, places in versions.items():
-        alike[*places].append(variable)
-    kept = []
-    for group, variables in alike.items():
-        parts = [(view.stream_of(fields[at]), sequences_in(fields[at].steps)) for at in group]
-        times = np.concatenate([stream.moments(steps).sortable() for stream, steps in parts])
-        hidings = (stream.hidings_of(variables[0], steps) for stream, steps in parts)
-        entries = np.concatenate([np.take([h.entry for h in own], at) for own, at in hidings])
-        order, is_last = np.argsort(-entries, kind="stable"), np.zeros(len(times), bool)
-        is_last[order[np.unique(times[order], return_index=True)[1]]] = True
-        flags = np.split(is_last, np.cumsum([len(steps) for _, steps in parts])[:-1])
-        kept += [
-            FieldSelection(stream.name, ranges_of(steps[own]), frozenset(variables))
-            for (stream, steps), own in zip(parts, flags, strict=True)
-            if own.any()
-        ]
-    return kept
-
-
-def describe(
-    view: View,
-    chosen: list[Chosen],
-    fields: list[FieldSelection],
-    purpose: Purpose,
-    mark: Mark,
-    site: str,
-) -> StepCounts:
-    """Tells what an order that names these fields would change."""
-    found = then = count(view, chosen)
-    if mark.entry < view.index:  # The order may be a repeat, whose fields have been saved again.
-        then = count(view, [one._replace(stream=one.stream.as_of(mark.entry)) for one in chosen])
-    found.mark, found.meant = str(mark), then.live + then.withdrawn
-    if purpose == "publish":
-        found.whole = is_whole(view, chosen)
-        streams = {(name, one.stream.source) for one in chosen for name in one.stream.default_names}
-        owners = ((name, source, view.owner_by_name(source)) for name, source in sorted(streams))
-        found.private = [
-            (RunName(n, own.project), s) for n, s, own in owners if own and own.project
-        ]
-        return found
-    unexpired = ((one.stream, one.steps[one.stream.are_live(one.steps)]) for one in chosen)
-    found.unexpired = _count_moments(unexpired)
-    if purpose == "free":
-        found.meant = found.unexpired
-    by_record = defaultdict(list)
-    for selection in fields:
-        by_record[record_for(view, view.stream_of(selection))].append(selection)
-    found.fields = [(run, tuple(own)) for run, own in by_record.items()]
-    # A later copy with the key of a hidden field is of another version.
-    shown = (view.readable_among(own) if purpose == "free" else own for own in by_record.values())
-    found.keys_meant = [tuple(_keys_of(view, one) for one in own) for own in shown]
-    changed = view.readable_among(fields) if purpose == "free" else fields
-    found.changes = summarize(view, site, changed)
-    return found
-
-
-def _keys_of(view: View, fields: FieldSelection) -> Keys:
-    stream = view.stream_of(fields)
-    numbers = fields.variables or stream.schema.variables.tolist()
-    return Keys.of(map(view.variable, numbers), stream.moments(sequences_in(fields.steps)))
 
 
 def selections_of(places: Iterable[Place]) -> tuple[FieldSelection, ...]:
@@ -206,13 +116,6 @@ def selections_of(places: Iterable[Place]) -> tuple[FieldSelection, ...]:
     for (stream, variable), own in steps.items():
         alike[stream, ranges_of(np.sort(own))].append(variable)
     return tuple(FieldSelection(*where, frozenset(own)) for where, own in alike.items())
-
-
-def record_for(view: View, stream: Stream) -> RunName:
-    """Returns the record that keeps orders about the stream. It must be one that sites share."""
-    project = (view.owner_by_name(stream.name) or OPEN).project
-    name = min(stream.default_names, default=stream.source)
-    return RunName(name, "" if doubt.is_stand_in(project) else project)
 
 
 def summarize(view: View, site: str, selections: list[FieldSelection]) -> list[Changed]:
@@ -260,10 +163,10 @@ def _of_run(view: View, stream: Stream, default_name: str, steps: Ints) -> list[
         return [Chosen(stream, None, steps)]
     numbers = stream.schema.variables.tolist()
     own = (n for n in numbers if simulation_name(view.variable(n)) == default_name)
-    return _held_in(stream, own, steps)
+    return held_in(stream, own, steps)
 
 
-def _held_in(stream: Stream, variables: Iterable[int], steps: Ints) -> list[Chosen]:
+def held_in(stream: Stream, variables: Iterable[int], steps: Ints) -> list[Chosen]:
     return [
         Chosen(stream, frozenset(alike), own)
         for alike in stream.alike(variables)
@@ -303,5 +206,5 @@ def _by_keys(view: View, request: Request, left_out: int) -> list[Chosen]:
             steps = steps[asked]
         leads = stream.moments(steps).lead
         in_parts = [leads_of_part(timespan, part, leads) for part in request.parts]
-        chosen += _held_in(stream, numbers, steps[np.any(in_parts, axis=0)])
+        chosen += held_in(stream, numbers, steps[np.any(in_parts, axis=0)])
     return chosen

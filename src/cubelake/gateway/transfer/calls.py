@@ -7,6 +7,8 @@ import msgspec
 from cubelake.gateway.simulations.calls import Place, StepCounts, StepQuery
 from cubelake.model.field import GridSpec, Variable
 from cubelake.model.moments import Moment
+from cubelake.simulations.record import RunRecord
+from cubelake.simulations.versions import Origin
 from cubelake.transport import Call
 
 CHUNK_BYTES = 512 << 10
@@ -20,6 +22,8 @@ class Offered(NamedTuple):
     variables: list[int]
     sequences: list[int]
     moments: bytes
+    origin: Origin
+    numbers: list[int]  # of their versions
 
 
 class Offer(msgspec.Struct):
@@ -37,6 +41,7 @@ class Offer(msgspec.Struct):
     grids: dict[str, GridSpec]
     grid_files: list[str]  # the names of those that its fields are placed by
     counts: StepCounts
+    records: list[RunRecord]  # of its runs, without their orders
 
 
 class ListSteps(Call[Offer | None]):
@@ -44,13 +49,13 @@ class ListSteps(Call[Offer | None]):
     after: tuple[str, Moment] | None  # a simulation, and its last step that is done
 
     def needs_format(self) -> int:
-        return 3
+        return 5
 
 
 class ReadMessages(Call[list[int]]):
     """Has the gateway read these fields and keep them ready. Replies with their lengths.
 
-    It raises NotFound for one that has gone since it was listed.
+    One that has expired since it was listed has the length 0. One that is hidden raises NotFound.
     """
 
     ticket: str

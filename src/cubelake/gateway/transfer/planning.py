@@ -8,6 +8,7 @@ from cubelake.gateway.transfer.calls import FIELDS_AN_OFFER, Offer
 from cubelake.kernel.layers import LAYER_ROWS
 from cubelake.model.field import GridSpec, Identity, Variable
 from cubelake.model.moments import Moment, Moments
+from cubelake.simulations.versions import Version
 
 COMMIT_BYTES, COMMIT_FIELDS = 128 << 20, 5000  # unless one step, or one sealed layer, has more
 READ_BYTES = 32 << 20  # unless one field has more
@@ -22,13 +23,13 @@ class Wanted(NamedTuple):
     grid: GridSpec
     site: str
     place: Place
+    version: Version
 
 
-def commits_of(offers: dict[str, Offer], *, begins_small: bool = False) -> list[list[Wanted]]:
+def commits_of(offers: dict[str, Offer]) -> list[list[Wanted]]:
     """Takes offers of one simulation. A field that several sites have comes from the first.
 
     A commit is in the order of its steps, as a job would send it, if it fits in memory.
-    With `begins_small` the first has one step, and each then doubles, to get ahead of an expiry.
     """
     until = min((offer.until for offer in offers.values() if offer.until), default=None)
     steps: defaultdict[Moment, dict[Identity, Wanted]] = defaultdict(dict)
@@ -36,20 +37,18 @@ def commits_of(offers: dict[str, Offer], *, begins_small: bool = False) -> list[
         known = {
             n: (v, v.identity, offer.grids[v.key["gridspec"]]) for n, v in offer.variables.items()
         }
-        for stream, numbers, sequences, moments in offer.steps:
-            for sequence, moment in zip(sequences, Moments.unpack(moments).pairs(), strict=True):
+        for stream, numbers, sequences, moments, origin, logged in offer.steps:
+            times, versions = Moments.unpack(moments).pairs(), (Version(origin, n) for n in logged)
+            for sequence, moment, version in zip(sequences, times, versions, strict=True):
                 for number in numbers if until is None or moment <= until else ():
-                    one = Wanted(moment, *known[number], site, Place(stream, sequence, number))
+                    place = Place(stream, sequence, number)
+                    one = Wanted(moment, *known[number], site, place, version)
                     steps[moment].setdefault(one.identity, one)
     most = min(COMMIT_FIELDS, COMMIT_BYTES // field_bytes(offers))
     commits: list[list[Wanted]] = []
     for _, step in sorted(steps.items()):
         own = [*step.values()]
-        if (
-            not commits
-            or (begins_small and len(commits[-1]) >= len(own) << (len(commits) - 1))
-            or _is_full(commits[-1], own, most, offers[own[0].site].is_sealed)
-        ):
+        if not commits or _is_full(commits[-1], own, most, offers[own[0].site].is_sealed):
             commits.append([])
         commits[-1] += own
     return [own if len(own) <= most else _by_variable(own) for own in commits]

@@ -15,11 +15,12 @@ from cubelake.gateway.transfer import planning
 from cubelake.gateway.transfer.calls import Offer
 from cubelake.gateway.transfer.link import Link
 from cubelake.gateway.transfer.planning import Wanted
-from cubelake.gateway.writing.committing.originals import Original
+from cubelake.gateway.writing.committing.originals import Original, OriginalGone
 from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.gateway.writing.ingest import Ingest
 from cubelake.gateway.writing.upload import Named, Upload
 from cubelake.model.field import FieldHeader
+from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Copied, CopyPosition
 from cubelake.runtime import runtime
 
@@ -37,10 +38,18 @@ class Batch:
     present: list[tuple[Wanted, UploadedField]]  # that this site has already
     reads: list[list[Wanted]]
     begun: asyncio.Queue[asyncio.Task[list[memoryview]]] = field(default_factory=asyncio.Queue)
+    expired: set[tuple[str, Moment]] = field(default_factory=set)  # steps, before they were read
 
     @property
     def fields(self) -> list[Wanted]:
         return [*self.new, *(one for one, _ in self.present)]
+
+    def is_copied(self, one: Wanted) -> bool:
+        return (one.site, one.moment) not in self.expired
+
+
+class AllExpired(Exception):
+    """Nothing is left of a commit."""
 
 
 class Round:
@@ -66,8 +75,8 @@ class Round:
         self._saving, self._committing = asyncio.Lock(), asyncio.Lock()
         self._reads: set[asyncio.Task[list[memoryview]]] = set()
 
-    async def run(self, *, begins_small: bool) -> None:
-        commits = deque(planning.commits_of(self._offers, begins_small=begins_small))
+    async def run(self) -> None:
+        commits = deque(planning.commits_of(self._offers))
         try:
             await all_of([self._read_ahead(commits), self._save(), self._save()])
         finally:
@@ -110,18 +119,32 @@ class Round:
     async def _save(self) -> None:
         """Two of these take turns. A failure ends the round, so it need not free the locks."""
         while await self._saving.acquire() and (batch := await self._batches.get()):
-            originals = [Original(one.site, one.place) for one in batch.fields]
-            receive = functools.partial(self._receive, batch)
-            receipt = await self._ingest.take(receive, self._terms, originals=originals)
-            self._note(batch, receipt.bytes)
+            originals: list[Original] = []
+            receive = functools.partial(self._receive, batch, originals)
+            try:
+                size = (await self._ingest.take(receive, self._terms, originals=originals)).bytes
+            except AllExpired:
+                size = 0
+            self._note(batch, size)
             self._committing.release()
         self._saving.release()
 
-    async def _receive(self, batch: Batch, upload: Upload) -> list[UploadedField]:
+    async def _receive(
+        self, batch: Batch, originals: list[Original], upload: Upload
+    ) -> list[UploadedField]:
+        """Returns the fields of the steps that have arrived whole, and fills in their originals."""
         fields = await upload.receive_named(self._messages(batch))
         await self._committing.acquire()
         self._saving.release()
-        return fields + [one for _, one in batch.present]
+        numbers = self._catalog.view.numbers
+        wanted = {(numbers.get(one.identity), one.moment): one for one in batch.new}
+        pairs = [(wanted[one.key], one) for one in fields if batch.is_copied(wanted[one.key])]
+        if not (pairs := pairs + batch.present):
+            raise AllExpired
+        originals += [
+            Original(one.site, one.version, self._offers[one.site].records) for one, _ in pairs
+        ]
+        return [one for _, one in pairs]
 
     async def _messages(self, batch: Batch) -> AsyncIterator[Named]:
         arrived, reads = dict[tuple[str, Place], memoryview](), iter(batch.reads)
@@ -135,16 +158,27 @@ class Round:
                 self._room.release()
             message = arrived.pop((one.site, one.place))
             self._done.arrived += 1
+            if not message:
+                self._give_up(batch, one)
+                continue
             packing = grib.packing_of(message, one.grid.size)
             yield (
                 message,
                 FieldHeader(one.variable, *one.moment, self._simulation, one.grid, packing),
             )
 
+    def _give_up(self, batch: Batch, expired: Wanted) -> None:
+        """Leaves out a step that has expired at its site, unless another may still have it."""
+        others = (offer for site, offer in self._offers.items() if site != expired.site)
+        times = (Moments.unpack(own.moments).sortable() for one in others for own in one.steps)
+        if batch.is_copied(expired) and any(complex(*expired.moment) in own for own in times):
+            raise OriginalGone(f"a field expired at {expired.site} during the copy")
+        batch.expired.add((expired.site, expired.moment))
+
     def _note(self, batch: Batch, size: int) -> None:
-        done = self._done
-        done.steps += len({one.moment for one in batch.new})
-        done.fields, done.present = done.fields + len(batch.new), done.present + len(batch.present)
+        done, saved = self._done, list(filter(batch.is_copied, batch.new))
+        done.steps += len({one.moment for one in saved})
+        done.fields, done.present = done.fields + len(saved), done.present + len(batch.present)
         done.bytes, done.left = done.bytes + size, max(0, done.left - len(batch.fields))
         done.arrived -= len(batch.new)
         last = max(one.moment for one in batch.fields)

@@ -2,9 +2,11 @@
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN
@@ -26,6 +28,7 @@ from cubelake.gateway.transfer.calls import (
     ReadMessages,
 )
 from cubelake.grib.grids import gridfields
+from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Buffer
 from cubelake.model.field import key_text
 from cubelake.model.moments import Moment
@@ -34,6 +37,7 @@ from cubelake.node.calls import Read
 from cubelake.query.completeness.gaps import LOST
 from cubelake.security.tokens import is_member
 from cubelake.simulations import doubt
+from cubelake.simulations.record import RunName
 from cubelake.transport import Reply
 from cubelake.transport.server import Handlers
 
@@ -61,38 +65,45 @@ class CopySource:
 
     async def _list(self, call: ListSteps, body: memoryview) -> Offer | None:
         await self._catalog.current()
-        await self._catalog.require_format(3, f"to be copied from, {self._site}")
+        await self._catalog.require_format(5, f"to be copied from, {self._site}")
         return offer_of(self._catalog.view.narrowed(call.steps.projects), call)
 
     async def _read(self, call: ReadMessages, body: memoryview) -> list[int]:
         with self._catalog.pinned():
             view = await self._catalog.current()
             addresses = [self._address_of(view, place) for place in call.places]
+            live = [at for at, address in enumerate(addresses) if address]
+            if not live:
+                return [0] * len(addresses)
             cells = view.grids[view.variable(call.places[0].variable).key["gridspec"]].size
             read = Read("messages", b"", grid_cells=cells, analyst=call.analyst)
             cost = 2 * cells * A_MESSAGE_BYTE
-            fetched = await self._reader.read(read, slices_at(addresses), cost, bulk=True)
+            fetched = await self._reader.read(
+                read, slices_at([*filter(None, addresses)]), cost, bulk=True
+            )
         if lost := fetched.insist(LOST).gaps:
-            place = call.places[int(lost[0][1][0, ROW])]
-            raise Incomplete(f"{self._site} has lost {_key_of(view, place)}: withdraw it there")
+            place = call.places[live[int(lost[0][1][0, ROW])]]
+            raise Incomplete(
+                f"{self._site} has lost {_key_of(view, place)}: ingest it again, or withdraw it"
+            )
         messages: list[Buffer] = [b""] * len(addresses)
         for reply in fetched.replies:
             tiles = reply.value.tiles
             rows = rows_of(b"".join(tile.spans for tile in tiles)).tolist()
             lengths = np.frombuffer(b"".join(tile.lengths for tile in tiles), "<i8")
             for row, length, end in zip(rows, lengths, lengths.cumsum(), strict=True):
-                messages[row] = reply.body[end - length : end]
+                messages[live[row]] = reply.body[end - length : end]
         sizes = list(map(len, messages))
         self._ready[call.ticket] = Ready(messages, np.cumsum(sizes), sum(sizes))
         self._keep(call.ticket)
         return sizes
 
-    def _address_of(self, view: View, place: Place) -> Address:
-        stream = view.stream(place.stream)
-        is_readable = stream and len(stream.readable(place.variable, np.array([place.sequence])))
-        if stream and is_readable and (address := stream.address(place.variable, place.sequence)):
-            return address
-        raise NotFound(f"a field expired or was hidden at {self._site} during the copy")
+    def _address_of(self, view: View, place: Place) -> Address | None:
+        """None if the field has expired."""
+        stream, at = view.stream(place.stream), place.sequence
+        if not stream or at > stream.last or stream.is_hidden(place.variable, at):
+            raise NotFound(f"a field was hidden at {self._site} during the copy")
+        return stream.address(place.variable, at) if stream.expiry(at) else None
 
     async def _send(self, call: ReadChunk, body: memoryview) -> Reply[None]:
         if not (ready := self._ready.get(call.ticket)):
@@ -147,10 +158,11 @@ def offer_of(view: View, call: ListSteps) -> Offer | None:
     variables = {number: view.variable(number) for number in numbers}
     grids = {one.key["gridspec"]: view.grids[one.key["gridspec"]] for one in variables.values()}
     sizes = [one.stream.live_bytes // max(1, one.stream.live_fields) for one in groups]
+    runs = {RunName(simulation_name(one), owners[name]) for one in variables.values()}
     return Offer(
         name,
         owners[name],
-        [_offered(one, until) for one in groups],
+        [steps for one in groups for steps in _offered(one, until)],
         until,
         sum(_count(one) for own in by_simulation.values() for one in own),
         max(1, *sizes, *(2 * grid.size for grid in grids.values())),
@@ -160,6 +172,7 @@ def offer_of(view: View, call: ListSteps) -> Offer | None:
         grids,
         [file for file in map(gridfields.stream_of, grids) if _is_used(view, file, owners[name])],
         selecting.count(view, chosen),
+        [replace(view.record(run), withdrawals={}, orders={}) for run in sorted(runs)],
     )
 
 
@@ -192,12 +205,13 @@ def _end_of_offer(groups: list[Chosen]) -> Moment | None:
     return int(times[order[place]].real), int(times[order[place]].imag)
 
 
-def _offered(one: Chosen, until: Moment | None) -> Offered:
-    steps = one.steps
+def _offered(one: Chosen, until: Moment | None) -> Iterator[Offered]:
+    stream, variables, steps = one.stream, sorted(one.variables or ()), one.steps
     if until:
-        steps = steps[one.stream.moments(steps).sortable() <= complex(*until)]
-    moments = one.stream.moments(steps).pack()
-    return Offered(one.stream.name, sorted(one.variables or ()), steps.tolist(), moments)
+        steps = steps[stream.moments(steps).sortable() <= complex(*until)]
+    for origin, own, numbers in stream.versions_of(one.sample, steps):
+        moments = stream.moments(own).pack()
+        yield Offered(stream.name, variables, own.tolist(), moments, origin, numbers.tolist())
 
 
 def _is_used(view: View, grid_file: str, project: str) -> bool:

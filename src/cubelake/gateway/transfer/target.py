@@ -26,10 +26,8 @@ from cubelake.gateway.writing.committing.originals import OriginalGone
 from cubelake.gateway.writing.fields import Terms
 from cubelake.gateway.writing.ingest import Ingest
 from cubelake.grib.grids.gridfields import FOR_GOOD, stream_of
-from cubelake.grib.naming.streams import simulation_name
 from cubelake.protocol.api import Copied
 from cubelake.query import Schedule
-from cubelake.simulations.record import RunName
 
 ROUNDS_AT_ONCE = 2  # Each holds up to a gigabyte.
 PAUSES = 0.1, 0.3, 1.0  # seconds before each further try at a round that was overtaken
@@ -52,7 +50,7 @@ class Copier:
     async def copy(self, steps: StepQuery, expires: str | None, analyst: str, done: Copied) -> None:
         """Goes on from `done.after`, and keeps `done` up to date."""
         self._ingest.expiry(expires)
-        await self._catalog.require_format(3, "to take a copy, the site")
+        await self._catalog.require_format(5, "to take a copy, the site")
         pauses = list(PAUSES)
         while offers := await self._next_offers(steps, done):
             if (name := next(iter(offers.values())).simulation) not in done.simulations:
@@ -61,7 +59,7 @@ class Copier:
             terms = _terms(offers, expires)
             try:
                 async with self._turns.turn(analyst):
-                    await self._round(offers, terms, analyst, done, len(pauses) < len(PAUSES))
+                    await self._round(offers, terms, analyst, done)
             except (Conflict, OriginalGone):  # A change has overtaken the offers.
                 if not pauses:
                     raise
@@ -91,7 +89,8 @@ class Copier:
         done.sources = sorted({*done.sources, *offers})
         done.left = sum(offer.left for offer in offers.values())
         name = min((offer.simulation for offer in offers.values()), default="")
-        return {site: offer for site, offer in offers.items() if offer.simulation == name}
+        lasting_first = sorted(offers.items(), key=lambda one: -(one[1].counts.first_expiry or 0))
+        return {site: offer for site, offer in lasting_first if offer.simulation == name}
 
     async def _offer_of(self, site: str, call: ListSteps) -> Offer | None:
         try:
@@ -103,21 +102,20 @@ class Copier:
             ) from error
 
     async def _round(
-        self, offers: dict[str, Offer], terms: Terms, analyst: str, done: Copied, is_retry: bool
+        self, offers: dict[str, Offer], terms: Terms, analyst: str, done: Copied
     ) -> None:
+        for site, offer in offers.items():
+            await self._spreader.relay([one.run for one in offer.records], site, self._routes.here)
         with contextlib.ExitStack() as stack:
             links = {site: Link(self._routes, site, analyst) for site in offers}
             for link in links.values():
                 stack.callback(link.close)
             work = Round(self._catalog, self._reader, self._ingest, links, offers, terms, done)
-            await work.run(begins_small=is_retry)
+            await work.run()
 
     async def _prepare(self, offers: dict[str, Offer], analyst: str) -> None:
-        """Brings the simulation's record, and the grid files that this site lacks."""
+        """Brings the grid files that this site lacks."""
         for site, offer in offers.items():
-            names = sorted(set(map(simulation_name, offer.variables.values())))
-            runs = [RunName(name, offer.project) for name in names]
-            await self._spreader.relay(runs, site, self._routes.here)
             grids = {stream_of(name): grid for name, grid in offer.grids.items()}
             for name in offer.grid_files:
                 had_any = self._catalog.view.stream(name)  # It may have been withdrawn.
@@ -125,9 +123,7 @@ class Copier:
                     continue
                 if file := await self._offer_of(site, ListSteps(StepQuery(name), None)):
                     terms = Terms(FOR_GOOD, projects=_terms(offers, None).projects)
-                    await self._round(
-                        {site: file}, terms, analyst, Copied(self._routes.here), False
-                    )
+                    await self._round({site: file}, terms, analyst, Copied(self._routes.here))
 
     async def _declare(self, offers: dict[str, Offer]) -> None:
         """What was declared before records were kept is only with the source's variables."""
@@ -146,7 +142,7 @@ class Copier:
 
     async def _copy_spacing(self, offers: dict[str, Offer]) -> None:
         view, alike = self._catalog.view, defaultdict(list)
-        for offer in offers.values() if view.format >= 4 else ():
+        for offer in offers.values():
             for theirs, packed in offer.schedules.items():
                 if (number := view.numbers.get(offer.variables[theirs].identity)) is not None:
                     alike[view.cadence(number), packed].append(number)

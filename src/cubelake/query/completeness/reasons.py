@@ -57,12 +57,13 @@ def only_expired(
     if not any(gone.values()):
         return None
     parts = ((own.site, one) for own in results for one in gone.get(own.site) or _all_expired(own))
-    return {
-        (site, number): packed
-        for site, one in parts
-        if one.reason == "expired"
-        for number, packed in one.series.items()
-    }
+    found: dict[Place, bytes] = {}
+    for site, one in parts:
+        for number, packed in one.series.items() if one.reason == "expired" else ():
+            if earlier := found.get((site, number)):
+                packed = united([Moments.unpack(earlier), Moments.unpack(packed)]).pack()
+            found[site, number] = packed
+    return found
 
 
 def _by_cause(
@@ -72,7 +73,7 @@ def _by_cause(
     found: defaultdict[Cause, dict[Place, Moments]] = defaultdict(dict)
     named: dict[frozenset[tuple[str, str]], Moments] = {}
     parts = [(one, own) for own in results for one in gone.get(own.site) or _all_expired(own)]
-    parts.sort(key=lambda part: (GONE.index(part[0].reason), part[0].note))
+    parts.sort(key=lambda part: _precedence(part[0]))
     for one, result in parts:
         places = found[one.reason, one.note if has_notes else ""]
         for number, packed in one.series.items():
@@ -84,6 +85,11 @@ def _by_cause(
             named[variable] = united([earlier, moments]) if earlier else moments
             places[place] = united([places[place], moments]) if place in places else moments
     return found
+
+
+def _precedence(gone: Gone) -> tuple[bool, int, str]:
+    """A release is an expiry with a note. It says the least, since another site kept the field."""
+    return gone.reason == "expired" and bool(gone.note), GONE.index(gone.reason), gone.note
 
 
 def _all_expired(result: SiteResult) -> list[Gone]:

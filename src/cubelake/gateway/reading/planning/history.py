@@ -9,11 +9,12 @@ from itertools import islice
 import numpy as np
 
 from cubelake.catalog.eras import Mark
+from cubelake.catalog.simulations.obeying import record_for
 from cubelake.catalog.state.stream import EXPIRED, Stream
-from cubelake.catalog.state.veils import KINDS, SHOWN
+from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding
 from cubelake.catalog.view import View
-from cubelake.errors import Missing
-from cubelake.gateway.reading.calls import ClosedRun, ResultHistory, RunHistory
+from cubelake.errors import Missing, Unavailable
+from cubelake.gateway.reading.calls import ClosedRun, Orders, ResultHistory, RunHistory
 from cubelake.grib.naming.streams import simulation_keys, simulation_name
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import Moment, Moments, time_key
@@ -21,7 +22,8 @@ from cubelake.protocol.answer import SiteResult
 from cubelake.query import Request
 from cubelake.query.completeness.reasons import MOST_NOTES, Gone
 from cubelake.simulations import attempts
-from cubelake.simulations.record import RunName
+from cubelake.simulations.orders import OrderName
+from cubelake.simulations.record import RunName, given_between
 from cubelake.simulations.scopes import scopes_of
 
 MOST_LISTED = 100  # steps of a rival, and series of a snapshot that have expired
@@ -43,25 +45,42 @@ def history_of(
     view: View, mark: Mark, request: Request, result: SiteResult, past: PlannedHistory
 ) -> ResultHistory:
     """`mark` is where the view stood when the result was planned."""
-    history = ResultHistory(str(mark), past.gone, lapsed=past.lapsed, last_gone=past.last_gone)
+    history = ResultHistory(str(mark), past.gone, last_gone=past.last_gone)
     history.closed = [
         ClosedRun(ClosedRun.code_of(RunName(run.name, project)), run.base)
         for project, run in view.closed_runs(request)
     ]
     for name in past.names:
         run = RunName(name, view.project_by_keys(name) or "")
+        if view.format >= 5:
+            history.orders[record_for(*run)] = view.orders_applied(record_for(*run), mark.entry)
         heeded, claims = view.heeded(run, mark.entry), view.record(run).claims
         if heeded or run.project:
             latest = attempts.latest_restarts(attempts.claims_in(claims), heeded, past.bounds)
             history.runs.append(RunHistory(run, heeded, latest.tobytes()))
             history.scopes |= scopes_of(latest, view.record(run).scopes)
-    if view.as_of is not None:
+    if request.as_of:
         forgotten = islice(view.forgotten_since(request), MOST_LISTED)
         gone = [Missing(key, "expired", note=SINCE_THE_SNAPSHOT) for key in forgotten]
-        history.lapsed = history.lapsed + gone
+        history.lapsed = past.lapsed + gone
     elif view.rivals:
         history.rivals = list(islice(_rivals(view, result, past.names), MOST_LISTED))
     return history
+
+
+def later_orders(view: View, site: str, orders: Orders) -> frozenset[OrderName]:
+    """Returns those of the orders that the site heard of after the view's snapshot.
+
+    Its own corrections are left out, since their new fields are later too.
+    """
+    names = set[OrderName]()
+    for run, stamps in orders.items():
+        if (record := view.record(run)).lacks(stamps):
+            raise Unavailable(f"{site} has yet to hear of a change to {run.name!r}")
+        later = given_between(record.orders, view.orders_applied(run, view.mark().entry), stamps)
+        each = (order for own in later.values() for order in own)
+        names.update(one.name for one in each if (one.kind, one.site) != ("superseded", site))
+    return frozenset(names)
 
 
 def _rivals(view: View, result: SiteResult, names: list[str]) -> Iterator[Missing]:
@@ -88,6 +107,7 @@ class Historian:
         self.is_needed = as_of is not None or any(stream.hidings for stream in streams)
         self._past = past
         self._as_of = as_of
+        self._lapsed: set[tuple[str, bytes]] = set()  # those of `_splits` that the snapshot had
         self._veiled: dict[tuple[int, ...], list[Stream]] = {}
         self._gone: dict[tuple[str, str], Gone] = {}
         self._splits: dict[tuple[str, bytes], list[tuple[Gone, bytes]]] = {}
@@ -102,32 +122,35 @@ class Historian:
     def note_gone(self, place: int, variable: Variable, stream: Stream, gone: bytes) -> None:
         """Notes why the series at that place in the result lacks the moments `gone`."""
         if (stream.name, gone) not in self._splits:
-            self._splits[stream.name, gone] = self._split(stream, Moments.unpack(gone))
+            self._splits[stream.name, gone] = self._split(stream, gone)
         for reason, moments in self._splits[stream.name, gone]:
             reason.series[place] = moments
-            lapsed = self._as_of is not None and stream.expired_at > self._as_of
-            if lapsed and reason.reason == "expired" and len(self._past.lapsed) < MOST_LISTED:
-                key = {name: value for name, value in variable.key.items() if name not in SOFT_KEYS}
-                self._past.lapsed.append(Missing(key, "expired", note=SINCE_THE_SNAPSHOT))
+        if (stream.name, gone) in self._lapsed and len(self._past.lapsed) < MOST_LISTED:
+            key = {name: value for name, value in variable.key.items() if name not in SOFT_KEYS}
+            self._past.lapsed.append(Missing(key, "expired", note=SINCE_THE_SNAPSHOT))
 
     def note_entry(self, entry: int) -> None:
         """Notes one that hid or expired fields which are asked for."""
         self._past.last_gone = max(self._past.last_gone, entry)
 
     def finish(self) -> PlannedHistory:
-        if any(reason != "expired" for reason, _ in self._gone):
+        if self._gone.keys() - {("expired", "")}:
             self._past.gone = list(self._gone.values())
         return self._past
 
-    def _split(self, stream: Stream, gone: Moments) -> list[tuple[Gone, bytes]]:
+    def _split(self, stream: Stream, packed: bytes) -> list[tuple[Gone, bytes]]:
         """Sorts the moments that a veiled stream lacks by their reasons."""
-        steps = stream.steps_between(gone[:1].pairs()[0], gone[-1:].pairs()[0])
+        gone = Moments.unpack(packed)
+        steps = stream.steps_between(*gone.ends())
         steps = steps[np.searchsorted(stream.moments(steps).sortable(), gone.sortable())]
         codes, reasons = stream.veil_codes(None, steps), defaultdict[tuple[str, str], list](list)
         for code in np.unique(codes).tolist():
             hiding = None if code % KINDS == SHOWN else stream.hidings[code // KINDS - 1]
-            reasons[(hiding.kind, hiding.reason) if hiding else ("expired", "")].append(code)
+            reasons[_cause(hiding)].append(code)
             self.note_entry(hiding.entry if hiding else stream.expired_at)
+        expired = steps[codes % KINDS == SHOWN]
+        if self._as_of is not None and len(expired) and stream.has_lost_since(self._as_of, expired):
+            self._lapsed.add((stream.name, packed))
         if len(reasons) > MOST_NOTES:
             by_kind = defaultdict[tuple[str, str], list](list)
             for (kind, _), own in reasons.items():
@@ -137,6 +160,13 @@ class Historian:
             (self._gone.setdefault(why, Gone(why[0], why[1], {})), gone[np.isin(codes, own)].pack())
             for why, own in reasons.items()
         ]
+
+
+def _cause(hiding: Hiding | None) -> tuple[str, str]:
+    """Returns why a field is gone, and a note. To a reader, a released one has expired."""
+    if hiding and hiding.kind != "released":
+        return hiding.kind, hiding.reason
+    return "expired", hiding.reason if hiding else ""
 
 
 def _veiled(stream: Stream, variable: int) -> Stream:

@@ -65,6 +65,8 @@ class Plans:
             self._view = view.whole
             self._kept.clear()
         key = selection_key(request) + bytes([listing]) + " ".join(sorted(view.closed)).encode()
+        if view.as_of is not None:
+            key += msgspec.msgpack.encode((view.as_of, sorted(view.later_orders)))
         kept = self._kept.get(key)
         if not (kept and kept.sources.are_unchanged(view)):
             planner = Planner(view, self._site, request, self._most_fields, listing=listing)

@@ -24,7 +24,9 @@ from cubelake.gateway.writing.committing.originals import (
     Original,
     note_copies,
     still_stand,
+    versions_copied,
     versions_kept,
+    vouched,
 )
 from cubelake.gateway.writing.committing.owners import Owners, refuse_if_taken
 from cubelake.gateway.writing.committing.replacing import Replacement, Replacer
@@ -211,13 +213,13 @@ class Committer:
         await self._recognize_lost(order, others)
         confirmed = not order.originals or still_stand(view, runs, order.originals, others)
         sorting = await sort_out(catalog, self._reader, order.fields, terms)
-        rivals, outdated = await self._other_versions(order.fields, others)
+        rivals = await self._rivals(order.fields, sorting, others)
         sorting.doubt(rivals)
         site, now = self._nodes.site, self._nodes.now()
-        replacer = Replacer(catalog.view, terms, sorting, others, rivals, site, now, outdated)
+        replacer = Replacer(catalog.view, terms, sorting, others, rivals, site, now)
         replacement = replacer.decide(runs, is_copy=bool(order.originals))
-        vouched = replacement.keys | others.digests.keys()
-        refuse_unverified(catalog.view, sorting, vouched, terms.upload)
+        passed = replacement.keys | vouched(catalog.view, sorting.unknown, others)
+        refuse_unverified(catalog.view, sorting, passed, terms.upload)
         replacement.give_up(sorting.unknown, others)
         sorting.save_again(replacement.keys)
         behind = any(others.is_ahead(run, min(at for _, at in own)) for run, own in keys.items())
@@ -274,21 +276,26 @@ class Committer:
                     digest = sent[key] if known.get(place) else LOST
                     others.digests.setdefault(key, {})[site] = digest
 
-    async def _other_versions(
-        self, fields: list[UploadedField], others: Elsewhere
-    ) -> tuple[dict[Key, list[str]], dict[Key, list[tuple[str, Place]]]]:
-        """Returns the sites that serve other bytes for each key, and where others are withdrawn."""
-        known = others.digests.keys() | others.withdrawn.keys()
-        doubled = [one for one in fields if one.key in known and one.address]
-        rivals, outdated = defaultdict(list), defaultdict(list)
+    async def _rivals(
+        self, fields: list[UploadedField], sorting: Sorting, others: Elsewhere
+    ) -> dict[Key, list[str]]:
+        """Returns the sites that serve other bytes for each key, or may have lost such.
+
+        A lost copy is no rival if its version has the upload's bytes wherever it is sound.
+        """
+        doubled = [one for one in fields if one.key in others.digests and one.address]
+        replayed = {one.key: saved for one, saved in sorting.replayed if doubled}
+        rivals = {}
         for one, digest in zip(doubled, await digests_of(self._reader, doubled), strict=True):
-            for site, theirs in others.digests.get(one.key, {}).items():
-                if theirs != digest:
-                    rivals[one.key].append(site)
-            for site, place, theirs in others.withdrawn.get(one.key, ()):
-                if theirs != digest:
-                    outdated[one.key].append((site, place))
-        return dict(rivals), dict(outdated)
+            held = {site: others.versions.get((one.key, site)) for site in others.digests[one.key]}
+            sites = [site for site, theirs in others.digests[one.key].items() if theirs != digest]
+            alike = {version for site, version in held.items() if version and site not in sites}
+            saved = None if one.key in sorting.unknown else replayed.get(one.key)
+            if saved and self._catalog.format >= 5:
+                alike.add(saved.stream.version(one.variable, saved.sequence))
+            if sites := [site for site in sites if held[site] not in alike]:
+                rivals[one.key] = sites
+        return rivals
 
     async def _begin_receipt(self, order: Order, decision: Decision) -> Receipt:
         """Returns a receipt that says what is about to be hidden, at every site that answers."""
@@ -369,7 +376,7 @@ class Committer:
         is a correction, since another site may be saving a copy of the old field.
         """
         begins = not self._catalog.view.record(added.facts.run).sites
-        return added.urgent or begins or bool(added.facts.withdrawals or added.facts.orders)
+        return added.urgent or begins or bool(added.facts.orders)
 
     def _record(
         self,
@@ -396,20 +403,17 @@ class Committer:
             at=self._nodes.now(),
             upload=order.terms.upload if steps else 0,
         )
-        if view.format >= 3:
-            record.facts, record.records_seen = decision.replacement.facts, decision.records_seen
-            record.copied = bool(order.originals)
-        if view.format >= 4 and steps and self._comparer.others:
+        record.facts, record.records_seen = decision.replacement.facts, decision.records_seen
+        if steps and self._comparer.others:
             record.asked = decision.asked
-        if view.format >= 4:
-            add_checksums_and_sizes(record.appends, steps)
-            add_parts(record.appends, steps, order.parts_in(view))
-            mark_mirrored(record.appends, steps, decision.mirrored)
-            older = (view.format_of(site) < 4 for site in self._comparer.others)
-            record.unchecked = bool(decision.others.silent) or any(older)
+        add_checksums_and_sizes(record.appends, steps)
+        add_parts(record.appends, steps, order.parts_in(view))
         if view.format >= 5:
-            copies = [one.key for one in order.originals] or decision.mirrored
-            note_copies(record.appends, steps, versions_kept(copies, decision.others))
+            kept = versions_kept(decision.mirrored, decision.others)
+            note_copies(record.appends, steps, kept | versions_copied(view, order.originals))
+        else:
+            mark_mirrored(record.appends, steps, decision.mirrored)
+            record.unchecked = True
         if steps:
             owned = order.owners.first_writers(view, order.terms)
             record.facts = [*(AddFacts(one, self._nodes.site, 0.0) for one in owned), *record.facts]

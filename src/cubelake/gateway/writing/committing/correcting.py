@@ -9,7 +9,7 @@ from cubelake.errors import Unavailable
 from cubelake.gateway.simulations.answering import known_writers
 from cubelake.gateway.simulations.calls import Key, Run
 from cubelake.gateway.simulations.comparing import Elsewhere
-from cubelake.gateway.simulations.reinstating import Keys
+from cubelake.gateway.simulations.outlasting import Keys
 from cubelake.gateway.writing.fields import UploadedField
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments

@@ -1,31 +1,38 @@
-"""Whether a copy may be committed: its originals must still stand. No I/O.
+"""Whether a copy may be committed, and which versions its fields keep. No I/O.
 
 The fields were listed at their site, and this site has since learnt all that the record said there.
 If they still stand when that site knows all that this one does, no attempt or order that is known
-here has touched them. A later one hides them here too (see simulations/copies.py).
+here has touched them. If they have expired there, the record itself must show that. An attempt or
+order that comes later hides them here too.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from cubelake.catalog.records import Append, CopiedFields
+from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
-from cubelake.gateway.simulations.calls import Key, Place, Run
+from cubelake.gateway.simulations.calls import Key, Run
 from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.writing.fields import UploadedField, key_of
-from cubelake.simulations.record import is_behind
+from cubelake.model.field import GRID_FILE_KEY
+from cubelake.model.moments import Moments
+from cubelake.simulations.attempts import claims_in
+from cubelake.simulations.orders import apart_from, fields_of, hidden
+from cubelake.simulations.record import RunRecord, given_between, is_behind
 from cubelake.simulations.versions import Version
 
 
 class OriginalGone(Unavailable):
-    """It has expired or been hidden since it was read, so the copy must be planned again."""
+    """It has been hidden since it was listed, so the copy must be planned again."""
 
 
 class Original(NamedTuple):
     site: str
-    place: Place
+    version: Version
+    records: list[RunRecord]  # as that site had them when it listed the field
 
 
 def still_stand(
@@ -34,35 +41,90 @@ def still_stand(
     originals: dict[UploadedField, Original],
     others: Elsewhere,
 ) -> bool:
-    """Returns False if this site has learnt more since it asked. Raises if any field is gone."""
+    """Returns False if this site has learnt more since it asked. Raises if any field is hidden."""
     for run, fields in runs.items():
+        standing, gone = set(), defaultdict(list)
         for one in fields:
-            site, place = originals[one]
+            site, version, _ = originals[one]
             if site in others.silent:
                 raise Unavailable(f"{site} cannot be reached")
-            if others.places.get((one.key, site)) != place:
-                raise OriginalGone(f"{key_of(view, one)} went from {site} during the copy")
-            digest = others.digests.get(one.key, {}).get(site)
-            if digest and digest != one.digest:  # A lost field has one only if a checksum can tell.
-                raise Conflict(
-                    f"{site} holds other bytes for {key_of(view, one)} than this site: withdraw"
-                    " one of the two, with `site`"
-                )
+            if others.versions.get((one.key, site)) == version:
+                _refuse_other_bytes(view, one, originals[one], others)
+                standing.add(site)
+            else:
+                gone[site].append(one)
+        for site, own in gone.items():
+            if _may_be_hidden(view, run, {one: originals[one] for one in own}):
+                raise OriginalGone(f"{key_of(view, own[0])} went from {site} during the copy")
         known = view.record(run.of_record).seen
-        if any(is_behind(others.seen[run, site], known) for site in _sites(fields, originals)):
+        if any(is_behind(others.seen[run, site], known) for site in standing):
             return False
     return True
 
 
-def _sites(fields: Sequence[UploadedField], originals: dict[UploadedField, Original]) -> set[str]:
-    return {originals[one].site for one in fields}
+def _refuse_other_bytes(
+    view: View, one: UploadedField, original: Original, others: Elsewhere
+) -> None:
+    """A field that its site has lost has a digest only if a checksum can tell."""
+    digest, saved = others.digests.get(one.key, {}).get(original.site), view.locate(*one.key)
+    is_copy = not saved or saved.stream.version(one.variable, saved.sequence) == original.version
+    if digest != one.digest and (digest or not is_copy):
+        raise Conflict(
+            f"{original.site} {'holds' if digest else 'may have had'} other bytes for"
+            f" {key_of(view, one)} than this site: withdraw one of the two, with `site`"
+        )
+
+
+def _may_be_hidden(view: View, run: Run, fields: dict[UploadedField, Original]) -> bool:
+    """Whether an order names any of one site's fields, or an attempt has since claimed its step."""
+    listed = next(iter(fields.values())).records
+    now, then = view.record(run.of_record), next(one for one in listed if one.run.name == run.name)
+    if given_between(now.withdrawals, then.seen, now.seen):
+        return True
+    times = Moments.of(sorted({one.moment for one in fields}))
+    if _claims_on(now, times) != _claims_on(then, times):
+        return True
+    named = fields_of(
+        (view.variable(f.variable), f.moment, one.version) for f, one in fields.items()
+    )
+    by_orders = hidden(view.orders(run.name), *times.ends())
+    return apart_from(named, by_orders["withdrawn"] + by_orders["superseded"]) != list(named)
+
+
+def _claims_on(record: RunRecord, moments: Moments) -> int:
+    """Counts each claim once for each of the steps that it spans. Claims only grow."""
+    claims, times = claims_in(record.claims), moments.sortable()
+    spanned = times.searchsorted(claims["last"], "right") - times.searchsorted(claims["first"])
+    return int(spanned.sum())
+
+
+def vouched(view: View, lost: Mapping[Key, Saved], others: Elsewhere) -> set[Key]:
+    """Returns the keys of those lost fields of which another site has a sound copy."""
+    return {
+        key
+        for key, saved in lost.items()
+        for site in others.digests.get(key, ())
+        if view.format >= 5
+        and (version := others.versions.get((key, site)))
+        and version == saved.stream.version(key[0], saved.sequence)
+    }
+
+
+def versions_copied(
+    view: View, originals: Mapping[UploadedField, Original]
+) -> dict[Key, Version | None]:
+    """Each site keeps its own grid files, so a copy of one is not tied to its original."""
+    return {
+        one.key: None if GRID_FILE_KEY in view.variable(one.variable).key else original.version
+        for one, original in originals.items()
+    }
 
 
 def versions_kept(keys: Iterable[Key], others: Elsewhere) -> dict[Key, Version | None]:
     """Returns the version under which other sites serve each of these keys, if they tell it."""
     found = dict[Key, Version | None].fromkeys(keys)
-    for (key, _), version in sorted(others.versions.items(), key=_preference, reverse=True):
-        if key in found:
+    for (key, site), version in sorted(others.versions.items(), key=_preference, reverse=True):
+        if key in found and site in others.digests[key]:
             found[key] = version
     return found
 

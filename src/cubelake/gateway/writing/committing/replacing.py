@@ -1,25 +1,22 @@
 """What an upload replaces, here and at other sites, and whether it may. No I/O."""
 
-from collections import defaultdict
 from dataclasses import dataclass, field
 
 from cubelake.catalog.records import AddFacts
-from cubelake.catalog.simulations.hiding import SAVED_AGAIN
 from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.simulations.answering import known_writers
-from cubelake.gateway.simulations.calls import Key, Place, Run
+from cubelake.gateway.simulations.calls import Key, Run
 from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.simulations.outlasting import REPLACED
-from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.writing.committing.claiming import Likeness, RunUpload
-from cubelake.gateway.writing.committing.correcting import by_moments
 from cubelake.gateway.writing.committing.steps import Step
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, key_of
 from cubelake.simulations import attempts
-from cubelake.simulations.copies import Copies, Keys
-from cubelake.simulations.record import RunName, RunRecord, Withdrawal
+from cubelake.simulations.orders import Order, fields_of
+from cubelake.simulations.record import RunName, RunRecord
+from cubelake.simulations.versions import Version
 
 WAY_ON = (
     "To correct only these fields, pass `replace`. If the job was restarted, send whole steps with"
@@ -71,10 +68,8 @@ class Replacer:
         rivals: dict[Key, list[str]],
         site: str,
         now: float,
-        outdated: dict[Key, list[tuple[str, Place]]] | None = None,
     ) -> None:
-        """Each key's `rivals` serve other bytes for it, and its `outdated` ones are withdrawn."""
-        self._outdated = outdated or {}
+        """Each key's `rivals` serve other bytes for it."""
         self._view, self._terms, self._sorting, self._others = view, terms, sorting, others
         self._rivals, self._site, self._now = rivals, site, now
         self._changed = {one.key for one in sorting.differing} | rivals.keys()
@@ -112,12 +107,14 @@ class Replacer:
         claims, scopes = upload.claims(others)
         found.keys |= upload.replaced
         found.first_of_attempt |= upload.first_of_attempt
-        orders = (self._corrections(upload) if terms.replace else ()) + self._outdating(upload)
+        corrected = self._corrected(upload) if terms.replace else set()
+        named = fields_of((self._view.variable(n), at, one) for (n, at), one in sorted(corrected))
+        orders = (Order("superseded", named, REPLACED),) if named else ()
         facts = RunRecord(
             run.of_record,
             frozenset([self._site]),
             claims=claims.tobytes(),
-            withdrawals={self._site: orders} if orders else {},
+            orders={self._site: orders} if orders else {},
             scopes=scopes,
         )
         may_hide = bool(terms.attempt and len(attempts.replacing(claims)))
@@ -126,51 +123,28 @@ class Replacer:
             found.amended.add(run.of_record)
         if len(claims) or orders or facts.sites - self._view.record(facts.run).sites:
             is_news = upload.is_new or bool(others.silent or others.occupants.get(run))
-            urgent = (may_hide and is_news) or any(order.site != self._site for order in orders)
+            elsewhere = ((key, version) for (key, _), version in others.versions.items())
+            urgent = (may_hide and is_news) or not corrected.isdisjoint(elsewhere)
             found.facts.append(AddFacts(facts, self._site, self._now, urgent))
 
-    def _outdating(self, upload: RunUpload) -> tuple[Withdrawal, ...]:
-        """Returns the orders that keep other sites' withdrawn bytes for these keys from returning.
-
-        They also hide a field that is reinstated before they arrive, so only one version stands.
-        """
-        places: defaultdict[str, list[Place]] = defaultdict(list)
-        saved = {one.key for one in upload.fields} if self._outdated else set()
-        for key in sorted(saved - self._unchanged):  # A copy is no new version.
-            for site, place in self._outdated.get(key, ()):
-                places[site].append(place)
-        marks = self._others.marks
-        return tuple(
-            Withdrawal("superseded", site, marks[site], selections_of(own), SAVED_AGAIN)
-            for site, own in sorted(places.items())
-        )
-
-    def _corrections(self, upload: RunUpload) -> tuple[Withdrawal, ...]:
-        """Returns the orders that hide, at each site, the fields with other bytes than these."""
-        view, found = self._view, self._found
-        places: defaultdict[str, list[Place]] = defaultdict(list)
+    def _corrected(self, upload: RunUpload) -> set[tuple[Key, Version]]:
+        """Returns the versions, at whatever sites, that have other bytes than the upload's."""
+        found, others, versions = self._found, self._others, set[tuple[Key, Version]]()
         differing = {one.key for one in self._sorting.differing}
-        sent = {one.key for one in upload.fields} - found.keys
-        corrected = sorted(sent & self._changed)
-        for key in corrected:
+        keys = ({one.key for one in upload.fields} - found.keys) & self._changed
+        if keys and others.not_upgraded:
+            raise Unavailable(
+                f"nothing was corrected, since {', '.join(others.not_upgraded)} must be upgraded"
+                " first. `cubelake status` there shows what it waits for"
+            )
+        for key in keys:
             if key not in self._sent_before:
                 found.keys.add(key)
-            expiries = [self._others.expiries.get((key, s), 0.0) for s in self._rivals.get(key, ())]
-            if key in differing and (saved := view.locate(*key)):
-                places[self._site].append(Place(saved.stream.name, saved.sequence, key[0]))
+            sites = self._rivals.get(key, ())
+            expiries = [others.expiries.get((key, site), 0.0) for site in sites]
+            versions.update((key, others.versions[key, site]) for site in sites)
+            if key in differing and (saved := self._view.locate(*key)):
+                versions.add((key, saved.stream.version(key[0], saved.sequence)))
                 expiries.append(saved.stream.expiry(saved.sequence))
-            for site in self._rivals.get(key, ()):
-                places[site].append(self._others.places[key, site])
             found.expiries[key] = max(expiries, default=0.0)
-        if upload.run in self._others.overlapping and (
-            new := sent - self._changed - self._unchanged
-        ):
-            corrected += new  # Another site may have withdrawn its fields with those keys.
-            places.setdefault(self._site, [])
-        marks = self._others.marks | {self._site: str(view.mark())}
-        keys = tuple(Keys.of(*alike) for alike in by_moments(view, corrected))
-        copies = Copies(keys, tuple(marks.items()))
-        return tuple(
-            Withdrawal("superseded", site, marks[site], selections_of(own), REPLACED, copies=copies)
-            for site, own in places.items()
-        )
+        return versions

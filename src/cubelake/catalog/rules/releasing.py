@@ -1,0 +1,61 @@
+"""The rules by which a site gives up its copies of fields that other sites keep.
+
+A release begins, has other sites log that they keep the fields, and is then logged at its own site.
+It is turned down if that site has agreed to keep any of its streams since it began. So each release
+relies on a promise that was made later than any which relied on it, and the last copy cannot go.
+"""
+
+from collections import defaultdict
+
+from cubelake.catalog.eras import Mark
+from cubelake.catalog.records import Keep, Lengthen, Release
+from cubelake.catalog.rules.commits import lengthen
+from cubelake.catalog.simulations.field_states import change_fields, states_of
+from cubelake.catalog.simulations.hiding import by_stream, groups_in
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.veils import SHOWN, SUPERSEDED, Hiding, sequences_in
+from cubelake.model.arrays import distinct
+
+LONG_AGO = 1.0  # an expiry that has passed by any clock
+
+
+def keep(state: State, record: Keep) -> bool:
+    are_there = all(one.stream in state.tables.streams for one in record.fields) and all(
+        len(stream.readable(alike[0], steps)) == len(steps)
+        for stream, alike, steps in groups_in(state, record.fields)
+    )
+    if not (are_there and state.has_passed(Mark.parse(record.mark))):
+        return False
+    lengthen(state, *record.lengthen)
+    for stream, _ in by_stream(state, record.fields):
+        stream.kept_at = state.index
+    return True
+
+
+def release(state: State, record: Release) -> bool:
+    """Subscribers are told nothing, so the simulation's log gains no change."""
+    mark = Mark.parse(record.mark)
+    if not (state.has_passed(mark) and all(_are_as_seen(state, one, mark) for one in record.steps)):
+        return False
+    blank = Hiding(
+        (), None, state.index, "released", f"released at {state.tables.site}", at=record.at
+    )
+    for stream, selections in by_stream(state, record.fields):
+        change_fields(stream, selections, SHOWN, blank)
+    ranges = defaultdict(list)
+    for one in record.steps:
+        ranges[one.stream].append((one.first, one.last))
+    for name, own in ranges.items():
+        stream, steps = state.tables.streams[name], distinct(sequences_in(tuple(own)))
+        stream.shorten(steps[states_of(stream, steps) == SUPERSEDED], LONG_AGO)
+        state.note_change(stream)
+    return True
+
+
+def _are_as_seen(state: State, steps: Lengthen, mark: Mark) -> bool:
+    """Whether no site has come to rely on the steps, and nobody has extended them."""
+    if not (stream := state.tables.streams.get(steps.stream)):
+        return False
+    start, stop = (max(at - stream.first_kept, 0) for at in (steps.first, steps.last + 1))
+    latest = stream.expiry_array()[start:stop].max(initial=0.0)
+    return stream.kept_at <= mark.entry and latest <= steps.expires

@@ -1,0 +1,34 @@
+"""When a stream's expired steps were live, by entries, to tell which snapshots had them."""
+
+import msgspec
+import numpy as np
+
+from cubelake.model.arrays import Flags, Ints
+
+ROW = np.dtype([("first", "<i4"), ("last", "<i4"), ("saved", "<i8"), ("expired", "<i8")])
+ROWS_KEPT = 1024
+
+
+class Lifetimes(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    rows: bytes = b""  # in the order in which they expired
+    earlier: int = 0  # No step without a row has expired after this entry.
+
+    def plus(self, steps: Ints, saved: Ints, expired: int) -> "Lifetimes":
+        """Adds ascending steps, each with the entry that saved it."""
+        starts = np.flatnonzero(
+            (np.diff(steps, prepend=-1) != 1) | (np.diff(saved, prepend=-1) != 0)
+        )
+        new = np.zeros(len(starts), ROW)
+        new["first"], new["last"] = steps[starts], steps[np.append(starts[1:], 0) - 1]
+        new["saved"], new["expired"] = saved[starts], expired
+        rows = np.concatenate([np.frombuffer(self.rows, ROW), new])
+        earlier = int(rows["expired"][:-ROWS_KEPT].max(initial=self.earlier))
+        return Lifetimes(rows[-ROWS_KEPT:].tobytes(), earlier)
+
+    def may_have_lived(self, steps: Ints, entry: int) -> Flags:
+        """Whether each of these expired steps may have been live after that entry."""
+        rows = np.sort(np.frombuffer(self.rows, ROW), order="first")
+        rows = rows[np.searchsorted(rows["first"], steps, "right") - 1]
+        has_row = (rows["first"] <= steps) & (steps <= rows["last"])
+        lived = (rows["saved"] <= entry) & (entry < rows["expired"])
+        return np.where(has_row, lived, entry < self.earlier)

@@ -1,0 +1,1 @@
+"""`withdraw`, `reinstate` and `release`, which act on versions wherever their copies are."""

@@ -1,0 +1,80 @@
+"""What sites ask each other about the versions that they hold."""
+
+from typing import Literal
+
+import msgspec
+
+from cubelake.catalog.records import Keep, Release
+from cubelake.catalog.state.veils import Ranges
+from cubelake.gateway.simulations.calls import Place, StepQuery
+from cubelake.simulations.orders import Fields, OrderName
+from cubelake.simulations.record import RunName, Versions
+from cubelake.transport import Call
+
+FieldState = Literal["shown", "withdrawn", "superseded", "released"]
+Keys = tuple[RunName, frozenset[int], bytes]  # the codes of variables, and packed moments
+
+
+class Holding(msgspec.Struct, eq=False):
+    """Fields of one stream that have one origin, and are in one state."""
+
+    site: str
+    run: RunName  # with a stand-in for its project, if that is in doubt
+    source: str
+    stream: str
+    axes: tuple[str, ...]
+    fields: Fields
+    variables: dict[int, int]  # the site's own number for each code
+    sequences: Ranges
+    expiries: list[float]  # of each step. Empty if they have expired
+    field_bytes: int  # on average
+    state: FieldState
+    hidden_by: OrderName | None  # Its rank is 0 if that was before format 5.
+    is_recent: bool  # whether the fields came into that state after the caller's snapshot
+    is_grid_file: bool
+
+
+class Holdings(msgspec.Struct):
+    mark: str
+    holdings: list[Holding]
+    seen: list[tuple[RunName, Versions]] = []  # of the records of the keys that were asked for
+    keys: dict[str, dict[str, str]] = {}  # of each run that has not expired, by its default name
+
+
+class SelectHoldings(Call[Holdings]):
+    """Asks for the fields that a selector names, of those that were saved by the mark."""
+
+    steps: StepQuery
+    mark: str | None
+
+    def needs_format(self) -> int:
+        return 5
+
+
+class FindHoldings(Call[Holdings]):
+    """Asks for all versions of these keys."""
+
+    keys: list[Keys]
+    marks: dict[str, str | None]  # of the caller's snapshot, by site
+
+    def needs_format(self) -> int:
+        return 5
+
+
+class DigestFields(Call[list[bytes | None]]):
+    """A field that is lost or has expired has no digest. With `verify`, its bytes are read."""
+
+    places: list[Place]
+    verify: bool = False
+
+    def needs_format(self) -> int:
+        return 5
+
+
+class LogMove(Call[bool]):
+    """Has the site log its part in a release. Replies with False if that was turned down."""
+
+    record: Keep | Release
+
+    def needs_format(self) -> int:
+        return 5

@@ -1,0 +1,167 @@
+"""This site's versions of some fields, as other sites are told of them."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+
+from cubelake.catalog.eras import Mark
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import OPEN
+from cubelake.catalog.simulations.obeying import record_for
+from cubelake.catalog.state.stream import Stream
+from cubelake.catalog.state.veils import KINDS, Hiding, ranges_of
+from cubelake.catalog.view import View
+from cubelake.errors import Conflict, Forbidden
+from cubelake.gateway.reading.fetching.reader import FieldReader
+from cubelake.gateway.simulations import selecting
+from cubelake.gateway.simulations.answering import has_run
+from cubelake.gateway.simulations.calls import Place, Run
+from cubelake.gateway.simulations.selecting import Chosen
+from cubelake.gateway.versions.calls import (
+    DigestFields,
+    FindHoldings,
+    Holding,
+    Holdings,
+    Keys,
+    LogMove,
+    SelectHoldings,
+)
+from cubelake.grib.naming.streams import simulation_name
+from cubelake.model.arrays import Ints, distinct
+from cubelake.model.field import GRID_FILE_KEY
+from cubelake.model.moments import Moments, ends_of
+from cubelake.model.slices import Address
+from cubelake.simulations.orders import Fields, OrderName
+from cubelake.simulations.record import RunName
+from cubelake.transport.server import Handlers
+
+
+class HoldingsServer:
+    def __init__(self, catalog: Replica, reader: FieldReader, site: str) -> None:
+        self._catalog, self._reader, self._here = catalog, reader, site
+        self.handlers: Handlers = {
+            SelectHoldings: self._select,
+            FindHoldings: self._find,
+            DigestFields: self._digest,
+            LogMove: self._log,
+        }
+
+    async def _view(self) -> View:
+        await self._catalog.sync()
+        await self._catalog.require_format(5, f"to withdraw, reinstate or release, {self._here}")
+        return self._catalog.view
+
+    async def _select(self, call: SelectHoldings, body: memoryview) -> Holdings:
+        return selected((await self._view()).narrowed(call.steps.projects), self._here, call)
+
+    async def _find(self, call: FindHoldings, body: memoryview) -> Holdings:
+        return with_keys(await self._view(), self._here, call)
+
+    async def _digest(self, call: DigestFields, body: memoryview) -> list[bytes | None]:
+        with self._catalog.pinned():
+            view = await self._catalog.current()
+            addresses = [_live_address(view, place) for place in call.places]
+            found = iter(await self._reader.digests([*filter(None, addresses)], verify=call.verify))
+        return [next(found) if address else None for address in addresses]
+
+    async def _log(self, call: LogMove, body: memoryview) -> bool:
+        return bool(await self._catalog.propose(call.record))
+
+
+def selected(view: View, site: str, call: SelectHoldings) -> Holdings:
+    chosen = selecting.select(view, call.steps, hidden=True)
+    if selecting.is_foreign(view, chosen, call.steps.projects):
+        raise Forbidden("only the writers of its project may change a simulation")
+    if not view.has_passed(mark := Mark.parse(call.mark) if call.mark else view.mark()):
+        raise Conflict(f"{site} has no such snapshot")
+    chosen = selecting.saved_by(chosen, mark)
+    holdings = _describe(view, site, chosen, mark)
+    return Holdings(str(view.mark()), holdings, keys=selecting.run_keys(view, chosen))
+
+
+def with_keys(view: View, site: str, call: FindHoldings) -> Holdings:
+    since = Mark.parse(mark) if (mark := call.marks.get(site)) else view.mark()
+    holdings = _describe(view, site, _chosen_by(view, call.keys), since)
+    runs = sorted({record_for(*run) for run, _, _ in call.keys})
+    return Holdings(str(view.mark()), holdings, [(run, view.record(run).seen) for run in runs])
+
+
+def _chosen_by(view: View, keys: list[Keys]) -> list[Chosen]:
+    """Each field is chosen once, however many of the keys name it."""
+    codes, asked = view.variable_codes(), defaultdict[str, list[Chosen]](list)
+    for (name, project), variables, packed in keys:
+        if view.project_by_keys(name) is None or has_run(view, Run(name, None, project)):
+            for stream in view.streams_of_run(name).reaching(*ends_of(packed), 0):
+                if len(steps := stream.steps_at(Moments.unpack(packed))):
+                    numbers = frozenset(codes.among(stream, variables))
+                    asked[stream.name].append(Chosen(stream, numbers, steps))
+    chosen = []
+    for own in asked.values():
+        stream, groups = own[0].stream, defaultdict(list)
+        for number in sorted(frozenset[int]().union(*(one.variables or () for one in own))):
+            groups[*(at for at, one in enumerate(own) if number in (one.variables or ()))].append(
+                number
+            )
+        for places, alike in groups.items():
+            steps = distinct(np.concatenate([own[at].steps for at in places]))
+            chosen += selecting.held_in(stream, alike, steps)
+    return chosen
+
+
+def _describe(view: View, site: str, chosen: list[Chosen], since: Mark) -> list[Holding]:
+    codes, holdings = view.variable_codes(), []
+    for run, stream, numbers, held in _by_run(view, chosen):
+        variables = {codes[number]: number for number in numbers}
+        for hiding, alike in _by_state(stream, numbers[0], held):
+            holdings += [
+                Holding(
+                    site,
+                    run,
+                    stream.source,
+                    stream.name,
+                    stream.axes,
+                    Fields.of(origin, variables, stream.moments(steps), logged),
+                    variables,
+                    ranges_of(steps),
+                    stream.expiry_array()[
+                        steps[stream.are_live(steps)] - stream.first_kept
+                    ].tolist(),
+                    stream.live_bytes // max(1, stream.live_fields),
+                    "shown" if not hiding or hiding.kind == "reinstated" else hiding.kind,
+                    (hiding.order or OrderName(0, hiding.at, "")) if hiding else None,
+                    is_recent=bool(hiding and hiding.entry > since.entry),
+                    is_grid_file=GRID_FILE_KEY in view.variable(numbers[0]).key,
+                )
+                for origin, steps, logged in stream.versions_of(numbers[0], alike)
+            ]
+    return holdings
+
+
+def _by_run(
+    view: View, chosen: Iterable[Chosen]
+) -> Iterator[tuple[RunName, Stream, list[int], Ints]]:
+    """Yields variables of one run that are alike, and the chosen steps that have them."""
+    for stream, variables, steps in chosen:
+        project, by_name = (view.owner_by_name(stream.name) or OPEN).project, defaultdict(list)
+        for number in sorted(variables or stream.schema.variables.tolist()):
+            variable = view.variable(number)
+            is_grid = GRID_FILE_KEY in variable.key
+            by_name[stream.source if is_grid else simulation_name(variable)].append(number)
+        for name, numbers in by_name.items():
+            for alike in stream.alike(numbers):
+                yield RunName(name, project), stream, alike, stream.steps_of(alike[0], steps)
+
+
+def _by_state(stream: Stream, variable: int, steps: Ints) -> Iterator[tuple[Hiding | None, Ints]]:
+    """Groups the fields by their last hiding, and by whether they have expired."""
+    groups = 2 * (stream.veil_codes(variable, steps) // KINDS) + stream.are_live(steps)
+    for group in np.unique(groups).tolist():
+        yield stream.hidings[group // 2 - 1] if group > 1 else None, steps[groups == group]
+
+
+def _live_address(view: View, place: Place) -> Address | None:
+    stream = view.stream(place.stream)
+    if stream and place.sequence <= stream.last and stream.expiry(place.sequence):
+        return stream.address(place.variable, place.sequence)
+    return None

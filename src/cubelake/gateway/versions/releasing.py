@@ -1,0 +1,162 @@
+"""`release`: other sites verify and keep their copies, and one site then frees its own.
+
+See catalog/rules/releasing.py for why releases that race never free the last copy.
+"""
+
+import asyncio
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable
+from operator import attrgetter
+
+import numpy as np
+
+from cubelake.catalog.records import Keep, Lengthen, Release
+from cubelake.catalog.state.veils import ranges_of
+from cubelake.errors import BadRequest, Conflict, NotFound, Unavailable
+from cubelake.flow.tasks import all_of
+from cubelake.gateway.simulations.access import require_owner
+from cubelake.gateway.simulations.amending import Target, described
+from cubelake.gateway.simulations.calls import Place
+from cubelake.gateway.simulations.spreading import Spreader
+from cubelake.gateway.versions import table
+from cubelake.gateway.versions.calls import DigestFields, LogMove
+from cubelake.gateway.versions.gathering import DIGESTS_A_CALL, Gathered, Gatherer
+from cubelake.gateway.versions.table import Copy, Row, live
+from cubelake.membership.nodes import Nodes
+from cubelake.protocol.api import Released
+from cubelake.runtime import runtime
+from cubelake.security.tokens import Identity
+
+TRIES = 8
+BYTES_A_CALL = 256 << 20  # that a site reads to verify them, unless one field has more
+LEAST_READ_RATE = 20e6  # bytes a second
+Pair = tuple[Copy, Copy]  # one that is released, and the one that is kept in its place
+
+
+class Releaser:
+    def __init__(self, nodes: Nodes, gatherer: Gatherer, spreader: Spreader) -> None:
+        self._nodes, self._gatherer, self._spreader = nodes, gatherer, spreader
+
+    async def release(
+        self, target: Target, caller: Identity | None, done: Released, *, dry_run: bool
+    ) -> None:
+        """Keeps `done` up to date. Nothing is released unless all of it is."""
+        if len(sites := self._gatherer.sites_named(target)) != 1:
+            raise BadRequest("a release frees one site's copy: name that with `site`")
+        (done.site,), verifier = sites, Verifier(self._gatherer, done)
+        for tries in range(1, TRIES + 1):
+            found = await self._gatherer.gather(target.steps, {done.site: None}, needs_all=False)
+            named = [one for row in found.rows for one in row.named]
+            if not any(one.expires or one.holding.state == "released" for one in named):
+                raise NotFound(f"{done.site} has no live {described(target.steps)}")
+            await require_owner(self._spreader, found.runs, caller)
+            target.permit(done.site)
+            pairs = await verifier.find_keepers(found)
+            for site in sorted({kept.site for own, kept in pairs if kept.expires < own.expires}):
+                target.permit(site)
+            began = runtime().monotonic()
+            if dry_run or await self._hand_over(done.site, found, pairs, named):
+                done.simulations = sorted({one.holding.source for one in named})
+                _finish(done, pairs)
+                return
+            # Two releases that rely on each other both come here, and one must get ahead.
+            took = runtime().monotonic() - began
+            await asyncio.sleep(took * runtime().random.uniform(0, 4 * 2**tries))
+        raise Unavailable("nothing was released, since those fields kept changing: try again")
+
+    async def _hand_over(
+        self, site: str, found: Gathered, pairs: list[Pair], named: list[Copy]
+    ) -> bool:
+        by_keeper, calls = defaultdict[str, list[Copy]](list), []
+        for own, kept in pairs:
+            by_keeper[kept.site].append(kept._replace(expires=own.expires))
+        for keeper, copies in by_keeper.items():
+            keep = Keep(table.selections_of(copies), found.found_at[keeper], _expiries(copies))
+            calls.append(self._gatherer.ask(keeper, LogMove(keep)))
+        if not all(await all_of(calls)):
+            return False
+        fields = table.selections_of(own for own, _ in pairs)
+        release = Release(fields, found.selected_at[site], self._nodes.now(), _expiries(named))
+        return await self._gatherer.ask(site, LogMove(release))
+
+
+class Verifier:
+    """Has other sites read their copies. It remembers the sound ones from one try to the next."""
+
+    def __init__(self, gatherer: Gatherer, done: Released) -> None:
+        self._gatherer, self._done = gatherer, done
+        self._sound: set[tuple[str, Place]] = set()
+
+    async def find_keepers(self, found: Gathered) -> list[Pair]:
+        """Pairs each named field that can be read with a sound copy at another site, or raises."""
+        silent, pairs = set(self._gatherer.sites) - found.found_at.keys(), []
+        waiting = {own: _others(row, own) for row in found.rows for own in live(row.named, "shown")}
+        while waiting:
+            if lone := [own for own, others in waiting.items() if not others]:
+                raise _refusal(lone[0], silent)
+            tried = [(own, others.pop()) for own, others in waiting.items()]
+            await self._verify([kept for _, kept in tried], silent)
+            for own, kept in tried:
+                if self._sound.issuperset((kept.site, place) for place in kept.places):
+                    pairs.append((own, kept))
+                    del waiting[own]
+        return pairs
+
+    async def _verify(self, copies: list[Copy], silent: set[str]) -> None:
+        """Adds the sites that fail to `silent`."""
+        unread = defaultdict[str, list[Place]](list)
+        for one in copies:
+            unread[one.site] += (at for at in one.places if (one.site, at) not in self._sound)
+        self._done.left = sum(map(len, unread.values()))
+        size = max(1, *(one.holding.field_bytes for one in copies))
+        most = max(1, min(DIGESTS_A_CALL, BYTES_A_CALL // size))
+        for site, places in unread.items():
+            places.sort(key=attrgetter("stream", "variable"))  # as they are sealed
+            for some in (places[at : at + most] for at in range(0, len(places), most)):
+                call, seconds = DigestFields(some, verify=True), len(some) * size / LEAST_READ_RATE
+                try:
+                    digests = await self._gatherer.ask(site, call, 2.0 + seconds)
+                except Unavailable:
+                    silent.add(site)
+                    break
+                self._sound.update((site, at) for at in itertools.compress(some, digests))
+                self._done.verified, self._done.left = len(self._sound), self._done.left - len(some)
+
+
+def _others(row: Row, own: Copy) -> list[Copy]:
+    """Returns the other sites' copies of its bytes. The one that lasts longest comes last."""
+    others = (one for one in live(row.copies, "shown") if one.site != own.site)
+    alike = (one for one in others if one.holding.run == own.holding.run and row.are_same(one, own))
+    return sorted(alike, key=attrgetter("expires", "site"))
+
+
+def _refusal(lone: Copy, silent: set[str]) -> Conflict | Unavailable:
+    if silent:
+        return Unavailable(
+            f"nothing was released, since only {', '.join(sorted(silent))} may have another sound"
+            f" copy of {lone}, and cannot be asked: try again later"
+        )
+    return Conflict(
+        f"nothing was released, since no site but {lone.site} has a sound copy of every field in"
+        f" {lone}. Use `copy` first, or `withdraw` with `free` if it is no longer wanted"
+    )
+
+
+def _expiries(copies: Iterable[Copy]) -> list[Lengthen]:
+    steps = defaultdict(list)
+    for one in copies:
+        if one.expires:
+            steps[one.holding.stream, one.expires].append(one.sequence)
+    return [
+        Lengthen(stream, first, last, expires)
+        for (stream, expires), own in steps.items()
+        for first, last in ranges_of(np.unique(own))
+    ]
+
+
+def _finish(done: Released, pairs: list[Pair]) -> None:
+    done.released = table.summarize(own for own, _ in pairs)
+    done.steps = sum(one.steps for one in done.released)
+    done.fields = sum(one.fields for one in done.released)
+    done.kept_at, done.left, done.finished = sorted({kept.site for _, kept in pairs}), 0, True

@@ -1,0 +1,149 @@
+"""`withdraw` and `reinstate`. Each makes one order in a run's record, which every site obeys."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.records import AddFacts
+from cubelake.config import Settings
+from cubelake.errors import BadRequest, NotFound, Unavailable
+from cubelake.flow.workshop import Workshop
+from cubelake.gateway.simulations.access import require_owner
+from cubelake.gateway.simulations.amending import Target, described
+from cubelake.gateway.simulations.spreading import Spreader
+from cubelake.gateway.versions import choosing, table
+from cubelake.gateway.versions.calls import FieldState
+from cubelake.gateway.versions.choosing import Chosen
+from cubelake.gateway.versions.gathering import Gatherer
+from cubelake.gateway.versions.table import Copy, Row
+from cubelake.membership.nodes import Nodes
+from cubelake.protocol.api import Changed, Reinstated, Reinstatement, Withdrawal, Withdrawn
+from cubelake.protocol.snapshot import parse_snapshot, snapshot_text
+from cubelake.security.tokens import Identity
+from cubelake.simulations.orders import Fields, Order
+from cubelake.simulations.record import RunName, RunRecord
+
+LONGEST_REASON = 500
+Named = dict[RunName, list[Fields]]
+
+
+class Withdrawer:
+    def __init__(
+        self,
+        catalog: Replica,
+        nodes: Nodes,
+        gatherer: Gatherer,
+        spreader: Spreader,
+        threads: Workshop,
+        settings: Settings,
+    ) -> None:
+        self._catalog, self._nodes, self._gatherer = catalog, nodes, gatherer
+        self._spreader, self._threads, self._settings = spreader, threads, settings
+
+    async def withdraw(
+        self, target: Target, asked: Withdrawal, caller: Identity | None
+    ) -> Withdrawn:
+        reason = asked.reason
+        if not (reason.strip() and len(reason) <= LONGEST_REASON and reason.isprintable()):
+            raise BadRequest(f"a reason is 1 to {LONGEST_REASON} printable characters")
+        sites = self._gatherer.sites_named(target)
+        rows, snapshot, rank = await self._look(target, sites, asked.as_of, caller)
+        named, done = await self._threads.run(_plan_withdrawal, rows, sites, asked.free)
+        if not done.steps:
+            raise _not_found(target)
+        done.snapshot = snapshot
+        done.free_at = self._nodes.now() + self._settings.keep_aside if asked.free else None
+        for site in done.sites:
+            target.permit(site)
+        if not asked.dry_run and (done.hidden or asked.free):
+            await self._give(Order("withdrawn", (), reason, done.free_at or 0.0, rank), named)
+        return done
+
+    async def reinstate(
+        self, target: Target, asked: Reinstatement, caller: Identity | None
+    ) -> Reinstated:
+        sites = self._gatherer.sites_named(target)
+        rows, snapshot, rank = await self._look(target, sites, asked.as_of, caller)
+        named, done = await self._threads.run(_plan_reinstatement, rows, sites, snapshot)
+        for site in done.sites:
+            target.permit(site)
+        if not asked.dry_run:
+            await self._give(Order("reinstated", (), rank=rank), named)
+        return done
+
+    async def _look(
+        self, target: Target, sites: list[str], as_of: str | None, caller: Identity | None
+    ) -> tuple[list[Row], str, int]:
+        """Returns what the sites hold, the caller's snapshot, and the rank of an order about it."""
+        asked, then = sites or self._gatherer.sites, parse_snapshot(as_of) if as_of else {}
+        marks = {site: then.get(site) for site in asked if site in then or not as_of}
+        found = await self._gatherer.gather(target.steps, marks, needs_all=True)
+        if not any(one.expires for row in found.rows for one in (*row.named, *row.copies)):
+            raise _not_found(target)
+        view = await self._catalog.sync()
+        rank = max((one.rank for run in found.runs for one in view.orders(run.name)), default=0)
+        await require_owner(self._spreader, found.runs, caller)
+        return found.rows, as_of or snapshot_text(found.selected_at), rank + 1
+
+    async def _give(self, blank: Order, named: Named) -> None:
+        """Even a site without the fields must confirm, since it may save their keys again."""
+        here, now = self._nodes.site, self._nodes.now()
+        facts = [
+            RunRecord(run, orders={here: (replace(blank, fields=tuple(fields)),)})
+            for run, fields in named.items()
+        ]
+        await asyncio.gather(*[self._catalog.propose(AddFacts(one, here, now)) for one in facts])
+        if untold := await self._spreader.spread(list(named)) if named else []:
+            raise Unavailable(
+                f"the change is recorded, but {', '.join(untold)} did not confirm it. It takes"
+                " effect there once the site can be reached"
+            )
+
+
+def _not_found(target: Target) -> NotFound:
+    return NotFound(f"{target.site or 'the lake'} has no live {described(target.steps)}")
+
+
+def _plan_withdrawal(rows: list[Row], sites: list[str], free: bool) -> tuple[Named, Withdrawn]:
+    chosen = choosing.to_withdraw(rows, sites, free=free)
+    hidden = _copies_of(chosen, "shown")
+    freed = _copies_of(chosen, "withdrawn", "superseded", "released") if free else []
+    meant = table.summarize([*hidden, *freed, *_meant(rows)])
+    sources, holders = _names_in(meant)
+    done = Withdrawn(sum(one.steps for one in meant), sources, holders, table.summarize(hidden))
+    return table.fields_by_record(one for _, own in chosen for one in own), done
+
+
+def _plan_reinstatement(
+    rows: list[Row], sites: list[str], snapshot: str
+) -> tuple[Named, Reinstated]:
+    copies = _copies_of(choosing.to_reinstate(rows, sites), "withdrawn")
+    shown = table.summarize(copies)
+    sources, holders = _names_in(shown + table.summarize(_meant(rows)))
+    done = Reinstated(sum(one.steps for one in shown), sources, holders, shown, snapshot)
+    return table.fields_by_record(copies), done
+
+
+def _copies_of(chosen: Chosen, *states: FieldState) -> list[Copy]:
+    """Returns the live copies of the chosen versions that are in those states, at every site."""
+    return [
+        copy
+        for row, own in chosen
+        for copy in table.live(row.copies, *states)
+        if any(copy.version == one.version for one in own)
+    ]
+
+
+def _meant(rows: list[Row]) -> list[Copy]:
+    """A repeated call counts what its first try changed, even if that has been replaced since."""
+    return [
+        one
+        for row in rows
+        for one in row.named
+        if one.expires and (one.holding.is_recent or one.holding.state in ("shown", "withdrawn"))
+    ]
+
+
+def _names_in(changes: list[Changed]) -> tuple[list[str], list[str]]:
+    return sorted({one.stream for one in changes}), sorted({one.site for one in changes})
