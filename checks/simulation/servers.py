@@ -28,7 +28,7 @@ class Servers:
         self._logs = logs
         self._machines: dict[str, str] = {}  # by the name of a process
         self._power_cuts: Counter[str] = Counter()  # by machine
-        self.blacked_out: set[str] = set()  # sites all of whose processes lost power at once
+        self.blacked_out: set[str] = set()  # sites that were wholly down, with a gateway rebooted
 
     def disk(self, folder: Path) -> disks.Disk:
         return self._disks.setdefault(folder, disks.Disk(folder))
@@ -38,6 +38,10 @@ class Servers:
         site, role, section = config.locate(name)
         machine = self._machines[name] = f"{site} {config.sites[site].machine_of(section)}"
         boot = f"{machine} {self._power_cuts[machine]}"
+        if not any(one.alive for one in self._running.values() if one.site == site):
+            gateways = (self._machines.get(one.name, "") for one in config.sites[site].gateways)
+            if any(self._power_cuts[one] for one in gateways):
+                self.blacked_out.add(site)
         earlier, process = self._running.get(name), Process(name, site)
         process.clock_error = earlier.clock_error if earlier else 0.0
         self._running[name], disks.mounted[process] = process, self.disk(Path(section.data))
@@ -77,9 +81,6 @@ class Servers:
         self._power_cuts[self._machines[name]] += 1
         self._running[name].kill(power_cut=True)
         disks.mounted[self._running[name]].cut_power()
-        site = self._running[name].site
-        if site and not any(one.alive for one in self._running.values() if one.site == site):
-            self.blacked_out.add(site)
 
     def set_clock(self, name: str, seconds: int) -> None:
         self._running[name].clock_error = seconds

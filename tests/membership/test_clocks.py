@@ -144,6 +144,16 @@ def test_short_outages_that_are_days_apart_delay_nothing(monkeypatch):
         site.run(DAY)
 
 
+def test_a_gateway_that_has_rebooted_notes_the_time_at_once(monkeypatch):
+    """Otherwise a restart just afterwards could not tell the age of the last note."""
+    site = Site(monkeypatch, 1)
+    site.reboot()
+    site.run(1)
+    site.elapsed += 30
+    site.restart()
+    assert site.clock.surely_passed() == site.true_time
+
+
 def test_quick_reboots_delay_expiry_by_their_length_and_in_the_end_by_a_minute(monkeypatch):
     site = Site(monkeypatch, 1)
     for late in 30, 60, 60, 60:

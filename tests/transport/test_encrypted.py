@@ -15,6 +15,7 @@ from aiohttp import web
 
 from cubelake.errors import BadRequest, Unavailable
 from cubelake.gateway.http.app import close_if_worn
+from cubelake.gateway.http.listening import listen
 from cubelake.local import LocalCluster
 from cubelake.local.ports import reserve_port
 from cubelake.security.sessions import Tls
@@ -102,26 +103,21 @@ def test_a_close_gives_up_on_a_peer_that_reads_nothing(config, monkeypatch):
     uvloop.run(scenario())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only TLS limits the wait")
-def test_a_close_without_tls_gives_up_on_a_peer_that_reads_nothing(monkeypatch):
-    monkeypatch.setattr("cubelake.transport.encrypted.PEER_WAIT", 0.1)
-
+def test_a_close_without_tls_gives_up_on_a_peer_that_reads_nothing():
     async def scenario():
-        ours, loop = Recorder(), asyncio.get_running_loop()
-        protocol = behind(None, lambda: ours, mutual=False)
-        with (
-            contextlib.closing(await loop.create_server(protocol, "127.0.0.1", 0)) as listener,
-            socket.create_connection(listener.sockets[0].getsockname()),
-        ):
+        ours = Recorder()
+        listeners = await listen(behind(None, lambda: ours, mutual=False), "127.0.0.1", 0, 0.1)
+        with socket.create_connection(listeners[0].sockets[0].getsockname()):
             await ours.events.get()
             ours.transport.writelines(PARTS * 4)
             ours.transport.close()
-            await asyncio.sleep(0.5)
-            events = [ours.events.get_nowait() for _ in range(ours.events.qsize())]
-            ours.transport.abort()
-            return events
+            async with asyncio.timeout(30):
+                while await ours.events.get() != "lost":
+                    pass
+        for listener in listeners:
+            listener.close()
 
-    assert "lost" in uvloop.run(scenario())
+    uvloop.run(scenario())
 
 
 @pytest.mark.skipif(not shutil.which("openssl"), reason="Python cannot change a session's keys")

@@ -21,7 +21,7 @@ from cubelake.grib.values.validation import start_decoder
 from cubelake.host.process import log_as, until_stopped
 from cubelake.security import tls
 from cubelake.transport import Server
-from cubelake.transport.encrypted import behind
+from cubelake.transport.encrypted import PEER_WAIT, behind
 from cubelake.transport.tracing import traced
 
 log = logging.getLogger(__name__)
@@ -82,7 +82,8 @@ async def serve(
     protocol = behind(gateway.credentials.tls, runner.server, mutual=False)
     # Clients go to another gateway meanwhile. Here their uploads would wait for these processes.
     await asyncio.gather(*eccodes_started)
-    listeners = await listen(protocol, address, section.port)
+    patience = config.settings.request_deadline + PEER_WAIT
+    listeners = await listen(protocol, address, section.port, patience)
     gateway.is_listening = True
     gateway.background.spawn(_freeze_each_catalog(gateway.catalog))
     gc.set_threshold(20_000, 20, 100)

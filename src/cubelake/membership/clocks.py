@@ -121,7 +121,7 @@ class SiteClock:
         if note is None or last is None:
             voted = self.passed_by_most()
             return None if voted is None else self.stamped(ClockNote(voted))
-        is_old = abs(note.time - last.time) > NOTE_EVERY
+        is_old = abs(note.time - last.time) > NOTE_EVERY or last.boot != runtime().boot()
         is_due = note.since != last.since or (is_old and runtime().monotonic() >= self._quiet_until)
         return self.stamped(note) if is_due else None
 

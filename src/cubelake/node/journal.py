@@ -20,7 +20,6 @@ log = logging.getLogger(__name__)
 
 BALLAST_BYTES = 8 << 20
 SCHEMA = """
-PRAGMA auto_vacuum = FULL;
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA journal_size_limit = 4194304;
@@ -70,6 +69,7 @@ class Journal:
         self.claim: StoreClaim | None = None
         self._moved_at = -math.inf  # when that replaced another store's
         self.resets = 0
+        self._is_exclusive = False
         self.restored = True  # from a copy, and so perhaps older, until the next checkpoint
         found = self._files()  # Opening the database makes a write-ahead log, if it has none.
         self._database = self._connect()
@@ -171,7 +171,7 @@ class Journal:
         """Every record, checked."""
         with self._lock:
             try:
-                self._database.executescript(SCHEMA)
+                self._prepare()
                 query = "SELECT number, generation, kind, body, checksum FROM records"
                 rows = self._database.execute(query).fetchall()
                 intact = all(_checksum(*row[:4]) == row[4] for row in rows)
@@ -179,9 +179,7 @@ class Journal:
                 highest, floor, era = _reach(rows)
                 intact &= highest >= self.highest and floor >= self.floor and era >= self.era
             except (sqlite3.DatabaseError, TypeError, ValueError) as error:
-                if self._made_room(error):
-                    return self.verify()
-                if self._reconnected(error):
+                if self._made_room(error) or self._went_alone(error) or self._reconnected(error):
                     return self.verify()
                 if _code(error) in NO_DAMAGE:
                     raise Unavailable(f"{JOURNAL_FAILED}: {error}") from error
@@ -193,6 +191,12 @@ class Journal:
             for body in [body for _, _, kind, body, _ in rows if kind == CLAIM]:
                 self.claim = self.claim or msgspec.json.decode(body, type=StoreClaim)
             return [row[:4] for row in rows]
+
+    def _prepare(self) -> None:
+        """Writes only to a new file, so that a journal can be read on a full disk."""
+        if self._database.execute("PRAGMA auto_vacuum").fetchall() == [(0,)]:
+            self._database.execute("PRAGMA auto_vacuum = FULL")
+        self._database.executescript(SCHEMA)
 
     def _note_era(self, index: int, era: int) -> None:
         seen, latest = self.era
@@ -239,6 +243,13 @@ class Journal:
             self._ballast.unlink()
         return helps
 
+    def _went_alone(self, error: Exception) -> bool:
+        """On a full disk, does without the file by which SQLite shares a database."""
+        if helps := _code(error) in FULL and not (self._is_exclusive or self.highest):
+            self._database.close()
+            self._is_exclusive = True
+        return helps
+
     def _reconnected(self, error: Exception) -> bool:
         """A failed reset may have left the connection closed."""
         if not isinstance(error, sqlite3.ProgrammingError) or "closed" not in str(error):
@@ -251,7 +262,10 @@ class Journal:
 
     def _connect(self) -> sqlite3.Connection:
         self._is_stamped = False
-        return runtime().open_database(self._path)
+        database = runtime().open_database(self._path)
+        if self._is_exclusive:
+            database.execute("PRAGMA locking_mode = EXCLUSIVE")
+        return database
 
     def _reset(self) -> None:
         """SQLite reports a read that the disk fails as damage, though the disk may recover."""
@@ -266,7 +280,7 @@ class Journal:
                     path.replace(path.with_name(f"damaged-{path.name}"))
             finally:
                 self._database = self._connect()
-            self._database.executescript(SCHEMA)
+            self._prepare()
         except (OSError, sqlite3.Error) as error:
             raise Unavailable(f"{JOURNAL_FAILED}: {error}") from error
         self.highest, self.floor, self.era, self.claim = 0, 0, (0, 0), None

@@ -159,20 +159,28 @@ def test_subscribers_and_a_returning_disk_notice_that_the_site_was_restored(make
     RUN.check_readable(lake, [0, 1, *range(10, 15)])
 
 
-def test_a_site_on_full_disks_asks_for_room_and_not_for_empty_nodes(
-    make_cluster,
-):
-    cluster, run = make_cluster(), Simulation()
+def restart_without_room_for(cluster, name):
+    """SQLite cannot make that file, as on a full disk. Returns what stands in its way."""
     with cluster.connect() as lake:
-        lake.ingest(run.steps([0]))
+        lake.ingest(RUN.steps([0]))
     cluster.down()
-    logs = [cluster.data(name) / "v1/journal.sqlite-shm" for name in cluster.names(role="node")]
-    for path in logs:
+    paths = [cluster.data(node) / "v1" / name for node in cluster.names(role="node")]
+    for path in paths:
         path.unlink(missing_ok=True)
-        path.symlink_to("nowhere/file")  # SQLite cannot make it, as on a full disk.
+        path.symlink_to("nowhere/file")
     cluster.start(*cluster.names(), wait=False)
+    return paths
+
+
+def test_a_site_that_restarts_on_full_disks_serves_reads(make_cluster):
+    restart_without_room_for(cluster := make_cluster(), "journal.sqlite-shm")
+    RUN.check_readable(cluster.connect(), [0])
+
+
+def test_a_site_without_room_for_an_empty_file_asks_for_room_and_not_for_empty_nodes(make_cluster):
+    paths = restart_without_room_for(cluster := make_cluster(), "journal.sqlite-wal")
     advice = eventually(lambda: "make room" in (why := refusal(cluster)) and why, timeout=30)
     assert "empty folder" not in advice
-    for path in logs:
+    for path in paths:
         path.unlink()
-    run.check_readable(cluster.connect(), [0])
+    RUN.check_readable(cluster.connect(), [0])

@@ -81,7 +81,7 @@ def test_a_late_loop_accepts_a_crowd_of_connections_in_a_few_turns():
 
     async def scenario():
         with contextlib.ExitStack() as stack:
-            servers = await listen(Counting, "127.0.0.1", 0)
+            servers = await listen(Counting, "127.0.0.1", 0, 60)
             for server in servers:
                 stack.callback(server.close)
             for _ in range(100):  # The loop does not turn meanwhile.
