@@ -327,9 +327,13 @@ def is_whole_once_copied(lake, expver, earlier, later, declared=None, **chosen):
 
 
 def test_a_run_whose_forecasts_became_longer_stays_whole_when_it_is_copied(lake):
-    assert is_whole_once_copied(lake, "m090", range(0, 25, 6), range(0, 49, 6))
+    steps, early = (
+        (range(0, 25, 6), range(0, 49, 6)),
+        "date=20240101/to/20240105, step=0/to/24/by/6",
+    )
+    assert is_whole_once_copied(lake, "m090", *steps, early)
     later = {"date": "20240106/to/20240110", "step": "18/24/30/36"}
-    assert is_whole_once_copied(lake, "m094", range(0, 25, 6), range(0, 49, 6), **later)
+    assert is_whole_once_copied(lake, "m094", *steps, early, **later)
 
 
 def test_a_run_whose_forecasts_became_denser_stays_whole_when_some_steps_are_copied(lake):

@@ -176,6 +176,7 @@ def test_a_run_whose_output_grew_denser_has_no_gaps_at_the_target(lake):
     run = Simulation("c005")
     for days in range(0, 12, 2), range(12, 16):
         lake.ingest(run.steps(days))
+    lake.declare({"expver": "c005"}, "date=19900101/to/19900112, every=2d")
     whole = lake.download(everything(run))
     lake.copy({"expver": "c005"}, to="lynx")
     assert bytes_at(lake, run, "lynx") == lake.download(everything(run)) == whole

@@ -6,7 +6,7 @@ from cubelake import Incomplete
 from tests.lake import Simulation, eventually
 
 
-def test_all_lists_the_half_of_a_step_that_has_expired_but_not_one_that_was_withdrawn(
+def test_all_lists_the_half_of_a_step_that_has_expired_or_was_withdrawn(
     shared_cluster,
 ):
     lake = shared_cluster.connect("orca")
@@ -21,7 +21,8 @@ def test_all_lists_the_half_of_a_step_that_has_expired_but_not_one_that_was_with
         lake.download(expiring.request([0], param="all"))
     assert [(gap.reason, gap.key["param"]) for gap in refusal.value.missing] == [("expired", "167")]
     assert len(lake.download(expiring.request([0], param="all", site="lynx")).messages()) == 1
-    assert len(lake.download(withdrawn.request([0], param="all")).messages()) == 1
+    [gap] = lake.download(withdrawn.request([0], param="all"), partial=True).missing
+    assert (gap.reason, gap.key["param"]) == ("withdrawn", "167")
 
 
 def test_a_first_step_that_is_alone_at_its_site_makes_another_parameter_due(shared_cluster):
