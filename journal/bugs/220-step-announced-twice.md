@@ -1,6 +1,6 @@
 # A step is announced twice
 
-**Status:** partly fixed.
+**Status:** fixed.
 
 **Found by:** models testing simulations, and a recorded run under faults.
 
@@ -14,8 +14,8 @@ The merge also took a withdrawal that its site had not sent yet for one with no 
 
 A subscriber that caught up on a field which several sites had corrected in turn could also get it twice, since a catalog kept the times of only 32 commits. From format 4 on, a run at several sites [keeps them all](718-new-version-overtakes-a-withdrawal.md).
 
-One case stays open. It repeats a field, and skips none. A position says how much of each log was heard, and not which steps. Once the source's site has left, its copies look new. Each copy would have to record the number of its original's change.
+Once the source's site had left, its copies looked new. Since [telling by identity](../telling-by-identity.md), a copy names its original's change, which a position still has. A cursor's part at that site would be gone, so each site passes its parts to the run's other sites every two heartbeats.
 
 **Cost:** As for 219.
 
-**Tests:** `tests/gateway/test_events_against_a_model.py`, `tests/cluster/simulations/test_events.py` and `tests/gateway/test_merging.py`. The open case has a test that is expected to fail.
+**Tests:** `tests/gateway/test_events_against_a_model.py`, `tests/cluster/simulations/test_events.py` and `tests/gateway/test_merging.py`. `tests/cluster/simulations/test_hearing_of_a_move.py` removes a real site.

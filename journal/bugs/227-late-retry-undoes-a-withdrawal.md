@@ -1,6 +1,6 @@
 # 227. A late retry undoes a withdrawal
 
-**Status:** partly fixed.
+**Status:** fixed.
 
 **Found by** a model that reproduced the known issues.
 
@@ -14,8 +14,8 @@ The row's other leads:
 
 - `MOST_TOUCHES` is gone, with the fix of [219](219-change-never-announced.md). Each of 21 withdrawals of part of one step is told.
 - Changes past `STAMPS_KEPT` are not dropped. Their order can repeat a field ([220](220-step-announced-twice.md)), and a sequence that depends on it is refused ([222](222-resuming-repeats-and-skips.md)).
-- **Open:** a run that a rescue has lost whole leaves no trace, so it is numbered from 1 if it is written again. A position raises `Conflict`, but a bare sequence skips steps. Refusing every sequence at a site that was ever rescued was judged worse.
+- A run that a rescue has lost whole is numbered from 1 if it is written again, and a bare sequence skipped steps. The lake cannot tell such a run from a new one. So a sequence is now refused for a run that a rescued site has had, unless the rescue kept a log of it. Positions and cursors work.
 
 **Cost.** 16 bytes for each upload of a live step. An upload that goes back in time looks at that moment's streams once.
 
-**Tests.** `tests/simulations/test_lasting.py` and `tests/gateway/test_events_against_a_model.py`. The open case is expected to fail in `tests/cluster/failures/test_rescue.py`.
+**Tests.** `tests/simulations/test_lasting.py` and `tests/gateway/test_events_against_a_model.py`, and `tests/cluster/failures/test_rescue.py`.

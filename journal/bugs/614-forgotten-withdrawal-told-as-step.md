@@ -1,6 +1,6 @@
 # A forgotten stream's withdrawals are told as steps, or never
 
-**Status:** partly fixed.
+**Status:** fixed.
 
 **Found by:** a model testing the storage core.
 
@@ -10,8 +10,8 @@ The promise: a hidden step gives the event `withdrawn`, also to a late subscribe
 
 **Cause:** `read` in `catalog/simulations/changes.py` makes every change of a forgotten stream a `step` with no moment. A selector no longer finds the log, since its variables are forgotten too.
 
-**Fix:** A stream with hidden fields is not forgotten while its simulation has live steps at any site, or while a cursor in it has changes left to hear. A site cannot know of subscribers that keep their own positions. For them, a run that is gone everywhere is still forgotten with its withdrawals, and by name its changes then come as undated, expired steps. Calling those `withdrawn` was dropped: the key would name the whole run. Keeping every such stream for good would keep the variables of every run that was ever moved or restarted.
+**Fix:** A stream with hidden fields is not forgotten while its simulation has live steps at any site, or while a cursor in it has changes left to hear. A site cannot know of subscribers that keep their own positions. For them, a site keeps the number of a run's last forgotten withdrawal, in 16 bytes. An earlier position is refused with one to go on from, and a new subscriber starts after it. Calling undated changes `withdrawn` was dropped: the key would name the whole run. Keeping every such stream for good would keep the variables of every run that was ever moved or restarted.
 
 **Cost:** As for [610](610-forgotten-original-copy-announced-again.md). An abandoned cursor keeps such streams until it is deleted.
 
-**Tests:** `tests/cluster/simulations/test_forgotten_runs.py`, where the open case is expected to fail.
+**Tests:** `tests/cluster/simulations/test_forgotten_runs.py`.

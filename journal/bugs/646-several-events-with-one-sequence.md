@@ -12,6 +12,6 @@
 
 Numbering each event was dropped. How a change is split depends on which other fields are live, so the numbers would shift under a subscriber, and those that were given earlier would too.
 
-**Cost:** To resume by a sequence takes one more look at the sites. A cursor at a site in format 3 still moves only with a change's last event. The refusal goes by how the change is told now: once the fields that it had to spare have expired, it is one event, and its sequence is taken to mean all of it.
+**Cost:** To resume by a sequence takes one more look at the sites. A change is now split by the fields that the subscriber has, and not by those that are live, so an expiry no longer makes one event of several.
 
 **Tests:** `tests/cluster/simulations/test_events.py` and `test_cursors.py`.

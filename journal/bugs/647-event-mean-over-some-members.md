@@ -10,6 +10,6 @@
 
 **Fix:** The keys over which `reduce` goes take the selector's values, or `all`, and the request asks every site that has the run. So the result is what `extract` gives for the step, and is judged alike.
 
-**Cost:** Each member's event reads all the members that are there. With `number=all`, nothing says that further members of a run's first step are to come.
+**Cost:** Each member's event reads all the members that are there. With `number=all`, the result's `inferred` names `number`, unless the run has declared its members. It is then `partial` until all have come.
 
 **Tests:** `tests/cluster/simulations/test_event_results.py`.

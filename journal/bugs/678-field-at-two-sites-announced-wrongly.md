@@ -1,6 +1,6 @@
 # A field that was uploaded to two sites is announced wrongly
 
-**Status.** Partly fixed.
+**Status.** Fixed.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
@@ -16,19 +16,13 @@ python -m checks.histories --real --strict --calls 'ingest site=orca; ingest sit
 **Cause.** The second upload was logged as an original, which the merge takes for a new version. So
 a subscriber that had not passed it yet was first told of the other's withdrawal.
 
-**Fix.** From format 4 on, a commit marks each field whose very bytes another site goes on serving,
-and subscribers take those for copies. At first only whole steps were marked, in commits that hid
-nothing. An upload that could not ask the other site is known by its steps' checksums
-(`gateway/following/twins.py`). Going by times alone was dropped, since a wrong clock could then hide
-a correction.
+**Fix.** An upload of bytes that another site serves keeps that site's version. One that could not ask is
+compared field by field once the sites meet, and equal bytes are noted in the catalog for good. A
+subscriber that gets there first has the sites compare at once. See [telling by identity](../telling-by-identity.md).
 
-It stays open if that upload's step has other fields than the silent site's, or if either has expired,
-since a checksum is of a whole step and goes with it. Such fields are repeated, and not skipped. Marking them once the sites have compared
-their bytes was rejected: both sites compare, and an original that is marked would hide a correction.
+If the first site's field expires before the cut heals, nothing is left to compare, and the second comes
+as a field that was saved again.
 
-**Cost.** Ranges of steps in the catalog, for each set of variables. The digests were compared
-already. A look carries 8 bytes for each save of a step with unheard changes.
+**Cost.** One note for each pair of logs and set of variables. The digests were compared already.
 
-**Tests.** `tests/cluster/simulations/test_events.py` and `tests/simulations/test_late_subscribers.py`.
-The open case is in `checks/histories/known.py`, and `tests/simulations/test_model_histories.py`
-expects it to fail.
+**Tests.** `tests/cluster/simulations/test_hearing_of_a_move.py` and `tests/gateway/test_events_against_a_model.py`.

@@ -1,6 +1,6 @@
 # A run's sequences are used again after a rescue
 
-**Status.** Fixed. A run that was lost whole [stays open](227-late-retry-undoes-a-withdrawal.md).
+**Status.** Fixed. So is [a run that was lost whole](227-late-retry-undoes-a-withdrawal.md).
 
 **Found by.** A model testing the operator's tools.
 

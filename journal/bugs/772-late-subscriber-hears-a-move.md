@@ -1,6 +1,6 @@
 # A late subscriber hears a move as a withdrawal, once the copy has expired
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** a model testing the storage core.
 
@@ -9,6 +9,6 @@ The promise: each step is told once, and a copy or a move is not announced (B4, 
 
 **Cause.** A log holds a field only if it can still read it, or hides it later (`Log.holding`). A catalog does not keep when a step expired, so the merge cannot tell this from a copy that had expired before the withdrawal. There the withdrawal must be told. In doubt it tells it, and the subscriber ends with the right fields.
 
-**Fix.** None yet. A withdrawal would have to record that another site still served its fields, or a step its time of expiry.
+**Fix.** A move is now a copy and a `release`, which adds nothing to a log. See [telling by identity](../telling-by-identity.md). A move that was made by a withdrawal before format 5 is still heard as one once its copy has expired.
 
 **Tests.** `tests/cluster/simulations/test_hearing_of_a_move.py`.

@@ -11,10 +11,9 @@ backfill. The promise: a field is told once, and a copy is not announced.
 **Cause.** The event's position had passed only the first site's reinstatement. The second site's was
 no news only while the first could still read the field.
 
-**Fix.** It is also no news if the same call's reinstatement was heard in another log, and the field
-has one version. The orders' times show that. An earlier call does not count, since the subscriber
-may then have been told that the field had expired.
+**Fix.** At first the orders' times showed that two reinstatements were one. Now an order has one name at
+every site, and expiry plays no part. See [telling by identity](../telling-by-identity.md).
 
-**Cost.** None. If the other site no longer sends that time, the field still comes again.
+**Cost.** None.
 
 **Tests.** `tests/simulations/test_late_subscribers.py`.

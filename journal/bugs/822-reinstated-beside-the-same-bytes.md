@@ -1,6 +1,6 @@
 # A field that was reinstated beside another site's is withdrawn twice
 
-**Status.** Partly fixed. The merge by fields caused it: commit 69555ef5 gives one withdrawal.
+**Status.** Fixed. The merge by fields caused it: commit 69555ef5 gives one withdrawal.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 
@@ -13,13 +13,9 @@ withdrawn when the last site has hidden it.
 [version](718-new-version-overtakes-a-withdrawal.md). So all that happened to Lynx's came before it,
 even the restart, which was later.
 
-**Fix.** A reinstatement that is superseded next begins no version, since a restart hides the field at
-every site together.
-
-It stays open if Lynx's is withdrawn and Orca's stays. The subscriber then gets a withdrawal and the
-field again, and ends with the right fields. Nothing marks the two uploads as the same bytes, since
-the first was hidden when the second came. Their checksums could, as in `gateway/following/twins.py`.
+**Fix.** From format 5 on, saving a withdrawn field again supersedes it at every site, and a withdrawal is
+one order for the whole lake. So the two never stand side by side. See [telling by identity](../telling-by-identity.md).
 
 **Cost.** None.
 
-**Tests.** `tests/simulations/test_late_subscribers.py`. The open case is expected to fail there.
+**Tests.** `tests/simulations/test_late_subscribers.py`.

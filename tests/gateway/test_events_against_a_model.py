@@ -47,7 +47,7 @@ class Lake:
         names = "kestrel", "orca", "lynx"
         self.sites = [Holder(*own, VARIABLES) for own in zip(names, skews, strict=True)]
         self.shown, self.withdrawn, self.versions = ({s: {} for s in self.sites} for _ in range(3))
-        self.now, self.lapsed = 100, set()
+        self.now, self.lapsed, self.amended = 100, set(), set()
 
     def readable(self):
         return {field: v for own in self.shown.values() for field, v in own.items()}
@@ -91,6 +91,7 @@ class Lake:
         }
         fields, readable = {f for f in named_by(keys) if f[1] in days}, self.readable()
         self.said = act, site.name, days, keys
+        self.amended |= fields if act in ("withdrawn", "save unseen") else set()
         if act == "save":
             self.save(site, fields - readable.keys())
         elif act in ("copy", "save unseen"):
@@ -119,7 +120,7 @@ class Subscriber:
 
     def __init__(self, lake, selector):
         self.lake, self.position, self.mirror = lake, Position().text(), {}
-        self.heard = {field: [] for field in FIELDS}
+        self.heard, self.reached = {field: [] for field in FIELDS}, {}
         self.fields, self.followed = named_by(selector or {}), Followed(NAME)
         if selector is not None:
             self.followed = Followed(request=parse_request({"expver": NAME} | selector))
@@ -137,6 +138,13 @@ class Subscriber:
         assert is_done or position.text() != self.position
         self.position = position.text()
         return None if is_done else events
+
+    def check_order(self, fields):
+        """Fields that were saved once, and never hidden, come in the order of their site's log."""
+        for field in (fields & self.lake.readable().keys()) - self.lake.amended:
+            origin, number = self.lake.versions[self.lake.holder_of(field)][field]
+            assert number >= self.reached.get(origin, 0)
+            self.reached[origin] = number
 
     def catch_up(self, dice):
         """Returns how often each field was told, and how often it was withdrawn."""
@@ -156,6 +164,7 @@ class Subscriber:
                 (site,) = (one for one in self.lake.sites if one.name == event.site)
                 assert event.expired or fields & self.lake.shown[site].keys()
                 told.update(fields)
+                self.check_order(fields)
                 readable = {} if event.expired else self.lake.readable()
                 self.mirror |= {field: readable.get(field) for field in fields}
         readable = {f: v for f, v in self.lake.readable().items() if f in self.fields}

@@ -20,7 +20,8 @@ _MARS_KEYS = NUMERIC_KEYS | {
     *("resolution", "levtype", "param", "domain", "origin", "hdate", "ensemble", *SOFT_KEYS),
 }
 _OTHER_KEYS = {*TIME_AXES, *KEY_ALIASES}
-_OTHER_KEYS |= {"valid", "match", "join", "feature", "area", "site", "source", "reduce", "format"}
+_OTHER_KEYS |= {"valid", "match", "only"}
+_OTHER_KEYS |= {"join", "feature", "area", "site", "source", "reduce", "format"}
 _OTHER_KEYS |= {"as_of", "grid", "interpolation"}
 INFERRED = (
     "What `all` and ranges without `by` stand for comes from each run's schedule, which"
