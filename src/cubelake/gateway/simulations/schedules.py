@@ -119,6 +119,8 @@ def _keys_of(steps: StepQuery) -> dict[str, KeyValues]:
         return {}
     if request.valid or not all(axis.every for axis in request.axes.values()):
         raise BadRequest("give the dates in the schedule, as date=A/to/B, and not in the selector")
+    if request.only:
+        raise BadRequest("a schedule takes no `only`: declare each of its alternatives by itself")
     if request.sites:
         raise BadRequest("a simulation has the same schedule at every site: leave out `site`")
     return {k: v for k, v in request.keys.items() if not v.every}
