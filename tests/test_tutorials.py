@@ -4,7 +4,7 @@ import os
 import re
 import subprocess
 import sys
-from datetime import datetime
+from datetime import datetime, timedelta
 from pathlib import Path
 
 import pandas
@@ -56,11 +56,17 @@ def test_the_analyst(follow, tmp_path):
 
 def test_the_modeller(follow, tmp_path):
     printed = follow("tutorial-modeller.md")
-    assert "belongs to attempt 2" in printed and "Reinstated 6 fields in 3 steps" in printed
+    assert "belongs to attempt 2" in printed and "Reinstated 9 fields in 3 steps" in printed
     seeds = [1, 1, 1, 1, 3, 1, 1, 2, 2, 2]
     assert (tmp_path / "january.grib2").read_bytes() == b"".join(
         climate_field("icon", "2t", datetime(2030, 1, day), seed=seed, keys={"expver": "0002"})
         for day, seed in enumerate(seeds, 1)
+    )
+    assert (tmp_path / "moved.grib2").read_bytes() == b"".join(
+        climate_field(
+            "icon", "2t", datetime(2030, 1, 1) + timedelta(day), seed=seed, keys={"expver": "0003"}
+        )
+        for day, seed in enumerate([3] * 31 + [1] * 8 + [2] * 4)
     )
 
 

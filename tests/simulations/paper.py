@@ -105,16 +105,20 @@ class Site:
         self.apply(records.Close([volume]))
         return terms.attempt or 0
 
-    def restart(self, day, now, attempt, members=(0, 1), owner=""):
-        """From that day on. Before format 5, `supersede` made such a claim."""
+    def restart(self, day, now, attempt, members=(0, 1), owner="", onwards=True):
+        """From that day on, or only for that day. Before format 5, an upload made such a claim."""
         variables, run = [*map(self.view.variable, members)], RunName(NAME, owner)
         numbers = sorted({one.key["number"] for one in variables if "number" in one.key})
-        selector = {"expver": NAME, "date": f"{date(day)}/to/..", "number": numbers or "all"}
+        selector = {
+            "expver": NAME,
+            "date": date(day) + "/to/.." * onwards,
+            "number": numbers or "all",
+        }
         facts = facts_for(self.view.record(run), read_selector(selector), attempt, None)
         if self.view.format < 5:
             claims = claims_in(facts.claims).copy()
             claims["scope"], claims["first"] = 0, day * DAY
-            claims["last"] = complex(*attempts.end_of(None))
+            claims["last"] = complex(*attempts.end_of(None)) if onwards else day * DAY
             facts = RunRecord(run, claims=claims.tobytes())
         self.apply(records.AddFacts(facts, self.name, now + self.skew, urgent=True))
 

@@ -19,9 +19,8 @@ HISTORY, EARLY, START, BATCH = 10_000, 100, 20_000, 50
 
 
 def restart(site, number):
-    """Each goes back by a step, in turn with `supersede` and with a number."""
-    terms = {"restart": True} if number % 2 else {"attempt": 2 * number}
-    site.save(START + (number - 1) // 2, number, **terms)
+    """Each goes back by a step, in turn with `restart` and with only a number."""
+    site.save(START + (number - 1) // 2, number, restart=number % 2, attempt=2 * number)
 
 
 def restart_in_place(site, number):

@@ -46,10 +46,12 @@ def random_history(site, seed):
         elif own := [n for n in own if act != "s" or not site.holds(day, n)]:
             top += act == "a"
             restart = act == "a" and dice.random() < 0.5
-            site.save(day, now, members=own, attempt=top, restart=restart, replace=act == "c")
             days = [d for d in DAYS if d == day or (restart and d > day)]
             taken = {(KEYS[n][0], d) for n in own for d in days if owners[KEYS[n][0], d] < top}
             owners.update(dict.fromkeys(taken, top))
+            if taken and not restart and (len(own) < 2 * len(members) or site.view.format < 5):
+                site.restart(day, now, top, own, onwards=False)
+            site.save(day, now, members=own, attempt=top, restart=restart, replace=act == "c")
             for fields in shown, withdrawn:
                 for n, d in list(fields):
                     if (KEYS[n][0], d) in taken or (n in own and d == day):

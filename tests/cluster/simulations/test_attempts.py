@@ -29,7 +29,8 @@ def test_a_higher_attempt_replaces_the_steps_that_it_writes_and_no_others(lake, 
     lake.ingest(first.steps(range(6)), attempt=1)
     receipt = lake.ingest(second.steps([1, 3]), site, attempt=2)
     assert (receipt.attempt, hidden(receipt)) == (2, [("orca", 2, 4, date(1))])
-    assert refusal(lake, first.request([1])) == {("superseded", f"replaced by attempt 2 at {site}")}
+    told = {event.reason for event in lake.subscribe({"expver": expver}, timeout=0)}
+    assert told == {None, f"replaced by attempt 2 at {site}"}
     assert not lake.ingest(second.steps([1, 3]), site, attempt=2).hidden
     with pytest.raises(cubelake.Conflict, match="belongs to attempt 2"):
         lake.ingest(first.steps([3]), attempt=1)

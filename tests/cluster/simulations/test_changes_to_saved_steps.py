@@ -17,7 +17,7 @@ def test_parts_that_add_variables_appear_together_though_one_repeats_a_field(lak
     run = Simulation("s001")
     lake.ingest(run.field(0), attempt=1)
     parts = [run.steps([0], ["2t", "msl"]), run.field(0, "10u")]
-    receipts = [lake.ingest(own, part=at, of=2, attempt=1) for at, own in enumerate(parts)]
+    receipts = [lake.ingest(own, part=at, of=2, attempt=2) for at, own in enumerate(parts)]
     assert [one.steps[0].status for one in receipts] == ["pending", "saved"]
     run.check_readable(lake, [0], ["2t", "msl", "10u"])
 
@@ -32,7 +32,7 @@ def test_a_job_that_is_run_again_may_add_a_variable_in_only_one_part(lake, expve
     parts[2].append("10v")
     for at in order:
         assert not list(lake.keys(run.request(range(2), ["10v"]), partial=True))
-        lake.ingest(run.steps(range(2), parts[at]), part=at, of=3, attempt=1)
+        lake.ingest(run.steps(range(2), parts[at]), part=at, of=3, attempt=2)
     run.check_readable(lake, range(2), ["2t", "msl", "10u", "10v"])
 
 
@@ -48,12 +48,11 @@ def test_parts_that_were_repeated_do_not_stand_for_a_step_that_is_since_withdraw
     assert send_parts() == ["pending", "saved"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repeat may be of an earlier job")
 def test_a_part_with_only_new_variables_is_completed_by_one_with_none(lake):
     run = Simulation("s014")
     lake.ingest(run.field(0), attempt=1)
-    lake.ingest(run.field(0), part=0, of=2, attempt=1)
-    assert lake.ingest(run.field(0, "msl"), part=1, of=2, attempt=1).steps[0].status == "saved"
+    lake.ingest(run.field(0), part=0, of=2, attempt=2)
+    assert lake.ingest(run.field(0, "msl"), part=1, of=2, attempt=2).steps[0].status == "saved"
 
 
 def test_freeing_as_of_a_dry_run_spares_the_copy_of_a_later_correction(lake):
@@ -79,6 +78,7 @@ def test_a_late_subscriber_hears_once_of_a_step_that_was_corrected_at_its_copy(l
 def test_a_snapshot_still_lacks_a_superseded_field_once_its_variable_has_gone_on(lake):
     run = Simulation("s004")
     lake.ingest([run.steps(range(12), ["2t"]), run.field(0, "msl")])
+    lake.restart({"expver": "s004", "date": 19900101}, attempt=1)
     lake.ingest(Simulation("s004", seed=1).field(0), attempt=1)
     lake.ingest(run.field(9, "msl"))
     request = run.request([0], param="all")

@@ -81,7 +81,7 @@ def test_steps_are_withdrawn_before_those_that_replace_them(shared_cluster):
     again.rerun(lake, [1, 2], 1, "lynx")
     events += [next(live) for _ in range(5)]
     lake.withdraw({"expver": "f002", "date": "19900103"}, "wrong forcing")
-    lake.ingest(run.steps([2]), site="kestrel")
+    lake.ingest(run.steps([2]), site="kestrel", attempt=1)
     events += [next(live) for _ in range(2)]
     expected = steps(range(4)) + steps([1, 2, 3], "withdrawn") + steps([1, 2])
     expected += [("withdrawn", 2), ("step", 2)]

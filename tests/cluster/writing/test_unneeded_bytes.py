@@ -47,12 +47,14 @@ def test_the_refused_parts_of_a_replaced_job_take_no_room(cluster):
     assert falls_below(cluster, before + len(run.field(0)))
 
 
-def test_identical_reruns_in_parts_take_no_room(cluster):
+def test_identical_reruns_in_parts_are_not_kept_aside(cluster):
     lake, run, before = cluster.connect(), Simulation("u009", nside=128), 0
     for attempt in range(1 + TRIES):
         for part, param in enumerate(["2t", "msl"]):
             lake.ingest(run.field(0, param), attempt=attempt, part=part, of=2)
         before = before or used(cluster)
+    cluster.stop(GATEWAY)  # This closes their volumes.
+    cluster.start(GATEWAY)
     eventually(lambda: used(cluster) < before + len(run.field(0)))
     run.check_readable(lake, [0])
 

@@ -31,7 +31,7 @@ from cubelake.transport.server import Handlers
 class FoundRun(NamedTuple):
     run: RunName
     keys: dict[str, str]  # that give its name. Empty if only a silent site knows them.
-    is_forecast: bool = False  # an operational one, each of whose starts is a run
+    forecasts: tuple[int, ...] = ()  # the first and last base times, if each is a run of its own
 
 
 class FindRestartable(Call[list[FoundRun]]):
@@ -64,7 +64,8 @@ class Restarter:
         check_attempt(order.attempt)
         request, here = restart_ranges.read_selector(order.selector), self._nodes.site
         await self._catalog.require_format(5, "`restart`")
-        runs, holders, silent = await self._find(request, caller.sees if caller else None)
+        found, holders, silent = await self._find(request, caller.sees if caller else None)
+        runs = sorted({one.run for one in found})
         in_doubt = [RunName(run.name) for run in runs if doubt.is_stand_in(run.project)]
         await require_owner(self._spreader, runs + in_doubt, caller)
         facts = [
@@ -72,7 +73,7 @@ class Restarter:
                 self._catalog.view.record(run), request, order.attempt, forecast
             )
             for run in runs
-            for forecast in _forecasts_named(request, run)
+            for forecast in _forecasts_meant(request, run, found)
         ]
         hidden = await self._preview(facts, holders, request, order.attempt)
         silent |= holders - hidden.keys()
@@ -91,7 +92,7 @@ class Restarter:
 
     async def _find(
         self, request: Request, projects: Projects
-    ) -> tuple[list[RunName], set[str], set[str]]:
+    ) -> tuple[list[FoundRun], set[str], set[str]]:
         """Returns the runs that are meant, the sites that have any, and the silent sites."""
         call, others = (
             FindRestartable(restart_ranges.run_keys(request), projects),
@@ -101,15 +102,14 @@ class Restarter:
         view, silent = self._catalog.view, set(others) - answers.keys()
         if older := sorted(site for site in silent if view.format_of(site) < 5):
             raise Unavailable(f"nothing was restarted, since {older[0]} must be upgraded first")
-        found = {one.run: one for own in answers.values() for one in own}
-        for run in _recorded_at(view, silent, call):
-            found.setdefault(run, FoundRun(run, {}))
+        found = [one for own in answers.values() for one in own]
+        found += [FoundRun(run, {}) for run in _recorded_at(view, silent, call)]
         if not found and silent:
             raise Unavailable(f"no such run is known, and {min(silent)} cannot be asked for it")
         if not found:
             raise NotFound("the lake has no such run, so there is nothing to restart")
-        _check_meant(request, list(found.values()))
-        return sorted(found), {site for site, own in answers.items() if own}, silent
+        _check_meant(request, found)
+        return found, {site for site, own in answers.items() if own}, silent
 
     async def _preview(
         self, facts: list[RunRecord], holders: set[str], request: Request, attempt: int
@@ -140,13 +140,18 @@ class Restarter:
     async def _find_here(self, call: FindRestartable, body: memoryview) -> list[FoundRun]:
         await self._catalog.require_format(5, "`restart`")
         view, names = (await self._catalog.current()).narrowed(call.projects), call.request.streams
-        found = {}
+        found = dict[str, FoundRun]()
         for _, known, own in view.match(call.request):
             name = streams.simulation_name(variable := known.variable)
-            if names is None or not own.sources.isdisjoint(names) or _is_named(name, names):
-                run = RunName(name, view.project_by_keys(name) or "")
-                is_forecast = streams.is_operational_forecast(variable)
-                found[name] = FoundRun(run, streams.simulation_keys(variable), is_forecast)
+            is_named = names is None or not own.sources.isdisjoint(names) or _is_named(name, names)
+            if is_named and name not in found:
+                run, bases = RunName(name, view.project_by_keys(name) or ""), list[int]()
+                if streams.is_operational_forecast(variable):
+                    held = view.streams_by_default_name(name)
+                    bases = sorted(base for one in held for base, _ in (one.begins, one.ends))
+                found[name] = FoundRun(
+                    run, streams.simulation_keys(variable), (*bases[:1], *bases[-1:])
+                )
         return list(found.values())
 
     async def _preview_here(
@@ -179,10 +184,19 @@ def _is_named(default_name: str, names: list[str]) -> bool:
     return any(one == default_name or streams.base_in_name(one, default_name) for one in names)
 
 
-def _forecasts_named(request: Request, run: RunName) -> list[int | None]:
-    """The name of one operational forecast stands for its base time."""
-    bases = [streams.base_in_name(name, run.name) for name in request.streams or ()]
-    return [base for base in bases if base is not None] or [None]
+def _forecasts_meant(request: Request, run: RunName, found: list[FoundRun]) -> list[int | None]:
+    """Each operational forecast is a run. Its name gives its base time, unless only one is stored.
+
+    None stands for whatever the selector's dates allow.
+    """
+    bases = (streams.base_in_name(name, run.name) for name in request.streams or ())
+    named = {base for base in bases if base is not None}
+    stored = {base for one in found if one.run == run for base in one.forecasts}
+    if not named and (request.valid or request.axes.keys() - {"step"}):
+        return [None]
+    if request.axes.keys() & {"date", "time"} or (not named and len(stored) > 1):
+        raise BadRequest("each operational forecast is a run: give either its `date` or its name")
+    return [*sorted(named or stored)] or [None]
 
 
 def _check_meant(request: Request, found: list[FoundRun]) -> None:
@@ -193,9 +207,3 @@ def _check_meant(request: Request, found: list[FoundRun]) -> None:
             f"the selector may fit {len(names)} runs, and a site that has some is silent. Restart"
             f" each by its `source`: {', '.join(names[:10])}"
         )
-    for one in found:
-        is_named = _forecasts_named(request, one.run) != [None]
-        if one.is_forecast and is_named == ("date" in request.axes):
-            raise BadRequest(
-                "each operational forecast is a run: give either its `date` or its name"
-            )
