@@ -34,12 +34,13 @@ _Rereading._record = held
 
 def is_done(lake):
     catalog = lake.status()["catalog"]
-    return catalog["format"] == 4 and not catalog["streams_to_reread"]
+    return catalog["format"] == 5 and not catalog["streams_to_reread"]
 
 
 def check(lake):
     for case, messages in cases().items():
-        headers = [grib.describe(message, overrides(case)) for message in messages]
+        given = overrides(case) | ({"endoffset": "stated"} if case == "ends" else {})
+        headers = [grib.describe(message, given) for message in messages]
         keys = [header.variable.key_at(header.base, header.lead) for header in headers]
         assert sorted(map(canonical, lake.keys({"case": case}))) == sorted(map(canonical, keys))
         assert [bytes(lake.download(key)) for key in keys] == messages
@@ -48,7 +49,7 @@ def check(lake):
         got = {canonical(field.key): field.values.tobytes() for field in result.fields()}
         assert [got[canonical(key)] for key in keys] == [grib.decode(m).tobytes() for m in messages]
         assert all(each.variable in [h.variable for h in headers] for each in result.series())
-        receipt = lake.ingest(messages, stream=case, set=overrides(case))
+        receipt = lake.ingest(messages, stream=case, set=given)
         assert {step.status for step in receipt.steps} == {"replayed"}
 
 
