@@ -165,7 +165,7 @@ def test_an_outsider_cannot_give_the_first_file_for_a_projects_fields(writers, t
 
 
 @pytest.mark.parametrize(
-    ("number", "shift", "by_admin"), [(8, 1, False), (9, 0, False), (10, 0, True)]
+    ("number", "shift", "by_admin"), [(8, 1, True), (9, 0, False), (10, 0, True)]
 )
 def test_an_outsiders_earlier_file_places_no_projects_fields_until_it_is_sent_again(
     writers, tmp_path, number, shift, by_admin
@@ -178,8 +178,22 @@ def test_an_outsiders_earlier_file_places_no_projects_fields_until_it_is_sent_ag
     assert cells_of(outsider, theirs)
     with pytest.raises(cubelake.BadRequest, match="outside the project gridded"):
         cells_of(member, ours)
+    if shift:  # It would move the outsider's cells.
+        with pytest.raises(cubelake.Forbidden, match="belongs to grid-outsider"):
+            member.add_grid(csv_file(tmp_path), field(number), replace=True)
     (admin if by_admin else member).add_grid(csv_file(tmp_path), field(number), replace=True)
     assert cells_of(member, ours) == cells_of(outsider, theirs) == INSIDE.tolist()
+
+
+def test_only_its_owner_moves_an_open_runs_cells(writers, tmp_path):
+    _, owner, outsider = writers
+    keys = {"case": "first", "expver": "ow21"}
+    owner.ingest(field(21), set=keys, grid=csv_file(tmp_path), project="-")
+    with pytest.raises(cubelake.Forbidden, match="belongs to grid-member"):
+        outsider.add_grid(csv_file(tmp_path, 1), field(21), replace=True)
+    assert cells_of(owner, "first") == INSIDE.tolist()
+    owner.add_grid(csv_file(tmp_path, 1), field(21), replace=True)
+    assert cells_of(owner, "first") != INSIDE.tolist()
 
 
 def test_an_outsider_cannot_move_a_projects_cells(writers, tmp_path):

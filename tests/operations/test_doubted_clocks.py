@@ -102,7 +102,6 @@ def test_the_folder_s_token_is_revoked_whatever_the_operator_s_clock(
     assert answer is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks made after the revocation")
 def test_a_token_of_a_fast_clock_that_no_gateway_has_seen_is_revoked(make_cluster):
     cluster, dated = make_cluster(gateways=1), time.time() + 20
     token = tokens.issue(cluster.config.secret(), "operator", "admin", lifetime=DAY, now=dated)

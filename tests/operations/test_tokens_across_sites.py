@@ -49,6 +49,15 @@ def test_a_new_token_works_at_a_site_that_has_not_heard_of_it(after_a_jump, ask)
     assert ask(after_a_jump, ORCA, "GET", "/v1/sites", token=token).status == 200
 
 
+def test_a_new_token_works_at_a_site_that_has_missed_a_revocation_too(after_a_jump, ask):
+    lake = after_a_jump.connect("kestrel")
+    eventually(lambda: not lake.revoke(subject="ana")["unreached"])
+    after_a_jump.links.cut(*SITES)
+    lake.revoke(subject="ana")
+    token = lake.issue_token("ana", "read")["token"]
+    assert ask(after_a_jump, ORCA, "GET", "/v1/sites", token=token).status == 200
+
+
 def test_a_token_of_a_removed_site_is_listed_while_it_works(make_cluster, ask):
     cluster = make_cluster(sites=SITES, nodes=1)
     before, after = cluster.config, cluster.config

@@ -477,15 +477,20 @@ class View(StorageView):
         return self._tables.grid_files.get(grid_file_version)
 
     def projects_placed_by(self, source: str) -> set[str]:
-        """If that is a grid file, saved or not: the projects that have live fields on its grid."""
+        return {run.project for run in self.runs_placed_by(source)}
+
+    def runs_placed_by(self, source: str) -> set[RunName]:
+        """If that is a grid file, saved or not: the runs that have live fields on its grid."""
         name = source.removeprefix(GRID_STREAM_PREFIX)
         grid = self._tables.grids.get(name) if name != source else None
         if not (grid and needs_coordinates(grid)):
             return set()
         knowns = enumerate(self._tables.variables)
         on_it = [number for number, one in knowns if one.variable.key.get("gridspec") == name]
-        sources = (one.source for one in self.streams_holding(on_it) if one.live_fields)
-        return {self._tables.simulations[source].project for source in sources}
+        names = {simulation_name(self.variable(number)) for number in on_it}
+        live = (one for one in self.streams_holding(on_it) if one.live_fields)
+        held = names.intersection(name for stream in live for name in stream.default_names)
+        return {RunName(name, self.project_by_keys(name) or "") for name in held}
 
     def use_of(self, project: str) -> int:
         return projects.use(self._state, project)

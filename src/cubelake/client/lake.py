@@ -111,6 +111,10 @@ class Lake:
         """Close idle connections."""
         self._gateways.close()
 
+    def read_only(self) -> "Lake":
+        """The same lake, with a token that can only read and lasts at most a day."""
+        return Lake(self._gateways.for_reading(), self._memory_limit)
+
     def with_token(self, token: str) -> "Lake":
         """The same lake as another identity and job, sharing this one's connections."""
         return Lake(self._gateways.with_token(checked_token(token)), self._memory_limit)
@@ -531,9 +535,15 @@ class Lake:
             order["projects"] = [projects] if isinstance(projects, str) else list(projects)
         return self.call("POST", "/v1/admin/tokens", order, self.site)
 
-    def revoke(self, id: str | None = None, subject: str | None = None) -> dict[str, Any]:
-        """Refuse one token, or a subject: its tokens so far, and its sign-ins until `readmit`."""
-        order = {name: value for name, value in (("id", id), ("subject", subject)) if value}
+    def revoke(
+        self, id: str | None = None, subject: str | None = None, *, keep_issued: bool = False
+    ) -> dict[str, Any]:
+        """Refuse one token, or a subject: its tokens so far, and its sign-ins until `readmit`.
+
+        The tokens that were issued with those end too, unless you `keep_issued`.
+        """
+        given = {"id": id, "subject": subject, "keep_issued": keep_issued}
+        order = {name: value for name, value in given.items() if value}
         return self.call("POST", "/v1/admin/revocations", order, self.site)
 
     def readmit(self, subject: str) -> dict[str, Any]:

@@ -223,7 +223,6 @@ class Gateway:
         repeat(self._reload_if_behind, beat)
         repeat(lambda: record_edition(catalog, gateways), beat)
         repeat(self.access.spread_revocations, 2 * beat)
-        repeat(self.access.record_postdated, 2 * beat)
         repeat(self.token_lister.spread, SPREAD_EVERY)
 
     async def stop(self) -> None:

@@ -6,7 +6,7 @@ import re
 import secrets
 import time
 from collections.abc import Sequence
-from typing import Literal, get_args
+from typing import Literal, NamedTuple, get_args
 
 import jwt
 import msgspec
@@ -21,10 +21,22 @@ OWN_PREFIX = "eyJhbGciOiJIUzI1NiIsInR5cCI6IkpXVCJ9."  # the encoded header that 
 LONGEST_SUBJECT = 200
 DRAWN_DIGITS = 16  # of a token's id. The rest show which secret signed it.
 KNOWN_TOKENS = 10_000  # whose signatures a gateway remembers having checked
+MOST_ISSUERS = 20  # in the chain of admins behind a token
+READING_LIFETIME = 86400.0
+FOLDER_TOKEN_ID = "token.id"  # a file beside the secret, which names the operator's admin token
 MOST_PROJECTS = 50  # of a token, which has to fit in a header
 NO_PROJECT = "-"  # as an upload's project, it says that open data is meant
 Projects = tuple[str, ...] | None  # whose simulations a caller may see. None for all
 _PROJECT = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
+
+
+class Issuer(NamedTuple):
+    """The admin's token or sign-in with which another token was issued."""
+
+    subject: str
+    site: str | None
+    id: str
+    after: float  # the last of that admin's revocations which had come before
 
 
 class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -35,11 +47,23 @@ class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
     site: str | None  # the one site that the bearer may change; None for no limit
     id: str = msgspec.field(name="jti")
     expires: float = msgspec.field(name="exp")
-    issued: float = msgspec.field(name="iat", default=0.0)
+    issued: float = msgspec.field(name="iat", default=0.0)  # its place among revocations
     projects: tuple[str, ...] = ()
     signed_in: bool = False  # The token is the OIDC provider's, and not the lake's own.
     # Of such a bearer, who may only read one project and yet write to another.
     project_roles: tuple[tuple[str, Role], ...] = ()
+    issuers: tuple[Issuer, ...] = ()  # the admin who issued it, that one's issuer, and so on
+    sees_all: bool = False  # whether it reads for an admin of every site
+
+    def for_reading(self, now: float) -> "Identity":
+        """Sees the same, for a while, and ends with this one, whose id it has."""
+        return msgspec.structs.replace(
+            self,
+            role="read",
+            expires=min(self.expires, now + READING_LIFETIME),
+            project_roles=(),
+            sees_all=self.sees is None,
+        )
 
     def acting_as(self, role: Role) -> "Identity":
         """With only those projects in which the bearer has that role."""
@@ -52,7 +76,8 @@ class Identity(msgspec.Struct, frozen=True, omit_defaults=True):
     @property
     def sees(self) -> Projects:
         """An admin of every site could issue itself any token."""
-        return None if self.role == "admin" and self.site is None else self.projects
+        sees_all = self.sees_all or (self.role == "admin" and self.site is None)
+        return None if sees_all else self.projects
 
 
 def is_member(projects: Projects, project: str) -> bool:
@@ -86,12 +111,13 @@ def issue(
     site: str | None = None,
     lifetime: float,
     now: float | None = None,
-    issued: float | None = None,
+    issued: float = 0.0,
     projects: Sequence[str] = (),
+    issuers: tuple[Issuer, ...] = (),
 ) -> str:
     """A token that every site accepts for `lifetime` seconds.
 
-    `issued` places it among its subject's revocations, and is `now` by default.
+    `issued` places it among its subject's revocations, and by default before them all.
     """
     if role not in ROLES:
         raise BadRequest(f"unknown role {role!r}: choose from {', '.join(ROLES)}")
@@ -103,9 +129,17 @@ def issue(
         raise BadRequest("a token's lifetime must be positive and finite")
     if len(own := (*sorted(set(map(check_project, projects))),)) > MOST_PROJECTS:
         raise BadRequest(f"a token has at most {MOST_PROJECTS} projects")
+    if len(issuers) > MOST_ISSUERS:
+        raise BadRequest(
+            f"this admin's token is the last of {MOST_ISSUERS} that each issued the next. Get one"
+            " from the operator, or sign in"
+        )
     now = time.time() if now is None else now
-    issued = now if issued is None else issued
     identity = Identity(subject, role, site, _new_id(secret), now + lifetime, issued, own)
+    return sign(secret, msgspec.structs.replace(identity, issuers=issuers))
+
+
+def sign(secret: bytes, identity: Identity) -> str:
     return jwt.encode(msgspec.to_builtins(identity), _signing_key(secret), ALGORITHM)
 
 

@@ -36,6 +36,11 @@ class RunName(NamedTuple):
 ANY_PROJECT = RunName("", "?")  # Its record says that the lake has projects.
 
 
+def of_unknown_project(name: str) -> RunName:
+    """A rescue reserves this for the keys that it finds, so that no site takes them to be open."""
+    return RunName(name, ANY_PROJECT.project)
+
+
 class FieldSelection(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """Fields of one stream, by their site's own numbers."""
 

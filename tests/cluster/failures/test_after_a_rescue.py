@@ -72,6 +72,32 @@ def test_a_private_run_that_a_rescue_finds_stays_private(rescued):
     assert not outsider(lake).download(PRIVATE.request([0]), partial=True)
 
 
+def test_found_files_are_not_opened_by_another_site(make_cluster, run_cli, tmp_path):
+    cluster = make_cluster(sites=["kestrel", "orca"], settings={"sealing": False})
+    lake, orca = cluster.connect("kestrel"), cluster.connect("orca")
+    eventually(lambda: lake.ingest(RUN.steps([0]), project="p1"))
+    cluster.links.cut("kestrel", "orca")
+    index = settled_index(lake)
+    lake.ingest(PRIVATE.steps([0]), project="p1")
+    lose_entries(cluster, index)
+    run_cli("rescue", cluster.config_path, GATEWAY, "--accept-loss", found := tmp_path / "found")
+    orca, files = cluster.up().connect("orca"), list(found.iterdir())
+    cluster.links.heal("kestrel", "orca")
+    writer = orca.with_token(orca.issue_token("bo", "write", "orca")["token"])
+
+    def refusal():
+        try:
+            writer.ingest(files, dry_run=True)
+        except cubelake.BadRequest as error:
+            return str(error)
+
+    assert "rescue has lost" in eventually(refusal)
+    with pytest.raises(cubelake.BadRequest, match="rescue has lost"):
+        orca.ingest(files)
+    orca.ingest(files, project="p1")
+    assert not outsider(orca).download(PRIVATE.request([0]), partial=True)
+
+
 def test_an_admin_or_a_member_begins_an_open_run_after_a_rescue(rescued):
     lake, _, _ = rescued
     token = lake.issue_token("cy", "write", "kestrel", projects=["p1"])["token"]

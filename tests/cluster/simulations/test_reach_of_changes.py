@@ -5,11 +5,10 @@ import contextlib
 import pytest
 
 import cubelake
+from cubelake.gateway.simulations.access import is_owner, owners_of
+from cubelake.security.tokens import Identity
+from cubelake.simulations.record import RunName, RunRecord, merge
 from tests.lake import Simulation, eventually
-
-
-def known_to_fail(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @pytest.fixture(scope="module")
@@ -20,28 +19,60 @@ def lake(make_module_cluster):
     return lake
 
 
-@known_to_fail("a restart acts at every site, whichever the token may write")
+def writer_of(lake, subject, site):
+    return lake.with_token(lake.issue_token(subject, "write", site)["token"])
+
+
 def test_a_restart_hides_nothing_at_a_site_that_its_token_may_not_write(lake):
-    run = Simulation("r001")
-    lake.ingest(run.steps([0, 1]), "lynx")
-    writer = lake.with_token(lake.issue_token("model", "write", "orca")["token"])
-    with contextlib.suppress(cubelake.Forbidden):
-        writer.ingest(Simulation("r001", seed=1).steps([0]), "orca", supersede=True)
-    assert not lake.download(run.request([1]), partial=True).partial
+    run, other = Simulation("r001"), Simulation("r001", seed=1)
+    writer_of(lake, "model", "lynx").ingest(run.steps([0, 1]), "lynx")
+    stranger = writer_of(lake, "stranger", "orca")
+    stranger.ingest(run.steps([2]), "orca")
+    for hide in (
+        lambda: other.restart(stranger, 0, 2, "orca"),
+        lambda: stranger.ingest(other.steps([0]), "orca", attempt=2),
+        lambda: stranger.ingest(other.steps([1]), "orca", replace=True),
+    ):
+        with pytest.raises(cubelake.Forbidden, match="belongs to model"):
+            hide()
+    run.check_readable(lake, range(3))
 
 
 def test_a_job_moves_and_corrects_its_copies_with_a_token_for_one_site(lake):
     old, new, fixed = (Simulation("r003", seed=seed) for seed in range(3))
-    orca, lynx = (
-        lake.with_token(lake.issue_token(f"model-at-{site}", "write", site)["token"])
-        for site in ("orca", "lynx")
-    )
+    orca, lynx = (writer_of(lake, "model", site) for site in ("orca", "lynx"))
     lynx.ingest(old.steps([0, 1]), "lynx")
-    orca.ingest(new.steps([0]), "orca", supersede=True)
+    new.rerun(orca, [0], 1, "orca")
     assert not lake.download(old.request([1]), partial=True)
     lynx.copy({"expver": old.expver}, "lynx")
     orca.ingest(fixed.steps([0]), "orca", replace=True)
     fixed.check_readable(lake, [0])
+
+
+def test_behind_a_cut_the_owner_restarts_a_run_and_a_stranger_does_not(make_cluster):
+    cluster = make_cluster(sites=["orca", "lynx"], nodes=1, copies=1)
+    orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
+    eventually(lambda: all(link["up"] for link in lynx.status()["links"]))
+    run, new = Simulation("r004"), Simulation("r004", seed=1)
+    stranger, moved = (writer_of(orca, subject, "orca") for subject in ("stranger", "model"))
+    writer_of(lynx, "model", "lynx").ingest(run.steps([0, 1]))
+    cluster.links.cut("orca", "lynx")
+    with pytest.raises(cubelake.Forbidden):
+        new.restart(stranger, 0, 2, "orca")
+    with pytest.raises(cubelake.Forbidden):
+        stranger.ingest(new.steps([0]), attempt=2)
+    new.rerun(moved, [1], 2, "orca")
+    cluster.links.heal("orca", "lynx")
+    eventually(lambda: not orca.download(run.request([0, 1]), partial=True).partial)
+    run.check_readable(orca, [0])
+    new.check_readable(orca, [1])
+
+
+def test_a_run_with_no_recorded_writer_belongs_to_the_writers_of_its_sites():
+    record = RunRecord(RunName("older"), frozenset(["lynx"]))
+    at_lynx, at_orca = (Identity("ana", "write", site, "", 0.0) for site in ("lynx", "orca"))
+    copied = merge(record, RunRecord(record.run, frozenset(["orca"]), writers=owners_of(record)))
+    assert all(is_owner(one, at_lynx) and not is_owner(one, at_orca) for one in (record, copied))
 
 
 def test_reinstating_at_one_site_brings_back_no_version_that_another_has_replaced(lake):

@@ -84,14 +84,17 @@ def issue(
 @click.argument("lake")
 @click.option("--id", "token_id", help="One token or sign-in, by the id that `list` prints.")
 @click.option("--subject", help="Every token issued so far to this subject, and its sign-ins.")
+@click.option("--keep-issued", is_flag=True, help="Spare the tokens that this admin has issued.")
 @click.option("--site", help="Enter by this site's gateways.")
 @access_options
-def revoke(lake: str, token_id: str | None, subject: str | None, site: str | None) -> None:
-    """Withdraw tokens before they expire."""
+def revoke(
+    lake: str, token_id: str | None, subject: str | None, keep_issued: bool, site: str | None
+) -> None:
+    """End tokens before they expire, and those that were issued with them."""
     if (token_id is None) == (subject is None):
         raise click.UsageError("give either --id or --subject")
     with open_lake(lake, site) as admin:
-        unreached = admin.revoke(id=token_id, subject=subject)["unreached"]
+        unreached = admin.revoke(id=token_id, subject=subject, keep_issued=keep_issued)["unreached"]
         click.echo("Revoked.")
         for name in unreached:
             warning = f"{name} cannot be reached, and accepts the token until it is back."

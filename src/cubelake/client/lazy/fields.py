@@ -35,6 +35,8 @@ class Reader(Protocol):
     @property
     def sites(self) -> dict[str, list[str]]: ...
 
+    def read_only(self) -> "Reader": ...
+
     def extract(self, request: Query) -> Result: ...
 
     def with_valid_cells(self, query: bytes) -> tuple[bytes, object]: ...
@@ -48,6 +50,13 @@ class Reader(Protocol):
 class LazySource:
     lake: Reader
     always: dict[str, Any]  # keys of every request, the snapshot among them
+
+    def __reduce__(self) -> tuple:
+        """A pickle goes to other machines and to disk, so it must not carry the user's rights."""
+        return LazySource, (self.lake.read_only(), self.always)
+
+    def __deepcopy__(self, memo: dict) -> "LazySource":
+        return self
 
     def extract(self, keys: dict[str, Any], where: dict[str, Any]) -> Result:
         """Partial, since a request is a cross product and a view need not be one."""

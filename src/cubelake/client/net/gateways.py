@@ -15,6 +15,7 @@ from typing import Any, NamedTuple, TypeVar
 from urllib.parse import urlencode
 
 import msgspec
+from cachetools import TTLCache
 
 from cubelake.client.net.connection import Endpoint, Timeouts
 from cubelake.client.net.exchange import Exchange, GatewayLate, GatewayLost, Untrusted
@@ -108,6 +109,9 @@ class Rest:
         self._seconds = 0.0
 
 
+READ_TOKEN_REUSE = 600.0  # seconds. Dask pickles a view for each of its tasks.
+
+
 class Recipe(NamedTuple):
     """All that another process needs to make the same calls."""
 
@@ -123,6 +127,9 @@ class Endpoints:
     def __init__(self, token: str | Login, ca: Path | str | None, timeouts: Timeouts) -> None:
         """`ca` is a PEM file, or its text."""
         self._ca = ca
+        self._login_path = token.path if isinstance(token, Login) else None
+        self._read_tokens: TTLCache[str, str] = TTLCache(16, READ_TOKEN_REUSE)  # by full token
+        self._read_tokens_lock = threading.Lock()
         self._credential = token
         self._tls = functools.cache(lambda: _trusting(ca))
         self.node_tls = functools.cache(lambda: _offering_bulk(_trusting(ca)))
@@ -142,10 +149,9 @@ class Endpoints:
         self.address = ""  # the folder or URL that the user opened the lake by
 
     def recipe(self) -> Recipe:
-        login = self._credential.path if isinstance(self._credential, Login) else None
         sites = tuple((name, tuple(each.url for each in own)) for name, own in self.sites.items())
         authority = self._ca.read_text() if isinstance(self._ca, Path) else self._ca
-        return Recipe(self._token(), authority, self._timeouts, sites, self.entry, login)
+        return Recipe(self._token(), authority, self._timeouts, sites, self.entry, self._login_path)
 
     @classmethod
     def from_recipe(cls, recipe: Recipe) -> "Endpoints":
@@ -157,7 +163,17 @@ class Endpoints:
 
     def with_token(self, token: str) -> "Endpoints":
         other = copy.copy(self)
-        other._credential = token
+        other._credential, other._login_path = token, None
+        return other
+
+    def for_reading(self) -> "Endpoints":
+        """Its recipe still names a sign-in's file, which only its user's processes can read."""
+        with self._read_tokens_lock:
+            if not (token := self._read_tokens.get(own := self._token())):
+                issued = self.json(dict[str, Any], "POST", "/v1/read-token", None, None)
+                token = self._read_tokens[own] = issued["token"]
+        other = self.with_token(token)
+        other._login_path = self._login_path
         return other
 
     def adopt(self, sites: Mapping[str, list[str]]) -> None:

@@ -164,6 +164,8 @@ OPERATIONS = [
               AtSite),
     Operation("setQuota", "PUT", "/v1/admin/quotas", "admin",
               "Limit what a project keeps at this site", ProjectUse, QuotaOrder),
+    Operation("readToken", "POST", "/v1/read-token", "read",
+              "Get a short-lived token that only reads what the caller may", IssuedToken),
     Operation("issueToken", "POST", "/v1/admin/tokens", "admin",
               "Issue a token", IssuedToken, TokenOrder, example={"subject": "ana"}),
     Operation("revoke", "POST", "/v1/admin/revocations", "admin",

@@ -61,6 +61,7 @@ class TokenOrder(msgspec.Struct, forbid_unknown_fields=True):
 class Revocation(msgspec.Struct, forbid_unknown_fields=True):
     id: Name | None = None
     subject: Name | None = None
+    keep_issued: bool = False  # whether the tokens that were issued with those go on working
 
 
 class Readmission(msgspec.Struct, forbid_unknown_fields=True):
@@ -184,6 +185,7 @@ async def issue_token(request: web.Request) -> web.Response:
         now=now,
         issued=await gateway.access.record_issue(order.subject, confined),
         projects=order.projects,
+        issuers=gateway.access.issuers_for(admin),
     )
     identity = tokens.verify(secret, token, 0.0)
     await confirm(request)  # The token's own entry may have come after the admin's revocation.
@@ -191,6 +193,14 @@ async def issue_token(request: web.Request) -> web.Response:
     note(issued=identity.id, to=identity.subject, role=identity.role, site=identity.site)
     note(projects=identity.projects)
     return reply({"token": token, "id": identity.id, "expires": identity.expires})
+
+
+@routes.post("/v1/read-token")
+async def issue_read_token(request: web.Request) -> web.Response:
+    gateway = request.app[GATEWAY]
+    reader = authorize(request, "read").for_reading(gateway.nodes.now())
+    token = tokens.sign(gateway.credentials.secret, reader)
+    return reply({"token": token, "id": reader.id, "expires": reader.expires})
 
 
 @routes.get("/v1/admin/tokens")
@@ -215,4 +225,5 @@ async def revoke(request: web.Request) -> web.Response:
     note(revoked=revocation_name(admin.site, order.id, order.subject))
     gateway = request.app[GATEWAY]
     await gateway.token_lister.require_revocable(admin, order.id, order.subject)
-    return reply({"unreached": await gateway.access.revoke(admin.site, order.id, order.subject)})
+    unreached = await gateway.access.revoke(admin.site, order.id, order.subject, order.keep_issued)
+    return reply({"unreached": unreached})

@@ -1,4 +1,9 @@
-"""Who a token names, and revocations, which spread from site to site."""
+"""Who a token names, and revocations, which spread from site to site.
+
+A subject's revocations have rising numbers, and a token carries a number just above the last one
+that its gateway knew. So no clock decides which tokens a revocation ends. The operator's token is
+made without a gateway. It is named in a file that is deployed, and revoked by its id.
+"""
 
 import asyncio
 import functools
@@ -8,29 +13,35 @@ from pathlib import Path
 
 import msgspec
 import xxhash
-from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Revoke
 from cubelake.config import LakeConfig
-from cubelake.errors import BadRequest, Forbidden, Unauthorized, Unavailable
+from cubelake.errors import Forbidden, Unauthorized, Unavailable
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.host.process import Background
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.security import tokens
-from cubelake.security.claims import CLOCK_LEEWAY
 from cubelake.security.provider import Provider, check_config
-from cubelake.security.tokens import KNOWN_TOKENS, Identity
+from cubelake.security.tokens import KNOWN_TOKENS, Identity, Issuer
 from cubelake.transport import Call, Credentials
 from cubelake.transport.server import Handlers
 
 SIGN_IN = "sign-in:"
+FOLDER_SUBJECT = "admin"
 
 
 class MergeRevocations(Call[None]):
     tokens: dict[str, float]
+
+
+class NameFolderToken(Call[str]):
+    """Asks for the id of the admin token that was last deployed to the site."""
+
+    def needs_format(self) -> int:
+        return 5
 
 
 def revocation_name(scope: str | None, token_id: str | None, subject: str | None) -> str:
@@ -62,6 +73,11 @@ def readmission_name(revocation: str) -> str:
     return f"readmitted:{revocation}"
 
 
+def issued_by_name(revocation: str) -> str:
+    """Under this name, a revocation also ends the tokens that were issued with those it names."""
+    return f"issued-by:{revocation}"
+
+
 class Access:
     def __init__(
         self,
@@ -79,8 +95,7 @@ class Access:
         self.provider: Provider | None = None
         self._fetching: asyncio.Task[None] | None = None
         self.signed_in: dict[str, Identity] = {}  # the token that each subject last showed here
-        self._postdated: dict[str, Identity] = {}  # by id, until the catalog has them
-        self.handlers: Handlers = {MergeRevocations: self._merge}
+        self.handlers: Handlers = {MergeRevocations: self._merge, NameFolderToken: self._name_token}
 
     def configure(self, config: LakeConfig, background: Background) -> None:
         """Takes up a new or changed sign-in."""
@@ -104,7 +119,7 @@ class Access:
         """By the catalog as it stands, which `catch_up` must have brought up to date."""
         identity = self.identify_unchecked(token)
         self._catalog.require_ready()
-        if identity.signed_in:
+        if self.provider_of(token):
             self._gateways.editions.require_latest()
             self.signed_in[identity.subject] = identity
         return identity
@@ -117,29 +132,7 @@ class Access:
                 raise Unavailable("too few nodes answer to tell whether the token has expired")
             tokens.require_unexpired(identity, now)
         self._require_unrevoked(identity)
-        if self._is_postdated(identity, now):
-            self._postdated[identity.id] = identity
-            self._require_unrevoked(replace(identity, issued=0.0))
         return identity
-
-    def _is_postdated(self, identity: Identity, now: float) -> bool:
-        """As a folder's token is if the operator's clock was fast. Its date then proves nothing."""
-        if identity.signed_in or identity.issued <= now + CLOCK_LEEWAY:
-            return False
-        revoked = self._catalog.view.revoked
-        names = (revocation_name(scope, None, identity.subject) for scope in (None, identity.site))
-        # A gateway places a new token just after its subject's revocation, whatever that date is.
-        placed = max(math.nextafter(revoked.get(name, 0.0), math.inf) for name in names)
-        return identity.issued > max(placed, revoked.get(last_issue_name(identity.subject), 0))
-
-    async def record_postdated(self) -> None:
-        """Keeps such a token from outliving a revocation, earlier or later, when its date comes."""
-        for token in list(self._postdated.values()):
-            if self.is_revoked(replace(token, issued=0.0)):
-                await self._announce({revocation_name(None, token.id, None): self._nodes.now()})
-            else:
-                await self._catalog.propose(Revoke({last_issue_name(token.subject): token.issued}))
-            del self._postdated[token.id]
 
     async def catch_up(self) -> None:
         """Learns of every revocation that the site has acknowledged."""
@@ -169,11 +162,42 @@ class Access:
         for scope in {None, identity.site}:
             names = _blockers(scope, identity.subject)[: 2 if identity.signed_in else 1]
             since = max(revoked.get(name, -1.0) for name in names)
-            if identity.issued <= since or revocation_name(scope, identity.id, None) in revoked:
+            if identity.issued <= since and identity.id != self._folder_token_id():
                 return True
+            if revocation_name(scope, identity.id, None) in revoked:
+                return True
+        if any(self._last_revocation_of(one) > one.after for one in identity.issuers):
+            return True
         # The provider goes on giving new tokens, so these are refused whenever it gave them.
         scopes = {None, identity.site} if identity.signed_in else ()
         return any(self._blocks(scope, identity.subject) for scope in scopes)
+
+    def _folder_token_id(self) -> str:
+        """It is read afresh, so that an operator who was revoked gets in by deploying."""
+        try:
+            return (
+                Path(self._gateways.config.secret_file)
+                .with_name(tokens.FOLDER_TOKEN_ID)
+                .read_text()
+            )
+        except OSError:
+            return ""
+
+    async def _name_token(self, call: NameFolderToken, body: memoryview) -> str:
+        return self._folder_token_id()
+
+    def issuers_for(self, admin: Identity) -> tuple[Issuer, ...]:
+        """Returns the issuers of a token that this admin issues now."""
+        issuer = Issuer(admin.subject, admin.site, listed_id(admin), 0.0)
+        return (issuer._replace(after=self._last_revocation_of(issuer)), *admin.issuers)
+
+    def _last_revocation_of(self, issuer: Issuer) -> float:
+        names = (
+            revocation_name(scope, token_id, issuer.subject)
+            for scope in (None, issuer.site)
+            for token_id in (None, issuer.id)
+        )
+        return max(self._catalog.view.revoked.get(issued_by_name(name), 0.0) for name in names)
 
     def _blocks(self, scope: str | None, subject: str) -> bool:
         revoked = self._catalog.view.revoked
@@ -196,26 +220,26 @@ class Access:
         return when
 
     async def revoke(
-        self, scope: str | None, token_id: str | None, subject: str | None
+        self, scope: str | None, token_id: str | None, subject: str | None, keep_issued: bool
     ) -> list[str]:
         """Returns the sites that could not be told yet. They are told when they return."""
         nodes, name = self._nodes, revocation_name(scope, token_id, subject)
-        if (token_id or "").startswith(SIGN_IN) and self._has_older_gateways():
-            raise BadRequest(
-                "some gateways run an older release, and would go on accepting this sign-in."
-                " Nothing was revoked: revoke it by its subject"
-            )
-        # Never behind the site's clocks, each of which was read at most a round trip earlier.
+        # Sign-ins and older tokens carry a time. Each clock was read at most a round trip ago.
         latest = nodes.now() + max((node.round_trip for node in nodes.up()), default=0.0)
         # The clocks may have been ahead when one of the subject's tokens was issued.
         earlier = [name] if subject is None else [name, last_issue_name(subject)]
         blocked = subject or (token_id or "").removeprefix(SIGN_IN)
         earlier.append(readmission_name(revocation_name(scope, None, blocked)))
-        return await self._announce({name: await self._after_revocations(earlier, latest)})
-
-    def _has_older_gateways(self) -> bool:
-        links = (link for own in self._gateways.by_site.values() for link in own)
-        return any(link.presence and link.presence.reads_format < 4 for link in links)
+        names = [name] if keep_issued else [name, issued_by_name(name)]
+        if name == revocation_name(None, None, FOLDER_SUBJECT):
+            call, routes = NameFolderToken(), self._routes
+            ids = await answers_from(
+                routes.sites, lambda site: routes.ask(site, call, expected=1.0)
+            )
+            deployed = {self._folder_token_id(), *ids.values()} - {""}
+            names += [revocation_name(None, one, None) for one in sorted(deployed)]
+        when = await self._after_revocations(earlier, latest)
+        return await self._announce(dict.fromkeys(names, when))
 
     async def readmit(self, scope: str | None, subject: str) -> list[str]:
         """Lets a revoked subject sign in again. Returns the sites that could not be told yet."""

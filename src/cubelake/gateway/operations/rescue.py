@@ -15,6 +15,7 @@ from typing import BinaryIO
 
 import numpy as np
 
+from cubelake import grib
 from cubelake.catalog import records
 from cubelake.catalog.eras import Era, new_era
 from cubelake.catalog.log.log_replicas import longest_history
@@ -32,6 +33,7 @@ from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.storage import open_storage
 from cubelake.gateway.upkeep.sealing.finding import FoundStripe, find_stripes, unrecorded_in
+from cubelake.grib.naming.streams import simulation_name
 from cubelake.host.process import Background
 from cubelake.membership.gateways import Memory, Recollect
 from cubelake.membership.node_link import NodeLink
@@ -44,6 +46,7 @@ from cubelake.node.calls import Contents, Fetch, Inventory, LogDump
 from cubelake.node.table import AT_COLUMN, AT_POSITION, ENTRY_WIDTH, LENGTH
 from cubelake.protocol.formats import OLDEST_FORMAT
 from cubelake.runtime import runtime
+from cubelake.simulations.record import RunRecord, of_unknown_project
 from cubelake.transport import Credentials, Peer, Reply
 
 CALL_WAIT = 30.0
@@ -69,6 +72,7 @@ class Findings:
     unrecorded: dict[int, dict[NodeLink, Places]] = field(default_factory=dict)
     stripes: dict[int, FoundStripe] = field(default_factory=dict)  # that the state does not name
     saved: list[bytes] = field(default_factory=list)  # the digests of the fields saved as files
+    runs: set[str] = field(default_factory=set)  # their default names
 
     @property
     def view(self) -> View:
@@ -161,7 +165,7 @@ async def save_unrecorded(findings: Findings, folder: Path) -> int:
         with (folder / f"volume-{number}.grib").open("wb") as file:
             for node, places in copies.items():
                 done |= await _copy_fields(
-                    node, number, sorted(places.keys() - done.keys()), file, holders
+                    node, number, sorted(places.keys() - done.keys()), file, holders, findings.runs
                 )
             file.flush()
             runtime().fsync(file.fileno())
@@ -185,6 +189,8 @@ async def install(store: LogStore, findings: Findings, now: float, spared_until:
         _allow_for_lost_entries(state, findings.held, findings.stripes)
         _spare_steps(findings, now, spared_until)
         state.tables.found = rescued.with_digests(state.tables.found, findings.saved)
+    for name in sorted(one for one in findings.runs if not View(state).recorded_owners(one)):
+        rules.apply(state, records.Learn(RunRecord(of_unknown_project(name), reserved=True)))
     if not await store.restore(0, Checkpoint(new_generation(), state.index, state.pack()), 0):
         raise Conflict("the catalog came back meanwhile, so it was left as it is")
 
@@ -287,9 +293,17 @@ async def _find_unrecorded(findings: Findings) -> None:
 
 
 async def _copy_fields(
-    node: NodeLink, volume: int, places: list[tuple[int, int]], file: BinaryIO, holders: bytes
+    node: NodeLink,
+    volume: int,
+    places: list[tuple[int, int]],
+    file: BinaryIO,
+    holders: bytes,
+    runs: set[str],
 ) -> dict[tuple[int, int], bytes]:
-    """Writes the messages that the node has intact to the file. Returns their digests, by place."""
+    """Writes the messages that the node has intact to the file. Returns their digests, by place.
+
+    It adds their default names to `runs`.
+    """
     copied: dict[tuple[int, int], bytes] = {}
     at = 0
     while asked := places[at : at + FETCH_FIELDS]:
@@ -302,6 +316,8 @@ async def _copy_fields(
         ):
             file.write(message := reply.body[offset : offset + length])
             copied[place] = table.digest(message)
+            with contextlib.suppress(BadRequest):  # No upload would take it either.
+                runs.add(simulation_name(grib.describe(message).variable))
             offset += size
         at += asked.index(found[-1]) + 1 if found else len(asked)
     return copied

@@ -54,6 +54,6 @@ async def require_owner(
         )
         raise Forbidden(
             f"{record.run.name!r} belongs to {' and '.join(owners)}, and only its owner or an admin"
-            " may replace or hide its fields. Nothing was changed: ask one of them. Writers who"
-            " share a run should begin it in a project"
+            " may replace or hide its fields or grid file. Nothing was changed: ask one of them."
+            " Writers who share a run should begin it in a project"
         )

@@ -17,9 +17,11 @@ from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.asking import Asker
+from cubelake.gateway.simulations.access import require_owner
 from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.membership.gateways import Gateways
+from cubelake.security.tokens import Identity
 from cubelake.simulations import doubt
 from cubelake.simulations.record import ANY_PROJECT, RunName, RunRecord, is_news
 from cubelake.transport import Call
@@ -97,6 +99,9 @@ class Registry:
     @property
     def is_alone(self) -> bool:
         return not self._asker.others
+
+    async def require_owner(self, runs: list[RunName], caller: Identity | None) -> None:
+        await require_owner(self._spreader, runs, caller)
 
     async def owners_elsewhere(self, names: list[str]) -> Holders:
         """Returns the owners of these default names, at the sites that can be asked."""

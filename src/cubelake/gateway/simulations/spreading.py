@@ -80,8 +80,12 @@ class Spreader:
         return [site for site in asked if site not in told]
 
     async def look_up(self, runs: Sequence[RunName]) -> list[RunRecord]:
-        """Returns the records. It asks the other sites for those that have not come here yet."""
+        """Returns the records. It asks the other sites for those that have not come here yet.
+
+        A grid file has no record, and stands for the runs whose cells it places at this site.
+        """
         view, here = await self._catalog.current(), self._nodes.site
+        runs = [one for run in runs for one in sorted(view.runs_placed_by(run.name)) or [run]]
         if unknown := [run for run in runs if not view.record(run).sites]:
             await answers_from(self._asker.others, lambda site: self.relay(unknown, site, here))
         return [self._catalog.view.record(run) for run in runs]

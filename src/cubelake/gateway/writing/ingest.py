@@ -71,6 +71,7 @@ class Ingest:
         self._new_upload = partial(
             Upload, catalog, nodes, reader, settings, upload_threads, background, volumes
         )
+        self._admit_grid_files = partial(admit_grid_files, catalog, registry)
         self._find_owners = partial(find_owners, catalog, registry, summaries)
         self._new_parts = partial(
             Parts, catalog, nodes, reader, committer, restorer, self._find_owners
@@ -104,7 +105,7 @@ class Ingest:
             if not originals:
                 terms = with_found_files(self._catalog.view, fields, terms)
             if not terms.dry_run:
-                await admit_grid_files(self._catalog, fields, terms)
+                await self._admit_grid_files(fields, terms)
             terms = await with_project_that_waits(self._catalog, fields, terms)
             owners = await self._find_owners(fields, terms)
             opened = opened_by(self._catalog.view, fields, terms, owners)

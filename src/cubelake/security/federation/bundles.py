@@ -99,6 +99,7 @@ def write_federation(
     secret = secret_path.read_bytes().strip()
     admin = tokens.issue(secret, "admin", "admin", lifetime=ADMIN_LIFETIME)
     write_private(folder / "token", admin.encode())
+    (folder / tokens.FOLDER_TOKEN_ID).write_text(tokens.verify(secret, admin, 0.0).id)
     save_config(config, config_path)
 
     by_host = defaultdict(list)
@@ -126,6 +127,7 @@ def _bundle(
     (bundle / "tls").mkdir()
     (bundle / "systemd").mkdir()
     shutil.copy(folder / "lake.yaml", bundle)
+    shutil.copy(folder / tokens.FOLDER_TOKEN_ID, bundle)
     for process in hosted:
         for path in TlsFiles.of(folder / "tls", process.name):
             shutil.copy(path, bundle / "tls")

@@ -1,6 +1,6 @@
 """Who may give a grid file, and which projects rely on it.
 
-A grid file places the cells of every field on its grid. So only a writer in all the projects that
+A grid file places the cells of every field on its grid. So only a writer who owns all the runs that
 have such fields may change it, and a project uses a file only once one of its members has sent it.
 """
 
@@ -10,13 +10,17 @@ from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AcceptGridFile
 from cubelake.catalog.view import View
 from cubelake.errors import BadRequest, Forbidden
+from cubelake.gateway.simulations.owning import Registry
 from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.grib.grids.gridfields import stream_of, version_name
 from cubelake.model.field import GRID_FILE_KEY
 from cubelake.security.tokens import is_member
+from cubelake.simulations.record import RunName
 
 
-async def admit_grid_files(catalog: Replica, fields: list[UploadedField], terms: Terms) -> None:
+async def admit_grid_files(
+    catalog: Replica, registry: Registry, fields: list[UploadedField], terms: Terms
+) -> None:
     """Before the commit. A version that is about to change loses the trust of every project."""
     if not (own := _of_grid_files(catalog.view, fields)):
         return
@@ -29,7 +33,9 @@ async def admit_grid_files(catalog: Replica, fields: list[UploadedField], terms:
             raise Forbidden(
                 "other projects' fields lie on this grid: ask an admin to give its file"
             )
-    if terms.projects is not None and catalog.format >= 3:
+        if view.stream(stream):
+            await registry.require_owner([RunName(stream)], terms.writer)
+    if terms.projects is not None:
         for version in _versions(changed):
             await catalog.propose(AcceptGridFile(version, [], anew=True))
 

@@ -18,7 +18,7 @@ from cubelake.gateway.writing.fields import Terms, UploadedField, by_run
 from cubelake.model.field import GRID_FILE_KEY
 from cubelake.security.tokens import NO_PROJECT, Projects, is_member
 from cubelake.simulations import doubt
-from cubelake.simulations.record import RunName, RunRecord
+from cubelake.simulations.record import RunName, RunRecord, of_unknown_project
 
 RunsByName = dict[str, set[SingleRun]]  # in each stream of an upload
 # The same for any bytes, dates and project, so that it tells an outsider no more than it must.
@@ -27,6 +27,7 @@ NOT_OPEN = (
     f"that name or those keys are a project's, or may be, so {NO_PROJECT!r} cannot open them. Name"
     " that project, or choose others. Upload open runs apart from private ones"
 )
+MAY_BE_LOST = "may be a project's run that a rescue has lost"
 UNSURE = (
     "is open here, but a site that cannot be asked may have these keys for one of your projects."
     " Nothing was saved: name the `project`, or wait for that site. To add to open data meanwhile,"
@@ -164,12 +165,13 @@ async def _ask_and_choose(
     asked = [name for name in _default_names(*runs.values()) if _must_ask(view, name, terms)]
     holders = await registry.owners_elsewhere(asked)
     owners = _Chooser(view, terms, holders, summaries).choose(runs)
-    why = _why_name_project(view, terms)
-    for name, project in owners.by_keys.items() if why else ():
+    for name, project in owners.by_keys.items():
+        is_lost = _may_be_lost_run(view, name, terms)
         # A doubt ends by a guess, once no other site turns out to have the run.
         is_guess = doubt.is_stand_in(project) and view.project_by_keys(name) is None
-        is_unowned = not project or (is_guess and _may_be_lost_run(view, terms))
-        if is_unowned and not holders.has_open(view, name):
+        must_say = is_lost if is_guess else not project and (is_lost or terms.projects)
+        if must_say and not holders.has_open(view, name):
+            why = MAY_BE_LOST if is_lost else "this token is in a project"
             raise BadRequest(
                 f"{name!r} would be open to all, for good, and {why}. Nothing was saved:"
                 f" name the `project`, or give {NO_PROJECT!r} for none"
@@ -182,16 +184,10 @@ async def _ask_and_choose(
     return _Chooser(view, terms, replace(holders, silent=True), summaries).choose(runs)
 
 
-def _why_name_project(view: View, terms: Terms) -> str | None:
-    """Why this writer must say so to begin an open run, if it must."""
-    if _may_be_lost_run(view, terms):
-        return "may be a project's run that this site's rescue has lost"
-    return "this token is in a project" if terms.projects else None
-
-
-def _may_be_lost_run(view: View, terms: Terms) -> bool:
+def _may_be_lost_run(view: View, name: str, terms: Terms) -> bool:
     is_admins = terms.projects is None and view.may_lack_runs
-    return (is_admins or terms.has_rescued) and not terms.means_open
+    was_found = view.record(of_unknown_project(name)).reserved and not terms.running
+    return (is_admins or was_found or terms.has_rescued) and not terms.means_open
 
 
 def _runs_by_name(view: View, fields: list[UploadedField]) -> RunsByName:

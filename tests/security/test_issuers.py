@@ -1,0 +1,83 @@
+"""Tokens that come from other tokens, or from the operator's folder, and what ends them."""
+
+import pickle
+import re
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+
+import cubelake
+from cubelake.security import tokens
+from tests.lake import Simulation
+
+
+def token_from(admin, subject, role):
+    issued = admin.issue_token(subject, role)
+    return admin.with_token(issued["token"]), issued["id"]
+
+
+def works(lake):
+    try:
+        return bool(lake.status())
+    except cubelake.Unauthorized:
+        return False
+
+
+@pytest.fixture(scope="module")
+def cluster(make_module_cluster):
+    return make_module_cluster(nodes=1, copies=1)
+
+
+@pytest.mark.parametrize("by", ["id", "subject"])
+def test_tokens_end_with_the_admin_who_issued_them(cluster, by):
+    lake = cluster.connect()
+    leaver, id = token_from(lake, f"leaver-{by}", "admin")
+    deputy, _ = token_from(leaver, "deputy", "admin")
+    reader, reader_id = token_from(deputy, "reader", "read")
+    bystander, _ = token_from(lake, "reader", "read")
+    lake.revoke(**{by: id if by == "id" else f"leaver-{by}"})
+    assert [*map(works, (leaver, deputy, reader, bystander))] == [False, False, False, True]
+    assert {one["id"]: one["revoked"] for one in lake.tokens()["tokens"]}[reader_id]
+    returned, _ = token_from(lake, f"leaver-{by}", "admin")
+    assert works(token_from(returned, "reader", "read")[0])
+
+
+def test_a_revocation_can_spare_the_tokens_that_an_admin_issued(cluster, run_cli):
+    retired, _ = token_from(cluster.connect(), "retired", "admin")
+    reader, _ = token_from(retired, "reader", "read")
+    run_cli("token", "revoke", cluster, "--subject", "retired", "--keep-issued")
+    assert works(reader) and not works(retired)
+    run_cli("token", "revoke", cluster, "--subject", "retired")
+    assert not works(reader)
+
+
+def test_a_pickled_view_only_reads_and_ends_with_its_users_token(cluster):
+    lake, run = cluster.connect(), Simulation("k001")
+    lake.ingest(run.steps([0, 1]), project="p1")
+    admin, id = token_from(lake, "pickler", "admin")
+    view = admin.open_dataset({"expver": run.expver})
+    pickled = pickle.dumps(view)
+    (token,) = {one.decode() for one in re.findall(rb"eyJ[\w-]+\.[\w-]+\.[\w-]{43}", pickled)}
+    assert tokens.verify(cluster.config.secret(), token, 0.0).expires < time.time() + 2 * 86400
+    with pytest.raises(cubelake.Forbidden):
+        lake.with_token(token).withdraw({"expver": run.expver}, "with a pickle's token")
+    assert pickle.loads(pickled)["2t"].variable.equals(view["2t"].variable)
+    lake.revoke(id=id, keep_issued=True)
+    assert not works(lake.with_token(token))
+
+
+def test_an_operator_whose_token_was_revoked_gets_in_by_deploying(make_cluster, run_cli, tmp_path):
+    cluster, hosts, folder = make_cluster(), tmp_path / "hosts.yaml", tmp_path / "federation"
+    hosts.write_text("sites: {kestrel: {gateways: [a.test], nodes: [a.test], copies: 1}}")
+    other, _ = token_from(cluster.connect(), "other", "admin")
+    for _ in range(2):
+        shutil.rmtree(folder, ignore_errors=True)
+        folder.mkdir()
+        shutil.copy(secret := Path(cluster.config.secret_file), folder / "secret")
+        run_cli("federation", "init", hosts, folder)
+        shutil.copy(folder / "machines" / "a.test" / tokens.FOLDER_TOKEN_ID, secret.parent)
+        assert works(operator := other.with_token((folder / "token").read_text()))
+        other.revoke(subject="admin", keep_issued=True)
+        assert not works(operator)
