@@ -49,6 +49,8 @@ so what they put aside got a stale stamp, and was freed as soon as the doubt end
 - The log gets one entry every ten minutes.
 - Until a site has format 3, the note is only in each gateway's memory. A jump of most machines across a restart is then believed.
 
+A jump is no longer believed after `keep_aside`, nor a short gap after a reboot: see [the last minute](the-last-minute.md).
+
 ## Tokens
 
 No rule about clocks can order a token and a revocation if the clocks were wrong for one of them. Refusing tokens from the future

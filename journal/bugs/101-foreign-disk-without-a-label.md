@@ -1,6 +1,6 @@
 # Another lake's disk of version 0.1 was accepted, and its fields deleted
 
-**Status.** Fixed, but for the upgrade from version 0.1 itself, where no fix is possible.
+**Status.** Fixed.
 
 **Found by.** A test of stored lakes that failed now and then, and a model that made it repeat.
 
@@ -16,4 +16,6 @@ At first a site with `copies: 1` took any disk that held every live address of a
 
 **Cost.** A site's own unlabelled disk is refused while the other holders of its volumes are down, if all its fields have expired, or if it is a backup from version 0.1 of the only copy. The message says what to do.
 
-**Tests.** `test_a_disk_without_a_label_is_held_to_what_was_sealed_meanwhile` and the test after it in `tests/cluster/failures/test_disk_identity.py`, and `test_once_the_site_has_labels_a_disk_without_one_needs_proof` in `tests/membership/test_belonging.py`. What cannot be fixed has an expected failure in `test_belonging.py`, which gives the judge such evidence.
+**Since then.** A disk with fields and nothing to compare with is refused until the operator creates `v1/vouched` on it. The rule for a volume's only holder is gone. An upgrade from 0.1 with one copy on several nodes may thus need that file on some disks.
+
+**Tests.** `tests/cluster/failures/test_disk_identity.py` and `tests/membership/test_belonging.py`.

@@ -22,4 +22,6 @@ Refusing the move in `federation init` was the first idea. It would not have cov
 
 **What cannot be fixed.** A stale gateway that is cut off together with a node that the operator has taken out of the config can still answer from its old catalog, though it can acknowledge nothing. It sees just what it would if the other nodes had died, and then it must serve what that node holds. So the manual and the refusal both say to make sure that the old gateway has stopped. And where an earlier release gave one index to two acknowledged entries, no order of the log keeps both, so an operator has to choose by a rescue.
 
-**Tests.** `tests/operations/test_out_of_step.py`, `tests/node/test_claims.py`, and the last two of `tests/security/test_federation.py`. In `test_missed_deploys.py`, `test_a_sqlite_catalog_moves_only_while_all_nodes_answer`, and for what is left a test that is expected to fail. Those of the claims and of a gateway without nodes were seen to fail with their rules taken out.
+**Since then.** Only `catalog move` lets an empty store take over, and every old gateway must confirm that it has stopped serving, or be named as stopped. That ends the case above. The claims stay, and the other rules for moves are gone. See [Creating and moving by order](../creating-and-moving.md).
+
+**Tests.** `tests/operations/test_moving_a_catalog.py`. Also `tests/node/test_claims.py`.

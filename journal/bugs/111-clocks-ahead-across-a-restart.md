@@ -1,6 +1,6 @@
 # Clocks that were ahead across a restart deleted steps early
 
-**Status.** Fixed, but for a jump of under a minute across a reboot of the whole site.
+**Status.** Fixed.
 
 **Found by.** A model testing the known weak points.
 
@@ -14,4 +14,6 @@ That alone also delayed expiry after a restart without a reboot, where the lake 
 
 **Cost.** After an outage in which the gateways' machines rebooted, steps expire late by its length, which shrinks by 36 s an hour. After a reboot, a gap of under a minute is believed, so a step can still go that much early. Nothing tells it from the reboot's own length, and doubting it would make every power cut delay expiry, which the promise check forbids. The log gets 4,320 entries a day.
 
-**Tests.** `test_a_small_jump_across_restarts_of_the_whole_site_expires_nothing_early` and the one after it in `tests/membership/test_clocks.py`. `test_short_outages_that_are_days_apart_delay_nothing` holds as before, for restarts without a reboot. `test_half_a_minute_s_jump_across_a_start_expires_nothing_early` is expected to fail for a reboot.
+**Since then.** No gap is believed after a reboot, and expiry stays a minute behind any step forwards. See [the last minute](../the-last-minute.md).
+
+**Tests.** `tests/membership/test_clocks.py`, and in it `test_half_a_minute_s_jump_across_a_start_expires_nothing_early`.

@@ -1,6 +1,6 @@
 # A disk of a copied lake gave the copy's values
 
-**Status.** Fixed from format 4 on, but for a copy that left nothing to compare.
+**Status.** Fixed from format 5 on. During the upgrade itself, a site's own disks note no era either.
 
 **Found by.** A model testing the known weak points.
 
@@ -16,4 +16,6 @@ A copy that never ran in format 4 left no era on its disks. So a disk that notes
 
 **Cost.** One rename and sync on each node when a gateway begins an era, and two numbers in each append.
 
-**Tests.** `test_a_disk_of_a_copy_of_the_lake_is_refused` in `tests/cluster/failures/test_disk_identity.py`. The test after it, with one copy, is expected to fail.
+**Since then.** A site takes up format 5 only once every disk with fields notes an era. From then on, an enrolled disk without one needs a match with other disks or stripes, or the file `v1/vouched`.
+
+**Tests.** `test_a_disk_of_a_copy_of_the_lake_is_refused` in `tests/cluster/failures/test_disk_identity.py`, and the test after it.

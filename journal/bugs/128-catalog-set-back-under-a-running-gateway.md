@@ -14,4 +14,4 @@
 
 **Cost.** A gateway that resumes after such a pause, or whose clock is stepped forwards, waits as a starting one does if two nodes that are not retired cannot vouch for the log.
 
-**Tests.** The paused gateways of `test_a_snapshot_that_keeps_inodes_is_not_believed_while_a_node_is_silent` in `tests/cluster/failures/test_restores.py`, with no rest, and `tests/catalog/test_stalls.py`. The last test of that file is expected to fail. It stands in for the restored machine with clocks that do not leap.
+**Tests.** The paused gateways of `test_a_snapshot_that_keeps_inodes_is_not_believed_while_a_node_is_silent` in `tests/cluster/failures/test_restores.py`, and `tests/catalog/test_stalls.py`, whose last test states the limit.

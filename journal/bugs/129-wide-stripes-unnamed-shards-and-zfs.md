@@ -1,6 +1,6 @@
 # One machine could hold too much of a wide stripe, and two other leads
 
-**Status.** One fixed, and ZFS where its command is installed. The third is a limit.
+**Status.** Two are fixed. The third is a limit.
 
 **Found by.** Models reviewing the storage code.
 
@@ -14,4 +14,6 @@ Shards that no catalog names are still not adopted. They come of a seal that was
 
 **Cost.** A site that grows from one domain to two or three seals its stripes again as 1+2, which can double their size.
 
-**Tests.** `test_a_stripe_that_is_too_wide_for_the_machines_is_sealed_again` in `tests/gateway/sealing/test_on_a_cluster.py`, and `test_zfs_is_asked_whether_it_syncs` in `tests/node/test_file_systems.py`. The test after it, without the command, is expected to fail.
+**Since then.** ZFS that cannot be asked, or whose command fails, is refused unless the setting `zfs_syncs` vouches for it.
+
+**Tests.** `test_a_stripe_that_is_too_wide_for_the_machines_is_sealed_again` in `tests/gateway/sealing/test_on_a_cluster.py`, and the two tests of ZFS in `tests/node/test_file_systems.py`.

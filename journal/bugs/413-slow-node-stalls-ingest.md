@@ -20,4 +20,6 @@ A copy that loses its gateway goes on by itself at another, from its last commit
 
 **Cost.** None.
 
+**Since then.** We weighed counting a node as down once it is seconds late. It already is after 2.5 s of silence, or a write of 7.5 s. A lower limit would give up the third copy for speed, so it stays.
+
 **Tests.** `test_stripes_that_wait_for_a_slow_reader_hold_up_no_other_sealing` in `tests/cluster/upkeep/test_expiry.py`, `test_a_slow_node_of_three_holds_up_the_acknowledgement_and_no_read` in `tests/cluster/writing/test_uploads.py`, and `test_it_ends_with_the_same_bytes_despite_a_cut_dead_gateways_and_a_withdrawal` in `tests/cluster/simulations/test_copy.py`.

@@ -12,4 +12,6 @@
 
 **Cost.** Such a gateway reads its config file once a heartbeat. It also takes up a node's removal without the restart that the manual asks for.
 
-**Tests.** `test_a_gateway_takes_up_the_config_that_undoes_a_failed_move` in `tests/operations/test_missed_deploys.py`.
+**Since then.** A deploy moves no catalog, and the rules above are gone. `catalog move` gives every node a checkpoint first, and refuses to add or remove nodes. See [Creating and moving by order](../creating-and-moving.md).
+
+**Tests.** `tests/operations/test_moving_a_catalog.py`.

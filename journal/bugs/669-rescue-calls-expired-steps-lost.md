@@ -15,4 +15,6 @@
 We wrote, and took out, a rule that let a step expire if one of its volume's own disks answered without it. That disk may never have been filled, or a lost entry may have moved the volume, and a lost extension would then cost bytes that the silent nodes have.
 The catalog would have to remember which steps live only by the grace, and let them go once no node is silent.
 
+**Since then.** We designed that, and did not build it. A lost field that is sent again can be acknowledged with no entry in the catalog. Between the look at the nodes and the entry that ends the grace, such a step would be expired early, and that is worse than a wrong word in `status`.
+
 **Tests.** `test_steps_that_had_expired_are_not_lost_after_a_rescue` in `tests/cluster/failures/test_after_a_rescue.py`. The test after it shows what is left, and is expected to fail.

@@ -21,4 +21,6 @@ The site is then read anew, and the expired steps are listed.
 
 **Cost.** The bytes of a request whose entry gateway dies are freed up to 30 s later.
 
+**Since then.** Delaying the freeing of bytes is not enough. An expiry also takes the steps out of what a gateway can plan, at any mark, so the catalog would have to keep them for `request_deadline`. That was not built.
+
 **Tests.** `tests/cluster/reading/test_expiry_behind_a_cut.py`. The test after it, of a restart, is expected to fail.

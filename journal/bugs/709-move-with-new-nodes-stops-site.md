@@ -1,6 +1,6 @@
 # A deploy that moves the catalog and adds nodes stops a sound site
 
-**Status.** Fixed. No data was lost.
+**Status.** Fixed.
 
 **Found by.** A model testing the fixes for disks and deploys.
 
@@ -14,4 +14,6 @@ That did not help if no gateway ran during the deploy. Now a rebuild [needs no r
 
 **Cost.** A move with new nodes takes one more checkpoint.
 
-**Tests.** In `tests/operations/test_missed_deploys.py`: `test_one_deploy_can_move_the_catalog_and_add_nodes` and `test_a_gateway_that_was_down_takes_up_a_move_with_new_nodes`.
+**Since then.** A deploy moves no catalog, and the rules above are gone. `catalog move` gives every node a checkpoint first, and refuses to add or remove nodes. See [Creating and moving by order](../creating-and-moving.md).
+
+**Tests.** `tests/operations/test_moving_a_catalog.py`.

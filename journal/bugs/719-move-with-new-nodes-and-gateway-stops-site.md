@@ -1,6 +1,6 @@
 # A deploy that moves the catalog, and adds nodes and a gateway, stops a sound site
 
-**Status.** Fixed, except for nodes that return under old names, or [are renamed or replaced](820-move-with-a-renamed-node-stops-site.md) in that deploy. No data was lost.
+**Status.** Fixed.
 
 **Found by.** A model testing the fixes for disks and deploys.
 
@@ -16,4 +16,6 @@ A node that returns empty under a name that the site once had is not new. If suc
 
 **Cost.** A site takes no changes while only nodes that it has never enrolled answer. That matters only if every live node is renamed while another is dead, and the refusal says what to do. Each commit makes a set of the enrolled nodes' names.
 
-**Tests.** `tests/operations/test_growing_a_small_site.py`, and those of new nodes in `tests/catalog/test_log_replicas.py`.
+**Since then.** A deploy moves no catalog, and the rules above are gone. `catalog move` gives every node a checkpoint first, and refuses to add or remove nodes. See [Creating and moving by order](../creating-and-moving.md).
+
+**Tests.** `tests/operations/test_moving_a_catalog.py`.

@@ -1,6 +1,6 @@
 # A deploy from a restored folder moves ports, and stops a sound site
 
-**Status.** Partly fixed. No data is lost, unless the error's advice is followed.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -14,4 +14,6 @@ A folder from an old backup still cannot know the order of further processes of 
 
 **Cost.** A new machine with no gateway leaves its first two ports unused, and its node listens on 7402.
 
-**Tests.** `test_a_restored_folder_gives_running_processes_the_ports_that_they_have` in `tests/security/test_redeploying.py`. The test after it shows what is left, and is expected to fail.
+**Since then.** The manual's `deploy` fetches `lake.yaml` from the gateways' machines, and `federation init` starts from the latest. That needs one gateway's machine which the backup knows.
+
+**Tests.** The tests of a restored folder in `tests/security/test_redeploying.py`.

@@ -1,6 +1,6 @@
 # A site whose folders are all missing starts empty, and looks sound
 
-**Status.** Open. Acknowledged fields are absent from whole answers. Their folders are untouched.
+**Status.** Fixed.
 
 **Found by.** A model testing the fixes for deploys and the catalog.
 
@@ -8,7 +8,9 @@
 
 **Cause.** Blank nodes and an empty store are all that `LogReplicas.recover` asks of a new site, and nothing outside those folders records that the site has run. The fix for [new addresses](731-new-addresses-start-an-empty-site.md) left this, since no config changes.
 
-**Fix.** None yet. The units wait for the mounts in `/etc/fstab`, and the manual now says to list the disks there.
+**Fix.** None at first. The units wait for the mounts in `/etc/fstab`, and the manual now says to list the disks there.
 Each site's catalog could record the other sites' lake names, and count a site with another name as unreachable. That needs a command to accept a site that has begun anew on purpose, and does not help a lake of one site.
 
-**Tests.** `tests/operations/test_unmounted_disks.py` is expected to fail.
+**Since then.** No gateway begins a catalog without `site create`. See [Creating and moving by order](../creating-and-moving.md).
+
+**Tests.** `tests/operations/test_unmounted_disks.py`.

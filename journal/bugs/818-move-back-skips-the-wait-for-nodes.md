@@ -1,6 +1,6 @@
 # A catalog that moves back to an old store does not wait for a silent node
 
-**Status.** Fixed. The fix for [two catalogs](102-two-catalogs.md) had left it.
+**Status.** Fixed.
 
 **Found by.** A model testing the fixes for deploys and the catalog.
 
@@ -12,4 +12,6 @@
 
 **Cost.** Such a move now waits for all nodes, as others do.
 
-**Tests.** `test_a_sqlite_catalog_moves_only_while_all_nodes_answer` in `tests/operations/test_missed_deploys.py`.
+**Since then.** A deploy moves no catalog, and the rules above are gone. `catalog move` gives every node a checkpoint first, and refuses to add or remove nodes. See [Creating and moving by order](../creating-and-moving.md).
+
+**Tests.** `tests/operations/test_moving_a_catalog.py`.

@@ -1,6 +1,6 @@
 # A move with new nodes stops a site that a node had left before its upgrade
 
-**Status.** Fixed. No data was lost. The fix for [a move with new nodes](719-move-with-new-nodes-and-gateway-stops-site.md) had left it.
+**Status.** Fixed.
 
 **Found by.** A model testing the fixes for deploys and the catalog.
 
@@ -12,4 +12,6 @@
 
 **Cost.** Such a site has one more entry for each change of its config.
 
-**Tests.** `test_a_node_may_have_left_earlier_with_no_new_revision` in `tests/operations/test_growing_a_small_site.py`.
+**Since then.** A deploy moves no catalog, and the rules above are gone. `catalog move` gives every node a checkpoint first, and refuses to add or remove nodes. See [Creating and moving by order](../creating-and-moving.md).
+
+**Tests.** `tests/operations/test_moving_a_catalog.py`.

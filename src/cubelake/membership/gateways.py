@@ -99,8 +99,6 @@ class GatewayLink(Link):
     async def beat(self, timeout: float) -> None:
         # A request that begins after the reply will see at least what is applied here now.
         greeting = self._greeting()
-        if self.reads_format < 4:
-            greeting.edition = None
         self.presence = await self.control.ask(greeting, timeout)
         pin = self.presence.oldest_pin
         self.horizon = greeting.index if pin is None else min(greeting.index, pin)

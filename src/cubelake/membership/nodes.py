@@ -94,10 +94,6 @@ class Nodes:
         """The incarnations of those that are up, and have not closed their connection since."""
         return {n.vitals.incarnation for n in self.up() if n.vitals and n.pulse.is_connected}
 
-    def claim_for(self, node: NodeLink) -> StoreClaim | None:
-        """None for a node of an earlier release."""
-        return self.claim if node.reads_format >= 4 else None
-
     def is_claimed(self, node: NodeLink) -> bool:
         """Whether it refuses the entries of every store that this gateway's has replaced."""
         if self.claim is None or self.claim.term == 1:
@@ -311,14 +307,11 @@ class Nodes:
         accepted = "" if node.refusal else node.serial
         pulse = self._register.pulse(node.vitals)
         call = replace(pulse, accepted=accepted, lake=lake, now=self._time_for_nodes)
-        call.claim = self.successors_claim or self.claim_for(node)
+        call.claim = self.successors_claim or self.claim
         if call.history != NO_HISTORY and not self._recogniser.may_note_era(node):
             call.history = NO_HISTORY
-        if call.format >= 3:  # An older node refuses a heartbeat with these.
-            call.damaged_strays = (
-                self._register.damaged_strays(node.vitals) if node.vitals else None
-            )
-            call.expiry_limit = self.clock.expiry_limit()
+        call.damaged_strays = self._register.damaged_strays(node.vitals) if node.vitals else None
+        call.expiry_limit = self.clock.expiry_limit()
         try:
             node.reported = await node.pulse.ask(call, timeout)
         except Unavailable:

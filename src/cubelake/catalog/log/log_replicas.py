@@ -131,7 +131,7 @@ class LogReplicas:
         call = SaveLog(checkpoint.generation, checkpoint.index, checkpoint=True, era=before.era)
         await self._spread(call, checkpoint.state)
         trims = [
-            node.control.ask(Trim(call.index, call.era, self._nodes.claim_for(node)), SAVE_WAIT)
+            node.control.ask(Trim(call.index, call.era, self._nodes.claim), SAVE_WAIT)
             for node in self._nodes.up()
         ]
         await asyncio.gather(*trims, return_exceptions=True)
@@ -257,7 +257,7 @@ class LogReplicas:
 
         A node that lags far behind the fastest gets a stand-in, so a hung disk holds up no commit.
         """
-        claim = self._nodes.claim  # A later one is for a log that has been read anew.
+        call = replace(call, claim=self._nodes.claim)  # A later one is for a log that is read anew.
         await self._nodes.recheck()
         wanted = self._nodes.log_copies
         candidates = self._in_turn(call.index // ENTRIES_A_TURN)
@@ -270,8 +270,7 @@ class LogReplicas:
                 counted, best = saved + prompt, self._best_first(candidates)
                 chosen = spread(best, counted, wanted - len(counted))
                 for node in chosen:
-                    own = replace(call, claim=self._nodes.claim_for(node) and claim)
-                    saving = node.race(node.log.call(own, [body], SAVE_WAIT), finishes)
+                    saving = node.race(node.log.call(call, [body], SAVE_WAIT), finishes)
                     running[asyncio.ensure_future(saving)] = node
                     candidates.remove(node)
                     prompt.append(node)

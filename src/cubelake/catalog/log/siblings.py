@@ -61,7 +61,7 @@ class Siblings:
         if wanted != listed:
             await catalog.propose(ListGateways(sorted(wanted)))
         self._listed_config = config
-        if self.hold_for() <= 0 and catalog.format >= 3:
+        if self.hold_for() <= 0:
             listed_now = catalog.state.tables.gateways
             if added := listed_now.get(gateways.identity):
                 await catalog.propose(ListGateways(sorted(listed_now), known=added))

@@ -13,7 +13,7 @@ log = logging.getLogger(__name__)
 
 
 async def retire_silent_nodes(catalog: Replica, gateways: Gateways) -> None:
-    if not (catalog.ready and catalog.format >= 3 and gateways.leads()):
+    if not (catalog.ready and gateways.leads()):
         return
     wanted = catalog.log_replicas.to_retire()
     if wanted != catalog.view.retired and gateways.siblings_agree():
