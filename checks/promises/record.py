@@ -253,12 +253,11 @@ class Change(Entry):
     days: list[int]  # one, unless it is a withdrawal or a publication
     at: float
     messages: dict[int, bytes] = {}  # by parameter. A reinstatement has those that it brings back.
-    supersede: bool = False
+    restarts_from: int | None = None  # The writer first calls `restart`, from this day on.
     attempt: int | None = None
-    only_at_site: bool = False  # a withdrawal that does not wait for the others
     names_project: bool = True  # The first step must.
-    names_params: bool = False
     added: dict[int, bytes] = {}  # A variable that was added to the step comes back with it.
+    added_at: str | None = None  # its site, which may be another
 
     @property
     def reason(self) -> str:
@@ -348,7 +347,7 @@ class JobFollow(Call, kw_only=True):
 MendKind = Literal[
     "save",
     "try replace",
-    "try supersede",
+    "try restart",
     "try withdraw",
     "replace",
     "free",
@@ -390,7 +389,7 @@ class EnsembleChange(Repeated, kw_only=True):
     """Of some members and days."""
 
     run: int
-    kind: Literal["save", "correct", "copy", "free", "withdraw"]  # `free` acts only at its site
+    kind: Literal["save", "correct", "copy", "release", "withdraw"]
     site: str
     members: list[int]
     days: list[int]

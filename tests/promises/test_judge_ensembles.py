@@ -14,7 +14,7 @@ ALL = {"run": 0, "members": [1, 2], "days": [0]}
 MOVE = [
     r.EnsembleChange(start=1, end=2, kind="save", site="orca", messages=MESSAGES, **ALL),
     r.EnsembleChange(start=3, end=4, kind="copy", site="lynx", source="orca", **ALL),
-    r.EnsembleChange(start=5, end=6, kind="free", site="orca", **ALL),
+    r.EnsembleChange(start=5, end=6, kind="release", site="orca", **ALL),
 ]
 WITHDRAWAL = r.EnsembleChange(
     start=7, end=8, run=0, kind="withdraw", site="orca", members=[2], days=[0]

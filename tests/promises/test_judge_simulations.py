@@ -21,7 +21,7 @@ def rules_broken_by(heard, changes=CHANGES, added=False, **named):
     for number, (kind, site, day) in enumerate(changes):
         what = {"kind": kind, "site": site, "days": [day], "messages": {167: b""}}
         if kind == "withdrawal":
-            what |= {"messages": {}, "only_at_site": True}
+            what |= {"messages": {}}
         what["added"] = {228: b""} if kind == "reinstatement" and added else {}
         timeline.add(Change(simulation=0, number=number, at=number, **what))
         timeline.sends[number].append(Send(simulation=0, change=number, end=number + 0.5))

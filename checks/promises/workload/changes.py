@@ -119,8 +119,6 @@ def send(clients: Clients, dice: random.Random, simulation: Simulation, change: 
 def _send_once(clients: Clients, simulation: Simulation, change: Change) -> str | None:
     lake = clients.lakes[change.site]
     selector = simulation.selector() | {"date": list(map(date_text, change.days))}
-    selector |= {"site": change.site} if change.only_at_site else {}
-    selector |= {"param": list(change.messages)} if change.names_params else {}
     if change.kind == "withdrawal":
         lake.withdraw(selector, change.reason)
     elif change.kind == "reinstatement":
@@ -134,16 +132,19 @@ def _send_once(clients: Clients, simulation: Simulation, change: Change) -> str 
 
 def _upload(clients: Clients, simulation: Simulation, change: Change) -> str:
     lake, project = clients.lakes[change.site], simulation.project if change.names_project else None
-    lake = lake.with_token(clients.target.admin_token)  # Each is a new job, and no replaced one.
+    if change.restarts_from is not None and change.attempt is not None:
+        onwards = {"date": f"{date_text(change.restarts_from)}/to/.."}
+        lake.restart(simulation.selector() | onwards, attempt=change.attempt)
     if change.kind == "backfill":  # Only files may add a variable to a step.
         grib = b"".join(change.messages.values())
-        receipt = lake.ingest(grib, None, f"{KEPT}s", simulation.name, project=project)
+        receipt = lake.ingest(
+            grib, None, f"{KEPT}s", simulation.name, project=project, attempt=change.attempt
+        )
         return receipt.steps[0].stream
     with lake.step(
         stream=simulation.name,
         expires=f"{KEPT}s",
         attempt=change.attempt,
-        supersede=change.supersede,
         project=project,
     ) as step:
         for message in change.messages.values():
@@ -163,13 +164,16 @@ class Author:
         self._live: dict[int, str] = {}  # by day, its site
         self._holes: dict[int, str] = {}  # withdrawn days, before the last live one
         self._widened: set[int] = set()
-        self._widened_at: dict[int, set[str]] = {}  # by day, the sites where it ever was
-        self._added: dict[int, Change] = {}  # the last added variable, if it is surely not replaced
+        self._added: dict[
+            int, Change
+        ] = {}  # the last added variable, unless an attempt replaced it
         self._saves: dict[int, Change] = {}  # by day, the latest
         self._reinstatable: dict[int, Change] = {}  # those that were withdrawn, and not replaced
+        self._highest: dict[int, int] = {}  # by day, the highest attempt that saved it
         self._restarted_at: str | None = None
+        self._restarts: list[int] = []  # the first day of each
         self._planned: list[Callable[[], Change]] = []
-        # Every other simulation with the same habits numbers its attempts.
+        # Every other simulation with the same habits numbers its first attempt.
         self._attempt = 1 if sum(divmod(run.simulation.id, len(HABITS))) % 2 else None
 
     def make(self, change: Change) -> bool:
@@ -199,13 +203,12 @@ class Author:
         return self._clients.pick_entry(self._dice) if self._may_move() else self._site
 
     def _step(self) -> Change:
-        """Only `supersede` tells a site that missed a restart that this is not the old job."""
-        supersede = self._restarted_at is not None and (
-            self._restarted_at != self._site or self._dice.random() < 0.3
-        )
-        self._restarted_at = self._site if supersede else self._restarted_at  # It may issue one.
+        """The job repeats its `restart` where it moves to, since that site may have missed it."""
+        again = None
+        if self._restarts and (self._restarted_at != self._site or self._dice.random() < 0.3):
+            self._restarted_at, again = self._site, self._restarts[-1]
         day = max(self._live, default=self._run.first - 1) + 1
-        return self._save("step", self._site, day, PARAMS, supersede)
+        return self._save("step", self._site, day, PARAMS, again)
 
     def step_at(self, site: str) -> Change:
         self._site = site
@@ -221,35 +224,30 @@ class Author:
         day = day or self._dice.choice(sorted(self._live)[-5:])
         self._forget([other for other in self._live if other >= day])
         self._site = self._restarted_at = self._any_site()
-        self._attempt = self._attempt and self._attempt + 1
-        return self._save("restart", self._site, day, PARAMS, supersede=True)
+        self._attempt = (self._attempt or 0) + 1
+        self._restarts.append(day)
+        for replaced in range(day, self._run.last + 1):
+            self._reinstatable.pop(replaced, None)
+            self._added.pop(replaced, None)
+        return self._save("restart", self._site, day, PARAMS, restarts_from=day)
 
     def withdraw(self, days: list[int] | None = None) -> Change:
         """The last steps, or one from the middle."""
         later = sorted(self._live)[1:]
         days = days or self._dice.choice([later[-2:], later[-1:], [self._dice.choice(later)]])
-        sites = {day: self._live[day] for day in days}
-        self._holes |= sites
+        self._holes |= {day: self._live[day] for day in days}
         self._reinstatable |= {day: self._saves[day] for day in days}
         self._forget(days)
-        alone = len(set(sites.values())) == 1 and self._dice.random() < 0.6
-        site = sites[days[0]] if alone else self._clients.pick_entry(self._dice)
-        return self._change("withdrawal", site, days, only_at_site=alone)
+        return self._change("withdrawal", self._clients.pick_entry(self._dice), days)
 
     def reinstate(self) -> Change:
         day, saved = self._reinstatable.popitem()
         self._live[day] = saved.site
         self._holes.pop(day, None)
-        alone = self._dice.random() < 0.6
-        change = self._change(
-            "reinstatement", saved.site, [day], messages=saved.messages, only_at_site=alone
-        )
-        if (added := self._added.get(day)) and added.site == saved.site:
-            change.added = added.messages  # even if it was added to an earlier version of the step
+        change = self._change("reinstatement", saved.site, [day], messages=saved.messages)
+        if added := self._added.get(day):  # even if it was added to an earlier version of the step
+            change.added, change.added_at = added.messages, added.site
             self._widened.add(day)
-        elif sites := self._widened_at.get(day):
-            # An attempt may have replaced that variable, or it lies at another site.
-            change.names_params = saved.site in sites or not alone
         return change
 
     def publish(self) -> Change:
@@ -268,7 +266,6 @@ class Author:
         if not (narrow := sorted(self._live.keys() - self._widened)):
             return self._step()
         self._widened.add(day := day or self._dice.choice(narrow))
-        self._widened_at.setdefault(day, set()).add(self._live[day])
         self._added[day] = self._save("backfill", self._live[day], day, [fields.EXTRA_PARAM])
         return self._added[day]
 
@@ -287,7 +284,7 @@ class Author:
         self._holes = {day: site for day, site in self._holes.items() if day < head}
 
     def _save(
-        self, kind: str, site: str, day: int, params: list[int], supersede: bool = False
+        self, kind: str, site: str, day: int, params: list[int], restarts_from: int | None = None
     ) -> Change:
         self._live[day], self._run.last = site, max(self._run.last, day)
         own = self._run.simulation
@@ -295,25 +292,23 @@ class Author:
         messages = {
             key.param: fields.make_field(own.expver, key, *self._form, self._noise) for key in keys
         }
-        attempt = None if kind == "backfill" else self._attempt
-        change = self._change(kind, site, [day], messages=messages, supersede=supersede)
+        attempt = self._attempt_of_backfill(day) if kind == "backfill" else self._attempt
+        change = self._change(kind, site, [day], messages=messages, restarts_from=restarts_from)
         change.attempt, change.names_project = (
             attempt,
             change.number == 1 or self._dice.random() < 0.5,
         )
-        for replaced in range(day, (self._run.last if supersede else day) + 1):
-            self._reinstatable.pop(replaced, None)
-        if supersede:
-            self._added.clear()
-        elif kind == "step" and day in self._added and self._may_outrank(day, attempt):
-            del self._added[day]
+        self._reinstatable.pop(day, None)
+        if (attempt or 0) > self._highest.get(day, 0):
+            self._highest[day] = attempt or 0
+            self._added.pop(day, None)
         if params == PARAMS:
             self._saves[day] = change
         return change
 
-    def _may_outrank(self, day: int, attempt: int | None) -> bool:
-        """Whether a step that is saved now may belong to a higher attempt than its last version."""
-        return bool(self._restarted_at) or self._saves[day].attempt != attempt
+    def _attempt_of_backfill(self, day: int) -> int | None:
+        """It names one only where it must, in a range that a restart has taken."""
+        return self._highest[day] if any(first <= day for first in self._restarts) else None
 
     def _change(self, kind: Any, site: str, days: list[int], **rest: Any) -> Change:
         self._count += 1

@@ -88,8 +88,8 @@ class _Modeller:
         ]
         changes += dice.sample(rest, len(rest))
         changes += [self._change("copy", away, MEMBERS, DAYS, source=home)]
-        changes += [self._change("free", home, dice.choice([MEMBERS, some]), DAYS)]
-        return [one for one in changes if home != away or one.kind not in ("copy", "free")]
+        changes += [self._change("release", home, dice.choice([MEMBERS, some]), DAYS)]
+        return [one for one in changes if home != away or one.kind not in ("copy", "release")]
 
     def make(self, change: EnsembleChange) -> None:
         insist(self._clients, self._dice, change, self._send)
@@ -121,11 +121,11 @@ class _Modeller:
             if change.kind == "correct" and receipt.unasked:
                 raise Unavailable(f"{receipt.unasked} have not heard of it")
         else:
-            is_move = change.kind == "free"
-            with contextlib.suppress(NotFound):  # An earlier try may have freed it by now.
-                lake.withdraw(
-                    selector, change.kind, site=change.site if is_move else None, free=is_move
-                )
+            with contextlib.suppress(NotFound):  # An earlier try may have done it by now.
+                if change.kind == "release":
+                    lake.release(selector, site=change.site)
+                else:
+                    lake.withdraw(selector, change.kind)
 
     def _upload(
         self, kind: Any, site: str, members: list[int], day: int, params: list[int]

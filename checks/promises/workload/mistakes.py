@@ -19,7 +19,6 @@ from checks.promises.workload.changes import PARAMS, REALIZATIONS
 from checks.promises.workload.clients import Clients
 from checks.promises.workload.writers import KEPT, RETRY_PAUSE
 from cubelake import NotFound, Overloaded, StorageFull, Unavailable
-from cubelake.client import Lake
 
 C = TypeVar("C", bound=record.Repeated)
 Messages = dict[int, bytes]  # by parameter
@@ -81,7 +80,7 @@ class _Modeller:
         """Tries each way to replace the step, and then corrects one field from any site."""
         self.save(day, site)
         other, fixed = self._clients.pick_entry(self._dice), self._make(day, PARAMS[:1])
-        self._upload("try supersede", day, other, fixed, supersede=True, dry_run=True)
+        self._try_restart(day, other)
         self._upload("try replace", day, other, fixed, replace=True, dry_run=True)
         self._withdraw("try withdraw", day, site, dry_run=True)
         self.read(day)
@@ -99,19 +98,16 @@ class _Modeller:
 
     def mix(self, day: int, site: str) -> None:
         """A job dies after its first part. Its restart sends that part last."""
-        dead, restart = (
-            self._clients.lakes[site].with_token(self._clients.target.admin_token) for _ in range(2)
-        )
-        self._send_part("dead part", day, site, dead, 0)
-        self._send_part("other part", day, site, restart, 1)
+        self._send_part("dead part", day, site, 0)
+        self._send_part("other part", day, site, 1)
         self.read(day)
-        self._send_part("same part", day, site, restart, 0)
+        self._send_part("same part", day, site, 0)
         self.reinstate(day, site, day)
 
     def reinstate(self, day: int, site: str, last: int) -> None:
         def send(call: Mend) -> None:
             with contextlib.suppress(NotFound):
-                self._clients.lakes[site].reinstate(self._selector([day]), site=self._only(call))
+                self._clients.lakes[site].reinstate(self._selector([day]))
 
         self._insist(Mend(run=self._run, kind="reinstate", day=day, site=site), send)
         self.read(last)
@@ -144,29 +140,34 @@ class _Modeller:
         call = Mend(run=self._run, kind=kind, day=day, site=site, messages=messages)
         self._insist(call, send)
 
+    def _try_restart(self, day: int, site: str) -> None:
+        def send(call: Mend) -> None:
+            plan = self._clients.lakes[site].restart(self._selector([day]), attempt=3, dry_run=True)
+            call.hidden, call.unasked = sum(one.fields for one in plan.hidden), plan.unasked
+
+        self._insist(Mend(run=self._run, kind="try restart", day=day, site=site), send)
+
     def _withdraw(self, kind: MendKind, day: int, site: str, **terms: Any) -> None:
         def send(call: Mend) -> None:
             lake, selector = self._clients.lakes[site], self._selector([day])
             with contextlib.suppress(NotFound):  # An earlier try may have freed it by now.
-                done = lake.withdraw(selector, "a mistake", site=self._only(call), **terms)
+                done = lake.withdraw(selector, "a mistake", **terms)
                 call.hidden, call.free_at = sum(one.fields for one in done.hidden), done.free_at
 
         self._insist(Mend(run=self._run, kind=kind, day=day, site=site), send)
 
-    def _send_part(self, kind: MendKind, day: int, site: str, job: Lake, part: int) -> None:
+    def _send_part(self, kind: MendKind, day: int, site: str, part: int) -> None:
         messages, attempt = self._make(day, [PARAMS[part]]), 1 if kind == "dead part" else 2
 
         def send(call: Mend) -> None:
-            with job.step(expires=f"{KEPT}s", part=part, of=len(PARAMS), attempt=attempt) as step:
+            lake = self._clients.lakes[site]
+            with lake.step(expires=f"{KEPT}s", part=part, of=len(PARAMS), attempt=attempt) as step:
                 step.put(messages[PARAMS[part]])
 
         self._insist(Mend(run=self._run, kind=kind, day=day, site=site, messages=messages), send)
 
     def _insist(self, call: Mend, send: Callable[[Mend], None]) -> None:
         insist(self._clients, self._dice, call, send)
-
-    def _only(self, call: Mend) -> str | None:
-        return call.site if self._dice.random() < 0.6 else None
 
     def _make(self, day: int, params: list[int]) -> Messages:
         return {

@@ -117,13 +117,13 @@ class _Answer:
     def _may_be_unheard(self, restart: Change, version: Version) -> bool:
         """The old run's site has been cut off since the restart, and this request may be so too."""
         history, fetch, site = self._history, self._fetch, restart.site
-        if restart.kind != "restart" or site == version.change.site:
+        if restart.kind != "restart" or site == version.site:
             return False
 
         spelt = fetch.days and fetch.params and "class" in fetch.request
         named = any(gap.names_silent(site) for gap in self._gaps)
         sends = self._timeline.sends[restart.number]
-        old, told = version.change.site, self._timeline.acknowledged(restart)
+        old, told = version.site, self._timeline.acknowledged(restart)
         return (
             any(history.may_be_parted(send, site, [old]) for send in sends)
             and history.may_not_have_heard(site, old, told, fetch.start)
@@ -136,7 +136,7 @@ class _Answer:
         gaps = [gap for gap in self._gaps if gap.covers(key)]
         if fetch.start < timeline.acknowledged(version.change):
             return
-        if any(gap.names_silent(version.change.site) for gap in gaps):
+        if any(gap.names_silent(version.site) for gap in gaps):
             return
         if any(gap.reason == "unreachable" for gap in gaps) and self._may_be_in_doubt(version):
             return
@@ -149,7 +149,7 @@ class _Answer:
 
     def _may_be_in_doubt(self, version: Version) -> bool:
         """A site that missed the publication keeps new steps private. The answer must list them."""
-        timeline, site = self._timeline, version.change.site
+        timeline, site = self._timeline, version.site
         earlier = timeline.changes[: timeline.changes.index(version.change)]
         return self._fetch.by_outsider and any(
             change.site != site and fault.may_part(change.site, site)

@@ -44,7 +44,7 @@ class _Lake:
                 continue
             if change.kind == "copy" and change.source in self.sites[piece]:
                 self.sites[piece].add(change.site)
-            elif change.kind == "free":
+            elif change.kind == "release":
                 self.sites[piece].discard(change.site)
             if change.kind == "withdraw" or not self.sites[piece]:
                 del self.digests[piece]

@@ -16,6 +16,7 @@ class Due(NamedTuple):
     change: Change
     hides: bool
     params: set[int]
+    site: str = ""  # of the fields that it saves
 
 
 def judge_subscriber(timeline: Timeline, lives: list[Follow]) -> Iterator[Finding]:
@@ -41,8 +42,8 @@ def _breaches(
                 yield "a simulation's events are not counted from 1", event.at
             if not due[event.day] or event.at < due[event.day][0][0].at:
                 yield "a change is announced again, or before it is made", event.at
-            change, hides, _ = told = _take(due[event.day], event)
-            if rule := _wrong(timeline, event, change, hides):
+            change, hides, *_ = told = _take(due[event.day], event)
+            if rule := _wrong(timeline, event, told):
                 yield rule, event.at
             if not _selects_just(timeline, life, event, told):
                 yield "an event's key selects other fields than were changed", event.at
@@ -52,7 +53,7 @@ def _breaches(
                 yield "a simulation's steps are announced out of order", event.at
             standing = standing - {event.day} if hides else standing | {event.day}
         if life.final and not life.error:
-            for change, hides, _ in (left[0] for left in due.values() if left):
+            for change, hides, *_ in (left[0] for left in due.values() if left):
                 if timeline.acknowledged(change) < life.start:
                     what = "withdrawal" if hides else change.kind
                     yield f"a {what} of a simulation is never announced", life.start
@@ -68,7 +69,7 @@ def _due(timeline: Timeline) -> dict[int, deque[Due]]:
         for day, params in hidden.items():
             due[day].append(Due(change, True, params))
         for version in (one for one in timeline.versions if one.change is change):
-            due[version.day].append(Due(change, False, set(version.messages)))
+            due[version.day].append(Due(change, False, set(version.messages), version.site))
     return due
 
 
@@ -97,13 +98,14 @@ def _selects_just(timeline: Timeline, life: Follow, event: Told, due: Due) -> bo
     return own.items() <= event.key.items() and selected == due.params
 
 
-def _wrong(timeline: Timeline, event: Told, change: Change, hides: bool) -> str | None:
+def _wrong(timeline: Timeline, event: Told, due: Due) -> str | None:
+    change, hides, _, site = due
     if hides != (event.kind == "withdrawn"):
         return "a step and its withdrawal are announced out of turn"
     if hides:
         stated = change.kind == "restart" or event.reason == change.reason
         return None if stated else "a withdrawal is announced without its reason"
-    if event.site != change.site:
+    if event.site != site:
         return "a step is announced at the wrong site"
     hider = next(v.hidden_by for v in timeline.versions if v.change is change)
     if event.expired and not (hider and hider.at < event.at):

@@ -11,7 +11,7 @@ from checks.promises.record import Key, Mend, MendedRead, digest
 Fields = frozenset[tuple[int, int]]  # of one step: each parameter, with its message's digest
 NOTHING: Fields = frozenset()
 EXPIRY_LAG = 10.0  # seconds that a healthy site may take to see that a step has expired
-WOULD_HIDE = {"try replace": 1, "try supersede": 2, "try withdraw": 2}  # fields
+WOULD_HIDE = {"try replace": 1, "try restart": 2, "try withdraw": 2}  # fields
 RULES = {
     "save": "an acknowledged step is not as it was saved",
     "replace": "a correction does not replace just its field",

@@ -14,6 +14,7 @@ class Version:
 
     change: Change
     messages: dict[int, bytes]
+    site: str
     hidden_by: Change | None = None
 
     @property
@@ -35,7 +36,8 @@ class Timeline:
             if (replaced or withdrawn) and not version.hidden_by:
                 version.hidden_by = change
         self.changes.append(change)
-        self.versions += [Version(change, own) for own in (change.messages, change.added) if own]
+        saved = (change.messages, change.site), (change.added, change.added_at or change.site)
+        self.versions += [Version(change, own, site) for own, site in saved if own]
 
     def acknowledged(self, change: Change | None) -> float:
         sends = self.sends[change.number] if change else []
@@ -43,7 +45,8 @@ class Timeline:
 
     def __str__(self) -> str:
         changes = (
-            f"{c.number}:{c.kind}{'!' * c.supersede} {'/'.join(map(str, c.days))} {c.site}"
+            f"{c.number}:{c.kind}{'!' * bool(c.restarts_from)} {'/'.join(map(str, c.days))}"
+            f" {c.site}{f' #{c.attempt}' * bool(c.attempt)}"
             for c in self.changes
         )
         return f"simulation {self.simulation.id} had {', '.join(changes)}"
