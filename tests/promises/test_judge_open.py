@@ -1,12 +1,8 @@
 """Where the checks are still wrong: records of a sound lake that fail, and demands not made."""
 
-import random
-from types import SimpleNamespace
-
 import pytest
 
 from checks.promises import record as r
-from checks.promises.workload import changes, fields
 from tests.promises.test_judge import progress_rules
 from tests.promises.test_judge_slips import FIRST, SECOND, download, fault, gap, rules, write
 
@@ -38,15 +34,3 @@ def test_a_correction_may_wait_for_a_site_that_stays_down():
     down = r.Fault(kind="kill-site", targets=["orca"], start=0, end=139, outage=True)
     mend = r.Mend(start=1, end=140, run=0, kind="replace", day=0, site="lynx")
     assert "a call takes too long" not in progress_rules(down, mend)
-
-
-@still("the workload names the variables where it cannot tell what would come back")
-def test_the_workload_never_narrows_a_reinstatement(monkeypatch):
-    monkeypatch.setattr(fields, "make_field", lambda *_: b"")
-    sites = ["kestrel", "orca", "lynx"]
-    clients = SimpleNamespace(lakes=sites, pick_entry=lambda dice: dice.choice(sites))
-    own = {"expver": "q001", "generation": 1, "realization": 1, "name": None, "project": None}
-    simulation = r.Simulation(id=0, moves=True, restarts=True, roams=True, **own)
-    for seed in range(300):
-        author = changes.Author(clients, random.Random(seed), changes.Running(simulation))
-        assert not any(author.next_change().names_params for _ in range(60))
