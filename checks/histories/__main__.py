@@ -8,7 +8,8 @@ from collections import Counter
 from contextlib import ExitStack
 from typing import Any
 
-from checks.histories.calls import Call, draw, parse, spell
+from checks.histories.calls import Call, parse, spell
+from checks.histories.drawing import draw
 from checks.histories.findings import Verdict
 from checks.histories.shrinking import shrink
 
@@ -24,7 +25,6 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=2, help="histories at a time")
     parser.add_argument("--real", action="store_true", help="on real processes, not simulated")
     parser.add_argument("--shrink", type=int, default=1, help="histories for each broken rule")
-    parser.add_argument("--strict", action="store_true", help="count known issues too")
     options = parser.parse_args()
     seeds = range(*map(int, options.seeds.split(":")))
     histories = [(seed, draw(seed, options.length)) for seed in seeds]
@@ -36,11 +36,11 @@ def main() -> int:
             if options.real
             else _simulator(options.jobs)
         )
-        wrong = _report(player, histories, options.strict)
+        wrong = _report(player, histories)
         shrunk: Counter[str | None] = Counter()
         for seed, verdict in sorted(wrong, key=lambda each: (len(each[1].history), each[0])):
             shrunk[verdict.rule] += 1
-            if shrunk[verdict.rule] <= options.shrink and verdict.rule not in verdict.known:
+            if shrunk[verdict.rule] <= options.shrink:
                 _print("shrunk: ", seed, _shrunk(player, seed, verdict))
     return int(bool(wrong))
 
@@ -58,21 +58,14 @@ def _clusters(jobs: int) -> Any:
     return importlib.import_module("checks.histories.real").Clusters(jobs)
 
 
-def _report(
-    player: Any, histories: list[tuple[int, list[Call]]], strict: bool
-) -> list[tuple[int, Verdict]]:
-    wrong, counts, known = [], Counter[str](), Counter[str]()
+def _report(player: Any, histories: list[tuple[int, list[Call]]]) -> list[tuple[int, Verdict]]:
+    wrong, counts = [], Counter[str]()
     for at, verdict in player.play(histories):
         counts += verdict.counts
-        known.update(verdict.known.keys())
-        if strict and verdict.known and not verdict.rule:
-            verdict.rule, verdict.detail = next(iter(verdict.known.items()))
         if verdict.rule:
             wrong.append((histories[at][0], verdict))
             _print("", *wrong[-1])
     print(", ".join(f"{name} {count}" for name, count in sorted(counts.items())))
-    for name, count in known.most_common():
-        print(f"{count} met a known issue: {name}")
     for rule, count in Counter(verdict.rule for _, verdict in wrong).most_common():
         print(f"{count} broke a rule: {rule}")
     print(f"{len(wrong)} of {len(histories)} histories disagree", flush=True)

@@ -1,23 +1,38 @@
 """The manual's rules for every call but an upload. It imports nothing of the product."""
 
-from checks.histories.calls import Call
+from checks.histories.calls import DAYS, Call, Key
 from checks.histories.model import Held, Refused, Run, Unspecified
+from checks.histories.uploading import agree, restart
 
 NOTHING = "nothing to do"  # The lake may say so with any refusal.
 
 
 def withdraw(run: Run, call: Call) -> None:
     named = _named(run, call)
-    _need_every_site(run, call)
-    if not any(one.state == "live" for one in named) and run.either():
-        raise Refused(NOTHING)
+    _need_every_site(run)
+    _need_a_field(run, named)
+    if call.site:
+        named = _choose_rivals(run, named)
     for one in named:
         if one.state == "live":
-            one.state = "withdrawn"
+            one.state, one.withdrawn_by, one.owed = "withdrawn", run.calls, 0
     if call.free:
         for site, day in {(one.site, one.key.day) for one in named}:
             step = [one for one in run.held if (one.site, one.key.day) == (site, day)]
             _free(run, step, named)
+
+
+def _choose_rivals(run: Run, named: list[Held]) -> list[Held]:
+    """One site's versions of the keys that have others, with their copies."""
+    rivals, live = run.rivals(), [one for one in named if one.state == "live"]
+    chosen = {(one.key, one.version) for one in live if one.key in rivals}
+    plain = {one.key.step for one in live} - {key.step for key, _ in chosen}
+    if plain or (not live and run.either()):
+        raise Refused("BadRequest")
+    for one in named:
+        if one.state != "live":  # A repeat may free these.
+            one.least = min(one.least, run.now + 1)
+    return [one for one in run.live() if (one.key, one.version) in chosen]
 
 
 def _free(run: Run, step: list[Held], named: list[Held]) -> None:
@@ -34,10 +49,9 @@ def _free(run: Run, step: list[Held], named: list[Held]) -> None:
 
 
 def reinstate(run: Run, call: Call) -> None:
-    back = [one for one in _named(run, call) if one.state == "withdrawn"]
-    _need_every_site(run, call)
-    if all(one.doubtful or one.least <= run.now for one in back) and run.either():
-        raise Refused(NOTHING)
+    _need_every_site(run)
+    _need_a_field(run, _named(run, call))
+    back = [one for key in call.keys for one in _coming_back(run, key, call.site)]
     rest = run.live()
     for one in back:
         one.state = "live"
@@ -53,8 +67,53 @@ def reinstate(run: Run, call: Call) -> None:
         run.keep(one, max([least, *step]))
 
 
+def _coming_back(run: Run, key: Key, site: str | None) -> list[Held]:
+    withdrawn = [one for one in run.held if one.key == key and one.state == "withdrawn"]
+    readable = run.versions()[key]
+    has_rivals = len(readable | {one.version for one in withdrawn}) > 1
+    if (site or has_rivals) and len(withdrawn) > 1 and any(_is_unsure(run, w) for w in withdrawn):
+        raise Unspecified("a choice among versions that may have expired")
+    if site:
+        chosen = {one.version for one in withdrawn if one.site == site}
+        if chosen and not has_rivals and any(one.site != site for one in withdrawn):
+            raise Refused("BadRequest")
+    else:
+        last = max((one.withdrawn_by for one in withdrawn), default=0)
+        chosen = {one.version for one in withdrawn if one.withdrawn_by == last}
+    if readable - chosen:
+        return []
+    if len(chosen) > 1:
+        raise Refused("Conflict")
+    return [one for one in withdrawn if one.version in chosen]
+
+
+def release(run: Run, call: Call) -> None:
+    named = _named(run, call)
+    _need_a_field(run, named)
+    others = [one for one in run.live(run.side_of(call.site)) if one.site != call.site]
+    going = [
+        (one, [other for other in others if (other.key, other.version) == (one.key, one.version)])
+        for one in named
+        if one.state == "live"
+    ]
+    if not all(copies for _, copies in going):
+        raise Refused("Unavailable" if run.silent else "Conflict")
+    for one, copies in going:
+        for other in copies:
+            least = other.least
+            run.keep(other, one.most)
+            other.least = max(least, one.least) if len(copies) == 1 else least
+            other.owed = max(other.owed, one.owed, one.least)
+    for one, _ in going:
+        one.state = "released"
+        for other in run.held:  # A step with no field left expires at once.
+            is_gone = other.state in ("released", "superseded")
+            if is_gone and (other.site, other.key.day) == (one.site, one.key.day):
+                other.least = run.now
+
+
 def extend(run: Run, call: Call) -> None:
-    named = [one for one in _named(run, call) if one.site != run.silent]
+    named = [one for one in _named(run, call) if one.site in run.side_of(call.site)]
     live = [one for one in named if one.state == "live"]
     if all(one.most >= call.expires for one in live) and run.either():
         if any(one.least < call.expires for one in live):  # The lake says that they last.
@@ -63,7 +122,7 @@ def extend(run: Run, call: Call) -> None:
         raise Refused(NOTHING)
     for one in live:
         run.keep(one, call.expires)
-    if run.silent and not call.site and (run.has_had_the_run(run.silent) or run.either()):
+    if run.silent and not call.site:
         raise Refused("Unavailable")
     readable = run.readable()
     gone = [one for one in named if one.state != "live" and one.least <= run.now]
@@ -73,19 +132,23 @@ def extend(run: Run, call: Call) -> None:
 
 def copy(run: Run, call: Call) -> None:
     assert call.site
-    if run.silent:
-        raise Refused("Unavailable")
+    _need_every_site(run)
     named = [one for one in run.live() if one.key in call.keys]
     sources = {one.key: one for one in named if one.site != call.site}
     if not sources and run.either():
         raise Refused(NOTHING)
-    here = {one.key: one for one in run.live(call.site)}
+    here = {one.key: one for one in run.live([call.site])}
+    if rivals := run.rivals() & sources.keys():
+        if not rivals & here.keys() or sources.keys() - rivals or sources.keys() - here.keys():
+            raise Unspecified("how far a copy gets among rival versions")
+        raise Refused("Conflict")
     for key, source in sources.items():
         if key not in here:
             for one in run.held:
                 if (one.site, one.key, one.state) == (call.site, key, "withdrawn"):
                     one.state = "superseded"
-            here[key] = Held(call.site, key, source.version, source.attempt, 0, 0, run.calls)
+            here[key] = Held(call.site, key, source.version, source.rank, 0, 0, run.calls)
+            here[key].is_numbered = source.is_numbered
             run.held.append(here[key])
     for key in {one.key for one in named}:
         least = here[key].least
@@ -98,8 +161,8 @@ def declare(run: Run, call: Call) -> None:
     stored = {one.key[:2] for one in run.live() if one.site != run.silent}
     if not any(key[:2] in stored for key in call.keys) and run.either():
         raise Refused(NOTHING)
+    schedule = "irregular" if call.irregular else "daily" if call.days == DAYS else "dated"
     for key in call.keys:
-        schedule = "irregular" if call.irregular else "daily"
         run.declared[key] = schedule if key[:2] in stored else "unknown"
 
 
@@ -117,11 +180,16 @@ def wait(run: Run, call: Call) -> None:
 def cut(run: Run, call: Call) -> None:
     if run.silent:
         raise Unspecified("a second silent site")
-    run.silent = call.site
+    run.silent, run.held_at_cut = call.site, len(run.held)
 
 
 def heal(run: Run, call: Call) -> None:
     run.silent = None
+    agree(run)
+
+
+def forecast(run: Run, call: Call) -> None:
+    run.is_forecast = True
 
 
 def _named(run: Run, call: Call) -> list[Held]:
@@ -129,15 +197,22 @@ def _named(run: Run, call: Call) -> list[Held]:
     return [one for one in run.held if one.key in keys and call.site in (None, one.site)]
 
 
-def _need_every_site(run: Run, call: Call) -> None:
-    if not run.silent:
-        return
-    if call.site is None and (run.has_had_the_run(run.silent) or run.either()):
+def _need_every_site(run: Run) -> None:
+    if run.silent:
         raise Refused("Unavailable")
-    if call.kind == "reinstate" and run.has_had_the_run(run.silent) and run.either():
-        raise Refused("Unavailable")  # The silent site may have a later version.
 
 
-RULES = {
-    rule.__name__: rule for rule in (withdraw, reinstate, extend, copy, declare, wait, cut, heal)
-}
+def _need_a_field(run: Run, named: list[Held]) -> None:
+    if named and all(one.state == "expired" and one.was != "released" for one in named):
+        raise Refused("NotFound")
+    there = [one for one in named if one.state in ("live", "withdrawn")]
+    if all(_is_unsure(run, one) for one in there) and run.either():
+        raise Refused(NOTHING)
+
+
+def _is_unsure(run: Run, one: Held) -> bool:
+    return one.doubtful or one.least <= run.now
+
+
+_CALLS = restart, withdraw, reinstate, release, extend, copy, declare, wait, cut, heal, forecast
+RULES = {rule.__name__: rule for rule in _CALLS}

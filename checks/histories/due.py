@@ -1,5 +1,6 @@
 """What a request for `all` lacks, by "What is due" in docs/requests.md.
 
+The numbers are those of its rules.
 It imports nothing of the product. Where a run is too short to show its schedule, it says nothing.
 """
 
@@ -23,24 +24,33 @@ def expired_halves(run: Run) -> list[Held]:
 
 def surely_missing(run: Run) -> set[Key]:
     readable = run.readable()
-    series = Counter(key[:2] for key in readable)  # One date may be that of a constant field.
-    days = [
-        key.day for key in readable if series[key[:2]] > 1 or run.declared.get(key) == "daily"
-    ] or [0]
-    missing = {
+    saved = {one.key for one in run.held if not _is_restarted(run, one)}
+    series = Counter(key[:2] for key in saved)  # One date may be that of a constant field.
+    daily = {key for key, said in run.declared.items() if said in ("daily", "dated")}
+    daily = set() if run.is_forecast else daily
+    days = [key.day for key in readable if series[key[:2]] > 1 or key in daily] or [0]
+    missing = {  # 7
         one.key
         for one in expired_halves(run)
-        if one.ran_out and one.attempt >= run.attempts.get(one.key[::2], 0)
+        if one.ran_out and all(c.rank <= one.rank for c in run.claims if c.key.step == one.key.step)
     }
-    for member, param in {key[:2] for key in readable}:
+    hidden = {one.key for one in run.held if one.state == "withdrawn" and one.least > run.now}
+    has_lost_none = all(one.least > run.now for one in run.held)
+    for member, param in {key[:2] for key in readable.keys() | hidden}:
         own = [Key(member, param, day) for day in DAYS]
-        said = {run.declared.get(key) for key in own}
-        daily = any(key in readable and key._replace(day=key.day + 1) in readable for key in own)
-        for key in own:
-            due = run.declared.get(key) == "daily" or (daily and said == {None})
-            if due and min(days) <= key.day <= max(days) and key not in readable:
+        is_declared = any(key.param == param for key in run.declared)
+        is_daily = any(key in saved and key._replace(day=key.day + 1) in saved for key in own)
+        for key in own if readable.keys() & own else hidden.intersection(own):  # 6
+            is_begun = min(days) <= key.day or (  # 3 and 4
+                key in daily and run.declared[key] == "dated" and has_lost_none
+            )
+            if (
+                (key in daily or (is_daily and not is_declared))
+                and is_begun
+                and key.day <= max(days)
+            ):
                 missing.add(key)
-    return missing
+    return missing - readable.keys()
 
 
 def never_missing(run: Run) -> set[Key]:
@@ -48,20 +58,25 @@ def never_missing(run: Run) -> set[Key]:
     days = [key.day for key in readable] or DAYS
     spared = {key for key, said in run.declared.items() if said == "irregular"}
     spared -= {one.key for one in run.held}
-    outside = {key for key in EVERY_KEY if not min(days) <= key.day <= max(days)}
+    dated = [key.day for key, said in run.declared.items() if said in ("dated", "unknown")]
+    outside = {key for key in EVERY_KEY if not min([*days, *dated]) <= key.day <= max(days)}
     outside -= {one.key for one in expired_halves(run)}
-    left = {key[:2] for key in readable}  # One with no readable step has all its steps listed.
-    outside = {key for key in outside if key[:2] in left}
+    if run.is_forecast and run.declared:  # Its steps are then due to the end.
+        spared = outside = set()
     variables = {one.key[:2] for one in run.held}
     members, params = {each[0] for each in variables}, {each[1] for each in variables}
     unknown = {key for key in EVERY_KEY if key[:2] not in {*product(members, params)}}
     return (spared | outside | unknown if readable else set()) | readable.keys()
 
 
+def _is_restarted(run: Run, one: Held) -> bool:
+    return any(c.kind == "restart" and c.key == one.key and c.rank > one.rank for c in run.claims)
+
+
 def reasons(run: Run, key: Key) -> set[str]:
     """What may be given for a field that cannot be read."""
     versions = [one for one in run.held if one.key == key]
-    allowed = {one.state for one in versions} or {"absent"}
+    allowed = {one.state.replace("released", "expired") for one in versions} or {"absent"}
     if any(one.least <= run.now for one in versions):
         allowed.add("expired")
     if "expired" in allowed:

@@ -6,7 +6,7 @@ import eccodes
 import numpy as np
 
 from checks.histories.calls import Key
-from checks.histories.naming import EVE
+from checks.histories.naming import START, Names
 
 POINT = {"type": "timeseries", "points": [[50, 10]]}
 
@@ -21,11 +21,14 @@ def field_of(number: float) -> tuple[Key, int]:
 
 
 @cache
-def message(expver: str, key: Key, version: int) -> bytes:
+def message(names: Names, key: Key, version: int) -> bytes:
     handle = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib1")
     keys = {"localDefinitionNumber": 1, "class": "ea", "stream": "enda", "type": "an"}
-    keys |= {"expver": expver, "number": key.member, "paramId": key.param}
-    keys |= {"dataDate": EVE + key.day, "dataTime": 0}
+    keys |= {"expver": names.expver, "number": key.member, "paramId": key.param}
+    if names.is_forecast:
+        keys |= {"type": "fc", "dataDate": START, "dataTime": 0, "step": names.at(key.day)}
+    else:
+        keys |= {"dataDate": names.at(key.day), "dataTime": 0}
     for name, given in keys.items():
         eccodes.codes_set(handle, name, given)
     cells = eccodes.codes_get_size(handle, "values")

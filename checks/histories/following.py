@@ -10,7 +10,7 @@ from checks.histories.calls import EVERY_KEY, MEMBERS, PARAMS, SITES, Call
 from checks.histories.findings import Disagreement
 from checks.histories.hearing import Chronicle, Listener
 from checks.histories.model import Run
-from checks.histories.naming import selector
+from checks.histories.naming import Names
 from cubelake.errors import NotFound
 
 
@@ -23,8 +23,8 @@ class Subscriber:
 
 
 class Subscribers:
-    def __init__(self, lakes: dict[str, Any], expver: str, dice: random.Random) -> None:
-        self._lakes, self._expver, self._dice = lakes, expver, dice
+    def __init__(self, lakes: dict[str, Any], names: Names, dice: random.Random) -> None:
+        self._lakes, self._names, self._dice = lakes, names, dice
         self._chronicle = Chronicle()
         self._live = self._subscriber("live", dice)
         self._places: list[Subscriber] = []  # from which one could resume
@@ -50,28 +50,26 @@ class Subscribers:
 
     def _subscriber(self, name: str, dice: random.Random) -> Subscriber:
         if dice.random() < 0.25:
-            return Subscriber(
-                f"ea_enda_an_{self._expver}", Listener(f"{name} (by name)", EVERY_KEY)
-            )
+            return Subscriber(self._names.stream, Listener(f"{name} (by name)", EVERY_KEY))
         members = dice.choice([MEMBERS, MEMBERS, MEMBERS[:1], MEMBERS[1:]])
         params = dice.choice([PARAMS, PARAMS, PARAMS[:1], PARAMS[1:]])
         call = Call("subscribe", members, params)
-        listener = Listener(f"{name} ({selector(call) or 'all'})", frozenset(call.keys))
-        return Subscriber({"expver": self._expver, **selector(call)}, listener)
+        selector = self._names.selector(call)
+        return Subscriber(selector, Listener(f"{name} ({selector})", frozenset(call.keys)))
 
     def _catch_up(self, subscriber: Subscriber, dice: random.Random) -> None:
         listener = subscriber.listener
         events = list(self._events(subscriber, self._lakes[dice.choice(SITES)]))
         try:
             for event in events:
-                listener.hear(event, self._chronicle)
+                listener.hear(event, self._names.keys_in(event.key), self._chronicle)
                 subscriber.position = event.position
                 place = Subscriber(subscriber.followed, listener.fork(""), event.position)
                 self._places.append(place)
             listener.finish(self._chronicle)
         except Disagreement as found:
             subscriber.failed = True
-            found.detail += f". It got: {', '.join(map(_spelled, events)) or 'nothing'}"
+            found.detail += f". It got: {', '.join(map(self._spelled, events)) or 'nothing'}"
             raise
 
     @staticmethod
@@ -82,7 +80,6 @@ class Subscribers:
             except NotFound:  # Nothing matches yet.
                 return
 
-
-def _spelled(event: Any) -> str:
-    key = " ".join(event.key.get(name, "*") for name in ("number", "param", "date"))
-    return f"{event.kind}({key}{' expired' * event.expired})"
+    def _spelled(self, event: Any) -> str:
+        keys = " ".join(map(str, sorted(self._names.keys_in(event.key))))
+        return f"{event.kind}({keys} at {event.site}{' expired' * event.expired})"

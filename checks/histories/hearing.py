@@ -1,155 +1,133 @@
 """What a subscriber must hear, by docs/subscriptions.md. It imports nothing of the product."""
 
-from collections import defaultdict
-from collections.abc import Iterable
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from checks.histories.calls import EVERY_KEY, Key
 from checks.histories.findings import Disagreement
 from checks.histories.model import Run
-from checks.histories.naming import keys_in
 
 
 class News(NamedTuple):
     call: int
     withdrawn: bool
-    version: int
-    retaken: bool = False  # by a new attempt, unchanged
-    expiry: bool = False
-
-    @property
-    def optional(self) -> bool:
-        return self.retaken or self.expiry
 
 
 @dataclass
 class Chronicle:
-    """Each time that a field became readable at some site, or was hidden at the last."""
+    """Each time that a version became readable at some site, or was hidden at the last.
+
+    A key is contested once the two sides of a cut have disagreed about it. Its changes then have
+    no one order, and some may be left out, so they are only counted.
+    """
 
     news: defaultdict[Key, list[News]] = field(default_factory=lambda: defaultdict(list))
-    readable: dict[Key, int] = field(default_factory=dict)
-    places: set[tuple[str, Key]] = field(default_factory=set)
+    contested: set[Key] = field(default_factory=set)
+    most_told: Counter[Key] = field(default_factory=Counter)
+    run: Run = field(default_factory=Run)
 
     def add(self, run: Run, *, expiry: bool) -> None:
-        call, readable, retaken = run.calls, run.readable(), run.retaken
-        for key in self.readable.keys() | readable.keys():
-            old, new = self.readable.get(key), readable.get(key)
-            if old != new or key in retaken:
-                if old is not None:
-                    self.news[key].append(News(call, True, old, old == new, expiry))
-                if new is not None:
-                    self.news[key].append(News(call, False, new, old == new))
-        self.readable, self.places = readable, set(run.shown())
+        before, self.run = self.run, run
+        if expiry:
+            return
+        old, new = before.versions(), run.versions()
+        for key in EVERY_KEY:
+            self.news[key] += [News(run.calls, True)] * len(old[key] - new[key])
+            self.news[key] += [News(run.calls, False)] * len(new[key] - old[key])
+        self.contested |= run.rivals()
+        if before.silent and not run.silent:
+            self.contested |= {key for _, key in before.shown().keys() - run.shown().keys()}
+        for side in run.sides():
+            was, now = before.versions(side), run.versions(side)
+            for key in EVERY_KEY:
+                self.most_told[key] += len(now[key] - was[key])
+                if was[key] - now[key] and old[key] & new[key]:  # What stays may come again.
+                    self.most_told[key] += 1
+                    self.contested.add(key)
 
 
 @dataclass
 class Listener:
-    """Follows some keys. For each, it knows how much of the news it may have heard."""
-
     name: str
     keys: frozenset[Key]
-    heard: dict[Key, frozenset[int]] = field(default_factory=dict)
+    heard: dict[Key, tuple[bool, ...]] = field(default_factory=dict)  # True for a withdrawal
+    settled: dict[Key, tuple[set[int], int, int]] = field(default_factory=dict)
     latest: int = 0  # the last day that it has heard of
 
     def fork(self, name: str) -> "Listener":
-        return Listener(name, self.keys, dict(self.heard), self.latest)
+        return Listener(name, self.keys, dict(self.heard), dict(self.settled), self.latest)
 
-    def hear(self, event: Any, chronicle: Chronicle) -> None:
-        withdrawn, named = event.kind == "withdrawn", keys_in(event.key)
-        said = f"{event.kind} {sorted(named)}"
-        if "date" not in event.key:
-            raise self._wrong("an event has no time", str(event.key))
+    def hear(self, event: Any, named: set[Key], chronicle: Chronicle) -> None:
+        withdrawn, said = event.kind == "withdrawn", f"{event.kind} {sorted(named)}"
+        if len({key.day for key in named}) != 1:
+            raise self._wrong("an event has not one time", str(event.key))
         if named - self.keys:
             raise self._wrong("an event's key names fields that are not followed", said)
-        told = {key: self._after(key, withdrawn, chronicle.news[key]) for key in named}
-        if not any(told.values()):
-            raise self._wrong("an event repeats, or tells of nothing", said, named)
+        if stray := {key for key in named if not self._may_hear(key, withdrawn, chronicle)}:
+            if stray == named:
+                raise self._wrong("an event repeats, or tells of nothing", said)
+            raise self._wrong("an event's key names other fields too", f"{said}: {sorted(stray)}")
+        for key in named:
+            self.heard[key] = (*self.heard.get(key, ()), withdrawn)
         if not withdrawn:
-            self._check_step(event, {key: at for key, at in told.items() if at}, said, chronicle)
-        for key in sorted(named):
-            # A key may also fit fields that the subscriber does not have.
-            loose = "number" not in event.key or "param" not in event.key or not told[key]
-            apart = {at for at in self._places(key) if loose and _lacks(chronicle.news[key], at)}
-            if not told[key] | apart:
-                raise self._wrong("an event's key names other fields too", f"{said}: {key}", [key])
-            self.heard[key] = frozenset(told[key] | apart)
+            self._check_order(event, named, said, chronicle)
+            self._check_lookups(event, named, said, chronicle)
 
     def finish(self, chronicle: Chronicle) -> None:
         """The subscription has no more events."""
+        versions = chronicle.run.versions()
         for key in sorted(self.keys):
-            news = chronicle.news[key]
-            done = {at for at in self._places(key) if _next_due(news, at) is None}
-            if not done:
-                unheard = news[_next_due(news, max(self._places(key))) or 0]
+            if key in chronicle.contested:
+                self._finish_contested(key, versions[key], chronicle)
+            elif unheard := self._next(key, chronicle):
                 what = "a withdrawal" if unheard.withdrawn else "a field"
-                raise self._wrong(
-                    f"{what} is never announced", f"{key} of call {unheard.call}", [key]
-                )
-            self.heard[key] = frozenset(done)
+                raise self._wrong(f"{what} is never announced", f"{key} of call {unheard.call}")
+            told = len(self.heard.get(key, ()))
+            self.settled[key] = versions[key], len(chronicle.news[key]), told
 
-    def _check_step(
-        self, event: Any, told: dict[Key, set[int]], said: str, chronicle: Chronicle
-    ) -> None:
-        day = next(iter(told)).day
+    def _finish_contested(self, key: Key, versions: set[int], chronicle: Chronicle) -> None:
+        """The last that it hears is the version that stays."""
+        heard = self.heard.get(key, ())
+        earlier, changes, told = self.settled.get(key, (set(), 0, 0))
+        is_behind = versions != earlier and changes < len(chronicle.news[key]) and not heard[told:]
+        if versions and (heard.count(False) < len(versions) or heard[-1] or is_behind):
+            raise self._wrong("the version that stays is not the last heard of", str(key))
+        ran_out = any(one.ran_out for one in chronicle.run.held if one.key == key)
+        if not versions and heard and not heard[-1] and not ran_out:
+            raise self._wrong("a withdrawal is never announced", str(key))
+
+    def _next(self, key: Key, chronicle: Chronicle) -> News | None:
+        return next(iter(chronicle.news[key][len(self.heard.get(key, ())) :]), None)
+
+    def _may_hear(self, key: Key, withdrawn: bool, chronicle: Chronicle) -> bool:
+        if key not in chronicle.contested:
+            due = self._next(key, chronicle)
+            return due is not None and due.withdrawn == withdrawn
+        heard = self.heard.get(key, ())
+        most = heard.count(False) if withdrawn else chronicle.most_told[key]
+        return heard.count(withdrawn) < most
+
+    def _check_order(self, event: Any, named: set[Key], said: str, chronicle: Chronicle) -> None:
+        day = min(named).day
         if day > self.latest and event.kind != "step" and self.keys == EVERY_KEY:
-            raise self._wrong("a new latest step comes as a backfill", said, told)
+            raise self._wrong("a new latest step comes as a backfill", said)
         self.latest = max(day, self.latest)
-        call = min(chronicle.news[key][min(at) - 1].call for key, at in told.items())
-        for other in self.keys:
-            news = chronicle.news[other]
-            due = _next_due(news, max(self._places(other)))
-            if other.day < day and due is not None and news[due][:2] == (call, False):
-                raise self._wrong(
-                    "steps come out of order", f"{said} before {other}", [other, *told]
-                )
-        readable = told.keys() & chronicle.readable.keys()
-        standing = {key for key in readable if told[key] == {len(chronicle.news[key])}}
-        explicit = "number" in event.key and "param" in event.key
-        if event.expired and standing and (explicit or standing == told.keys()):
-            raise self._wrong("a readable field is called expired", said, keys_in(event.key))
-        there = any((event.site, key) in chronicle.places for key in readable)
-        if not event.expired and standing == told.keys() and not there:
-            raise self._wrong(
-                "an event names a site without its fields", f"{said}: {event.site}", told
-            )
+        told = {chronicle.news[k][len(self.heard[k]) - 1] for k in named - chronicle.contested}
+        for other in sorted(self.keys - chronicle.contested):
+            if other.day < day and self._next(other, chronicle) in told:
+                raise self._wrong("steps come out of order", f"{said} before {other}")
+
+    def _check_lookups(self, event: Any, named: set[Key], said: str, chronicle: Chronicle) -> None:
+        readable, shown = named & chronicle.run.readable().keys(), chronicle.run.shown()
+        standing = {key for key in readable - chronicle.contested if not self._next(key, chronicle)}
+        if event.expired and standing:
+            raise self._wrong("a readable field is called expired", said)
+        there = any((event.site, key) in shown for key in readable)
+        if not event.expired and standing == named and not there:
+            raise self._wrong("an event names a site without its fields", f"{said}: {event.site}")
         if not event.expired and not readable:
-            raise self._wrong(
-                "fields that are gone are not called expired", said, keys_in(event.key)
-            )
+            raise self._wrong("fields that are gone are not called expired", said)
 
-    def _places(self, key: Key) -> frozenset[int]:
-        return self.heard.get(key, frozenset([0]))
-
-    def _after(self, key: Key, withdrawn: bool, news: list[News]) -> set[int]:
-        """Where it may be once it has heard such an event."""
-        places = set()
-        for start in self._places(key):
-            due = _next_due(news, start)
-            for at in range(start, len(news) if due is None else due + 1):
-                # An unchanged field comes again only after it was withdrawn.
-                repeat = at > start and news[at].optional and not news[at].withdrawn
-                if news[at].withdrawn == withdrawn and not repeat:
-                    places.add(at + 1)
-        return places
-
-    def _wrong(self, rule: str, detail: str, keys: Iterable[Key] = ()) -> Disagreement:
-        return Disagreement(f"subscriber: {rule}", f"the {self.name} subscriber: {detail}", keys)
-
-
-def _next_due(news: list[News], start: int) -> int | None:
-    """A field that expired unheard of need not come, if it was saved again."""
-    for at in range(start, len(news)):
-        fate = next((n for n in range(at + 1, len(news)) if not news[n].retaken), len(news))
-        outlived = not news[at].withdrawn and fate + 1 < len(news) and news[fate].expiry
-        needed = at == start and news[at].retaken and not news[at].withdrawn
-        if needed or not (news[at].optional or outlived):
-            return at
-    return None
-
-
-def _lacks(news: list[News], at: int) -> bool:
-    """Whether a subscriber that has heard so much may be without the field."""
-    if not at or news[at - 1].withdrawn:
-        return True
-    return next((each.expiry for each in news[at:] if not each.retaken), False)
+    def _wrong(self, rule: str, detail: str) -> Disagreement:
+        return Disagreement(f"subscriber: {rule}", f"the {self.name} subscriber: {detail}")

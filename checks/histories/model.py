@@ -5,12 +5,15 @@ each. The player keeps those that fit what the lake shows, and the lake is wrong
 """
 
 import pickle
-from collections.abc import Callable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
 
-from checks.histories.calls import Call, Key
+from checks.histories.calls import SITES, Call, Key
 
 Shown = dict[tuple[str, Key], int]  # the readable version of each field at each site
+Sites = Collection[str | None]
+Step = tuple[int, int]  # member and day
 
 
 class Refused(Exception):
@@ -32,29 +35,37 @@ class Held:
     site: str
     key: Key
     version: int
-    attempt: int
+    rank: float  # its attempt. With no number, it is a half below the run's highest.
     least: int
     most: int
     batch: int  # the call that saved it here
-    state: str = "live"  # or withdrawn, superseded (for good) or expired
+    state: str = "live"  # or withdrawn, superseded (for good), released or expired
     before_free: tuple[int, int] | None = None  # `least` and `most`
     doubtful: bool = False  # whether it is in that state, or hidden for good
-    sent_by: set[int] = field(default_factory=set)  # the jobs, with `supersede`
+    is_numbered: bool = False
+    withdrawn_by: int = 0  # the call
+    owed: int = 0  # After a release, this copy or another must last until then.
+    was: str = ""  # its state when it expired
     ran_out: bool = False  # whether it could be read until it expired
+
+    @property
+    def attempt(self) -> float | None:
+        return self.rank if self.is_numbered else None
 
     def expire(self) -> None:
         self.ran_out |= self.state == "live" and not self.doubtful
-        self.state = "expired"
+        self.was, self.state = self.was or self.state, "expired"
 
 
 @dataclass
-class Job:
-    attempts: dict[int, int] = field(default_factory=dict)  # by member
-    named: int | None = None
-    opened: dict[int, int] = field(default_factory=dict)  # with `supersede`, by member
-    # The members and attempts for which it did more than go further.
-    restarts: set[tuple[int, int]] = field(default_factory=set)
-    last_days: dict[tuple[int, int], int] = field(default_factory=dict)  # by member and attempt
+class Claim:
+    """What the run's record says of a key. It outlasts the field."""
+
+    key: Key
+    rank: float
+    kind: str  # restart, unnumbered, or an attempt's new bytes or replay
+    known_at: tuple[str, ...]
+    version: int | None = None
 
 
 @dataclass
@@ -66,19 +77,19 @@ class Part:
 @dataclass
 class Run:
     held: list[Held] = field(default_factory=list)
-    attempts: dict[tuple[int, int], int] = field(default_factory=dict)  # by member and day
-    jobs: dict[int, Job] = field(default_factory=dict)
+    claims: list[Claim] = field(default_factory=list)
     parts: list[Part] = field(default_factory=list)  # that wait
-    declared: dict[Key, str] = field(default_factory=dict)  # daily, irregular or unknown
+    declared: dict[Key, str] = field(default_factory=dict)  # daily, dated, irregular or unknown
     readings: dict[str, bool] = field(default_factory=dict)
+    is_forecast: bool = False
     silent: str | None = None
+    held_at_cut: int = 0  # how many of `held` both sides know of
     now: int = 0  # the waits so far
     calls: int = 0
     # Of the last call:
     error: str | None = None
-    attempt: int | None = None  # on its receipt
     pending: bool = False
-    retaken: set[Key] = field(default_factory=set)  # unchanged fields that a new attempt took
+    sent: set[Key] = field(default_factory=set)  # with the other part's
     choices: list[bool] = field(default_factory=list, compare=False)
     chosen: int = field(default=0, compare=False)
 
@@ -96,7 +107,7 @@ class Run:
         return self.readings[reading]
 
     def outcomes(self, rule: Callable[["Run"], None]) -> Iterator["Run"]:
-        self.error, self.attempt, self.pending, self.retaken = None, None, False, set()
+        self.error, self.pending, self.sent = None, False, set()
         saved = pickle.dumps(self)
         choices: list[bool] = []
         while True:
@@ -113,23 +124,43 @@ class Run:
                 return
             choices[-1] = True
 
-    def live(self, site: str | None = None) -> list[Held]:
-        return [one for one in self.held if one.state == "live" and site in (None, one.site)]
+    def side_of(self, site: str | None) -> tuple[str, ...]:
+        """The sites that it can reach. A call that names none enters by the larger side."""
+        is_alone = site is not None and site == self.silent
+        return tuple(other for other in SITES if (other == self.silent) == is_alone)
+
+    def sides(self) -> set[tuple[str, ...]]:
+        return {self.side_of(site) for site in SITES}
+
+    def claims_at(self, site: str | None) -> list[Claim]:
+        return [claim for claim in self.claims if self.side_of(site)[0] in claim.known_at]
+
+    def live(self, sites: Sites = SITES) -> list[Held]:
+        return [one for one in self.held if one.state == "live" and one.site in sites]
 
     def shown(self) -> Shown:
         return {(one.site, one.key): one.version for one in self.live()}
 
-    def readable(self) -> dict[Key, int]:
-        return {one.key: one.version for one in self.live()}
+    def readable(self, sites: Sites = SITES) -> dict[Key, int]:
+        return {one.key: one.version for one in self.live(sites)}
 
-    def has_had_the_run(self, site: str | None) -> bool:
-        waiting = any(part.call.site == site for part in self.parts)
-        return waiting or any(one.site == site for one in self.held)
+    def versions(self, sites: Sites = SITES) -> defaultdict[Key, set[int]]:
+        versions = defaultdict[Key, set[int]](set)
+        for one in self.live(sites):
+            versions[one.key].add(one.version)
+        return versions
+
+    def rivals(self, sites: Sites = SITES) -> set[Key]:
+        return {key for key, versions in self.versions(sites).items() if len(versions) > 1}
+
+    def is_held_behind_the_cut(self, site: str | None) -> bool:
+        holders = {one.site for one in self.held}
+        return not holders.issubset(self.side_of(site))
 
     def keep(self, one: Held, until: int) -> None:
         """The rest of its step may be kept as long, unless that is only a copy of this site's."""
         one.least = max(one.least, until)
-        here = {other.key for other in self.live(one.site)}
+        here = {other.key for other in self.live([one.site])}
         step = [
             other
             for other in self.held
@@ -143,11 +174,10 @@ class Run:
     def settle(self, seen: Shown) -> None:
         """Learn from the lake's answers what the manual leaves open."""
         for one in self.live():
-            if one.site == self.silent:
-                continue
+            elsewhere = any(seen.get((site, one.key)) == one.version for site in SITES)
             if seen.get((one.site, one.key)) == one.version:
                 one.least, one.doubtful = max(one.least, self.now + 1), False
-            elif one.least <= self.now:
+            elif one.least <= self.now and (elsewhere or one.owed <= self.now):
                 one.expire()
             elif one.doubtful:
                 one.state = "superseded"

@@ -6,51 +6,49 @@ from contextlib import ExitStack
 from functools import partial
 from typing import Any
 
-from checks.histories import amending, known, receipts
-from checks.histories.calls import LONG, SITES, UPLOADS, Call, Key
+from checks.histories import amending, receipts
+from checks.histories.calls import FORECAST, LONG, PARAMS, SITES, UPLOADS, Call, Key
 from checks.histories.fields import message
 from checks.histories.findings import Disagreement, Verdict
 from checks.histories.following import Subscribers
 from checks.histories.model import Run, Shown, Unspecified
-from checks.histories.naming import EVE, selector
+from checks.histories.naming import Names
 from checks.histories.reading import Reader
 from checks.histories.stage import Stage
 from checks.histories.uploading import upload
 from cubelake.errors import CubelakeError
 
+DRY = ("ingest", "restart", "withdraw", "reinstate", "release")  # These have dry runs.
 SHORT = 5  # A history of so few calls gets every comparison after each.
 MOST_RUNS = 200  # that the model keeps in mind at once
 
 
 def play(stage: Stage, history: list[Call], seed: int) -> Verdict:
-    with Player(stage, seed, thorough=len(history) <= SHORT) as player:
+    names = Names(stage.begin(), is_forecast=history[0] == FORECAST)
+    with Player(stage, names, seed, thorough=len(history) <= SHORT) as player:
         try:
             for at, call in enumerate(history):
                 player.make(call, last=at == len(history) - 1)
             if player.runs[0].silent:
                 player.make(Call("heal"), last=True)
         except Disagreement as found:
-            if not player.excuse(found):
-                player.verdict.rule, player.verdict.detail = found.rule, found.detail
-            else:
-                player.verdict.counts["histories cut short by a known issue"] += 1
+            player.verdict.rule, player.verdict.detail = found.rule, found.detail
         except Unspecified as reason:
             player.verdict.counts[f"histories cut short by {reason}"] += 1
         return player.verdict
 
 
 class Player(ExitStack):
-    def __init__(self, stage: Stage, seed: int, *, thorough: bool) -> None:
+    def __init__(self, stage: Stage, names: Names, seed: int, *, thorough: bool) -> None:
         super().__init__()
         self.thorough = thorough
-        self.stage, self.seed, self.expver = stage, seed, stage.begin()
+        self.stage, self.seed, self.names = stage, seed, names
         self.runs = [Run()]  # all that fit what the lake has shown
         self.before = self.runs[0]
         self.verdict = Verdict([])
         self.lakes = {site: self.enter_context(stage.connect(site)) for site in SITES}
-        self.reader = Reader(self.lakes, self.expver, self.require)
-        self.subscribers = Subscribers(self.lakes, self.expver, random.Random(seed))
-        self._jobs: dict[int, Any] = {}
+        self.reader = Reader(self.lakes, names, self.require)
+        self.subscribers = Subscribers(self.lakes, names, random.Random(seed))
         self._last: dict[Key, int] = {}  # the version that was last saved
         self._silent: str | None = None
         self.callback(self._heal)
@@ -59,8 +57,6 @@ class Player(ExitStack):
         self.before = before = self.runs[0]
         versions = self._versions(call)
         try:
-            if call.site and call.site == before.silent:
-                raise Unspecified("a call to the silent site")
             if call.expires <= before.now:
                 raise Unspecified("an expiry in the past")
             rule: Callable[[Run], None] = partial(upload, call=call, versions=versions)
@@ -96,12 +92,6 @@ class Player(ExitStack):
             raise Unspecified("too many outcomes")
         self.runs = kept
 
-    def excuse(self, found: Disagreement) -> bool:
-        name = known.name_of(known.Scene(found, self.before, self.runs[0], self.verdict.history))
-        if name:
-            self.verdict.known.setdefault(name, f"{found.rule}: {found.detail}")
-        return bool(name)
-
     def _unless_late(self, found: Disagreement, call: Call) -> Exception:
         late = self.stage.is_late(self.before.now + (call.kind == "wait"))
         return Unspecified("a slow machine") if late and self._is_timed() else found
@@ -115,22 +105,22 @@ class Player(ExitStack):
     ) -> None:
         before, counts = self.before, self.verdict.counts
         plan = None
-        if call.kind in ("ingest", "withdraw", "reinstate") and (dice.random() < 0.3 or last):
+        if call.kind in DRY and (dice.random() < 0.3 or last):
             plan = self._send(call, versions, dry_run=True)
         answer = self._send(call, versions)
         refused = isinstance(answer, CubelakeError)
         counts[f"{call.kind}{' refused' * refused}"] += 1
+        if not refused and call.kind in DRY + UPLOADS and call.site and call.site == before.silent:
+            counts["changes at the silent site"] += 1
         self.require(partial(receipts.check_outcome, call=call, answer=answer))
         if not refused:
             self._last |= versions
 
-        seen = self.reader.shown(self._silent, dice)
+        seen = self.reader.shown(self.runs[0], dice)
         self.require(partial(_check_shown, seen=seen))
         if not refused and answer is not None:
-            expiry = self.stage.expiry
-            self.require(
-                partial(receipts.check, before=before, call=call, receipt=answer, expiry=expiry)
-            )
+            terms: dict[str, Any] = {"names": self.names, "expiry": self.stage.expiry}
+            self.require(partial(receipts.check, before=before, call=call, receipt=answer, **terms))
         if plan is not None:
             receipts.check_plan(call, plan, answer)
 
@@ -143,26 +133,30 @@ class Player(ExitStack):
             own = random.Random(dice.random())
             if own.random() < 0.2 or last or self.thorough:
                 checks.append(partial(check, run, own))
-        for each in checks:  # After these the model still knows what the lake holds.
-            try:
-                each()
-            except Disagreement as found:
-                if not self.excuse(found):
-                    raise
+        for each in checks:
+            each()
 
     def _versions(self, call: Call) -> dict[Key, int]:
         if call.kind not in UPLOADS:
             return {}
-        old = self._last | self.before.readable() if call.again else {}
+        run = self.before
+        old = self._last | run.readable() | run.readable(run.side_of(call.site))
+        old = {k: v for k, v in old.items() if call.again or (call.partly and k.param == PARAMS[0])}
         return {key: old.get(key, len(self.verdict.history) + 1) for key in call.keys}
 
     def _send(self, call: Call, versions: dict[Key, int], **options: Any) -> Any:
         """Returns the receipt, or the refusal."""
         lake = self.lakes[call.site or next(site for site in SITES if site != self._silent)]
-        named = {"expver": self.expver, **selector(call)}
+        named = self.names.selector(call)
         expires = self.stage.expiry(call.expires)
         try:
             match call.kind:
+                case "forecast":
+                    return None
+                case "restart":
+                    return lake.restart(named, attempt=call.attempt, site=call.site, **options)
+                case "release":
+                    return lake.release(named, site=call.site, **options)
                 case "withdraw":
                     return lake.withdraw(
                         named, "a check", site=call.site, free=call.free, **options
@@ -174,9 +168,7 @@ class Player(ExitStack):
                 case "copy":
                     return lake.copy(named, call.site, expires)
                 case "declare":
-                    dates = f"date={EVE + call.days[0]}/to/{EVE + call.days[-1]}, "
-                    schedule = "irregular" if call.irregular else "every=1d"
-                    return lake.declare(named, dates * bool(named.pop("date", None)) + schedule)
+                    return self._declare(lake, call, named)
                 case "wait":
                     if self.stage.is_late(self.before.now):
                         raise Unspecified("a slow machine")
@@ -190,17 +182,22 @@ class Player(ExitStack):
         except CubelakeError as error:
             return error
 
+    def _declare(self, lake: Any, call: Call, named: dict[str, str]) -> Any:
+        span = f"{self.names.at(call.days[0])}/to/{self.names.at(call.days[-1])}"
+        dates = f"date={span}, " * bool(named.pop(self.names.time, None))
+        if self.names.is_forecast:
+            return lake.declare(named, "irregular" if call.irregular else f"step={span}/by/24")
+        return lake.declare(named, dates + ("irregular" if call.irregular else "every=1d"))
+
     def _heal(self) -> None:
         if self._silent:
             self.stage.heal(self._silent)
         self._silent = None
 
     def _upload(self, call: Call, versions: dict[Key, int], **options: Any) -> Any:
-        lake = self.lakes[str(call.site)].with_token(self.stage.cluster.token)  # a new job
-        if call.job:
-            lake = self._jobs.setdefault(call.job, lake)
-        options |= {"site": call.site, "attempt": call.attempt, "supersede": call.supersede}
-        messages = [message(self.expver, key, version) for key, version in versions.items()]
+        lake = self.lakes[str(call.site)]
+        options |= {"site": call.site, "attempt": call.attempt}
+        messages = [message(self.names, key, version) for key, version in versions.items()]
         if call.kind == "ingest":
             return lake.ingest(messages, replace=call.replace, **options)
         if call.kind == "part":
@@ -213,10 +210,9 @@ class Player(ExitStack):
 
 def _check_shown(run: Run, seen: Shown) -> None:
     run.settle(seen)
-    due = {place: version for place, version in run.shown().items() if place[0] != run.silent}
+    due = run.shown()
     if lost := sorted(due.items() - seen.items()):
-        keys = [key for (_, key), _ in lost]
-        raise Disagreement("a field is not readable", f"site, key and version: {lost}", keys)
+        raise Disagreement("a field is not readable", f"site, key and version: {lost}")
     if extra := sorted(seen.items() - due.items()):
         raise Disagreement(
             "a field is readable that should not be", f"site, key and version: {extra}"
@@ -226,7 +222,7 @@ def _check_shown(run: Run, seen: Shown) -> None:
 def _check_whole_steps(before: Run, run: Run) -> None:
     """A member's step expires as a whole at each site. Across sites, see `due.expired_halves`."""
     for site in SITES:
-        left = {one.key for one in run.live(site)}
-        gone = {one.key for one in before.live(site)} - left
+        left = {one.key for one in run.live([site])}
+        gone = {one.key for one in before.live([site])} - left
         if halves := [key for key in gone if any(key[::2] == other[::2] for other in left)]:
-            raise Disagreement("half of a step expires", f"{site}: {sorted(halves)}", halves)
+            raise Disagreement("half of a step expires", f"{site}: {sorted(halves)}")

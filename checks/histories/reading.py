@@ -2,7 +2,7 @@
 
 import json
 import random
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -14,8 +14,8 @@ from checks.histories.calls import DAYS, MEMBERS, PARAMS, SITES, Call, Key
 from checks.histories.fields import POINT, field_of, message
 from checks.histories.findings import Disagreement
 from checks.histories.model import Run, Shown
-from checks.histories.naming import keys_in, listed
-from cubelake.errors import CubelakeError, Incomplete, NotFound
+from checks.histories.naming import Names
+from cubelake.errors import Conflict, CubelakeError, Incomplete, NotFound
 
 Fields = dict[Key, int]
 
@@ -29,19 +29,18 @@ class Answer:
 
 class Reader:
     def __init__(
-        self, lakes: dict[str, Any], expver: str, require: Callable[[Callable[[Run], None]], None]
+        self, lakes: dict[str, Any], names: Names, require: Callable[[Callable[[Run], None]], None]
     ) -> None:
-        self._lakes, self._run, self._require = lakes, {"expver": expver}, require
-        self._all = self._run | {"number": "all", "param": "all", "date": "all"}
+        self._lakes, self._names, self._run, self._require = lakes, names, names.run, require
+        self._all = self._run | {"number": "all", "param": "all", names.time: "all"}
         self._old: list[tuple[dict[str, str], Answer, list[int]]] = []
 
-    def shown(self, silent: str | None, dice: random.Random) -> Shown:
-        """What each site gives, if it answers."""
-        lake = self._lakes[dice.choice([site for site in SITES if site != silent])]
+    def shown(self, run: Run, dice: random.Random) -> Shown:
+        """What each site gives, through a gateway on its side of any cut."""
         return {
             (site, key): version
             for site in SITES
-            if site != silent
+            for lake in [self._lakes[dice.choice(run.side_of(site))]]
             for key, version in self._extract(lake, self._all | {"site": site}).fields.items()
         }
 
@@ -55,10 +54,9 @@ class Reader:
             for each in (MEMBERS, PARAMS, DAYS)
         )
         call = Call("read", *map(tuple, axes))  # type: ignore[arg-type]
-        request, lake = self._run | listed(call), self._entry(run, dice)
-        answer = self._extract(lake, request)
-        self._check_fields(run, answer, call.keys)
-        if not run.held:
+        request, entry = self._names.listed(call), dice.choice(SITES)
+        answer, lake = self._read(run, entry, request, call.keys), self._lakes[entry]
+        if not answer or not run.held:
             return
         lacking = set(call.keys) - answer.fields.keys()
         if unlisted := lacking - answer.missing.keys():
@@ -73,15 +71,16 @@ class Reader:
             got = [bytes(each) for each in lake.download(request).messages()]
         except (Incomplete, NotFound):
             got = None
-        sent = sorted(message(self._run["expver"], *each) for each in answer.fields.items())
+        sent = sorted(message(self._names, *each) for each in answer.fields.items())
         if (got and sorted(got)) != (None if lacking else sent):
             raise Disagreement("a download differs from an extraction", str(request))
 
     def check_all(self, run: Run, dice: random.Random) -> None:
         """One judge says what is missing, for `extract`, `keys` and the view."""
-        lake = self._entry(run, dice)
-        answer = self._extract(lake, self._all)
-        self._check_fields(run, answer, run.readable())
+        entry = dice.choice(SITES)
+        answer, lake = self._read(run, entry, self._all, run.readable()), self._lakes[entry]
+        if not answer:
+            return
         if run.silent and answer.fields and not answer.missing:
             raise Disagreement("`all` is whole while a site is silent")
         if run.silent or not answer.fields:
@@ -89,9 +88,11 @@ class Reader:
         self._require(partial(_check_due, answer=answer))
         self._remember(run, self._all, answer)
         keys = lake.keys(self._run, partial=True, whole=True)
-        if sorted(key for each in keys for key in keys_in(each)) != sorted(answer.fields):
+        if sorted(key for each in keys for key in self._names.keys_in(each)) != sorted(
+            answer.fields
+        ):
             raise Disagreement("`keys` lists other fields than `extract` gives")
-        if (missing := _missing(keys.missing)) != answer.missing:
+        if (missing := self._missing(keys.missing)) != answer.missing:
             raise Disagreement(
                 "`keys` and `extract` lack other fields", f"{missing}, {answer.missing}"
             )
@@ -105,8 +106,8 @@ class Reader:
     def check_listings(self, run: Run, dice: random.Random) -> None:
         if run.silent:
             return
-        lake, expver = self._entry(run, dice), self._run["expver"]
-        held = {site: len(run.live(site)) for site in SITES if run.live(site)}
+        lake, expver = self._lakes[dice.choice(SITES)], self._run["expver"]
+        held = {site: len(run.live([site])) for site in SITES if run.live([site])}
         found = lake.simulations(f"expver={expver}").simulations
         counted = {each.site: each.fields for one in found for each in one.sites if each.fields}
         if counted != held:
@@ -120,7 +121,7 @@ class Reader:
             raise Disagreement("`ls` miscounts fields", f"{counted}, not {held}")
 
     def check_old(self, run: Run, dice: random.Random) -> None:
-        """A snapshot gives the same answer, or is refused once one of its fields has expired."""
+        """A snapshot gives the same answer, until one of its fields may have expired."""
         for each in [] if run.silent else dice.sample(self._old, min(2, len(self._old))):
             self._check_snapshot(run, dice, *each)
 
@@ -128,20 +129,17 @@ class Reader:
         self, run: Run, dice: random.Random, request: dict[str, str], old: Answer, places: list[int]
     ) -> None:
         try:
-            answer = self._extract(self._entry(run, dice), request, as_of=old.snapshot)
+            answer = self._extract(self._lakes[dice.choice(SITES)], request, as_of=old.snapshot)
         except CubelakeError as error:
             answer = Answer({}, dict.fromkeys(old.fields, str(error)))
         held = [run.held[at] for at in places if at < len(run.held)]
         detail = f"{request}: {answer}, not {old}"
         if (answer.fields, answer.missing.keys()) == (old.fields, old.missing.keys()):
-            if gone := old.fields.keys() - {one.key for one in held if one.most > run.now}:
-                raise Disagreement("a snapshot gives a field that has expired", detail, gone)
-        elif all(one.least > run.now for one in held):
+            return  # An expiry is a least lifetime.
+        if all(one.least > run.now for one in held):
             what = "other fields" if answer.fields != old.fields else "other gaps"
-            raise Disagreement(
-                f"a snapshot gives {what}", detail, old.missing.keys() ^ answer.missing.keys()
-            )
-        elif answer.fields.items() - old.fields.items() or (
+            raise Disagreement(f"a snapshot gives {what}", detail)
+        if answer.fields.items() - old.fields.items() or (
             old.fields.keys() - answer.fields.keys() - answer.missing.keys()
         ):
             raise Disagreement("a snapshot shrinks or changes with no mark", detail)
@@ -155,26 +153,34 @@ class Reader:
             ]
             self._old.append((request, answer, places))
 
-    def _entry(self, run: Run, dice: random.Random) -> Any:
-        return self._lakes[dice.choice([site for site in SITES if site != run.silent])]
-
-    @staticmethod
-    def _check_fields(run: Run, answer: Answer, asked: Iterable[Key]) -> None:
-        readable = run.readable()
+    def _read(
+        self, run: Run, entry: str, request: dict[str, str], asked: Collection[Key]
+    ) -> Answer | None:
+        """None if it is rightly refused for rival versions."""
+        side = run.side_of(entry)
+        rivals, readable = run.rivals(side).intersection(asked), run.readable(side)
+        try:
+            answer = self._extract(self._lakes[entry], request)
+        except Conflict:
+            if rivals:
+                return None
+            raise
+        if rivals and (not run.silent or rivals & answer.fields.keys()):
+            raise Disagreement("a request for rival versions is answered", str(sorted(rivals)))
         fields = {key: readable[key] for key in asked if key in readable}
         if answer.fields.items() - fields.items() or (answer.fields != fields and not run.silent):
             raise Disagreement("an answer has other fields", f"{answer.fields}, not {fields}")
+        return answer
 
-    @staticmethod
-    def _extract(lake: Any, request: dict[str, str], **options: Any) -> Answer:
+    def _extract(self, lake: Any, request: dict[str, str], **options: Any) -> Answer:
         result = lake.extract(request, partial=True, feature=POINT, **options)
         fields: Fields = {}
         for each in result.fields():
             key, version = field_of(each.values[0])
-            if keys_in(each.key) != {key} or key in fields:
+            if self._names.keys_in(each.key) != {key} or key in fields:
                 raise Disagreement("a field comes twice, or has another's values", str(each.key))
             fields[key] = version
-        return Answer(fields, _missing(result.missing), result.snapshot)
+        return Answer(fields, self._missing(result.missing), result.snapshot)
 
     def _view(self, lake: Any) -> Answer:
         view = lake.open_dataset(self._run, feature=POINT, partial=True)
@@ -190,11 +196,12 @@ class Reader:
                         raise Disagreement("the view has a field in another's place", str(key))
                     fields[key] = version
         gaps = json.loads(view.attrs["missing"])
-        return Answer(fields, {key: gap["reason"] for gap in gaps for key in keys_in(gap["key"])})
+        return Answer(
+            fields, {key: gap["reason"] for gap in gaps for key in self._names.keys_in(gap["key"])}
+        )
 
-
-def _missing(gaps: Iterable[Any]) -> dict[Key, str]:
-    return {key: gap.reason for gap in gaps for key in sorted(keys_in(gap.key))}
+    def _missing(self, gaps: Iterable[Any]) -> dict[Key, str]:
+        return {key: gap.reason for gap in gaps for key in sorted(self._names.keys_in(gap.key))}
 
 
 def _check_reasons(run: Run, answer: Answer) -> None:
@@ -208,8 +215,6 @@ def _check_reasons(run: Run, answer: Answer) -> None:
 def _check_due(run: Run, answer: Answer) -> None:
     if unlisted := due.surely_missing(run) - answer.missing.keys():
         how = "lists only some gaps" if answer.missing else "passes over a gap"
-        raise Disagreement(
-            f"`all` {how}", f"{sorted(unlisted)}, beside {sorted(answer.missing)}", unlisted
-        )
+        raise Disagreement(f"`all` {how}", f"{sorted(unlisted)}, beside {sorted(answer.missing)}")
     if extra := due.never_missing(run) & answer.missing.keys():
-        raise Disagreement("`all` lacks a field that is not due", str(sorted(extra)), extra)
+        raise Disagreement("`all` lacks a field that is not due", str(sorted(extra)))

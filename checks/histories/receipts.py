@@ -6,12 +6,15 @@ from datetime import datetime
 from typing import Any
 
 from checks.histories.amending import NOTHING
-from checks.histories.calls import SITES, UPLOADS, Call
+from checks.histories.calls import UPLOADS, Call
 from checks.histories.findings import Disagreement
 from checks.histories.model import Run
-from checks.histories.naming import EVE
+from checks.histories.naming import Names
 
 REFUSALS = ("NotFound", "Conflict", "BadRequest", "Incomplete")
+LISTS = dict.fromkeys([*UPLOADS, "restart", "withdraw"], "hidden")
+LISTS |= {"reinstate": "shown", "release": "released"}
+Expiry = Callable[[int], datetime]
 
 
 def check_outcome(run: Run, call: Call, answer: Any) -> None:
@@ -26,52 +29,48 @@ def check_outcome(run: Run, call: Call, answer: Any) -> None:
             raise Disagreement("a part waits" if pending else "a part does not wait")
 
 
-def check(
-    run: Run, before: Run, call: Call, receipt: Any, expiry: Callable[[int], datetime]
-) -> None:
+def check(run: Run, before: Run, call: Call, receipt: Any, names: Names, expiry: Expiry) -> None:
     old, new = before.shown().items(), run.shown().items()
-    if call.kind in (*UPLOADS, "withdraw"):
-        retaken = Counter(site for (site, key), _ in old & new if key in run.retaken)
-        _check_listed(
-            run, "hid", receipt.hidden, Counter(site for (site, _), _ in old - new), retaken
-        )
-    if call.kind == "reinstate":
-        _check_listed(
-            run, "showed", receipt.shown, Counter(site for (site, _), _ in new - old), Counter()
-        )
+    if call.kind in LISTS:
+        changed = new - old if call.kind == "reinstate" else old - new
+        listed, due = _by_site(call, receipt), Counter(site for (site, _), _ in changed)
+        if listed != due:
+            raise Disagreement(
+                f"a receipt miscounts what is {LISTS[call.kind]}", f"{listed}, not {due}"
+            )
+    if call.kind in (*UPLOADS, "restart") and receipt.attempt != (call.attempt or 0):
+        raise Disagreement("a receipt names another attempt", str(receipt.attempt))
     if call.kind == "copy" and receipt.fields != len(new - old):
         raise Disagreement("a copy miscounts its fields", f"{receipt.fields}, not {len(new - old)}")
     if call.kind in UPLOADS and not run.pending:
-        _check_upload(run, before, call, receipt, expiry)
+        _check_upload(run, before, call, receipt, names, expiry)
 
 
 def check_plan(call: Call, plan: Any, answer: Any) -> None:
     def told(receipt: Any) -> Any:
         if error := _error(receipt):
             return error
-        changes = receipt.shown if call.kind == "reinstate" else receipt.hidden
-        return sorted(_by_site(changes).items()), getattr(receipt, "attempt", None)
+        return sorted(_by_site(call, receipt).items()), getattr(receipt, "attempt", None)
 
     if told(plan) != told(answer):
         raise Disagreement("a dry run differs from its call", f"{told(plan)}, then {told(answer)}")
 
 
 def _check_upload(
-    run: Run, before: Run, call: Call, receipt: Any, expiry: Callable[[int], datetime]
+    run: Run, before: Run, call: Call, receipt: Any, names: Names, expiry: Expiry
 ) -> None:
-    if receipt.attempt != run.attempt:
-        raise Disagreement(
-            "a receipt names another attempt", f"{receipt.attempt}, not {run.attempt}"
-        )
-    if {int(step.key["date"]) - EVE for step in receipt.steps} != {*call.days}:
+    if {names.day(step.key[names.time]) for step in receipt.steps} != {*call.days}:
         raise Disagreement("a receipt lists other steps", str(receipt.steps))
     for day in call.days:
-        steps = [step for step in receipt.steps if int(step.key["date"]) == EVE + day]
-        sent = [one for one in run.live(call.site) if one.key in call.keys and one.key.day == day]
-        readable = before.readable()
-        is_new = any(readable.get(one.key) != one.version for one in sent)
+        steps = [step for step in receipt.steps if names.day(step.key[names.time]) == day]
+        sent = [one for one in run.live([call.site]) if one.key in run.sent and one.key.day == day]
+        readable = before.versions(run.side_of(call.site))
+        is_new = any(one.version not in readable[one.key] for one in sent)
         if is_new and all(step.status != "saved" for step in steps):
             raise Disagreement("a new step is not called saved", str(steps))
+        is_replay = all(before.shown().get((one.site, one.key)) == one.version for one in sent)
+        if is_replay and any(step.status != "replayed" for step in steps):
+            raise Disagreement("a replay is not called one", str(steps))
         stated = min(step.expires for step in steps)
         if stated < expiry(call.expires).timestamp() - 1:
             raise Disagreement("a receipt states too early an expiry", str(steps))
@@ -80,18 +79,8 @@ def _check_upload(
                 one.least += 1
 
 
-def _check_listed(
-    run: Run, verb: str, changes: list[Any], due: Counter[str], optional: Counter[str]
-) -> None:
-    listed = _by_site(changes)
-    for site in SITES:
-        if site != run.silent and not due[site] <= listed[site] <= due[site] + optional[site]:
-            how = "fewer" if listed[site] < due[site] else "more"
-            detail = f"{listed[site]} at {site}, not {due[site]}"
-            raise Disagreement(f"a receipt lists {how} fields than the call {verb}", detail)
-
-
-def _by_site(changes: list[Any]) -> Counter[str]:
+def _by_site(call: Call, receipt: Any) -> Counter[str]:
+    changes = getattr(receipt, LISTS[call.kind])
     return sum((Counter({each.site: each.fields}) for each in changes), Counter[str]())
 
 

@@ -12,7 +12,7 @@ History = list[Call]
 Edit = Callable[[History], History]
 Play = Callable[[list[History]], list[Verdict]]
 AXES = ("members", "params", "days")
-PLAIN = ("job", "again", "free", "expires", "supersede", "replace", "attempt")
+PLAIN = ("again", "partly", "onwards", "free", "expires", "replace", "attempt")
 
 
 def shrink(verdict: Verdict, play: Play, jobs: int) -> Verdict:
@@ -44,7 +44,7 @@ def _narrower(history: History) -> list[Edit]:
         kept = []
         for call in calls:
             rest: dict[str, Any] = {axis: tuple(v for v in getattr(call, axis) if v != value)}
-            if call.kind in ("wait", "cut", "heal"):
+            if call.kind in ("wait", "cut", "heal", "forecast"):
                 kept.append(call)
             elif rest[axis]:
                 kept.append(replace(call, **rest))
@@ -62,5 +62,5 @@ def _plainer(history: History) -> list[Edit]:
         for at, call in enumerate(history)
         for each in fields(call)
         if each.name in PLAIN and getattr(call, each.name) != each.default
-        if (call.kind, each.name) != ("part", "attempt")
+        if each.name != "attempt" or call.kind not in ("part", "restart")
     ]

@@ -1,8 +1,6 @@
 """What late and resumed subscribers hear of a run that several sites have written."""
 
-import pytest
-
-from tests.simulations.test_model_histories import python
+from tests.simulations.test_model_histories import assert_agree
 
 HISTORIES = (
     # A version is withdrawn before another site saves the next.
@@ -12,12 +10,12 @@ HISTORIES = (
     # A version has expired between two that were superseded, at other sites.
     "ingest members=2 params=165 days=2/4 site=orca expires=1;"
     "step members=1 days=1 site=lynx expires=1;"
-    "ingest members=2 params=167 days=3 site=lynx attempt=2 job=2 again;"
-    "ingest members=2 params=165 days=1/3 site=lynx attempt=2 job=2 expires=1 again;"
+    "ingest members=2 params=167 days=3 site=lynx attempt=2 again;"
+    "ingest members=2 params=165 days=1/3 site=lynx attempt=2 expires=1 again;"
     "withdraw members=1 params=165 days=4 site=lynx;"
     "wait;"
     "reinstate days=4;"
-    "ingest days=2 site=lynx job=2;"
+    "ingest days=2 site=lynx;"
     "copy members=2 params=165 days=1/2/3 site=kestrel expires=3;"
     "wait;"
     "ingest members=2 params=165 days=2 site=lynx attempt=2 replace",
@@ -27,13 +25,14 @@ HISTORIES = (
     "ingest members=2 params=165 days=4 site=lynx;"
     "part params=165 days=2 site=kestrel attempt=2 part=0;"
     "ingest members=1 site=lynx replace again;"
-    "ingest members=2 days=1/2/4 site=orca supersede;"
-    "ingest members=1 params=165 days=1 site=lynx supersede",
+    "restart members=2 site=orca attempt=3; ingest members=2 days=1/2/4 site=orca attempt=3;"
+    "restart members=1 site=lynx attempt=4; ingest members=1 params=165 days=1 site=lynx attempt=4",
     # The same bytes go to a second site: beside new fields, and while the first is silent.
     "ingest params=165 site=orca; ingest site=lynx again; withdraw days=3 site=orca",
     "ingest site=orca; cut site=orca; ingest site=lynx again; heal; withdraw days=3 site=orca",
     # They come again after a restart had hidden them, and so are a new version.
-    "ingest days=2/3 site=kestrel; ingest days=2 site=orca supersede;"
+    "ingest days=2/3 site=kestrel; restart days=2 site=orca attempt=1 onwards;"
+    "ingest days=2 site=orca attempt=1;"
     "ingest days=3 site=orca attempt=2 again; ingest days=3 site=kestrel attempt=3",
     # A copy is reinstated beside the same bytes, which its source has saved again.
     "ingest days=3 site=orca; copy site=kestrel; withdraw;"
@@ -42,23 +41,15 @@ HISTORIES = (
     "ingest members=1 days=4 site=orca expires=1; copy site=lynx; withdraw; reinstate; wait",
     # A field is reinstated beside the same bytes at another site, and both are superseded.
     "ingest days=4 site=orca; withdraw; ingest days=4 site=lynx again; reinstate;"
-    "ingest days=4 site=lynx supersede",
+    "restart days=4 site=lynx attempt=1 onwards; ingest days=4 site=lynx attempt=1",
 )
 
 
 def test_each_version_of_a_field_comes_and_goes_in_its_turn():
-    calls = [f"--calls={history}" for history in HISTORIES]
-    done = python("-m", "checks.histories", "--strict", "--shrink", "0", *calls)
-    assert done.stdout.endswith(f"0 of {len(calls)} histories disagree\n"), (
-        done.stdout + done.stderr
-    )
+    assert_agree(*HISTORIES)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as another version")
 def test_a_field_that_is_reinstated_beside_the_same_bytes_is_not_withdrawn_with_those():
-    history = (
-        "ingest days=2 site=orca; withdraw; ingest days=2 site=lynx again;"
-        "reinstate; withdraw site=lynx"
-    )
-    done = python("-m", "checks.histories", "--strict", "--shrink", "0", f"--calls={history}")
-    assert done.stdout.endswith("0 of 1 histories disagree\n"), done.stdout + done.stderr
+    history = "ingest days=2 site=orca; withdraw; ingest days=2 site=lynx again; reinstate"
+    endings = "withdraw site=lynx", "release site=lynx", "copy site=orca; release site=lynx"
+    assert_agree(*(f"{history}; {ending}" for ending in endings))

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from checks.histories.calls import LONG, SITES, draw, parse, spell
+from checks.histories.calls import LONG, SITES, parse, spell
+from checks.histories.drawing import draw
 from checks.histories.findings import Verdict
-from checks.histories.known import CASES
 from checks.histories.playing import play
 from checks.histories.shrinking import shrink
 from checks.histories.stage import Stage
@@ -20,6 +20,14 @@ ROOT = Path(__file__).parents[2]
 def python(*arguments):
     command = [sys.executable, *arguments]
     return subprocess.run(command, cwd=ROOT, capture_output=True, text=True, timeout=900)
+
+
+def assert_agree(*histories, seed=1):
+    calls = [f"--calls={history}" for history in histories]
+    done = python("-m", "checks.histories", "--shrink=0", f"--seeds={seed}:{seed + 1}", *calls)
+    said = done.stdout + done.stderr
+    assert done.stdout.endswith(f"\n0 of {len(calls)} histories disagree\n"), said
+    assert "left out" not in said and "cut short" not in said, said
 
 
 def test_seeded_histories_agree_with_the_model():
@@ -36,9 +44,7 @@ def test_subscribers_hear_in_order_of_steps_that_expired_and_came_again_elsewher
         "ingest params=167 days=2 site=lynx expires=1; wait;"
         "ingest params=165 days=1/2 site=kestrel; ingest days=2 site=kestrel attempt=2",
     )
-    calls = [f"--calls={history}" for history in histories]
-    done = python("-m", "checks.histories", "--strict", "--shrink", "0", *calls)
-    assert done.stdout.endswith("0 of 2 histories disagree\n"), done.stdout + done.stderr
+    assert_agree(*histories)
 
 
 def test_a_snapshot_lasts_as_long_as_its_fields():
@@ -49,9 +55,7 @@ def test_a_snapshot_lasts_as_long_as_its_fields():
         f"{restarted} expires=1; ingest site=orca attempt=3 again expires=2; wait; wait",
         "ingest days=2 site=orca expires=1; ingest params=165 days=2 site=lynx replace; wait",
     )
-    calls = [f"--calls={history}" for history in histories]
-    done = python("-m", "checks.histories", "--strict", "--shrink", "0", *calls)
-    assert done.stdout.endswith("0 of 4 histories disagree\n"), done.stdout + done.stderr
+    assert_agree(*histories)
 
 
 @pytest.fixture(scope="module")
@@ -77,32 +81,9 @@ def test_seeded_histories_on_real_processes_agree_with_the_model(stage, seed):
     assert verdict.rule is None, verdict.detail
 
 
-@pytest.fixture(scope="module")
-def examples():
-    calls = [f"--calls={case.example}" for case in CASES]
-    said = python("-m", "checks.histories", "--shrink", "0", *calls).stdout
-    if not said.endswith("histories disagree\n"):
-        raise RuntimeError(said)
-    return said
-
-
-@pytest.mark.parametrize(
-    "name",
-    [
-        pytest.param(
-            case.name, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=case.name)
-        )
-        for case in CASES
-    ],
-)
-def test_the_example_of_a_known_issue_agrees_with_the_model(examples, name):
-    """Once it does, delete its case from checks/histories/known.py."""
-    assert name not in examples
-
-
 def test_the_model_imports_nothing_of_the_product():
     modules = ", ".join(
-        f"checks.histories.{name}" for name in ("amending", "due", "hearing", "known", "uploading")
+        f"checks.histories.{name}" for name in ("amending", "due", "hearing", "uploading")
     )
     done = python("-c", f"import sys, {modules}; print('cubelake' in sys.modules)")
     assert done.stdout == "False\n", done.stderr
@@ -115,13 +96,13 @@ def test_a_printed_history_is_read_back():
 
 def test_a_history_shrinks_to_the_calls_that_break_the_rule():
     def judge(history):
-        restarts = any(call.supersede and 3 in call.days for call in history)
+        restarts = any(call.replace and 3 in call.days for call in history)
         return Verdict(history, "broken" if restarts and history[-1].kind == "reinstate" else None)
 
     long = parse(
-        "ingest site=orca; copy site=lynx; ingest site=orca attempt=2 job=1 supersede; wait;"
+        "ingest site=orca; copy site=lynx; ingest site=orca attempt=2 again replace; wait;"
         "withdraw days=1; reinstate"
     )
     short = shrink(judge(long), lambda histories: [*map(judge, histories)], jobs=2)
     one = "members=2 params=167 days=3"
-    assert spell(short.history) == f"ingest {one} site=orca supersede; reinstate {one}"
+    assert spell(short.history) == f"ingest {one} site=orca replace; reinstate {one}"
