@@ -1,5 +1,7 @@
 # Attempts, and one record for each simulation
 
+Format 5 replaced `supersede` and the rules for jobs with [explicit attempts](explicit-attempts.md). No site serves in format 3 any more, so racing attempts are never readable together.
+
 ## The problem
 
 Version 0.2 guessed which job had written a step, from bytes, clocks and the dates of files. Each site also had its

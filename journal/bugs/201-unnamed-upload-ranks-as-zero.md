@@ -1,6 +1,7 @@
 # An upload that names no attempt ranks lower than its receipt says
 
 **Status.** Fixed.
+[Explicit attempts](../explicit-attempts.md) have since replaced these rules, and the tests that needed them.
 
 **Found by.** Models testing simulations, and recording clients' calls.
 

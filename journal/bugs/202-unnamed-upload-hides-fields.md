@@ -1,6 +1,7 @@
 # An upload that names no attempt hides other fields
 
 **Status.** Fixed.
+[Explicit attempts](../explicit-attempts.md) have since replaced these rules, and the tests that needed them.
 
 **Found by.** A model recording clients' calls.
 

@@ -1,6 +1,7 @@
 # `supersede` hides its own job's fields, or more of the run than was meant
 
-**Status.** Fixed, but for the case under Still open.
+**Status.** Fixed in format 5, by [explicit attempts](../explicit-attempts.md). `supersede` has gone, and an upload behind a cut hides only keys that it brought. See `test_a_variable_for_a_run_that_began_behind_the_cut_hides_nothing` in `tests/cluster/simulations/test_changes_behind_a_cut.py`.
+The rest of this page describes format 4.
 
 **Found by.** Models testing simulations, and reviewing their design.
 
@@ -28,7 +29,7 @@ new variables is refused until the site has format 4.
 The guesses have since become [one rule](699-supersede-misjudges-a-silent-repeat.md). It also refuses
 a file that lacks any variable that a silent site was last heard to have.
 
-**Still open.** While a site is silent, `supersede` is taken for a job that has moved if the upload
+**Left open at the time.** While a site is silent, `supersede` is taken for a job that has moved if the upload
 follows all steps at the other sites, and lacks no variable that was heard of. It may only repeat the
 silent site's steps, or add a variable to a run that began behind the cut. Its site sees the same
 upload in each case. It could refuse them all, but then no job that passes `supersede` could begin or

@@ -1,6 +1,7 @@
 # Jobs that name no attempt mix with their restart
 
-**Status.** Fixed, but for a job that connects anew for each step, where no fix is possible.
+**Status.** Fixed in format 5, by [explicit attempts](../explicit-attempts.md). The argument below overlooked that only a restarted range need refuse uploads with no number. See `test_a_replaced_job_that_connects_for_each_step_is_kept_out` in `tests/cluster/simulations/test_jobs.py`.
+The rest of this page describes format 4.
 
 **Found by.** Earlier fault tests, and a model testing simulations.
 

@@ -1,6 +1,7 @@
 # An attempt's receipt leaves out another site's fields
 
 **Status.** Fixed.
+[Explicit attempts](../explicit-attempts.md) have since replaced these rules, and the tests that needed them.
 
 **Found by.** A model testing simulations.
 

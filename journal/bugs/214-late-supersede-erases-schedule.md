@@ -1,6 +1,7 @@
 # A restart that is sent newest first erases the schedule
 
 **Status.** Fixed.
+[Explicit attempts](../explicit-attempts.md) have since replaced these rules, and the tests that needed them.
 
 **Found by.** A model recording clients' calls.
 

@@ -2,6 +2,7 @@
 
 **Status.** Fixed. The fix of
 [203](203-supersede-hides-its-own-job.md) caused it.
+[Explicit attempts](../explicit-attempts.md) have since replaced these rules, and the tests that needed them.
 
 **Found by.** A model testing the fixes of attempts and parts.
 

@@ -1,6 +1,7 @@
 # A part that repeats a saved field is saved alone, and the others never are
 
-**Status.** Fixed, but for the case under Still open.
+**Status.** Fixed in format 5, by [explicit attempts](../explicit-attempts.md). A part that would add to its attempt's saved step is refused at once. See `test_a_part_adds_nothing_to_a_saved_step_and_is_told_so_at_once` in `tests/cluster/simulations/test_repeated_parts.py`.
+The rest of this page describes format 4.
 
 **Found by.** A model testing the storage core.
 
@@ -25,7 +26,7 @@ rule until it has format 4.
 A repeat also counts beside a part with only new variables, if it comes while that part waits. So
 sending all the parts again always completes the step.
 
-**Still open.** A part with only new variables stays `pending` if the part with none came before it,
+**Left open at the time.** A part with only new variables stays `pending` if the part with none came before it,
 until that one is sent again. The repeat may be a late one from the job that first wrote the step,
 and the real part may be yet to come.
 

@@ -1,6 +1,7 @@
 # `supersede` does not restart a member whose steps were withdrawn
 
 **Status.** Fixed.
+[Explicit attempts](../explicit-attempts.md) have since replaced these rules, and the tests that needed them.
 
 **Found by.** A lead from reading the rules: `supersede` whose keys are all hidden opens no attempt.
 

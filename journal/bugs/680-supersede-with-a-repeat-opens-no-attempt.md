@@ -1,6 +1,7 @@
 # `supersede` opens no attempt if it repeats a step and adds later ones
 
 **Status.** Fixed.
+[Explicit attempts](../explicit-attempts.md) have since replaced these rules, and the tests that needed them.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 

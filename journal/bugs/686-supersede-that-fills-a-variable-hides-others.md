@@ -1,6 +1,7 @@
 # `supersede` that repeats some fields and adds others hides acknowledged variables
 
 **Status.** Fixed.
+[Explicit attempts](../explicit-attempts.md) have since replaced these rules, and the tests that needed them.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 

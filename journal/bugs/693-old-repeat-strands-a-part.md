@@ -1,7 +1,7 @@
 # An earlier repeat completes one part alone, and the other is never saved
 
-**Status.** Fixed, but for the case under Still open. The fix of
-[652](652-part-with-a-saved-field-stands-alone.md) caused it.
+**Status.** Fixed in format 5, by [explicit attempts](../explicit-attempts.md). No repeat stands for a part any more. See [652](652-part-with-a-saved-field-stands-alone.md).
+The rest of this page describes format 4.
 
 **Found by.** A model testing the fixes of attempts and parts.
 
@@ -19,7 +19,7 @@ for parts that have a member or a variable in common with it, as waiting parts d
 
 **Cost.** One more catalog entry for each such part.
 
-**Still open.** The two variables then appear one after the other, as in the last release. For one
+**Left open at the time.** The two variables then appear one after the other, as in the last release. For one
 job, the lake cannot tell an earlier repeat from the part that it awaits.
 
 **Tests.** `tests/cluster/simulations/test_repeated_parts.py`.

@@ -1,6 +1,7 @@
 # A part with other bytes waits, and another writer gets its `Conflict`
 
 **Status.** Fixed. The fix of [652](652-part-with-a-saved-field-stands-alone.md) caused it.
+[Explicit attempts](../explicit-attempts.md) have since replaced these rules, and the tests that needed them.
 
 **Found by.** A model testing the fixes of attempts and parts.
 

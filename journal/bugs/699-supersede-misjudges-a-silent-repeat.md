@@ -1,6 +1,7 @@
 # `supersede` takes a repeat of a silent site's fields for a restart, and hides a variable
 
-**Status.** Fixed, but for the case that [203](203-supersede-hides-its-own-job.md) leaves open.
+**Status.** Fixed in format 5, by [explicit attempts](../explicit-attempts.md). `supersede` has gone, with [203](203-supersede-hides-its-own-job.md).
+The rest of this page describes format 4.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 

@@ -1,6 +1,7 @@
 # `supersede` opens no attempt for steps that are not there, if they precede only other variables
 
 **Status.** Fixed, by a refusal.
+[Explicit attempts](../explicit-attempts.md) have since replaced these rules, and the tests that needed them.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md).
 

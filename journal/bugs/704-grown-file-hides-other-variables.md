@@ -1,6 +1,7 @@
 # After a file that only goes further, the job's next `supersede` hides other variables
 
 **Status.** Fixed. The fix of [680](680-supersede-with-a-repeat-opens-no-attempt.md) caused it.
+[Explicit attempts](../explicit-attempts.md) have since replaced these rules, and the tests that needed them.
 
 **Found by.** A model testing the fixes of attempts and parts.
 

@@ -1,6 +1,7 @@
 # A snapshot loses fields that a new attempt took unchanged
 
 **Status.** Fixed.
+[Explicit attempts](../explicit-attempts.md) have since replaced these rules, and the tests that needed them.
 
 **Found by** random histories, once the allowances that had hidden it were taken out of [the reference model](../../checks/histories/README.md).
 

@@ -1,6 +1,7 @@
 # An upload with no number raises the attempt of a silent site's step
 
-**Status.** Fixed for steps before the job's attempt began. Open for later ones, which join it.
+**Status.** Fixed in format 5, by [explicit attempts](../explicit-attempts.md). An upload with no number gives no step to any attempt. See `test_no_number_below_the_runs_highest_replaces_what_was_saved_with_none` in `tests/cluster/simulations/test_jobs.py`.
+The rest of this page describes format 4.
 
 **Found by** random histories, once the allowances that had hidden it were taken out of [the reference model](../../checks/histories/README.md).
 

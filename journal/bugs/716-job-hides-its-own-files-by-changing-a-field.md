@@ -1,6 +1,7 @@
 # A job that changes its own field with `supersede` hides its other files
 
-**Status.** Refuted. The manual was unclear, and the model took its other meaning.
+**Status.** Fixed in format 5, by [explicit attempts](../explicit-attempts.md). `supersede` has gone, so no upload hides a job's other files. See `test_a_rerun_hides_and_announces_only_what_differs` in `tests/cluster/simulations/test_jobs.py`.
+The rest of this page describes format 4.
 
 **Found by** random histories, once the allowances that had hidden it were taken out of [the reference model](../../checks/histories/README.md).
 

@@ -1,6 +1,7 @@
 # A replaced job of over 100 members writes on, and its restart is refused
 
-**Status.** Fixed, but for the case under Still open.
+**Status.** Fixed in format 5, by [explicit attempts](../explicit-attempts.md). A connection remembers nothing, and the restart itself keeps the old job out. All three tests in `tests/cluster/writing/test_knowing_a_writer.py` pass.
+The rest of this page describes format 4.
 
 **Found by** a model testing the storage core.
 
@@ -14,6 +15,6 @@ The promise: a replaced job gets `Conflict` even if it names no attempt (M3, M4)
 
 **Cost.** Such a job must name the attempt, or connect anew, to begin a member that another has restarted. The header grows by an entry for each run.
 
-**Still open.** A job still forgets if it goes round more than 50 runs or forecasts with over 100 members in all, or if a forgotten member is restarted with a number that the job has used for another.
+**Left open at the time.** A job still forgets if it goes round more than 50 runs or forecasts with over 100 members in all, or if a forgotten member is restarted with a number that the job has used for another.
 
 **Tests.** `tests/cluster/writing/test_knowing_a_writer.py`, which also shows both open cases.

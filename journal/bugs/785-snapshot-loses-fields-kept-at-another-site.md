@@ -1,6 +1,6 @@
 # A snapshot loses fields that a restart at another site sent unchanged
 
-**Status.** Open. The fix for [713](713-snapshot-loses-fields-that-a-restart-kept.md) left it, and the last release does the same.
+**Status.** Closed as a limit. A rerun no longer hides unchanged fields, and a snapshot is promised only until its own fields expire. See [Explicit attempts](../explicit-attempts.md).
 
 **Found by** a model testing the fixes of freeing, corrections and owners.
 

@@ -1,6 +1,7 @@
 # A job is refused as replaced by an attempt that it named itself
 
 **Status.** Fixed. The fix of [700](700-supersede-lets-a-replaced-job-write.md) caused it.
+[Explicit attempts](../explicit-attempts.md) have since replaced these rules, and the tests that needed them.
 
 **Found by** a model testing the fixes of attempts, by playing the same calls on the last release.
 

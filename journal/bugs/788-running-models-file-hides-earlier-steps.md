@@ -1,6 +1,7 @@
 # After steps that only go further, a running model's file hides the run's earlier steps
 
 **Status.** Fixed. The last release had it, and the fix of [704](704-grown-file-hides-other-variables.md) left it.
+[Explicit attempts](../explicit-attempts.md) have since replaced these rules, and the tests that needed them.
 
 **Found by** a model testing the fixes of attempts, with one job that sends steps and files.
 

@@ -1,6 +1,7 @@
 # A job of a lower attempt changes a step that has joined a higher one
 
-**Status.** Partly fixed. The fixes of [208](208-unnamed-jobs-mix.md) and [700](700-supersede-lets-a-replaced-job-write.md) left it.
+**Status.** Fixed in format 5, by [explicit attempts](../explicit-attempts.md). A lower number is refused even with `replace`. With no number, `replace` is a correction by definition. See `test_a_replaced_job_is_kept_out_though_it_passes_replace` in `tests/cluster/simulations/test_jobs.py`.
+The rest of this page describes format 4.
 
 **Found by** random histories, compared with [the reference model](../../checks/histories/README.md), and then shown on real processes.
 

@@ -1,6 +1,7 @@
 # A run that expired and is written anew at another site owes its old variables
 
-**Status.** Open. The fix of 210 caused it.
+**Status.** Fixed in format 5, by [explicit attempts](../explicit-attempts.md). A restart marks the expired fields in its range as superseded too, and the test below passes.
+The rest of this page describes format 4.
 
 **Found by.** A model testing the fixes of reads and schedules.
 

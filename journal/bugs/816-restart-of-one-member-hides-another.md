@@ -1,6 +1,7 @@
 # After one member's restart, a variable that is added to another hides all of it
 
 **Status.** Fixed. The fix of [203](203-supersede-hides-its-own-job.md) caused it.
+[Explicit attempts](../explicit-attempts.md) have since replaced these rules, and the tests that needed them.
 
 **Found by** a model testing the fixes of attempts, by playing the same calls on the last release.
 

@@ -1,6 +1,7 @@
 # A receipt names an earlier attempt than the run has
 
-**Status.** Open.
+**Status.** Fixed in format 5, by [explicit attempts](../explicit-attempts.md). A receipt gives the number that the upload gave, or 0. See `test_no_number_below_the_runs_highest_replaces_what_was_saved_with_none` in `tests/cluster/simulations/test_jobs.py`.
+The rest of this page describes format 4.
 
 **Found by** random histories, compared with [the reference model](../../checks/histories/README.md): seed 31497.
 

@@ -1,6 +1,7 @@
 # A sound correction is refused as a replaced job
 
 **Status.** Fixed. The fix of [789](789-lower-attempt-changes-a-joined-step.md) caused it.
+[Explicit attempts](../explicit-attempts.md) have since replaced these rules, and the tests that needed them.
 
 **Found by** the simulator, in 13 of the 16 seeds from 2300001 that ended on bdcdf9c6.
 

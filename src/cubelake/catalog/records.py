@@ -372,6 +372,7 @@ class Learn(Record):
     """Facts for a simulation's record that another site has stamped."""
 
     news: RunRecord
+    spared: tuple[FieldSelection, ...] = ()  # by its uploads' claims, which only repeat their bytes
 
 
 class Publish(Record):

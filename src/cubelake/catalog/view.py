@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.frozen import migration
-from cubelake.catalog.records import MoveCursor, NoteRivals, Owner, Reach, Restart
+from cubelake.catalog.records import MoveCursor, NoteRivals, Owner, Reach
 from cubelake.catalog.rules import filling, forgetting, scheduling
 from cubelake.catalog.simulations import (
     changes,
@@ -191,6 +191,9 @@ class View(StorageView):
     ) -> list[FieldSelection]:
         return recording.hidden_by(self._state, facts, spared)
 
+    def replaced_by(self, news: RunRecord, site: str) -> list[FieldSelection]:
+        return self.readable_among(recording.replaced_by(self._state, news, site))
+
     def out_of_reach(self, facts: RunRecord) -> list[FieldSelection]:
         before, new = self.record(facts.run), claims_in(facts.claims)
         return overtaking.out_of_reach(self._state, before, new, facts.scopes)
@@ -241,9 +244,6 @@ class View(StorageView):
 
     def heeded(self, run: RunName, entry: int | None = None) -> Versions:
         """The last urgent facts of the record that the site had applied, now or by that entry."""
-        if self.format < 3:
-            restarts = self.restarts_of(run.name, self.index if entry is None else entry)
-            return migration.records_of(restarts).get(run, RunRecord(run)).urgent
         return recording.heeded(self._tables, run, entry)
 
     @property
@@ -507,15 +507,6 @@ class View(StorageView):
         return filling.full_at(self._state, now, room)
 
     # Other sites
-
-    @property
-    def restarts(self) -> list[Restart]:
-        return [one.restart for one in self._tables.restarts]
-
-    def restarts_of(self, default_name: str, entry: int) -> list[Restart]:
-        """Those that had been applied by that entry. A site has none from format 3 on."""
-        known = self._state.restarts_of.get(default_name, ())
-        return [one.restart for one in known if one.entry <= entry]
 
     def inquirers(self, since: int, reaches: list[Reach]) -> set[str]:
         return elsewhere.inquirers(self._tables, since, reaches)

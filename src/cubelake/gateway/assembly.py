@@ -32,6 +32,7 @@ from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.reading.site_reads import SiteReads
 from cubelake.gateway.simulations.amending import Amender
 from cubelake.gateway.simulations.comparing import Comparer
+from cubelake.gateway.simulations.learning import Learner
 from cubelake.gateway.simulations.lost_fields import LostFields
 from cubelake.gateway.simulations.outlasting import Outlaster
 from cubelake.gateway.simulations.owning import Registry
@@ -120,7 +121,8 @@ class Gateway:
 
         # Writes.
         asker = Asker(routes, settings)
-        self.spreader = spreader = Spreader(catalog, nodes, gateways, asker)
+        learner = Learner(catalog, asker, reader, background)
+        self.spreader = spreader = Spreader(catalog, nodes, gateways, asker, learner.learn)
         comparer = Comparer(catalog, gateways, asker, spreader, reader)
         self.registry = registry = Registry(catalog, gateways, asker, spreader)
         self.amender, gatherer = Amender(catalog, routes), Gatherer(routes, threads)

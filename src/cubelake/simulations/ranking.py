@@ -18,9 +18,9 @@ class Ranking:
     def __init__(self, claims: Claims, scopes: Scopes, moments: Moments) -> None:
         self._scopes, self._moments, self._times = scopes, moments, moments.sortable()
         reach = (claims["first"] <= self._times.max()) & (claims["last"] >= self._times.min())
-        self._near = near = chosen(claims, reach)
-        self._restarts = chosen(near, attempts.is_restart(near))
-        self._uploads = chosen(near, ~attempts.is_restart(near))
+        is_restart = attempts.is_restart(claims)
+        self._claims, self._restarts = claims, np.flatnonzero(reach & is_restart)
+        self._uploads = chosen(claims, reach & ~is_restart)
         self._codes = np.unique(self._uploads["scope"]).tolist()
         self._known: dict[Hashable, Ranks] = {}
 
@@ -37,14 +37,14 @@ class Ranking:
 
     def of_restarts(self, variable: Variable) -> Ranks:
         """Counts only the restarts."""
-        member, claims = member_of(variable), self._restarts
-        told_apart = len(claims) and (variable.key.get("type"), variable.axes, dating_of(variable))
+        member, claims, places = member_of(variable), self._claims, self._restarts
+        told_apart = len(places) and (variable.key.get("type"), variable.axes, dating_of(variable))
         if (kind := ("restarts", member, told_apart)) not in self._known:
             self._known[kind] = ranks = np.full(len(self._times), NO_NUMBER)
-            own = chosen(claims, attempts.is_for(claims, member))
-            for claim in chosen(own, np.argsort(own["rank"])[::-1]):
-                if (ranks != NO_NUMBER).all():
-                    break
+            places = places[attempts.is_for(claims, member)[places]]
+            while len(places) and (ranks == NO_NUMBER).any():
+                highest = claims["rank"][places].argmax()
+                claim, places = claims[places[highest]], np.delete(places, highest)
                 if restart := self._scopes[int(claim["scope"])].restart:
                     covered = restart.covers(variable, self._moments)
                     ranks[covered & (ranks == NO_NUMBER)] = claim["rank"]
@@ -59,5 +59,7 @@ class Ranking:
         """Leaves out the attempts that only repeated a key's bytes."""
         scopes = self._scopes
         codes = [one for one in self._codes if one in scopes and scopes[one].repeats]
-        changes = chosen(self._near, ~attempts.has_scope(self._near, codes))
-        return Ranking(changes, scopes, self._moments) if codes else self
+        if not codes:
+            return self
+        changes = chosen(self._claims, ~attempts.has_scope(self._claims, codes))
+        return Ranking(changes, scopes, self._moments)

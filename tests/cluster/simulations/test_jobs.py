@@ -113,6 +113,14 @@ def test_a_rerun_hides_and_announces_only_what_differs(connect):
     assert len(list(lake.keys(old.request([1], site="orca")))) == 2
 
 
+def test_each_members_job_sends_its_own_steps_with_no_number(connect):
+    run = Simulation("j015")
+    for member in 1, 2:
+        with connect().step() as step:
+            step.put(b"".join(of_members(run, [member], [0])))
+    assert held(connect(), run) == set(of_members(run, [1, 2], [0]))
+
+
 def test_a_constant_that_comes_again_takes_no_step(connect):
     (old, _), lake = versions("j011"), connect()
     lake.ingest((constant := old.steps([0], THIRD)) + old.field(0), attempt=1)
@@ -120,18 +128,19 @@ def test_a_constant_that_comes_again_takes_no_step(connect):
     assert lake.ingest(old.field(0, "msl"), attempt=1).steps[0].status == "saved"
 
 
-def test_an_upload_behind_a_cut_hides_only_the_keys_that_it_brought(make_cluster):
+def test_an_upload_behind_a_cut_hides_only_the_fields_that_it_has_other_bytes_for(make_cluster):
     cluster, (old, new) = make_cluster(sites=["orca", "lynx"]), versions("0001")
     orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
     orca.ingest(old.steps([0, 1]), attempt=1)
     cluster.links.cut("orca", "lynx")
-    assert lynx.ingest(new.steps([0], THIRD) + new.steps([1]), attempt=2).unasked == ["orca"]
+    fields = old.field(0) + new.steps([0], THIRD) + new.steps([1])
+    assert lynx.ingest(fields, attempt=2).unasked == ["orca"]
     lynx.ingest(new.steps([2]))
     orca.ingest(old.steps([2]), attempt=1)  # It ranks below what has just come with no number.
     cluster.links.heal("orca", "lynx")
     eventually(lambda: not list(orca.keys(old.request([1], site="orca"), partial=True)))
     eventually(lambda: not orca.ingest(old.steps([3]), attempt=3).unasked)
-    old.check_readable(orca, [0])
+    assert len(list(orca.keys(old.request([0], site="orca")))) == 2
     new.check_readable(orca, [1])
     assert len(list(lynx.keys(new.request([2], site="lynx")))) == 2
 
@@ -172,7 +181,7 @@ def test_a_job_stays_in_its_attempt_while_another_redoes_some_steps(connect):
 
 
 def test_a_restart_that_comes_newest_first_still_has_its_gaps_listed(connect):
-    (old, new), lake = versions("j012"), connect()
+    (old, new), lake = versions("j016"), connect()
     days = [quarter / 4 for quarter in range(8)]
     lake.ingest(old.steps(days), attempt=1)
     old.restart(lake, 0, attempt=2)

@@ -53,6 +53,8 @@ def test_writers_may_share_a_step_by_member(lake):
     halves = of_members(run, [1, 2], [0]), of_members(run, [3], [0])
     assert [part(lake, own, n) for n, own in enumerate(halves)] == ["pending", "saved"]
     assert part(lake, halves[0], 0) == "replayed"
+    with pytest.raises(cubelake.Conflict, match="without `part`"):
+        part(lake, of_members(run, [3, 4], [0]), 1)
     assert held(lake, run) == {*halves[0], *halves[1]}
 
 

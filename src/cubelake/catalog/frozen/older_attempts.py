@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from cubelake.catalog.frozen.sparing import apart_from, sent_before
+from cubelake.catalog.frozen.sparing import sent_before
 from cubelake.catalog.simulations import overtaking
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
@@ -33,7 +33,7 @@ def overtaken(
             if lost.any():
                 ranges = ranges_of(steps[lost])
                 selections.append(FieldSelection(stream.name, ranges, frozenset(numbers)))
-    return apart_from(selections, spared)
+    return overtaking.apart_from(selections, spared)
 
 
 def hide_overtaken(

@@ -2,14 +2,14 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 
 import numpy as np
 
 from cubelake.catalog.records import NoteSent
 from cubelake.catalog.state.tables import Tables
 from cubelake.catalog.state.veils import ranges_of, sequences_in
-from cubelake.model.arrays import distinct, without
+from cubelake.model.arrays import distinct
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import Attempt, Claims
 from cubelake.simulations.record import FieldSelection
@@ -57,24 +57,3 @@ def _joined(selections: Iterable[FieldSelection]) -> tuple[FieldSelection, ...]:
         FieldSelection(stream, ranges_of(distinct(np.concatenate(steps))), variables)
         for (stream, variables), steps in alike.items()
     )
-
-
-def apart_from(
-    selections: Iterable[FieldSelection], spared: Sequence[FieldSelection]
-) -> list[FieldSelection]:
-    """Returns the selected fields that are not spared. Every selection must name its variables."""
-    found = []
-    for one in selections:
-        own, alike = [other for other in spared if other.stream == one.stream], defaultdict(list)
-        if not own:
-            found.append(one)
-            continue
-        for number in sorted(one.variables or ()):
-            alike[tuple(s.steps for s in own if number in (s.variables or ()))].append(number)
-        for kept, numbers in alike.items():
-            steps = sequences_in(one.steps)
-            for ranges in kept:
-                steps = without(steps, sequences_in(ranges))
-            if len(steps):
-                found.append(FieldSelection(one.stream, ranges_of(steps), frozenset(numbers)))
-    return found

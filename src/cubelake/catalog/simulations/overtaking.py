@@ -5,7 +5,7 @@ passes to a higher one, unless that only repeats its bytes. So no stored field s
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -16,9 +16,9 @@ from cubelake.catalog.simulations.field_states import change_fields
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import NO_STREAMS, SUPERSEDED, Bound
 from cubelake.catalog.state.stream import Stream
-from cubelake.catalog.state.veils import SHOWN, WITHDRAWN, Hiding, ranges_of
+from cubelake.catalog.state.veils import SHOWN, WITHDRAWN, Hiding, ranges_of, sequences_in
 from cubelake.grib.naming.streams import simulation_name
-from cubelake.model.arrays import Flags, Ints
+from cubelake.model.arrays import Flags, Ints, without
 from cubelake.model.field import GRID_FILE_KEY
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import NO_NUMBER, Claims, Ranks, claims_in
@@ -96,17 +96,26 @@ def _reached(state: State, before: RunRecord, new: Claims, scopes: Scopes) -> It
                 yield _Reached(stream, numbers, steps, scope, was, changed, claimed, of_steps)
 
 
-def hide_overtaken(state: State, before: RunRecord, new: Claims, scopes: Scopes, site: str) -> None:
+def hide_overtaken(
+    state: State,
+    before: RunRecord,
+    new: Claims,
+    scopes: Scopes,
+    site: str,
+    spared: Sequence[FieldSelection],
+) -> None:
     """Hides them, for one attempt after another. `site` made the new claims."""
     run = before.run
     for rank in np.unique(new["rank"]) if run.name in state.by_default_name else ():
         own = attempts.chosen(new, new["rank"] == rank)
         verb = "restarted" if attempts.is_open_ended(own).any() else "replaced"
         reason = f"{verb} by attempt {own['number'].max()} at {site}"
-        selections = overtaken(state, before, own, scopes)
+        restarts = attempts.is_restart(own)
+        restarted = overtaken(state, before, attempts.chosen(own, restarts), scopes)
+        replaced = overtaken(state, before, attempts.chosen(own, ~restarts), scopes)
+        selections = restarted + apart_from(replaced, spared)
         hide_for_attempt(state, before, own, selections, reason, site)
-        if attempts.is_restart(own).any():
-            _supersede_expired(state, selections, reason)
+        _supersede_expired(state, restarted, reason)
 
 
 def _supersede_expired(state: State, selections: list[FieldSelection], reason: str) -> None:
@@ -178,3 +187,24 @@ def variables_of_run(state: State, stream: Stream, name: str) -> list[int]:
         if (is_alone or simulation_name(knowns[number].variable) == name)
         and GRID_FILE_KEY not in knowns[number].variable.key
     ]
+
+
+def apart_from(
+    selections: Iterable[FieldSelection], spared: Sequence[FieldSelection]
+) -> list[FieldSelection]:
+    """Returns the selected fields that are not spared. Every selection must name its variables."""
+    found = []
+    for one in selections:
+        own, alike = [other for other in spared if other.stream == one.stream], defaultdict(list)
+        if not own:
+            found.append(one)
+            continue
+        for number in sorted(one.variables or ()):
+            alike[tuple(s.steps for s in own if number in (s.variables or ()))].append(number)
+        for kept, numbers in alike.items():
+            steps = sequences_in(one.steps)
+            for ranges in kept:
+                steps = without(steps, sequences_in(ranges))
+            if len(steps):
+                found.append(FieldSelection(one.stream, ranges_of(steps), frozenset(numbers)))
+    return found

@@ -76,6 +76,16 @@ def hidden_by(
     return selections + [one for o in orders if o.site == state.tables.site for one in o.fields]
 
 
+def replaced_by(state: State, news: RunRecord, site: str) -> list[FieldSelection]:
+    """Returns the fields that the news of one site's uploads would hide. Restarts are left out."""
+    before = record_of(state.tables, news.run)
+    if state.tables.format < 5 or news.run.name not in state.by_default_name:
+        return []
+    new = _unheard(claims_in(before.claims), news, site, before.seen.get(site, 0.0))
+    uploads = attempts.chosen(new, ~attempts.is_open_ended(new))
+    return overtaking.overtaken(state, before, uploads, news.scopes)
+
+
 def add_facts(state: State, added: AddFacts) -> None:
     """Takes facts that were stated at this site."""
     before = record_of(state.tables, added.facts.run)
@@ -119,7 +129,7 @@ def _hide_overtaken(
     if state.tables.format < 5:
         older_attempts.hide_overtaken(state, before, new, site, spared)
     else:
-        overtaking.hide_overtaken(state, before, new, scopes, site)
+        overtaking.hide_overtaken(state, before, new, scopes, site, spared)
 
 
 def _store(state: State, record: RunRecord) -> None:

@@ -9,6 +9,7 @@ from cachetools import LRUCache
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import NoteFormat
+from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.asking import Asker
@@ -138,11 +139,7 @@ class Comparer:
         keys: list[Key],
         places: bool = False,
     ) -> Compared:
-        order = {number: place for place, number in enumerate(numbers)}
-        which = np.array([order[number] for number, _ in keys], "<i8").tobytes()
-        variables = [self._catalog.view.variable(number) for number in numbers]
-        moments = Moments.of(moment for _, moment in keys).pack()
-        call = Compare(span, variables, which, moments, places)
+        call = comparison_of(self._catalog.view, span, numbers, keys, places)
         return await self._asker.ask(name, call, len(keys) / 1e4)
 
     async def _look_at(
@@ -231,3 +228,12 @@ class Comparer:
             return False
         written = view.is_written_at(run.name, name)
         return outages == outages_then and not written and runtime().monotonic() < until
+
+
+def comparison_of(
+    view: View, span: Span, numbers: list[int], keys: list[Key], places: bool = False
+) -> Compare:
+    order = {number: place for place, number in enumerate(numbers)}
+    which = np.array([order[number] for number, _ in keys], "<i8").tobytes()
+    moments = Moments.of(moment for _, moment in keys).pack()
+    return Compare(span, [view.variable(number) for number in numbers], which, moments, places)

@@ -57,7 +57,15 @@ async def relay(ask: Ask, runs: Sequence[RunName], source: str, target: str) -> 
 
 
 class Spreader:
-    def __init__(self, catalog: Replica, nodes: Nodes, gateways: Gateways, asker: Asker) -> None:
+    def __init__(
+        self,
+        catalog: Replica,
+        nodes: Nodes,
+        gateways: Gateways,
+        asker: Asker,
+        learn: Callable[[RunRecord], Awaitable[object]] | None = None,
+    ) -> None:
+        self._learn = learn or (lambda news: catalog.propose(Learn(news)))
         self._catalog, self._nodes, self._gateways, self._asker = catalog, nodes, gateways, asker
         # By site: the generations of both catalogs, and the entry here that `_unsent` goes up to.
         self._noted: dict[str, tuple[tuple[int, int], int]] = {}
@@ -125,7 +133,7 @@ class Spreader:
     async def _take(self, call: TakeNews, body: memoryview) -> list[Versions]:
         view = await self._current()
         unknown = [news for news in call.news if is_news(view.record(news.run), news, view.format)]
-        await asyncio.gather(*[self._catalog.propose(Learn(news)) for news in unknown])
+        await asyncio.gather(*map(self._learn, unknown))
         return [self._catalog.view.record(news.run).seen for news in call.news]
 
     async def _fetch(self, call: FetchNews, body: memoryview) -> list[tuple[RunRecord, bool]]:

@@ -96,12 +96,15 @@ class Order:
     def still_applies(self, view: View, new: list[UploadedField]) -> bool:
         """Whether the steps that it completes still wait, or those that it is part of are saved."""
         staged, places = view.staged, defaultdict(list)
-        for one in new if self.is_part else ():
+        gaining = {(one.stream, one.moment) for one in new}
+        for one in self.fields if self.is_part and new else ():
             places[one.stream, one.moment].append(one)
         return all(
             step in staged and staged[step].begun == at for step, at in self.completes
         ) and all(
-            is_there(view, *at, own) or view.is_terminated(at[0]) for at, own in places.items()
+            is_there(view, *at, own) or view.is_terminated(at[0])
+            for at, own in places.items()
+            if at in gaining
         )
 
     def refuse_lone_part(self, view: View, new: list[UploadedField]) -> None:

@@ -10,7 +10,7 @@ from cubelake.catalog.records import Append, Lengthen
 from cubelake.catalog.simulations.changes import step_key
 from cubelake.catalog.simulations.numbering import has_step, numbers_of, side_stream_name
 from cubelake.catalog.state.extents import EXTENT, add_extent
-from cubelake.catalog.state.spans import FEW, HIDDEN, SUPERSEDED
+from cubelake.catalog.state.spans import FEW, HIDDEN
 from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.catalog.state.veils import ranges_of
 from cubelake.catalog.summaries.listing import termination_notice
@@ -40,13 +40,6 @@ def is_there(view: View, name: str, moment: Moment, like: Sequence[UploadedField
     return False
 
 
-def was_saved(view: View, one: UploadedField) -> bool:
-    """Whether the site has the field's key, even if it is withdrawn."""
-    streams = view.streams_of(one.variable).reaching(one.moment, one.moment, SUPERSEDED)
-    steps = ((s.without_withdrawals(), s.steps_between(one.moment, one.moment)) for s in streams)
-    return any(len(stream.readable(one.variable, at)) for stream, at in steps)
-
-
 def number_steps(
     view: View, new: list[UploadedField], terms: Terms, replacing: Container[tuple[int, Moment]]
 ) -> dict[Step, list[UploadedField]]:
@@ -63,8 +56,7 @@ def number_steps(
         added = Counter[str]()
         for moment, members in sorted(by_moment.items()):
             first, adding = members[0], [one for one in members if one.key not in replacing]
-            like = () if terms.part is None and len(adding) == len(members) else adding
-            if terms.running and adding and is_there(view, name, moment, like):
+            if terms.running and adding and is_there(view, name, moment, adding):
                 raise Conflict(
                     f"{key_of(view, adding[0])} is new, but {name!r} already has that step: send a"
                     " step in parts, or add variables with `ingest`"
