@@ -169,9 +169,6 @@ class Settings(Section):
         """For how long a node's answer to a heartbeat lets a gateway rely on its catalog store."""
         return self.silence + 2 * self.heartbeat
 
-    def seals_cubes(self, site_format: int) -> bool:
-        return self.sealing and site_format >= 3
-
 
 class ProcessEntry(NamedTuple):
     site: str

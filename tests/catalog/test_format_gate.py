@@ -69,6 +69,8 @@ def test_a_checkpoint_with_an_unknown_table_is_refused():
 
 
 def test_a_call_of_a_newer_format_cannot_be_read_as_an_older_one():
+    unmarked = memoryview(msgspec.msgpack.encode(Pulse(1)))
+    assert msgspec.msgpack.decode(without_format(unmarked), type=Pulse) == Pulse(1)
     with pytest.raises(msgspec.DecodeError):
         msgspec.msgpack.decode(encode_call(Pulse(2)), type=Pulse)
     head = without_format(memoryview(encode_call(Pulse(2))))

@@ -76,8 +76,7 @@ def test_an_older_client_gets_float64_and_an_older_site_no_new_index(tmp_path):
     expected = np.array([field.values[cells_in(ranges)] for field in fields.values()])
     assert kernel.readable_tile(tile, 4) == kernel.float_tile(expected)
     message, packing, _ = fields[0, 0]
-    kinds = [table.index_field(message, packing, site_format)[0][1] for site_format in (2, 3)]
-    assert kinds == [sheets.OPAQUE, sheets.FLOATS]
+    assert table.index_field(message, packing)[0][1] == sheets.FLOATS
 
 
 @pytest.mark.parametrize("form", ["cubes"], indirect=True)

@@ -40,7 +40,7 @@ class StorageView:
 
     @property
     def history(self) -> HistoryMark:
-        """What disks note, to be told from those of a copy of the lake. Older nodes refuse it."""
+        """What disks note, to be told from those of a copy of the lake."""
         return self._state.mark() if self.format >= 4 else NO_HISTORY
 
     @property

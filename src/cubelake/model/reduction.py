@@ -42,10 +42,6 @@ class Stage(msgspec.Struct, frozen=True, omit_defaults=True):
     rising: str = ""  # in a difference, the names of running totals that must not fall
     from_zero: bool = False  # the inputs are what those added, so below zero is only rounding
 
-    @property
-    def needs_format_3(self) -> bool:
-        return bool(self.uneven or self.rising or self.from_zero or self.year_starts != 1)
-
 
 DIFFERENCE = Stage("fields", ("difference",))
 WIND_SPEED = Stage("fields", ("wind_speed",))

@@ -150,16 +150,11 @@ class Read(Call[Tiles]):
     grid_cells: int = 0  # of the whole grid. With `ranges`, it tells a gateway which shard to ask.
     shards: tuple[int, ...] = ()  # Only the first's chunks are cut. Other calls have the others'.
     newest_tiles: int = FIRST_TILES  # The encoding. An older node sends an older one.
-    analyst: str = ""  # whose share of the disk it uses. Only a site of format 3 names one.
+    analyst: str = ""  # whose share of the disk it uses.
 
     @property
     def is_bulk(self) -> bool:
         return self.bulk or bool(self.reduce) or self.want == "messages"
-
-    def needs_format(self) -> int:
-        if self.reduce and any(step.stage.needs_format_3 for step in self.reduce.steps):
-            return 3
-        return 2
 
     def skipped_shards(self) -> int:
         """A bit for each shard that is left to another call. The lowest takes the unnamed."""
@@ -211,7 +206,7 @@ class CopyDeposit(Call[None]):
 
     ticket: bytes
     source: SourceNode
-    incarnation: int = 0  # of the source. From format 3 on.
+    incarnation: int = 0  # of the source
     size: int = 0  # of the message. From format 4 on.
 
 
@@ -227,7 +222,7 @@ class AppendDeposit(Call[None]):
     ticket: bytes
     volume: int
     entries: bytes  # one row
-    keep: bool = False  # until DropDeposit, since another volume may need it. From format 3 on.
+    keep: bool = False  # until DropDeposit, since another volume may need it
     history: HistoryMark = NO_HISTORY  # as in AppendFields
 
 
@@ -333,9 +328,6 @@ class BuildStripe(Call[ShardInfo]):
     # Stripes and their marks, whose layers of cubes are copied. Each member's origins are there.
     copy_from: list[tuple[Holders, int]] = []
 
-    def needs_format(self) -> int:
-        return 3 if self.cubes else 2
-
 
 class PutShard(Call[None]):
     """The body is blocks of a draft, from `first` on."""
@@ -398,9 +390,6 @@ class DecodeWindow(Call[DecodedWindow]):
     holders: Holders
     verify: bool = False  # as in Read
     analyst: str = ""  # likewise. Without one, it is for upkeep.
-
-    def needs_format(self) -> int:
-        return 3
 
 
 class FetchHead(Call[ShardInfo]):

@@ -302,7 +302,7 @@ class Node:
         stripe = int(slices[0, VOLUME])
         if call.holders and (shard := await asyncio.to_thread(self.shards.get, stripe)):
             gatherer = Gatherer(self._peers, call.holders, bulk=True)
-            steps = fetch_sealed(shard, slices, self.disk.format)
+            steps = fetch_sealed(shard, slices)
             return await drive(steps, self._builder.pool, gatherer, self._layers.collect)
         return await asyncio.to_thread(serve_fetch, self.disk, call)
 

@@ -55,21 +55,14 @@ def summarize(message: Buffer, index: Buffer) -> FieldSummary:
     return FieldSummary(own, [len(message), len(index), kernel.seal(index), *checks(own, index)])
 
 
-def index_of(message: Buffer, packing: Packing, site_format: int) -> bytes:
-    """A node from before format 3 would take an index of IEEE floats for a damaged one."""
-    if packing.kind in ("floats", "doubles") and site_format < 3:
-        packing = Packing("other", packing.cells)
-    return kernel.build_index(message, packing)
-
-
 def index_field(
-    message: Buffer, packing: Packing, site_format: int, is_decoded: bool = False
+    message: Buffer, packing: Packing, is_decoded: bool = False
 ) -> tuple[bytes, FieldSummary]:
     """Raises BadGrib unless its values can be read. `is_decoded`: it has passed `grib.validate`."""
     check_reference(only_field(message))
     if packing.kind == "other" and not is_decoded:
         grib.validate(message)
-    index = index_of(message, packing, site_format)
+    index = kernel.build_index(message, packing)
     return index, summarize(message, index)
 
 

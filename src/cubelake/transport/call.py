@@ -16,6 +16,7 @@ from cubelake.security.sessions import Tls
 from cubelake.security.tls import TlsFiles
 
 R = TypeVar("R")
+FIRST_MAP_BYTE = 0x80  # in MessagePack, where lower ones are numbers
 
 
 class Call(msgspec.Struct, Generic[R], tag=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -35,6 +36,8 @@ def encode_call(call: Call[Any]) -> bytes:
 
 
 def without_format(head: memoryview) -> memoryview:
+    if head[0] >= FIRST_MAP_BYTE:  # A client leaves it out of a deposit.
+        return head
     if head[0] > NEWEST_FORMAT:
         raise Unavailable(f"the call needs format {head[0]}, which this release lacks")
     return head[1:]

@@ -147,7 +147,7 @@ class Batcher:
                 gaps.append(Gap(name, np.array([0, rows]).tobytes(), UNCOVERED))
                 continue
             read.call.grid_cells = grid.size
-            read.call.analyst = call.analyst if self._catalog.format >= 3 else ""
+            read.call.analyst = call.analyst
             total.values += rows * read.values
             work += rows * read.expected.values
             check_work(work, self._settings)

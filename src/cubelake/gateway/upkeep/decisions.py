@@ -125,7 +125,7 @@ def spare_copy_deletion(view: View, number: int, index: int, *, drained: bool) -
     call = Delete([number], index, "drained" if drained else "surplus")
     if not view.volumes[number].stripe:
         call.expired = view.contents(number)[1].tobytes()
-    if view.format >= 3 and (first := view.first_expiry(number)) < math.inf:
+    if (first := view.first_expiry(number)) < math.inf:
         call.until = math.ceil(first)
     return call
 

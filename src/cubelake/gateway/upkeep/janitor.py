@@ -136,7 +136,7 @@ class Janitor:
         was_idle, self._was_idle = self._was_idle, is_idle  # Heartbeats have brought the new sizes.
         is_due = was_idle and runtime().monotonic() >= self._next_rebalance
         is_settled = self._view is self._catalog.view and self._gateways.siblings_agree()
-        if is_idle and is_due and is_settled and self._catalog.format >= 4:  # which records moves
+        if is_idle and is_due and is_settled:
             self._next_rebalance = runtime().monotonic() + self._settings.scrub_pause
             for number, giver, taker in balance.moves(self._catalog.view, self._nodes.health()):
                 repairer.stripes.moves[number], self._was_idle = (giver, taker), False

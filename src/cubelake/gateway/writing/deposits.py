@@ -92,7 +92,7 @@ class Deposited:
     async def _index(self, cells: int) -> table.FieldSummary:
         """While the node's ecCodes is starting, this gateway's makes the trial decode."""
         node = self._first
-        call = calls.IndexDeposit(self.ticket, cells, may_decline=node.reads_format >= 3)
+        call = calls.IndexDeposit(self.ticket, cells, may_decline=True)
         while (summary := await node.writes.ask(call, INDEX_WAIT)) is None:
             field = await node.bulk.call(calls.FetchDeposit(self.ticket), timeout=INDEX_WAIT)
             await self._upload_threads.run(grib.validate, field.body[: field.value])
@@ -111,9 +111,7 @@ class Deposited:
         incarnation = self._first.vitals.incarnation if self._first.vitals else 0
 
         async def fetch(node: NodeLink) -> None:
-            start = incarnation if node.reads_format >= 3 else 0
-            call = calls.CopyDeposit(self.ticket, self._first.source, start)
-            call.size = size if node.reads_format >= 4 else 0
+            call = calls.CopyDeposit(self.ticket, self._first.source, incarnation, size=size)
             await node.writes.ask(call, timeout)
             self._copied.add(node)
 

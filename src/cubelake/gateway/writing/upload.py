@@ -73,17 +73,17 @@ class Slot(NamedTuple):
     position: int
 
 
-def prepare_one(message: Buffer, header: FieldHeader, site_format: int) -> Prepared:
-    index, summary = table.index_field(message, header.packing, site_format)
+def prepare_one(message: Buffer, header: FieldHeader) -> Prepared:
+    index, summary = table.index_field(message, header.packing)
     return Prepared(header, summary, [message, index])
 
 
-def prepare(messages: list[Buffer], overrides: dict[str, str], site_format: int) -> list[Prepared]:
-    return [prepare_one(one, grib.describe(one, overrides), site_format) for one in messages]
+def prepare(messages: list[Buffer], overrides: dict[str, str]) -> list[Prepared]:
+    return [prepare_one(one, grib.describe(one, overrides)) for one in messages]
 
 
-def prepare_named(fields: list[Named], site_format: int) -> list[Prepared]:
-    return [prepare_one(message, header, site_format) for message, header in fields]
+def prepare_named(fields: list[Named]) -> list[Prepared]:
+    return [prepare_one(message, header) for message, header in fields]
 
 
 def _time_limit(size: int) -> float:
@@ -141,7 +141,7 @@ class Upload:
         group: list[Named] = []
 
         def prepare_group() -> None:
-            work = prepare_named, group.copy(), self._catalog.view.format
+            work = prepare_named, group.copy()
             self._preparing.append(self._upload_threads.run(*work))
             group.clear()
 
@@ -247,7 +247,7 @@ class Upload:
             return False
         if header.grid.size + sum(one.header.grid.size for one in self._prepared) > QUICK_CELLS:
             return False
-        self._prepared.append(prepare_one(message, header, self._catalog.view.format))
+        self._prepared.append(prepare_one(message, header))
         return True
 
     async def _await_room(self) -> None:
@@ -264,9 +264,7 @@ class Upload:
         if messages := self._unprepared:
             self._unprepared = []
             self._preparing.append(
-                self._upload_threads.run(
-                    prepare, messages, self._terms.overrides, self._catalog.view.format
-                )
+                self._upload_threads.run(prepare, messages, self._terms.overrides)
             )
 
     def _start_batch(self, deposit: Deposited | None = None) -> None:

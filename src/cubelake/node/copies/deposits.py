@@ -103,9 +103,7 @@ class Deposits:
         packing = await self._run(read_packing, only_field(message), call.cells)
         if call.may_decline and packing.kind == "other" and not self._has_decoder():
             return None
-        held.index, summary = await self._run(
-            table.index_field, message, packing, self._disk.format, call.is_decoded
-        )
+        held.index, summary = await self._run(table.index_field, message, packing, call.is_decoded)
         return summary
 
     def _has_decoder(self) -> bool:

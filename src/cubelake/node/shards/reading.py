@@ -163,7 +163,7 @@ def wanting(task: sealed.Task[T], infos: Mapping[int, ShardInfo], shared: bool =
         return result
 
 
-def fetch_sealed(shard: Shard, slices: Ints, site_format: int) -> Steps[Reply[bytes]]:
+def fetch_sealed(shard: Shard, slices: Ints) -> Steps[Reply[bytes]]:
     """The first few sound fields, as a volume would give them: each with its byte index."""
     info, slices = shard.info, slices[slices[:, ROW].argsort()]
     fields = expand(slices)
@@ -177,7 +177,7 @@ def fetch_sealed(shard: Shard, slices: Ints, site_format: int) -> Steps[Reply[by
         for part in served.parts:
             places = addresses[rows.searchsorted(rows_of(part.spans))].tolist()
             for place, message in zip(places, _messages_of(part), strict=True):
-                index = _index_of(message, site_format)
+                index = _index_of(message)
                 entries.append(table.summarize(message, index).entry(*place))
                 records += [message, index]
         if records:
@@ -203,10 +203,10 @@ def _values_of(part: sealed.Part, ranges: Ints) -> sealed.Part:
     return sealed.Part(part.spans, [kernel.float_tile(np.array(cut))])
 
 
-def _index_of(message: Buffer, site_format: int) -> bytes:
+def _index_of(message: Buffer) -> bytes:
     from cubelake.grib import describe_stored  # ecCodes is slow to load, and seldom needed here.
 
     try:
-        return table.index_of(message, describe_stored(message).packing, site_format)
+        return kernel.build_index(message, describe_stored(message).packing)
     except BadGrib:  # An older release took it in. It is still kept, byte for byte.
         return kernel.build_index(message, Packing("other", 0))

@@ -1,4 +1,7 @@
-"""Moves a site to the newest format, once every one of its processes reads it."""
+"""Moves a site to the newest format, once every process of the lake reads it.
+
+Sites share the records of their runs, so none may state a fact that another could not read.
+"""
 
 import logging
 
@@ -7,19 +10,36 @@ from cubelake.catalog.records import Upgrade
 from cubelake.membership.gateways import GatewayLink, Gateways
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
-from cubelake.membership.register import lacks_era
-from cubelake.protocol.formats import NEWEST_FORMAT
+from cubelake.protocol.formats import NEWEST_FORMAT, OLDEST_FORMAT
 
 log = logging.getLogger(__name__)
 
 
-def upgrade_waits_for(catalog: Replica, nodes: Nodes, gateways: Gateways) -> list[str]:
-    """The processes that run an older release, or are down and so may come back with one."""
+def _older_processes(catalog: Replica, nodes: Nodes, gateways: Gateways) -> list[str]:
+    """Those of this site that run an older release, or are down and so may come back with one."""
     if catalog.format >= NEWEST_FORMAT:
         return []
     links: list[NodeLink | GatewayLink] = [*gateways.siblings, *nodes.all.values()]
-    unmarked = [node for node in nodes.up() if node.vitals and lacks_era(node.vitals)]
-    return [link.name for link in links if link.reads_format < NEWEST_FORMAT or link in unmarked]
+    return [link.name for link in links if link.reads_format < NEWEST_FORMAT]
+
+
+def site_reads_format(catalog: Replica, nodes: Nodes, gateways: Gateways) -> int:
+    return OLDEST_FORMAT if _older_processes(catalog, nodes, gateways) else NEWEST_FORMAT
+
+
+def upgrade_waits_for(catalog: Replica, nodes: Nodes, gateways: Gateways) -> list[str]:
+    """Returns this site's processes and the other sites that may not read the newest format."""
+    if catalog.format >= NEWEST_FORMAT:
+        return []
+    sites = [
+        site
+        for site, links in gateways.by_site.items()
+        if site != gateways.site
+        and not any(
+            one.presence and one.presence.site_reads_format >= NEWEST_FORMAT for one in links
+        )
+    ]
+    return _older_processes(catalog, nodes, gateways) + sites
 
 
 async def upgrade_when_ready(catalog: Replica, nodes: Nodes, gateways: Gateways) -> None:

@@ -124,7 +124,7 @@ class Sealer:
 
     @property
     def _cubes(self) -> bool:
-        return self._settings.seals_cubes(self._catalog.format)
+        return self._settings.sealing
 
     def _begin_round(self) -> Round:
         """Every stripe is reviewed when the site's code changes, or the site fills up."""

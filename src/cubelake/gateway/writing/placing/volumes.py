@@ -170,7 +170,7 @@ class Volumes:
         lane = writing.lanes.of[variable]
         sizes = self._standard.volume_bytes, self._settings.volume_bytes
         most_bytes = room_for_a_layer(lane.step_bytes, *sizes)
-        cubes = self._settings.seals_cubes(self._catalog.format)
+        cubes = self._settings.sealing
         if last := writing.volumes.get(lane):
             self._standard.judge(last)
             if last.has_room(variable, most_bytes, cubes=cubes):
