@@ -1,20 +1,20 @@
-"""Upgrades a running site from earlier releases, a process at a time, while it is in use.
+"""Upgrades a lake of two sites from an earlier release, and uses it all the while.
 
-    python -m checks.upgrade [--formats 1,2] [--catalog etcd] [--order nodes-first] [--seed 1]
+    python -m checks.upgrade [--format 4] [--catalog etcd] [--order nodes-first] [--seed 1]
 
-The release of the first of the `--formats` writes the lake. Each process is restarted as each later
-one, and then as this checkout. The last release seals the lake. All the while a writer saves steps,
-short streams expire, a reader compares what it gets and a subscriber counts. If the lake begins in
-format 3, a run is also restarted, corrected, withdrawn and reinstated. That load goes on, and nodes
-are killed in turn, until every stripe is rewritten as cubes. It exits with 1 if any call failed,
-any answer was wrong, or the upgraded site lacks anything.
+The release of that format writes the lake. If it is the last release, it also seals the lake, and
+its processes are restarted as this checkout one at a time. An older release is stopped first.
 
-With `--order all-at-once` the whole site goes from the first release straight to this one, and the
-same load then runs on that.
+Meanwhile a writer saves one run's steps at both sites, short streams expire, a reader compares what
+it gets and a subscriber counts. Another run is run again, corrected, withdrawn and reinstated, and
+only those calls may have to wait for the upgrade. Nodes are killed in turn until every stripe is
+rewritten as cubes. It exits with 1 if any call failed, any answer was wrong, or an upgraded site
+lacks anything.
 """
 
 import contextlib
 import functools
+import os
 import random
 import subprocess
 import sys
@@ -26,6 +26,7 @@ from collections import Counter
 from collections.abc import Callable
 from datetime import datetime, timedelta
 from pathlib import Path
+from typing import Any
 
 import click
 
@@ -36,7 +37,8 @@ from cubelake.local import LocalCluster
 from cubelake.node.shards.file import DamagedShard, Shard
 from cubelake.protocol.formats import NEWEST_FORMAT
 
-RELEASES = {1: "5a6c5d5", 2: "5957533", 3: "69555ef5"}  # by format
+RELEASES = {1: "5a6c5d5", 2: "5957533", 3: "69555ef5", 4: "238e1e2e"}  # by format
+SITES = ("kestrel", "lynx")
 SETTLE_WAIT, REWRITE_WAIT = 120.0, 600.0
 BOX = {"type": "boundingbox", "points": [[10, 10], [40, 60]]}
 ORDERS = {
@@ -71,9 +73,7 @@ def check_run(lake: cubelake.Lake, run: str, days: int) -> None:
 class Load:
     """Each job runs over and over in a thread, with a client that has the default timeouts."""
 
-    def __init__(
-        self, cluster: LocalCluster, seed: int, streams: int, steps: int, *, amends: bool
-    ) -> None:
+    def __init__(self, cluster: LocalCluster, seed: int, streams: int, steps: int) -> None:
         self.saved = {f"{number:04}": steps for number in range(1, streams + 1)}
         self.old_steps = steps
         self.heard: list[int] = []
@@ -83,8 +83,8 @@ class Load:
         self._cluster = cluster
         self._dice = random.Random(seed)
         self._stopped = threading.Event()
-        jobs = [self._write, self._write_short_lived, self._read, self._listen]
-        jobs += [self._amend] * amends
+        jobs = [self._write, self._write_short_lived, self._read, self._listen, self._amend]
+        self.upgraded = threading.Event()
         self._threads = [threading.Thread(target=self._repeat, args=[job]) for job in jobs]
 
     def write_old_streams(self) -> None:
@@ -99,12 +99,14 @@ class Load:
 
     def __exit__(self, *_: object) -> None:
         self._stopped.set()
+        self.upgraded.set()
         for thread in self._threads:
             thread.join()
 
     def _repeat(self, job: Callable[[cubelake.Lake], None]) -> None:
-        with self._cluster.connect() as lake:
+        with self._cluster.connect(SITES[0]) as one, self._cluster.connect(SITES[1]) as other:
             while not self._stopped.wait(0.1):
+                lake = self._dice.choice([one, other])
                 began = time.monotonic()
                 try:
                     job(lake)
@@ -114,7 +116,7 @@ class Load:
                 self.longest_wait = max(self.longest_wait, time.monotonic() - began)
 
     def _write(self, lake: cubelake.Lake) -> None:
-        with lake.step(stream="0001") as step:
+        with lake.step(site=SITES[self.saved["0001"] % 2], stream="0001") as step:
             step.put(field("0001", self.saved["0001"]))
         self.saved["0001"] += 1
 
@@ -129,22 +131,30 @@ class Load:
             got = lake.download(request(run, 3), partial=True)
             assert isinstance(got, bytes) and got == b"".join(sent[:days]), f"attempt {attempt}"
 
-        lake.ingest(sent, attempt=attempt, supersede=True)
+        def change(call: Callable[[], object]) -> None:
+            while not self.upgraded.is_set():
+                with contextlib.suppress(cubelake.Unavailable):
+                    call()
+                    return
+            call()
+
+        change(lambda: lake.ingest(sent, SITES[attempt % 2], attempt=attempt))
         check(3)
         sent[1] = field(run, 1, 2 * attempt + 1)
-        lake.ingest(sent[1], replace=True)
+        change(lambda: lake.ingest(sent[1], replace=True))
         last = {"expver": run, "date": f"{when(2):%Y%m%d}"}
-        lake.withdraw(last, "a trial")
+        change(lambda: lake.withdraw(last, "a trial"))
         check(2)
-        lake.reinstate(last)
+        change(lambda: lake.reinstate(last))
         check(3)
 
     def _read(self, lake: cubelake.Lake) -> None:
         check_run(lake, *self._dice.choice(list(self.saved.items())))
 
     def _listen(self, lake: cubelake.Lake) -> None:
-        events = lake.subscribe("0001", after=len(self.heard), timeout=0)
-        self.heard += [event.sequence for event in events]
+        for event in lake.subscribe("0001", after=len(self.heard), timeout=0):
+            assert event.key["date"] == f"{when(len(self.heard)):%Y%m%d}", "another step came"
+            self.heard.append(event.sequence)
 
 
 def build_release(folder: Path, commit: str) -> Path:
@@ -167,6 +177,13 @@ def running(stored_format: int, scratch: Path) -> dict[str, str]:
     return {"PYTHONPATH": str(build_release(scratch / commit, commit).resolve() / "src")}
 
 
+def configure(cluster: LocalCluster, env: dict[str, str], **shape: object) -> None:
+    """Has that release write the config."""
+    script = "from cubelake.local import LocalCluster; LocalCluster({!r}).configure(**{!r})"
+    command = [sys.executable, "-c", script.format(str(cluster.folder), shape)]
+    subprocess.run(command, env=os.environ | env, check=True)
+
+
 def settle(cluster: LocalCluster) -> None:
     """As the manual's rolling restart does between machines."""
     command = ["cubelake", "settle", str(cluster.folder), "--timeout", str(SETTLE_WAIT)]
@@ -174,16 +191,16 @@ def settle(cluster: LocalCluster) -> None:
     assert done.returncode == 0, done.stderr
 
 
-def format_of(lake: cubelake.Lake) -> int:
-    return int(lake.status()["catalog"].get("format", 1))
+def formats_of(lake: cubelake.Lake) -> set[int]:
+    return {lake.status(site)["catalog"].get("format", 1) for site in SITES}
 
 
 def upgrade(cluster: LocalCluster, names: list[str], env: dict[str, str]) -> None:
-    """Restarts each process in turn. The site must keep its format until all have been."""
+    """Restarts each process in turn. Each site must keep its format until all have been."""
     with cluster.connect() as lake:
-        before = format_of(lake)
+        before = formats_of(lake)
         for name in names:
-            assert format_of(lake) == before or cluster.config.locate(name)[1] == "catalog", (
+            assert formats_of(lake) == before or cluster.config.locate(name)[1] == "catalog", (
                 "the site took up the new format too soon"
             )
             cluster.stop(name)
@@ -193,13 +210,20 @@ def upgrade(cluster: LocalCluster, names: list[str], env: dict[str, str]) -> Non
             click.echo(f"upgraded {name}")
 
 
+def wait_for_the_format(cluster: LocalCluster) -> None:
+    deadline = time.monotonic() + SETTLE_WAIT
+    with cluster.connect() as lake:
+        while formats_of(lake) != {NEWEST_FORMAT}:
+            assert time.monotonic() < deadline, "the sites did not move on"
+            time.sleep(0.2)
+
+
 def seal(cluster: LocalCluster, stored_format: int) -> None:
     settle(cluster)
     with cluster.connect() as lake:
-        assert format_of(lake) == stored_format, "the site is not at the last release's format"
+        assert formats_of(lake) == {stored_format}, "the site is not at the last release's format"
         lake.seal()
     assert list(cluster.folder.glob("data/*/v1/volumes/*.shard")), "the last release sealed nothing"
-    assert stored_format > 2 or stripes_of_records(cluster), "format 2 has no cubes"
 
 
 def stripes_of_records(cluster: LocalCluster) -> set[str]:
@@ -227,9 +251,13 @@ def check_afterwards(cluster: LocalCluster, load: Load) -> None:
     with cluster.connect() as lake:
         for run, days in load.saved.items():
             check_run(lake, run, days)
-        status = lake.status()
+        for site in SITES:
+            check_site(cluster, lake.status(site))
     assert load.heard == list(range(1, len(load.heard) + 1)), "steps were heard out of order"
     assert len(load.heard) > load.old_steps, "no new step was heard"
+
+
+def check_site(cluster: LocalCluster, status: dict[str, Any]) -> None:
     assert status["catalog"]["format"] == NEWEST_FORMAT and status["catalog"]["lake"], (
         "the site did not move on"
     )
@@ -242,40 +270,35 @@ def check_afterwards(cluster: LocalCluster, load: Load) -> None:
 
 @click.command(help=__doc__)
 @click.option("--catalog", type=click.Choice(["embedded", "etcd"]), default="embedded")
-@click.option(
-    "--order", type=click.Choice(["shuffled", "all-at-once", *ORDERS]), default="shuffled"
-)
+@click.option("--order", type=click.Choice(["shuffled", *ORDERS]), default="shuffled")
 @click.option("--nodes", default=5)
 @click.option("--seed", default=0)
 @click.option("--streams", default=12, help="That the earlier release writes.")
 @click.option("--steps", default=20, help="Of each. With more, kills meet more of the rewriting.")
-@click.option("--formats", default="1,2", help="Those of the releases that it goes through.")
+@click.option("--format", "stored", default=max(RELEASES), help="That of the earlier release.")
 def main(
-    catalog: str, order: str, nodes: int, seed: int, streams: int, steps: int, formats: str
+    catalog: str, order: str, nodes: int, seed: int, streams: int, steps: int, stored: int
 ) -> None:
     with tempfile.TemporaryDirectory() as scratch, LocalCluster(Path(scratch, "lake")) as cluster:
-        rolling, through = order != "all-at-once", [int(one) for one in formats.split(",")]
-        earliest, *later = (
-            running(one, Path(scratch)) for one in through[: None if rolling else 1]
-        )
-        cluster.configure(sites=["kestrel"], nodes=nodes, catalog=catalog)
+        rolling, earlier = stored == max(RELEASES), running(stored, Path(scratch))
+        configure(cluster, earlier, sites=SITES, nodes=nodes, catalog=catalog)
         names = [name for role in ORDERS.get(order, [None]) for name in cluster.names(role=role)]
         if order == "shuffled":
             random.Random(seed).shuffle(names)
-        cluster.start(*names, env=earliest)
+        cluster.start(*names, env=earlier)
         with cluster.connect() as lake:
-            assert format_of(lake) == through[0], f"{earliest} is not that release"
-        load = Load(cluster, seed, streams, steps, amends=through[0] >= 3)
+            assert formats_of(lake) == {stored}, f"{earlier} is not that release"
+        load = Load(cluster, seed, streams, steps)
         load.write_old_streams()
         if not rolling:
             cluster.down()
             cluster.up()
         with load:
             if rolling:
-                for release in later:
-                    upgrade(cluster, names, release)
-                seal(cluster, through[-1])
+                seal(cluster, stored)
                 upgrade(cluster, names, {})
+            wait_for_the_format(cluster)
+            load.upgraded.set()
             kill_nodes_until_rewritten(cluster, random.Random(seed))
             time.sleep(5)
         click.echo(f"{dict(load.done)}; the longest call took {load.longest_wait:.1f} s")

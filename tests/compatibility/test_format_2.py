@@ -21,7 +21,7 @@ from tests.compatibility.store_format_2 import (
     SCHEDULED,
 )
 from tests.compatibility.test_stored_clusters import GLOBE, canonical, check_events, total, unpacked
-from tests.lake import Simulation, eventually
+from tests.lake import eventually
 
 
 def check_fields(lake, expected):
@@ -104,7 +104,7 @@ def test_its_stripes_are_rewritten_as_cubes_in_the_background(make_cluster):
 
 def test_its_restarts_withdrawals_and_projects_become_records(make_cluster):
     lake = unpacked(ARCHIVE, make_cluster).up().connect()
-    eventually(lambda: lake.status()["catalog"]["format"] == 4)
+    eventually(lambda: lake.status()["catalog"]["format"] == 5)
     heard = list(lake.subscribe("climate", timeout=0))[-1].position
     assert lake.reinstate(NEW.request([7, 8])).shown[0].steps == 1
     NEW.check_readable(lake, range(5, 9))
@@ -114,26 +114,3 @@ def test_its_restarts_withdrawals_and_projects_become_records(make_cluster):
     assert [event.kind for event in events] == ["step", "withdrawn", "backfill"]
     lake.publish("embargoed")
     EMBARGOED.check_readable(lake.with_token(lake.issue_token("ana", "read")["token"]), [0, 1])
-
-
-def test_a_run_with_steps_at_a_site_of_format_2_cannot_be_changed_from_a_newer_one(make_cluster):
-    """The older site would go on serving what was hidden."""
-    cluster, own = unpacked(ARCHIVE, make_cluster), Simulation("0777")
-    cluster.configure(sites=[SITE, "lynx"], gateways=2)
-    holds_it_back = cluster.names(SITE, "gateway")[-1]
-    cluster.start(*(name for name in cluster.names() if name != holds_it_back))
-    lake = cluster.connect("lynx")
-    eventually(lambda: list(lake.keys(OLD.request([0]), partial=True)))
-    for change in (
-        lambda: lake.ingest(NEW.steps([2]), supersede=True),
-        lambda: lake.ingest(NEW.steps([2]), replace=True),
-        lambda: lake.withdraw(OLD.request([2]), "a slip"),
-    ):
-        with pytest.raises(cubelake.Conflict, match=f"{SITE}, which must be upgraded"):
-            change()
-    OLD.check_readable(lake, range(5))
-    with pytest.raises(cubelake.Conflict, match=f"{SITE} must be upgraded"):
-        lake.ingest(own.steps([0]), supersede=True)  # The run might go on there.
-    lake.ingest(own.steps([0]), attempt=1)
-    assert lake.withdraw(own.request([0]), "a slip").steps == 1
-    assert lake.reinstate(own.request([0])).steps == 1

@@ -16,7 +16,7 @@ def test_a_rolling_upgrade_from_the_last_release_loses_and_hides_nothing():
     known = subprocess.run(["git", "cat-file", "-e", RELEASES[last]], cwd=ROOT, capture_output=True)
     if known.returncode:
         pytest.skip("the release is built from the repository's history, which this copy lacks")
-    options = ["--formats", str(last), "--nodes", "3", "--streams", "4"]
+    options = ["--nodes", "3", "--streams", "4"]
     command = [sys.executable, "-m", "checks.upgrade", *options]
     done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
     assert done.returncode == 0 and "The lake is whole." in done.stdout, done.stderr

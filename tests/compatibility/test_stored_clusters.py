@@ -1,6 +1,5 @@
 """Every release must go on reading what the earlier ones stored."""
 
-import http.client
 import json
 import re
 import shutil
@@ -47,6 +46,7 @@ def unpacked(name, make_cluster):
     with tarfile.open(STORED / f"{name}.tar.xz") as archive:
         archive.extractall(cluster.folder, filter="data")
     config = cluster.config_path.read_text().replace(PLACEHOLDER, str(cluster.folder))
+    config = re.sub(r"routes:\n(  \S+>.*\n)+", "", config)  # Their proxies are gone.
     cluster.config_path.write_text(
         re.sub(r"port: \d+", lambda _: f"port: {reserve_port()}", config)
     )
@@ -54,7 +54,7 @@ def unpacked(name, make_cluster):
 
 
 def start_and_lose(cluster, node):
-    """Leaves the site serving in format 2, with every process but that node.
+    """Leaves the site serving in format 4, with every process but that node.
 
     Started without it, the site must wait and name it, since it might hold later entries. Once it
     has been heard it is lost again. A new gateway holds the format back meanwhile.
@@ -184,18 +184,15 @@ def test_it_moves_to_the_newest_format_only_once_every_process_is_there(cluster)
     lake = cluster.connect()
     eventually(lambda: lake.status()["catalog"]["upgrade_waits_for"] == [late])
     check_writing_goes_on(lake)
-    assert lake.status()["catalog"]["format"] == 2
-    gateway = cluster.config.sites[SITE].gateways[0]
-    call = http.client.HTTPConnection(gateway.host, gateway.port)
-    bearer = {"Authorization": f"Bearer {cluster.token}"}
-    call.request("POST", "/v1/ingest?attempt=2", RUN.steps([30]), bearer)
-    assert "needs format 3" in call.getresponse().read().decode()
-    call.close()
-    assert not list(cluster.folder.glob("data/*/v4"))
+    assert lake.status()["catalog"]["format"] == 4
+    impatient = cluster.connect(timeouts=cubelake.Timeouts(retry=0))
+    with pytest.raises(cubelake.Unavailable, match="needs format 5"):
+        RUN.restart(impatient, 30, 2)
+    assert not list(cluster.folder.glob("data/*/v5"))
     cluster.start(late)
-    eventually(lambda: lake.status()["catalog"]["format"] == 4)
+    eventually(lambda: lake.status()["catalog"]["format"] == 5)
     eventually(
-        lambda: len(list(cluster.folder.glob("data/*/v4"))) == len(cluster.names(role="node"))
+        lambda: len(list(cluster.folder.glob("data/*/v5"))) == len(cluster.names(role="node"))
     )
 
 
