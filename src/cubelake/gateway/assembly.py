@@ -52,7 +52,7 @@ from cubelake.gateway.upkeep.catalog.rereading import reread_stored_fields
 from cubelake.gateway.upkeep.catalog.retiring import retire_silent_nodes
 from cubelake.gateway.upkeep.catalog.scrubbing import scrub_catalog
 from cubelake.gateway.upkeep.catalog.timekeeping import keep_time
-from cubelake.gateway.upkeep.catalog.upgrade import upgrade_when_ready
+from cubelake.gateway.upkeep.catalog.upgrade import site_reads_format, upgrade_when_ready
 from cubelake.gateway.upkeep.janitor import Janitor
 from cubelake.gateway.upkeep.readers import RunningRequests
 from cubelake.gateway.upkeep.sealing.orders import SealNow
@@ -317,6 +317,7 @@ class Gateway:
             intake=self.ingest.intake.rate(),
             unwatched=[] if distant else self._janitor.unwatched,
             reads_format=NEWEST_FORMAT,
+            site_reads_format=site_reads_format(catalog, self.nodes, self.gateways),
             applied=(self.catalog.view.generation, self.catalog.view.index),
             losses=None if distant else self._janitor.losses,
             failures=self.background.failures.current(),

@@ -47,6 +47,7 @@ class Presence(msgspec.Struct):
     trouble: str | None = None  # why it cannot serve users
     knows_no_project: bool = False
     overdue: Overdue | None = None  # told only within its site
+    site_reads_format: int = OLDEST_FORMAT  # the newest that every process of its site does
 
 
 class Greet(Call[Presence]):
