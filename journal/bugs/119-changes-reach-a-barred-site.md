@@ -1,6 +1,6 @@
 # 119. `declare` and `free` change a site that the token may not write
 
-**Status:** fixed for `declare` and `free`. Open for restarts and corrections: a fix was tried on real processes and undone, since it stopped jobs from moving.
+**Status:** fixed. Restarts and corrections stayed open until format 5, which gives [every run an owner](../owners-and-publishing.md).
 
 **Found by** a model testing access and bad input.
 
@@ -12,7 +12,7 @@ A `free` with the `as_of` of one site's dry run freed a copy that another site h
 **Fix.** `declare` refuses a selector that fits several runs, as `withdraw` does, and needs a right for each. `free` counts withdrawn steps too.
 
 The manual both allowed and forbade that `supersede` hides fields at another site. A writer's token is for one site, and a job that restarts at another must hide its old steps,
-even across a cut. So that stays, and the page on security now says so.
+even across a cut. So that stayed at first.
 
 A moved job and a stranger show the same thing: a token for the second site, and the run's keys. Each rule that was weighed refuses what the manual allows.
 
@@ -23,8 +23,8 @@ A moved job and a stranger show the same thing: a token for the second site, and
 The first was built, for open runs only: the commit asked for the right at each site whose preview hid anything. The stranger got `Forbidden`. But so did a job that restarted at its new site, and a writer whose own run an admin had copied.
 With the other site stopped, the stranger still hid its steps. Asking for the right at silent sites too closed that, and refused the restart behind a cut that the manual describes.
 
-Behind a cut none of these can be checked. A project is what says whose a run is, and it keeps strangers out at every site.
+Format 5 takes the second rule. The first writer is in the run's record, which every site has, so it can be checked behind a cut too.
 
-**Cost.** None.
+**Cost.** A job that moves needs one subject at both sites, and colleagues need a project.
 
-**Tests.** `tests/cluster/simulations/test_amending.py`. The open case is in `tests/cluster/simulations/test_reach_of_changes.py`. The test after it makes the same call for a job that moves, and must succeed.
+**Tests.** `tests/cluster/simulations/test_amending.py`. Restarts and corrections are in `tests/cluster/simulations/test_reach_of_changes.py`.

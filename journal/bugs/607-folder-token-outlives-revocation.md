@@ -1,6 +1,6 @@
 # The folder's admin token outlives its revocation if the operator's clock was fast
 
-**Status.** Fixed, but for a token that no gateway sees in time, where no fix is possible.
+**Status.** Fixed.
 
 **Found by.** A model testing the operator's tools.
 
@@ -14,11 +14,10 @@ true time has passed the token's date. `token list` does not show this token, so
 clock. Unlike a gateway's tokens, its date never reaches `record_issue`, so `Access.revoke` cannot
 date the revocation after it.
 
-**Fix.** A token that is dated over a minute ahead of the site's time, and that no gateway issued, is refused if its subject has ever been revoked, and its id is then revoked too. Otherwise its date is recorded as an issue, so that a later revocation covers it. Dating the folder's token a day back was rejected, since it would lock the operator out for a day after a revocation.
+**First fix.** A token that is dated over a minute ahead of the site's time, and that no gateway issued, is refused if its subject has ever been revoked, and its id is then revoked too. Otherwise its date is recorded as an issue, so that a later revocation covers it. Dating the folder's token a day back was rejected, since it would lock the operator out for a day after a revocation.
 
 `deploy` ends with `reload`, which shows the token to every gateway. One that none sees before its date is still missed. It has the very bytes of a token that was made at that date by a right clock, after the revocation, and that one must work: it is how an operator gets back in.
 
-**Cost.** One comparison for each call.
+**Fix.** That last argument was wrong, since the token need not carry a date. It now comes before every revocation of its subject, and the deployed file `token.id` exempts one token. Revoking `admin` also revokes that id. See [tokens that end with their issuer](../tokens-and-issuers.md). The first fix is gone.
 
-**Tests.** `test_the_folder_s_token_is_revoked_whatever_the_operator_s_clock` in
-`tests/operations/test_doubted_clocks.py`. The test after it, of a token that no gateway sees in time, is expected to fail.
+**Tests.** `test_the_folder_s_token_is_revoked_whatever_the_operator_s_clock` and the next in `tests/operations/test_doubted_clocks.py`, and `tests/security/test_issuers.py`.

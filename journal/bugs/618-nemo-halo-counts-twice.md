@@ -12,6 +12,6 @@ docs/features.md says that NEMO's file works as it is. docs/reductions.md says t
 
 **Fix:** When a NEMO file is read, its first and last columns and the repeated cells of its northern fold get no area. Doing this for any two cells with one centre was rejected, since the cells at a regular grid's pole share theirs.
 
-**Cost:** such a file now differs from the one that an older release stored, so it needs `--replace-grid` once. Until then the old areas hold.
+**Cost:** such a file now differs from the one that an older release stored, so sending it again needs `--replace-grid`. The stored one gives the right areas too: see [757](757-nemo-fold-still-counts-twice.md).
 
 **Tests:** `tests/client/test_grid_file_versions.py`: `test_the_columns_that_nemo_repeats_weigh_nothing`.

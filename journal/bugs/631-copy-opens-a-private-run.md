@@ -9,7 +9,7 @@ A published run that is copied the other way is private at its target. The fix o
 
 **Cause.** A site publishes a name as a whole, and whatever is saved under it later shares that.
 
-**Fix.** A run that has begun and is not published gets `Conflict` under a published name, and is not opened by another site's publication of that name. New keys that a writer saves under a published name are still published with it, as the receipt says.
+**Fix.** A run that has begun and is not published gets `Conflict` under a published name, and is not opened by another site's publication of that name. Since format 5, so do new keys: see [owners and publishing](../owners-and-publishing.md).
 The other way, a published run gets `Conflict` under a name that holds a private one there.
 
 **Cost.** Two runs with one `stream` name can share a site only if both are published, or neither is. The refusal says to publish the other first.

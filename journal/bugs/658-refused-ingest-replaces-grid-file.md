@@ -10,6 +10,8 @@
 
 **Fix.** The file is checked first, and replaces another only after the fields are saved.
 
+Any writer could also replace the file of other people's open runs. Now only the [owner](../owners-and-publishing.md) of every run on that grid, or an admin, can replace or withdraw it.
+
 **Cost.** Until the call returns, its fields are placed by the old file. If the writer may not replace that, the fields are saved and the call still fails.
 
 **Tests.** `tests/client/test_grid_files.py`.

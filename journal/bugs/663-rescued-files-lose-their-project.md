@@ -12,8 +12,10 @@
 
 That left a token in no project, which opened the files to all, and the expiry. So the rescued catalog also keeps eight bytes of each saved field's digest. An upload that brings one back must name `expires`, and with any token it begins a run only by naming a project or `-`. Other uploads of such tokens need nothing new. While a site was silent, an admin's upload was saved in doubt, and became open once that site answered: it is now refused too.
 
+Another site still took the files for open data. So a rescue also reserves the keys of the runs that it finds and does not know, in records that spread to every site. An upload there must then name a project or `-`.
+
 It was suspected that `project="-"` gets `Forbidden` at a rescued site. It does only for keys that are, or may be, a project's, and the message now says so.
 
-**Cost.** Admins of such a site name a project for each new run. The mark and the digests need format 4. Another site or lake does not know the files.
+**Cost.** Admins of such a site name a project for each new run. The mark and the digests need format 4. Another lake does not know the files, nor does a site that has not heard from the rescued one since.
 
-**Tests.** `test_a_private_run_that_a_rescue_finds_stays_private` and the next test in `tests/cluster/failures/test_after_a_rescue.py`.
+**Tests.** `test_a_private_run_that_a_rescue_finds_stays_private` and the next two tests in `tests/cluster/failures/test_after_a_rescue.py`.

@@ -10,6 +10,6 @@
 
 **Fix.** A token whose date is the very next after its subject's revocation was placed there by a gateway, and is not taken for one of a fast clock. Marking all tokens that gateways issue was rejected, since a later revocation at a site that knew of neither would then miss them.
 
-**Cost.** A site that has heard neither of the revocation nor of the token, and has an older revocation of that subject, still cannot know and refuses the token.
+A site that had heard neither of the revocation nor of the token, and had an older revocation of that subject, still refused it. That ended when the folder's token lost its date ([607](607-folder-token-outlives-revocation.md)): no token is now judged by comparing its date with a clock.
 
-**Tests.** `test_a_new_token_works_at_a_site_that_has_not_heard_of_it` in `tests/operations/test_tokens_across_sites.py`.
+**Tests.** `test_a_new_token_works_at_a_site_that_has_not_heard_of_it` and the next in `tests/operations/test_tokens_across_sites.py`.

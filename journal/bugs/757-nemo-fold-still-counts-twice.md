@@ -10,6 +10,8 @@
 
 **Fix.** Repeated cells are sought in the last four rows of every NEMO file. No real mesh was tried.
 
-**Cost.** A file that was sent before must be sent again, with `--replace-grid`.
+A file that an earlier release stored needs no resending: `geometry/grids/repeated.py` finds its repeated cells when areas are first used. Refusing statistics until it was sent again was weighed, but a stored file has no mark of its release or its origin, so the cells had to be found in any case.
+
+**Cost.** One sort of the grid's cells in each process that uses its areas.
 
 **Tests.** `tests/client/test_nemo_fold.py`.

@@ -10,6 +10,8 @@
 
 **Fix.** A forgotten run's keys stay its project's, for every writer, and the site says so when another asks.
 
-**Cost.** Such keys can never be used for open data or by another project, just as before the run was forgotten. An outsider at another site can still take them while this site is silent.
+**Cost.** Such keys can never be used for open data or by another project, just as before the run was forgotten.
 
-**Tests.** `test_an_outsiders_upload_does_not_open_a_forgotten_runs_later_steps` in `tests/simulations/test_after_forgetting.py`.
+That left a site which had never had the run's record: an outsider could take the keys there behind a cut, and the member's next step was then open. Since format 5 no site forgets a project's record, so it spreads to sites that come later, and it counts before open data under the same keys.
+
+**Tests.** `test_an_outsiders_upload_does_not_open_a_forgotten_runs_later_steps` and the next two in `tests/simulations/test_after_forgetting.py`.

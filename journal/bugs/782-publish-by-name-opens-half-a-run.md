@@ -1,6 +1,6 @@
 # `publish` by name opens half of a run that has two names
 
-**Status.** Open. The fix for [667](667-published-run-private-under-new-name.md) left it, and the last release does the same.
+**Status.** Fixed. The fix for [667](667-published-run-private-under-new-name.md) had left it.
 
 **Found by** a model testing the fixes of freeing, corrections and owners.
 
@@ -9,6 +9,6 @@ The promises: publishing is for the whole run, and no answer is silently incompl
 
 **Cause.** `publish` records only the names that it finds, and `is_whole` in `selecting.py` checks only their streams.
 
-**Fix.** None yet. It could refuse, and list the run's other names. To publish those unasked might open other runs that they hold.
+**Fix.** [Publishing is a fact of the run](../owners-and-publishing.md). All its names open, at every site. If one of them also holds a private run, `publish` refuses and lists the names.
 
-**Tests.** `test_a_run_that_has_two_names_is_published_whole` in `tests/cluster/simulations/test_amending.py`.
+**Tests.** `test_a_run_that_has_two_names_is_published_whole` in `tests/cluster/simulations/test_amending.py`, `tests/cluster/simulations/test_publishing.py` and `tests/simulations/test_older_publications.py`.

@@ -1,6 +1,6 @@
 # In a rolling upgrade, a sign-in that is revoked by its id works on at old gateways
 
-**Status.** Fixed at upgraded gateways. It is a leak. The fix of [734](734-sign-in-outlives-revocation-by-id.md) caused it.
+**Status.** Fixed. It is a leak. The fix of [734](734-sign-in-outlives-revocation-by-id.md) caused it.
 
 **Found by.** A model testing the fixes of the clients and of tokens.
 
@@ -10,6 +10,6 @@
 
 **Fix.** While a gateway was last heard running an older release, the order is refused, and says to revoke by subject. Revoking the subject unasked was rejected, since that ends its other tokens for good.
 
-**Cost.** An old gateway that is given such an id still reports success. Revoke by subject until the upgrade ends.
+Since format 5, gateways from before format 4 cannot run beside new ones. So no gateway ignores such an id, and the refusal is gone.
 
-**Tests.** `tests/compatibility/test_mixed_releases.py`.
+**Tests.** `tests/security/test_sign_in_orders.py` revokes a sign-in by its id.

@@ -11,6 +11,7 @@ import xarray as xr
 import cubelake
 from cubelake import grib
 from cubelake.client.inputs.gridfiles import read_grid_file
+from cubelake.grib.grids import gridfields
 from tests import gribs
 
 SIZE = 600
@@ -191,6 +192,9 @@ def test_only_its_owner_moves_an_open_runs_cells(writers, tmp_path):
     owner.ingest(field(21), set=keys, grid=csv_file(tmp_path), project="-")
     with pytest.raises(cubelake.Forbidden, match="belongs to grid-member"):
         outsider.add_grid(csv_file(tmp_path, 1), field(21), replace=True)
+    [name] = {key["gridspec"] for key in owner.keys({"case": "first"})}
+    with pytest.raises(cubelake.Forbidden, match="belongs to grid-member"):
+        outsider.withdraw(gridfields.stream_of(name), "to give another")
     assert cells_of(owner, "first") == INSIDE.tolist()
     owner.add_grid(csv_file(tmp_path, 1), field(21), replace=True)
     assert cells_of(owner, "first") != INSIDE.tolist()

@@ -17,7 +17,8 @@ def identity(role, site=None):
 def test_a_token_says_who_bears_it():
     first, second = identity("write", "orca"), identity("write", "orca")
     assert (first.subject, first.role, first.site) == ("ada", "write", "orca")
-    assert first.expires == pytest.approx(first.issued + 60)
+    dated = tokens.issue(SECRET, "ada", "read", lifetime=60, now=1000)
+    assert tokens.verify(SECRET, dated, 0).expires == 1060
     assert first.id != second.id
 
 

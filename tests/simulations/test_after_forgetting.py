@@ -5,12 +5,12 @@ from types import SimpleNamespace
 
 from cubelake.catalog import records
 from cubelake.errors import CubelakeError
-from cubelake.gateway.simulations.owning import FindOwners, Holders, Registry
+from cubelake.gateway.simulations.owning import FindOwners, Holder, Holders, Registry
 from cubelake.gateway.writing.committing.owners import find_owners
 from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.query.parse.schedules import read_schedule
 from cubelake.simulations import schedules
-from cubelake.simulations.record import RunRecord
+from cubelake.simulations.record import RunName, RunRecord
 from tests.simulations.paper import NAME, RUN, VARIABLES, Site
 from tests.simulations.test_between_sites import Catalog
 
@@ -22,13 +22,12 @@ def forget(site):
     site.apply(records.Define(VARIABLES, []))
 
 
-def owner_for(site, projects):
+def owner_for(site, projects, holders=None):
     """Of an upload that names no project, by a writer in these. None if it is refused."""
     field = UploadedField(site.view.numbers[VARIABLES[0].identity], NAME, (0, 0), None, 1, None)
     registry = SimpleNamespace(
         is_alone=True,
-        owners_elsewhere=lambda names: asyncio.sleep(0, Holders()),
-        starts_elsewhere=lambda starts: asyncio.sleep(0, {}),
+        owners_elsewhere=lambda names: asyncio.sleep(0, holders or Holders()),
         reserve=lambda runs: asyncio.sleep(0, True),
     )
     summaries = SimpleNamespace(owner_of=lambda name: None)
@@ -43,6 +42,19 @@ def test_an_outsiders_upload_does_not_open_a_forgotten_runs_later_steps():
     (orca := Site("orca")).save(1, 1, owner="p")
     forget(orca)
     assert [owner_for(orca, own) for own in ((), ("q",), ("p",))] == [None, None, "p"]
+
+
+def test_a_site_that_first_hears_of_a_forgotten_run_keeps_its_keys_behind_a_cut():
+    (orca := Site("orca")).save(1, 1, owner="p")
+    forget(orca)
+    (lynx := Site("lynx")).apply(records.Learn(orca.view.record(RunName(NAME, "p"))))
+    assert [owner_for(lynx, own, Holders(silent=True)) for own in ((), ("p",))] == [None, "p"]
+
+
+def test_open_data_under_a_forgotten_runs_keys_elsewhere_does_not_open_it():
+    (orca := Site("orca")).save(1, 1, owner="p")
+    forget(orca)
+    assert owner_for(orca, ("p",), Holders({NAME: [Holder("", [])]})) == "p"
 
 
 def test_a_site_tells_others_whose_keys_it_has_forgotten():

@@ -103,6 +103,7 @@ def probes(collection, job):
             "/v1/cursors", [{"stream": NAME, "name": "c", "sequence": n} for n in (0, 1, 9)]
         ),
         ("DELETE", "/v1/cursors"): queries("/v1/cursors", [{"stream": NAME, "name": "c"}]),
+        ("POST", "/v1/read-token"): [("/v1/read-token", None)],
         ("POST", "/v1/ingest"): bodies("/v1/ingest", [OPEN.steps([0])]),
         ("POST", "/v1/ingest/permits"): bodies("/v1/ingest/permits?bytes=999", [OPEN.field(0)]),
         ("POST", "/v1/expiry"): bodies(

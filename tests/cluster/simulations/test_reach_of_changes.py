@@ -32,6 +32,7 @@ def test_a_restart_hides_nothing_at_a_site_that_its_token_may_not_write(lake):
         lambda: other.restart(stranger, 0, 2, "orca"),
         lambda: stranger.ingest(other.steps([0]), "orca", attempt=2),
         lambda: stranger.ingest(other.steps([1]), "orca", replace=True),
+        lambda: stranger.withdraw(run.request([2]), "not its own"),
     ):
         with pytest.raises(cubelake.Forbidden, match="belongs to model"):
             hide()

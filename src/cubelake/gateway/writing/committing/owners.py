@@ -281,12 +281,11 @@ class _Chooser:
         theirs = self._holders.projects_of(default)
         if here is not None:  # A project's run goes on, but open data must give way to one.
             return set() if here else theirs
-        if not theirs and self._holders.silent:
-            theirs = set(self._view.recorded_owners(default))
-        if not theirs:  # The run may be forgotten, and its keys stay its project's.
-            former = self._view.former_projects(default)
-            theirs = {one for one in former if is_member(terms.projects, one)} or former
-        return (theirs & {terms.project}) or (theirs - {""}) or theirs
+        theirs |= self._view.former_projects(default)  # Keys stay a project's for good.
+        if self._holders.silent:
+            theirs.update(self._view.recorded_owners(default))
+        own = {one for one in theirs if one and is_member(terms.projects, one)}
+        return (theirs & {terms.project}) or own or (theirs - {""}) or theirs
 
     def _may_mean_another(self, project: str, defaults: list[str]) -> bool:
         """Whether a silent site may have these keys for one of the writer's other projects."""
