@@ -45,7 +45,10 @@ class Holder(paper.Site):
             FieldSelection(one.stream.name, ((one.sequence, one.sequence),), frozenset([member]))
             for member, one in saved.items()
         )
-        assert self.apply(records.Release(tuple(fields), str(self.view.mark()), now, []))
+        steps = [
+            records.Lengthen(s.stream.name, s.sequence, s.sequence, 1e9) for s in saved.values()
+        ]
+        assert self.apply(records.Release(tuple(fields), str(self.view.mark()), now, steps))
 
     def give(self, kind, versions, now):
         """Takes an order for the whole lake. `versions` are by member and day."""

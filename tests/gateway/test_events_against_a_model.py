@@ -75,6 +75,7 @@ class Lake:
         before, after = self.shown, self.withdrawn
         before, after = (after, before) if kind == "reinstated" else (before, after)
         named = [(one, field) for one in self.sites for field in sorted(fields & {*before[one]})]
+        self.amended |= fields if kind == "reinstated" else set()
         site.give(kind, [(field, self.versions[one][field]) for one, field in named], self.now)
         for one, field in named:
             content = before[one].pop(field)
@@ -91,7 +92,7 @@ class Lake:
         }
         fields, readable = {f for f in named_by(keys) if f[1] in days}, self.readable()
         self.said = act, site.name, days, keys
-        self.amended |= fields if act in ("withdrawn", "save unseen") else set()
+        self.amended |= fields if act == "save unseen" else set()
         if act == "save":
             self.save(site, fields - readable.keys())
         elif act in ("copy", "save unseen"):
@@ -120,7 +121,7 @@ class Subscriber:
 
     def __init__(self, lake, selector):
         self.lake, self.position, self.mirror = lake, Position().text(), {}
-        self.heard, self.reached = {field: [] for field in FIELDS}, {}
+        self.heard, self.turns = {field: [] for field in FIELDS}, {}
         self.fields, self.followed = named_by(selector or {}), Followed(NAME)
         if selector is not None:
             self.followed = Followed(request=parse_request({"expver": NAME} | selector))
@@ -139,12 +140,13 @@ class Subscriber:
         self.position = position.text()
         return None if is_done else events
 
-    def check_order(self, fields):
-        """Fields that were saved once, and never hidden, come in the order of their site's log."""
-        for field in (fields & self.lake.readable().keys()) - self.lake.amended:
+    def check_order(self, readable):
+        """Versions that were never hidden came in the order of the log that saved them."""
+        reached = {}
+        for field in sorted(readable - self.lake.amended, key=self.turns.get):
             origin, number = self.lake.versions[self.lake.holder_of(field)][field]
-            assert number >= self.reached.get(origin, 0)
-            self.reached[origin] = number
+            assert number >= reached.get(origin, 0)
+            reached[origin] = number
 
     def catch_up(self, dice):
         """Returns how often each field was told, and how often it was withdrawn."""
@@ -164,12 +166,13 @@ class Subscriber:
                 (site,) = (one for one in self.lake.sites if one.name == event.site)
                 assert event.expired or fields & self.lake.shown[site].keys()
                 told.update(fields)
-                self.check_order(fields)
+                self.turns |= dict.fromkeys(fields, 1 + max(self.turns.values(), default=0))
                 readable = {} if event.expired else self.lake.readable()
                 self.mirror |= {field: readable.get(field) for field in fields}
         readable = {f: v for f, v in self.lake.readable().items() if f in self.fields}
         assert readable.items() <= self.mirror.items()
         assert self.mirror.keys() - readable.keys() <= self.lake.lapsed
+        self.check_order(readable.keys())
         return told, withdrawn
 
 

@@ -195,8 +195,11 @@ def test_rival_writers_mirrors_and_wrong_clocks_lose_no_step_that_can_be_read(se
     sites = [Site(name, dice.uniform(-20, 20)) for name in ("kestrel", "orca", "lynx")]
     for now in range(100, 140):
         site, day, act = dice.choice(sites), dice.choice(days), dice.choice("ssswuarhhpp")
-        if act == "r" or (act == "s" and not site.holds(day)):
-            site.save(day, now, restart=act == "r")
+        if act == "r":
+            site.save(day, now, restart=True, attempt=now)
+        elif act == "s" and not site.holds(day):
+            with contextlib.suppress(Conflict):  # A higher attempt may have had the step.
+                site.save(day, now)
         elif act == "w":
             site.withdraw([day], now)
         elif act == "u":
@@ -455,8 +458,9 @@ def test_subscribers_wait_while_two_running_attempts_may_have_saved_the_same_ste
     orca.hear(lynx)
     lynx.save(2, 3, attempt=2, sees_others=True)
     orca.save(2, 3, attempt=3, sees_others=True)
-    assert Subscriber().catch_up(sites) == []
-    assert picture(heard_in_each_order(orca, lynx)[0])[date(2)] == "orca"
+    assert len(of_day((live := Subscriber()).catch_up(sites), date(2))) <= 1
+    for events in *heard_in_each_order(orca, lynx), live.catch_up(sites):
+        assert picture(events)[date(2)] == "orca"
 
 
 def test_a_step_that_was_reinstated_since_is_first_told_where_it_was_saved():

@@ -44,7 +44,9 @@ def test_a_subscriber_ends_with_the_values_that_were_first_sent_behind_a_cut(clu
     assert lynx.ingest(right.field(0), replace=True).hidden
     eventually(lambda: listen() or any(one.kind == "withdrawn" for one in events))
     listen()
-    assert [(one.kind, one.key["param"], one.site) for one in events[2:]] == [
+    assert [(one.kind, one.key["param"], one.site) for one in events[1:]] == [
+        ("backfill", "167", "lynx"),
+        ("step", "151", "lynx"),
         ("withdrawn", "167", "orca"),
         ("backfill", "167", "lynx"),
     ]

@@ -113,7 +113,7 @@ def test_a_step_of_which_part_moved_while_its_event_waited_is_whole(lake):
     lake.ingest(run.steps(range(2)))
     next(events := lake.subscribe({"expver": "r305"}, timeout=0, feature=BOX))
     lake.copy(part := {"expver": "r305", "param": "2t"}, to="lynx")
-    lake.withdraw(part, "moved", site="orca")
+    lake.release(part, site="orca")
     (event,) = events
     run.check(event.result, [1])
 
@@ -122,14 +122,14 @@ def test_a_step_that_has_gone_does_not_wait_for_a_site_that_was_left_out(make_cl
     cluster = make_cluster(sites=("orca", "lynx"))
     lake = cluster.connect("lynx")
     lake.ingest(Simulation("r306").steps(range(3)))
-    cluster.kill(*cluster.names("orca", "gateway"))
     options = {"timeout": 0, "feature": BOX}
     both = (
         lake.subscribe({"expver": "r306", "site": "lynx"}, **options),
         lake.subscribe({"expver": "r306"}, "lynx", **options),
     )
     assert all(next(events).result for events in both)
-    lake.withdraw({"expver": "r306", "date": when(1)}, "wrong", site="lynx")
+    lake.withdraw({"expver": "r306", "date": when(1)}, "wrong")
+    cluster.kill(*cluster.names("orca", "gateway"))
     for events in both:
         assert [(e.kind, e.expired, bool(e.result)) for e in events] == [
             ("step", True, False),

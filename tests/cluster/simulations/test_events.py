@@ -25,7 +25,7 @@ def test_a_moved_run_has_its_values_for_those_who_come_before_and_after(lake, sh
     name = lake.ingest(run.steps(range(3))).steps[0].stream
     next(behind := lake.subscribe(name, timeout=0, feature=BOX))
     lake.copy(name, to="lynx")
-    lake.withdraw(name, "moved", site="orca")
+    lake.release(name, site="orca")
     late = list(lake.subscribe(selector, timeout=0, feature=BOX))
     for day, event in *enumerate(behind, 1), *enumerate(late):
         run.check(event.result, [day])
@@ -143,7 +143,7 @@ def test_the_same_bytes_at_a_second_site_are_a_copy(lake):
     name = lake.ingest(run.steps(range(2))).steps[0].stream
     *_, last = lake.subscribe(name, timeout=0)
     lake.ingest(run.steps(range(3)), "lynx")
-    lake.withdraw(name, "moved", site="orca")
+    lake.release(name, site="orca")
     assert short(lake.subscribe(name, after=last.position, timeout=0)) == steps([2])
 
 

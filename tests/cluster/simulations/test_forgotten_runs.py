@@ -77,7 +77,9 @@ def orca(make_module_cluster):
         hear(orca, followed)
     orca.withdraw(AWAITED_NAME, reason="wrong forcing", free=True)
     orca.withdraw(named(AWAITED), reason="wrong forcing", free=True)
-    orca.withdraw(named(WITHDRAWN), reason="wrong forcing", site="orca", free=True)
+    orca.withdraw(
+        named(WITHDRAWN) | {"date": "19900101/19900102"}, reason="wrong forcing", free=True
+    )
     orca.withdraw(GONE_NAME, reason="wrong forcing", free=True)
     cluster.expire_brief_steps()
     wait_until_forgotten(orca, [PRIVATE, PUBLISHED, GONE, AGAIN, SECRET])

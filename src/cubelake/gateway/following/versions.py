@@ -122,7 +122,7 @@ class Versions:
         """What is done to known versions comes first, and a version that can be read comes last."""
         own = [one for one in self._turns if one.alike == turn.alike]
         if any(one.is_heard for one in own):
-            return 0, *turn.stage
+            return 0, *(_stage_at_saving(turn, own) if turn.effect.version else turn.stage)
         saved_at = min((one.effect.act != Act.SAVE, one.effect.at) for one in own)[1]
         return 1, bool(self.readers(turn)), saved_at, turn.effect.act != Act.SAVE
 
@@ -189,6 +189,15 @@ def _turns_in(log: Log, moment: Moment, field: int) -> list[Turn]:
         if last:
             last.then = turns[-1]
     return turns
+
+
+def _stage_at_saving(save: Turn, alike: list[Turn]) -> Stage:
+    """Equal bytes that were saved after the others had been reinstated come after that."""
+    own = [turn for turn in alike if turn.version == save.version]
+    until = min((turn.stage for turn in own if not turn.effect.version), default=SUPERSEDED)
+    at = min(turn.effect.at for turn in own if turn.effect.version)
+    earlier = (t for t in alike if t.effect.act == Act.REINSTATE and t.effect.at <= at)
+    return max(((*turn.stage, 1) for turn in earlier if turn.stage < until), default=SAVED)
 
 
 def _is_untraced(turn: Turn) -> bool:
