@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from cubelake.catalog.records import Expire
+from cubelake.catalog.records import Expire, Upgrade
 from cubelake.catalog.simulations.bookmarks import Bookmark
 from cubelake.errors import BadRequest
 from cubelake.gateway.following.calls import Followed
@@ -25,10 +25,12 @@ VARIABLES = [
 THE_DAY = every(date(1), 1)
 
 
-def keys_of_events(site):
-    source = SourceReader(site.view, Followed(NAME), in_full=True).read(NAME, Bookmark(), 100)
+def keys_of_events(site, after=None):
+    position = Position.parse(after) if after else Position()
+    heard = position.bookmarks.get(site.name, {}).get(NAME, Bookmark())
+    source = SourceReader(site.view, Followed(NAME), in_full=True).read(NAME, heard, 100)
     logs = [Log(site.name, source, "", source.last)]
-    return [event.key for event in merge(logs, Position(), Silence()) if event]
+    return [event.key for event in merge(logs, position, Silence()) if event]
 
 
 def test_a_step_that_was_saved_again_on_another_grid_lacks_nothing_by_its_key():
@@ -94,3 +96,16 @@ def test_a_key_gives_just_its_fields_and_stays_the_same_whatever_its_step_gains(
 def test_an_only_that_is_no_list_of_alternatives_is_refused(only):
     with pytest.raises(BadRequest, match="write alternatives"):
         parse_request({"only": only})
+
+
+def test_a_position_that_format_4_gave_within_a_change_resumes_with_its_next_event():
+    kinds = [{"param": "167"}, *({"param": "130", "levelist": level} for level in "578")]
+    variables = [Variable({"expver": NAME, "gridspec": "g"} | own, ("date",)) for own in kinds]
+    site = Site("kestrel", variables=variables, version=4)
+    site.save(1, 100, members=[3])
+    site.save(1, 200, members=[0, 1, 2])
+    site.apply(Upgrade(5))
+    _, _, third = keys_of_events(site)
+    assert keys_of_events(
+        site, "plAGBp2tlc3RyZWyBpDAwMDGSAZCBp2tlc3RyZWyggadrZXN0cmVsgaQwMDAxkZICzkyHvauJrBuh"
+    ) == [third]

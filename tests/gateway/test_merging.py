@@ -458,7 +458,8 @@ def test_subscribers_wait_while_two_running_attempts_may_have_saved_the_same_ste
     orca.hear(lynx)
     lynx.save(2, 3, attempt=2, sees_others=True)
     orca.save(2, 3, attempt=3, sees_others=True)
-    assert len(of_day((live := Subscriber()).catch_up(sites), date(2))) <= 1
+    live = Subscriber()
+    assert len(of_day(live.catch_up(sites), date(2))) <= 1
     for events in *heard_in_each_order(orca, lynx), live.catch_up(sites):
         assert picture(events)[date(2)] == "orca"
 
