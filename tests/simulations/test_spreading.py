@@ -3,8 +3,11 @@
 import asyncio
 from types import SimpleNamespace
 
+import msgspec
+
 from cubelake.catalog.records import Learn
-from cubelake.gateway.simulations.spreading import Spreader
+from cubelake.gateway.simulations.spreading import Spreader, encode_record
+from cubelake.simulations.orders import Order
 from cubelake.simulations.record import RunName, RunRecord
 from tests.simulations.paper import RUN, Site
 
@@ -29,3 +32,11 @@ def test_a_new_gateway_sends_news_first_and_every_old_record_in_the_end():
     for _ in range(25):
         asyncio.run(spreader.send_changes())
     assert sent.index(RUN) <= 500 and sorted(sent) == sorted([RUN, *old])
+
+
+def test_a_record_without_newer_facts_is_sent_as_format_4_reads_it():
+    plain = RunRecord(RunName("a"), frozenset(["orca"]))
+    ordered = RunRecord(RunName("a"), orders={"orca": (Order("withdrawn", ()),)})
+    assert len(msgspec.msgpack.decode(encode_record(plain))) == 11
+    for record in plain, ordered:
+        assert msgspec.msgpack.decode(encode_record(record), type=RunRecord) == record

@@ -72,9 +72,7 @@ Stamped = TypeVar("Stamped", bound=Withdrawal | Order)
 BySite = dict[str, tuple[Stamped, ...]]
 
 
-class RunRecord(
-    msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, omit_defaults=True
-):
+class RunRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """A whole record, or the part of one that is news. Its members are never changed in place."""
 
     run: RunName

@@ -11,7 +11,10 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
+import msgspec
+
 from cubelake.catalog.log.replica import Replica
+from cubelake.catalog.older_formats import as_written_in, format_needed
 from cubelake.catalog.records import AddFacts, Learn
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
@@ -32,13 +35,13 @@ Ask = Callable[[str, Call[Any]], Awaitable[Any]]  # calls a site
 class TakeNews(Call[list[Versions]]):
     """Has a site merge news into its records. Replies with what each has seen by then."""
 
-    news: list[RunRecord]
+    news: list[msgspec.Raw]  # as from `encode_record`
 
     def needs_format(self) -> int:
         return 3
 
 
-class FetchNews(Call[list[tuple[RunRecord, bool]]]):
+class FetchNews(Call[list[tuple[msgspec.Raw, bool]]]):
     """Asks for what copies that have seen so much lack, and whether still more is to come."""
 
     copies: list[tuple[RunName, Versions]]
@@ -47,9 +50,14 @@ class FetchNews(Call[list[tuple[RunRecord, bool]]]):
         return 3
 
 
+def encode_record(record: RunRecord) -> msgspec.Raw:
+    """Uses the oldest format that holds it, since a site may be running the previous release."""
+    return msgspec.Raw(msgspec.msgpack.encode(as_written_in(format_needed(record), record)))
+
+
 async def relay(ask: Ask, runs: Sequence[RunName], source: str, target: str) -> None:
     """Gives one site what another knows of these records."""
-    seen, more = await ask(target, TakeNews([RunRecord(run) for run in runs])), True
+    seen, more = await ask(target, TakeNews([encode_record(RunRecord(run)) for run in runs])), True
     while more:
         fetched = await ask(source, FetchNews(list(zip(runs, seen, strict=True))))
         more = any(unfinished for _, unfinished in fetched)
@@ -132,14 +140,20 @@ class Spreader:
 
     async def _take(self, call: TakeNews, body: memoryview) -> list[Versions]:
         view = await self._current()
-        unknown = [news for news in call.news if is_news(view.record(news.run), news, view.format)]
+        told = [msgspec.msgpack.decode(one, type=RunRecord) for one in call.news]
+        unknown = [news for news in told if is_news(view.record(news.run), news, view.format)]
         await asyncio.gather(*map(self._learn, unknown))
-        return [self._catalog.view.record(news.run).seen for news in call.news]
+        return [self._catalog.view.record(news.run).seen for news in told]
 
-    async def _fetch(self, call: FetchNews, body: memoryview) -> list[tuple[RunRecord, bool]]:
+    async def _fetch(self, call: FetchNews, body: memoryview) -> list[tuple[msgspec.Raw, bool]]:
         view, found = await self._current(), []
         for run, seen in call.copies:
             record = view.record(run)
             news = news_since(record, seen, FACTS_A_CALL)
-            found.append((news, any(news.seen[site] < record.seen[site] for site in news.seen)))
+            found.append(
+                (
+                    encode_record(news),
+                    any(news.seen[site] < record.seen[site] for site in news.seen),
+                )
+            )
         return found
