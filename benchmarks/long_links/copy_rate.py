@@ -74,7 +74,7 @@ def kept_briefly(lake: Any, archive: Archive, steps: int) -> Iterator[None]:
     yield
     for day in range(steps):
         assert lake.download(archive.request(day, 1) | {"site": "site2"}) == archive.message(day)
-    lake.withdraw({"expver": "huge"}, "timed", site="site2", free=True)
+    lake.release({"expver": "huge"}, site="site2")
     time.sleep(10)
 
 

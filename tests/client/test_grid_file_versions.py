@@ -55,7 +55,7 @@ def test_a_copy_is_refused_until_both_sites_have_the_same_grid_file(lake, grid_f
         lake.copy(run, "orca")
     lake.add_grid(grid_file(), field(2), "orca", replace=True)
     lake.copy(run, "orca")
-    lake.withdraw(run, reason="moved", site="kestrel", free=True)
+    lake.release(run, site="kestrel")
     assert lake.extract(run, feature=BOX).series()[0].index.tolist() == INSIDE.tolist()
 
 

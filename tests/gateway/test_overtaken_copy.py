@@ -8,34 +8,38 @@ import pytest
 
 from cubelake.errors import NotFound, Unavailable
 from cubelake.gateway.simulations.calls import Run
+from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.transfer import link, target
 from cubelake.gateway.writing.committing import originals
 from cubelake.gateway.writing.fields import UploadedField
+from cubelake.model.moments import DAY
+from tests.simulations.paper import NAME, Site
 
 
-def expired_before_its_commit():
-    field, others = UploadedField(0, "run", (0, 0), None, 1, b"1"), Mock(silent=(), digests={})
-    read = {field: originals.Original("orca", None)}
+def withdrawn_before_its_commit():
+    (orca := Site("orca")).save(1, 1)
+    field = UploadedField(0, NAME, (DAY, 0), None, 1, b"1")
+    read = {field: originals.Original("orca", orca.holds(1).stream.version(0, 1), [orca.record])}
+    orca.withdraw([1], 2)
     with pytest.raises(Unavailable, match="went from orca") as raised:
-        originals.still_stand(None, {Run("run", None): [field]}, read, others)
+        originals.still_stand(orca.view, {Run(NAME, None): [field]}, read, Elsewhere())
     return raised.value
 
 
-def expired_before_it_was_read():
+def withdrawn_before_it_was_read():
     async def read():
         drawing = link.Link(AsyncMock(), "orca", "ana")
         drawing.close()
-        drawing._read_through = AsyncMock(side_effect=NotFound("it expired"))
+        drawing._read_through = AsyncMock(side_effect=NotFound("it was hidden"))
         await drawing.read([])
 
-    with pytest.raises(Unavailable, match="it expired") as raised:
+    with pytest.raises(Unavailable, match="it was hidden") as raised:
         asyncio.run(read())
     return raised.value
 
 
-@pytest.mark.parametrize("failure", [expired_before_its_commit, expired_before_it_was_read])
-def test_a_step_that_expires_under_a_copy_does_not_fail_the_call(monkeypatch, failure):
-    monkeypatch.setattr(originals, "key_of", lambda *_: "a field")
+@pytest.mark.parametrize("failure", [withdrawn_before_its_commit, withdrawn_before_it_was_read])
+def test_a_step_that_is_hidden_under_a_copy_does_not_fail_the_call(monkeypatch, failure):
     monkeypatch.setattr(target, "_terms", Mock())
     copier = target.Copier(AsyncMock(), AsyncMock(), None, None, Mock(), None)
     both, one_left = ({"orca": SimpleNamespace(simulation="run", left=n)} for n in (2, 1))
@@ -45,4 +49,3 @@ def test_a_step_that_expires_under_a_copy_does_not_fail_the_call(monkeypatch, fa
     done = SimpleNamespace(simulations=["run"], finished=False)
     asyncio.run(copier.copy(None, None, "ana", done))
     assert done.finished and copier._round.await_args.args[0] == one_left
-    assert [call.args[-1] for call in copier._round.await_args_list] == [False, True]

@@ -1,7 +1,5 @@
 """A site's real catalog and its rules for writers, with no servers."""
 
-import numpy as np
-
 from cubelake.catalog import records
 from cubelake.catalog.rules.apply import apply
 from cubelake.catalog.state.indexed import State
@@ -27,7 +25,7 @@ from cubelake.simulations.attempts import claims_in
 from cubelake.simulations.copies import Copies, Keys
 from cubelake.simulations.orders import Order, code_of
 from cubelake.simulations.ranking import Ranking
-from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Withdrawal, news_since
+from cubelake.simulations.record import RunName, RunRecord, Withdrawal, news_since
 
 NAME = "0001"
 RUN = RunName(NAME)
@@ -138,7 +136,7 @@ class Site:
             holdings = selected(self.view, self.name, SelectHoldings(query, None)).holdings
             were = "shown" if purpose == "withdraw" else "withdrawn"
             fields = tuple(one.fields for one in holdings if one.state == were)
-            rank = 1 + max((one.rank for one in self.view.orders(NAME)), default=0)
+            rank = 1 + sum(map(len, self.record.orders.values()))
             facts = RunRecord(RUN, orders={self.name: (Order(kind, fields, "wrong", rank=rank),)})
         else:
             fields = self._older_selections(query, SHOWN if purpose == "withdraw" else WITHDRAWN)
@@ -147,14 +145,19 @@ class Site:
         return records.AddFacts(facts, self.name, now + self.skew)
 
     def _older_selections(self, query, state):
-        """As formats 3 and 4 named them, with the fields that were withdrawn last coming first."""
+        """As formats 3 and 4 named them. Of a key's versions, they took the last withdrawn."""
         found = []
         for stream, variables, steps in selecting.select(self.view, query, hidden=True):
-            for step in stream.in_state(state, min(variables), steps).tolist():
-                code = int(stream.veil_codes(min(variables), np.array([step]))[0])
+            own = stream.in_state(state, min(variables), steps[stream.are_live(steps)])
+            for step, code in zip(
+                own.tolist(), stream.veil_codes(min(variables), own), strict=True
+            ):
                 entry = stream.hidings[code // KINDS - 1].entry if state == WITHDRAWN else 0
-                found.append((-entry, FieldSelection(stream.name, ((step, step),), variables)))
-        return tuple(one for _, one in sorted(found, key=lambda pair: pair[0]))
+                found += [
+                    (entry, stream.moment(step), Place(stream.name, step, n)) for n in variables
+                ]
+        places = {(moment, place.variable): place for _, moment, place in sorted(found)}
+        return selecting.selections_of(places.values())
 
     def _older_correction(self, fields, now):
         """The order with which formats 3 and 4 replaced fields."""

@@ -29,7 +29,6 @@ from cubelake.gateway.simulations.calls import (
 from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.simulations.occupants import occupants_of
 from cubelake.gateway.simulations.reconciling import Reconciler
-from cubelake.gateway.simulations.reinstating import VersionChooser
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.writing.committing.commit import Committer, Order
 from cubelake.gateway.writing.committing.owners import Owners
@@ -40,6 +39,7 @@ from cubelake.model.moments import DAY, Moments
 from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.query import parse_request
 from cubelake.simulations.attempts import member_of
+from tests.gateway.holders import Holder
 from tests.simulations.paper import NAME, RUN, VARIABLES, Site, date
 
 
@@ -74,14 +74,10 @@ class Routes:
     """Nothing spreads the records in the background."""
 
     def __init__(self, sites):
-        self.sites, self._handlers, self.choosers = [site.name for site in sites], {}, {}
+        self.sites, self._handlers = [site.name for site in sites], {}
         for site in sites:
             logs = Logs(site.name, catalog := Catalog(site), Settings())
             self._handlers[site.name] = logs.handlers | Spreader(catalog, *[None] * 3).handlers
-            others = [name for name in self.sites if name != site.name]
-            asker = SimpleNamespace(others=others, ask=self.ask)
-            self.choosers[site.name] = VersionChooser(catalog, asker, Reader(site), site.name)
-            self._handlers[site.name] |= self.choosers[site.name].handlers
 
     def check_site(self, name):
         return name
@@ -124,16 +120,6 @@ def test_a_withdrawal_comes_before_its_replacement_however_far_on_it_is_in_its_l
     lynx.save(1, 2.5, attempt=2)
     events = [(kind, site) for kind, day, site in follow(sites, 1) if day == date(1)]
     assert events == [("step", "orca"), ("withdrawn", "orca"), ("step", "lynx")]
-
-
-def test_a_version_that_its_site_has_yet_to_hide_keeps_no_step_from_being_reinstated():
-    sites = orca, lynx = Site("orca"), Site("lynx")
-    lynx.save(1, 1, attempt=1)
-    orca.save(1, 2, attempt=2, restart=True)
-    orca.withdraw([1], 3)
-    (order,) = orca.order("reinstate", [1], 4).facts.withdrawals["orca"]
-    chosen = asyncio.run(Routes(sites).choosers["orca"].unrivalled([*order.fields], ["orca"]))
-    assert chosen == [*order.fields] and not lynx.holds(1)
 
 
 def test_a_part_that_is_sent_again_forms_no_step_alone_if_its_step_goes_meanwhile():
@@ -273,13 +259,14 @@ def test_a_sequence_is_refused_if_a_gap_may_have_been_filled_after_it_was_heard(
 
 @pytest.mark.parametrize("copied", [False, True], ids=["moved", "also copied"])
 def test_every_sequence_of_a_long_run_that_moved_resumes(copied):
-    sites = orca, lynx = Site("orca"), Site("lynx")
+    sites = orca, lynx = Holder("orca"), Holder("lynx")
     for day in range(1, 41):
         orca.save(day, day)
     for day in range(1 if copied else 41, 81):
-        lynx.save(day, 100 + day)
         if day < 41:
-            lynx.view.stream(NAME).note_copied(day)
+            lynx.copy_from(orca, day, 100 + day)
+        else:
+            lynx.save(day, 100 + day)
     for heard in 1, 5, 39, 40, 41, 45, 79, 80:
         assert after_sequence(sites, heard) == [date(day) for day in range(heard + 1, 81)]
 

@@ -2,26 +2,28 @@
 
 import itertools
 from collections import Counter
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from cubelake.catalog import records
 from cubelake.errors import Unavailable
-from cubelake.gateway.simulations import selecting
-from cubelake.gateway.simulations.amending import Amender
 from cubelake.gateway.simulations.calls import Place, StepQuery
 from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.transfer import source
 from cubelake.gateway.transfer.calls import ListSteps
 from cubelake.gateway.transfer.link import FIRST_WIDTH, WIDEST, Pace
 from cubelake.gateway.transfer.planning import commits_of
-from cubelake.gateway.writing.committing.originals import Original, still_stand
+from cubelake.gateway.versions import table
+from cubelake.gateway.versions.calls import SelectHoldings
+from cubelake.gateway.versions.choosing import to_withdraw
+from cubelake.gateway.versions.holdings import selected
+from cubelake.gateway.writing.committing.originals import Original, note_copies, still_stand
 from cubelake.gateway.writing.committing.steps import appends_for, number_steps
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run
 from cubelake.model.moments import DAY
-from cubelake.simulations.record import Withdrawal
+from cubelake.simulations.orders import Order
+from cubelake.simulations.record import RunRecord
 from tests.simulations.paper import NAME, RUN, Site
 
 KEY = 0, (DAY, 0)
@@ -32,9 +34,16 @@ def place_at(site):
     return saved and Place(saved.stream.name, saved.sequence, 0)
 
 
-def copying(orca, lynx):
-    """Yields wherever a real copy waits."""
-    listed = place_at(orca)
+def version_at(site):
+    saved = site.holds(1)
+    return saved and saved.stream.version(0, saved.sequence)
+
+
+def copying(orca, lynx, expires):
+    """Yields wherever a real copy waits. The original may expire as soon as it has been read."""
+    original = Original("orca", version_at(orca), [orca.record])
+    if expires:
+        orca.apply(records.Expire(2e9))
     yield
     lynx.hear(orca)
     yield
@@ -42,31 +51,29 @@ def copying(orca, lynx):
     one = UploadedField(0, NAME, KEY[1], (volume, 0, 0), 1, b"digest")
     runs, others = by_run(lynx.view, [one]), Elsewhere()
     others.seen = {(run, "orca"): orca.record.seen for run in runs}
-    if now := place_at(orca):
-        others.digests, others.places = {KEY: {"orca": b"digest"}}, {(KEY, "orca"): now}
+    if now := version_at(orca):
+        others.digests, others.versions = {KEY: {"orca": b"digest"}}, {(KEY, "orca"): now}
     yield
     try:
-        stands = still_stand(lynx.view, runs, {one: Original("orca", listed)}, others)
+        stands = still_stand(lynx.view, runs, {one: original}, others)
     except Unavailable:
         return
     seen = [(RUN, lynx.view.record_changed(RUN))]
     yield
     if stands:
-        appends = appends_for(number_steps(lynx.view, [one], Terms(), ()), 1e9)
-        lynx.apply(records.Commit(appends, [], {volume: 1}, at=5, records_seen=seen, copied=True))
+        appends = appends_for(steps := number_steps(lynx.view, [one], Terms(), ()), 1e9)
+        note_copies(appends, steps, {KEY: original.version})
+        lynx.apply(records.Commit(appends, [], {volume: 1}, at=5, records_seen=seen))
 
 
 def withdrawing(orca, lynx, kestrel):
-    found = {}
-    for site in lynx, orca:
-        chosen, mark = selecting.select(site.view, StepQuery(NAME)), site.view.mark()
-        if fields := selecting.fields_for(site.view, chosen, "withdraw", mark):
-            found[site.name] = selecting.describe(site.view, chosen, fields, "withdraw", mark, "")
+    call = SelectHoldings(StepQuery(NAME), None)
+    held = [one for site in (lynx, orca) for one in selected(site.view, site.name, call).holdings]
     yield
-    amender = Amender(None, SimpleNamespace(site="kestrel"), *[None] * 4)
-    blank = Withdrawal("withdrawn", "", "", (), "wrong")
-    for facts in amender._orders(found, blank, ("orca", "lynx", "kestrel")):
-        kestrel.apply(records.AddFacts(facts, "kestrel", 3.0))
+    chosen = to_withdraw(table.rows_of(held, held), [], free=False)
+    named = table.fields_by_record(one for _, own in chosen for one in own)[RUN]
+    facts = RunRecord(RUN, orders={"kestrel": (Order("withdrawn", tuple(named), "wrong", rank=1),)})
+    kestrel.apply(records.AddFacts(facts, "kestrel", 3.0))
     yield
 
 
@@ -88,15 +95,26 @@ def hearing(rival, sites, kestrel):
         yield
 
 
-@pytest.mark.parametrize("rival", [withdrawing, correcting, restarting])
+def test_an_original_that_only_expires_is_copied():
+    orca, lynx = Site("orca"), Site("lynx")
+    orca.save(1, 1, attempt=1)
+    for day, _ in enumerate(copying(orca, lynx, expires=True), 2):
+        orca.save(day, day, attempt=1)
+    assert lynx.holds(1)
+
+
+@pytest.mark.parametrize(
+    ("rival", "expires"),
+    [(correcting, False), *itertools.product([withdrawing, restarting], [False, True])],
+)
 @pytest.mark.parametrize("turn", [1, -1])
-def test_no_order_of_events_leaves_a_hidden_field_at_the_target(rival, turn):
+def test_no_order_of_events_leaves_a_hidden_field_at_the_target(rival, expires, turn):
     outcomes = Counter()
     for own_turns in itertools.combinations(range(9), 5):
         sites = orca, lynx, kestrel = Site("orca"), Site("lynx"), Site("kestrel")
         orca.save(1, 1, attempt=1)
         kestrel.hear(orca)
-        old, copy = place_at(orca), copying(orca, lynx)
+        old, copy = place_at(orca), copying(orca, lynx, expires)
         next(copy)
         other = hearing(rival(*sites), sites[:2][::turn], kestrel)
         for at in range(9):
@@ -128,8 +146,6 @@ def test_offers_end_with_whole_steps_and_sealed_layers_are_copied_a_variable_at_
 
     large = replace(first, field_bytes=100 << 20)
     assert [len(own) for own in commits_of({"orca": large})] == [2] * 70
-    small = commits_of({"orca": replace(large, field_bytes=1)}, begins_small=True)
-    assert [len(own) for own in small] == [2, 4, 8, 16, 32, 64, 14]
     commits = commits_of({"orca": replace(large, is_sealed=True)})
     assert [len(own) for own in commits] == [64, 64, 12]
     assert [one.place.variable for one in commits[0]] == [0] * 32 + [1] * 32

@@ -9,8 +9,7 @@ from cubelake.catalog import records
 from cubelake.catalog.rules import commits
 from cubelake.catalog.state.stream import Stream
 from cubelake.errors import Conflict
-from cubelake.gateway.simulations.outlasting import Outlaster
-from cubelake.gateway.simulations.reinstating import Keys
+from cubelake.gateway.simulations.outlasting import Keys, Outlaster
 from cubelake.gateway.writing.committing.commit import Committer
 from cubelake.gateway.writing.committing.steps import (
     add_checksums_and_sizes,

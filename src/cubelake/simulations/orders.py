@@ -89,6 +89,11 @@ class Order(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=
     def name(self) -> OrderName:
         return OrderName(self.rank, self.stamp, self.site)
 
+    @property
+    def ends(self) -> tuple[Moment, Moment]:
+        ends = [end for one in self.fields for end in one.ends]
+        return min(ends, default=(0, 0)), max(ends, default=(0, 0))
+
 
 def fields_of(versions: Iterable[tuple[Variable, Moment, Version]]) -> tuple[Fields, ...]:
     """Puts single fields together, as an order names them."""

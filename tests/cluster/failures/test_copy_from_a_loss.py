@@ -40,3 +40,20 @@ def test_a_copy_does_not_take_other_bytes_for_a_field_that_its_source_has_lost(m
     eventually(lambda: "lost" in missing_at_lynx(lake, run))
     with pytest.raises(Conflict, match="lynx holds other bytes"):
         lake.copy({"expver": run.expver}, "orca")
+
+
+def test_a_lost_field_is_not_taken_for_another_version_where_no_checksum_tells(make_cluster):
+    cluster = make_cluster(sites=("orca", "lynx"), nodes=1, copies=1, settings=COPIES)
+    lake, run = cluster.connect("orca"), Simulation("l022")
+    cluster.links.cut("orca", "lynx")
+    lake.ingest(Simulation(run.expver, seed=1).field(0))
+    cluster.connect("lynx").ingest(run.steps([0]))
+    cluster.stop(node := "lynx-node-1")
+    shutil.rmtree(cluster.data(node))
+    cluster.start(node)
+    cluster.links.heal("orca", "lynx")
+    eventually(lambda: "lost" in missing_at_lynx(lake, run))
+    with pytest.raises(Conflict, match="lynx may have had other bytes"):
+        lake.copy(run.request([0], ["2t"]), "orca")
+    with pytest.raises(Conflict, match="nothing shows whether these are its bytes"):
+        lake.copy(run.request([0], ["2t"]), "lynx")

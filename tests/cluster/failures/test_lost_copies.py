@@ -68,19 +68,18 @@ def test_other_bytes_are_refused_for_a_step_that_only_another_site_had(cluster):
     run.check_readable(lake, [0], ["2t"])
 
 
-def test_a_moved_field_can_be_reinstated_once_its_copy_is_lost(cluster):
+def test_a_field_whose_copy_is_lost_is_not_released(cluster):
     run = Simulation("l003")
     lake = copy_and_lose(cluster, run, delete)
-    lake.withdraw({"expver": run.expver}, "moved", site="orca", free=True)
-    assert lake.reinstate({"expver": run.expver}, site="orca").steps == 1
+    with pytest.raises(cubelake.Conflict, match="sound copy"):
+        lake.release({"expver": run.expver}, site="orca")
     run.check_readable(lake, [0], ["2t"])
 
 
-def test_a_sound_field_is_reinstated_with_a_lost_copy_that_was_withdrawn_after_it(cluster):
+def test_a_sound_field_is_reinstated_with_a_lost_copy(cluster):
     run = Simulation("l006")
     lake = copy_and_lose(cluster, run, delete)
-    for site in "orca", "lynx":
-        lake.withdraw({"expver": run.expver}, "wrong", site=site)
+    lake.withdraw({"expver": run.expver}, "wrong")
     lake.reinstate({"expver": run.expver})
     run.check_readable(lake, [0], ["2t"])
 

@@ -106,7 +106,6 @@ def test_a_snapshot_keeps_its_verdict_when_a_silent_site_returns(make_cluster):
     assert orca.download(across_first, as_of=whole.snapshot) == whole
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last expiry is remembered")
 def test_a_snapshot_outlasts_the_expiry_of_a_step_that_it_does_not_have(lake):
     run = Simulation("lap2")
 

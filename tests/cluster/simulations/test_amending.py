@@ -104,20 +104,18 @@ def test_free_spares_a_withdrawn_copy_at_a_site_that_the_token_may_not_change(sh
     orca, lynx = (acting(shared_cluster, "write", site) for site in ("orca", "lynx"))
     orca.ingest(Simulation("m009").steps([0]), stream="m009")
     lynx.copy("m009", "lynx", "1y")
-    lynx.withdraw("m009", "unchecked", site="lynx")
-    order = {"selector": "m009", "reason": "no room", "free": True}
-    tried = orca.call("POST", "/v1/withdrawals?site=orca", order | {"dry_run": True})
     with pytest.raises(cubelake.Forbidden):
-        orca.call("POST", "/v1/withdrawals", order | {"as_of": tried["snapshot"]})
+        acting(shared_cluster, "write", "kestrel").withdraw("m009", "unchecked")
+    assert orca.withdraw("m009", "unchecked").sites == ["orca", "lynx"]
+    with pytest.raises(cubelake.Forbidden):
+        orca.withdraw("m009", "no room", free=True)
 
 
-def test_a_copy_can_be_extended_once_its_original_has_expired(lake):
+def test_a_run_can_be_extended_once_another_site_s_copy_has_expired(lake):
     run = Simulation("m010")
     lake.ingest(run.steps(range(2)), site="lynx")
-    lake.withdraw(run.request(range(2)), "set aside", site="lynx")
     lake.ingest(run.steps(range(2)), site="orca", expires="1s")
-    eventually(lambda: not list(lake.keys(run.request(range(2)), partial=True)))
-    lake.reinstate(run.request(range(2)), site="lynx")
+    eventually(lambda: not list(lake.keys(run.request(range(2), site="orca"), partial=True)))
     assert lake.extend(run.request(range(2)), "1y").steps == 2
 
 

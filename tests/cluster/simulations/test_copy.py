@@ -121,7 +121,7 @@ def test_a_withdrawal_that_looked_before_the_copy_hides_it_too(lake):
     assert refusal(lake, selector | {"site": "lynx"}) == {("withdrawn", "wrong")}
     run.check_readable(lake, range(4), ["msl"])
     assert lake.reinstate(selector).sites == ["orca", "lynx"]
-    lake.withdraw(name, "moved", site="orca")
+    lake.release(name, site="orca")
     assert bytes_at(lake, run, "lynx") == lake.download(everything(run))
     run.check_readable(lake, range(4))
 
@@ -201,12 +201,12 @@ def test_after_the_source_expires_each_step_is_read_and_told_once(make_cluster):
 
 
 def test_it_ends_with_the_same_bytes_despite_a_cut_dead_gateways_and_a_withdrawal(make_cluster):
-    """The spacing changes, so the copy takes two commits. The faults come between them."""
+    """The run has two names, so the copy takes two commits. The faults come between them."""
     cluster = make_cluster(sites=("orca", "lynx"), gateways=2)
     lake, run = cluster.connect("orca"), Simulation(nside=64)
-    parts = range(50, 60, 2), range(60, 84)
-    for days in parts:
-        name = lake.ingest(run.steps(days)).steps[0].stream
+    parts = range(55, 60), range(60, 84)
+    for days, stream in zip(parts, ["0-first", None], strict=True):
+        name = lake.ingest(run.steps(days), stream=stream).steps[0].stream
     at_lynx = cluster.connect("lynx")
     days, told = [day for own in parts for day in own], []
     cluster.links.set("orca", "lynx", rate=2e6)
@@ -215,9 +215,9 @@ def test_it_ends_with_the_same_bytes_despite_a_cut_dead_gateways_and_a_withdrawa
     with ThreadPoolExecutor() as threads:
         copying = threads.submit(lake.copy, name, "lynx", progress=lambda n, _: told.append(n))
         eventually(lambda: held(at_lynx, run, "lynx"))
+        lake.withdraw(run.request([83]), "wrong")
         cluster.links.cut("orca", "lynx")
         cluster.kill(cluster.names("lynx", "gateway")[0], cluster.names("orca", "gateway")[0])
-        lake.withdraw(run.request([83]), "wrong", site="orca")
         assert not copying.done() and told[-1] < 2 * len(days)
         cluster.links.set("orca", "lynx", rate=0)
         cluster.links.heal("orca", "lynx")
@@ -281,11 +281,11 @@ def test_corrections_of_a_copied_step_are_told_once_and_field_by_field(lake, exp
     assert standing == {"167", "151"} and len(late) <= len(events)
 
 
-def test_a_run_that_is_moved_by_a_copy_and_a_withdrawal_is_told_once(lake):
+def test_a_run_that_is_moved_by_a_copy_and_a_release_is_told_once(lake):
     name = lake.ingest(Simulation("c104").steps(range(3)), "kestrel").steps[0].stream
     steps, position = told(lake, name)
     lake.copy(name, "lynx")
-    lake.withdraw(name, "moved", site="kestrel", free=True)
+    lake.release(name, site="kestrel")
     assert (told(lake, name, position)[0], told(lake, name)[0]) == ([], steps)
 
 
@@ -318,7 +318,7 @@ def test_a_run_that_is_copied_corrected_and_moved_is_told_once(lake, expver, sit
     lake.ingest(Simulation(expver, seed=1).field(0, "2t"), site, replace=True)
     for target in "lynx", "kestrel":
         lake.copy(name, to=target)
-    lake.withdraw(name, "moved", site="orca")
+    lake.release(name, site="orca")
     events = [one for one in lake.subscribe(name, timeout=0) if one.key["date"] == date(0)]
     assert [(one.kind, one.key.get("param")) for one in events] == [
         ("step", "167/151"),

@@ -2,13 +2,10 @@
 
 from datetime import timedelta
 
-import pytest
-
 from tests.lake import Simulation
 from tests.skipping import BRIEF_SECONDS, SkippingCluster
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="each commit loses its first step")
 def test_a_copy_gets_ahead_of_steps_that_expire_faster_than_one_is_committed(make_cluster):
     cluster = make_cluster(SkippingCluster, sites=("orca", "lynx"), nodes=1, copies=1)
     lake, run = cluster.connect("orca"), Simulation()

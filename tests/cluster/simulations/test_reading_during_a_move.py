@@ -20,8 +20,8 @@ def test_steps_that_move_between_two_sites_reads_are_delivered(make_cluster):
         answer = pool.submit(kestrel.download, everything)
         time.sleep(1)  # Lynx has answered that it has nothing, and Orca has yet to be asked.
         lynx.copy(oldest | {"site": "orca"}, to="lynx")
-        withdrawal = pool.submit(orca.withdraw, oldest, reason="moved", site="orca")
+        # Through Lynx, which need not wait to hear from Kestrel.
+        pool.submit(lynx.call, "POST", "/v1/releases?site=orca", {"selector": oldest}, "lynx")
         eventually(lambda: not list(orca.keys(oldest | {"site": "orca"})))
         cluster.links.heal("kestrel", "orca")
         assert sorted(answer.result().messages()) == sorted(before)
-        assert withdrawal.result().steps == 2

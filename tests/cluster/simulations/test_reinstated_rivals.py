@@ -1,30 +1,24 @@
-"""A field that is reinstated is compared with other sites' as a new one is."""
+"""A withdrawn field does not come back beside, or after, a version from behind a cut."""
 
+import pytest
+
+from cubelake import Timeouts, Unavailable
 from tests.lake import Simulation, eventually
 
 
-def test_a_rival_that_returns_after_a_cut_is_noted(make_cluster):
-    cluster = make_cluster(sites=["orca", "lynx"])
+def test_no_rival_returns_during_a_cut_or_after_it(make_cluster):
+    cluster = make_cluster(sites=["orca", "lynx"], nodes=1, copies=1)
     orca, lynx = cluster.connect("orca"), cluster.connect("lynx")
-    run, sentinel = Simulation("back"), Simulation("seen")
+    run, rerun = Simulation("back"), Simulation("back", seed=1)
     orca.ingest(run.steps([0, 1]))
-
-    def has_noted(site, one):
-        lines = cluster.processes.log(f"{site}-gateway-1").read_text().splitlines()
-        return any("other bytes" in line and one.expver in line for line in lines)
-
     orca.withdraw(run.request([1]), reason="in doubt")
     cluster.links.cut("orca", "lynx")
-    lynx.ingest(Simulation("back", seed=1).steps([1]))
-    orca.ingest(sentinel.steps([0]))
-    lynx.ingest(Simulation("seen", seed=1).steps([0]))
+    lynx.ingest(rerun.steps([1]))
+    with pytest.raises(Unavailable, match="lynx cannot be asked"):
+        cluster.connect("orca", timeouts=Timeouts(retry=0)).reinstate(run.request([1], site="orca"))
     cluster.links.heal("orca", "lynx")
-    eventually(lambda: has_noted("orca", sentinel) and has_noted("lynx", sentinel))
-    assert not has_noted("lynx", run)
-    cluster.links.cut("orca", "lynx")
-    orca.reinstate(run.request([1], site="orca"))
-    cluster.links.heal("orca", "lynx")
-    eventually(lambda: has_noted("orca", run))
+    assert orca.reinstate(run.request([1])).steps == 0
+    rerun.check_readable(orca, [1])
 
 
 def test_a_field_stays_withdrawn_once_its_successor_from_behind_a_cut_has_expired(make_cluster):

@@ -137,7 +137,7 @@ def test_a_token_for_one_site_extends_no_other_s_copy(cluster, lake):
         with pytest.raises(Forbidden):
             writer.release(selector, site)
     lake.extend(selector, "60d", site="lynx")
-    stranger = cluster.connect("orca", token=lake.issue_token("other", "write")["token"])
+    stranger = cluster.connect("orca", token=lake.issue_token("other", "write", "orca")["token"])
     with pytest.raises(Forbidden, match="belongs to mo"):
         stranger.release(selector, "orca")
     assert writer.release(selector, "orca").fields == 2

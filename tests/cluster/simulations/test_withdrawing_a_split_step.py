@@ -2,12 +2,9 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
-from tests.lake import Simulation
+from tests.lake import PARAMS, Simulation
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="each site withdraws its own half")
 def test_no_read_has_half_of_a_step_that_is_being_withdrawn(make_cluster):
     cluster = make_cluster(sites=["kestrel", "lynx"], nodes=1, copies=1)
     lake, run, counts = cluster.connect("kestrel"), Simulation("h001"), set()
@@ -25,3 +22,30 @@ def test_no_read_has_half_of_a_step_that_is_being_withdrawn(make_cluster):
             list(pool.map(read_during, [withdrawal] * 3, [day] * 3))
             withdrawal.result()
     assert 1 not in counts
+
+
+def test_answers_and_their_snapshots_have_whole_steps_while_two_sites_give_orders(make_cluster):
+    cluster = make_cluster(sites=["kestrel", "lynx"], nodes=1, copies=1)
+    lakes, run = [*map(cluster.connect, ["kestrel", "lynx"])], Simulation("h002")
+    for lake, param in zip(lakes, PARAMS, strict=True):
+        lake.ingest(run.steps(range(12), [param]))
+    cluster.links.set("kestrel", "lynx", delay=0.03)
+
+    def change(day):
+        lakes[day % 2].withdraw(run.request([day]), "bad")
+        lakes[day % 3 % 2].reinstate(run.request([day]))
+
+    def read(lake):
+        while not all(one.done() for one in changes):
+            answer = lake.download(run.request(range(12)), partial=True)
+            again = lake.download(run.request(range(12)), partial=True, as_of=answer.snapshot)
+            fields = set(map(bytes, answer.messages()))
+            assert set(map(bytes, again.messages())) == fields
+            assert {one.reason for one in answer.missing} <= {"withdrawn"}
+            assert all(len({run.field(d, p) in fields for p in PARAMS}) == 1 for d in range(12))
+
+    with ThreadPoolExecutor(4) as writers, ThreadPoolExecutor() as readers:
+        changes = [writers.submit(change, day) for day in range(12)]
+        list(readers.map(read, lakes * 2))
+        assert not any(one.exception() for one in changes)
+    run.check_readable(lakes[0], range(12))

@@ -46,9 +46,9 @@ def obey(state: State, before: RunRecord, news: RunRecord, epoch: complex) -> No
     stamps = applied(tables, run, state.index) | {site: own[-1].stamp for site, own in new.items()}
     tables.orders_applied[run] = (*tables.orders_applied.get(run, ()), (state.index, stamps))
     due = sorted((order for own in new.values() for order in own), key=attrgetter("name"))
-    records = tables.runs[run.name] | {run.project: before}
-    known = [one for one in orders_in(records.values()) if one.rank >= due[0].rank]
+    records = (tables.runs[run.name] | {run.project: before}).values()
     for order in due:
+        known = (one for own in records for one in state.order_spans.reaching(own, *order.ends))
         later = (one for one in known if one.kind == _UNDONE_BY.get(order.kind))
         undone = (fields for one in later if one.name > order.name for fields in one.fields)
         selections = held_of(state, run.name, orders.apart_from(order.fields, undone))
@@ -105,8 +105,9 @@ def saved_again(state: State, append: Append) -> Iterator[RunRecord]:
     ends = stream.moment(append.after + 1), stream.ends
     for name in stream.default_names:
         run = record_for(name, tables.simulations[stream.source].project)
-        record = tables.runs.get(name, {}).get(run.project)
-        if record and (withdrawn := orders.hidden(orders_in([record]), *ends)["withdrawn"]):
+        record = tables.runs.get(name, {}).get(run.project, RunRecord(run))
+        near = state.order_spans.reaching(record, *ends)
+        if withdrawn := orders.hidden(near, *ends)["withdrawn"]:
             outdated = tuple(
                 part
                 for variables, times in _new_versions(tables, stream, append)

@@ -11,6 +11,7 @@ from cubelake.catalog.eras import Mark, contradicts, mark_at
 from cubelake.catalog.records import STAGED_FIELD
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.extents import AT, IN_COLUMN, IN_VOLUME, LENGTH, sequences_of
+from cubelake.catalog.state.order_spans import OrderSpans
 from cubelake.catalog.state.ranking import Ranking
 from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.spans import HIDDEN, NO_STREAMS, Spans, Streams
@@ -65,7 +66,7 @@ class State:
         for known in tables.variables:
             self.index_variable(known.variable)
         self.searchable.add_all({n: k.variable for n, k in enumerate(tables.variables) if k.latest})
-        self.spans = Spans()
+        self.spans, self.order_spans = Spans(), OrderSpans()
         for _, name in self.by_change.above(-1):
             if (stream := tables.streams[name]).hidings and not stream.veils:
                 stream.veils = drawn((), stream.hidings, 0)

@@ -13,7 +13,7 @@ import numpy as np
 
 from cubelake.catalog.records import Keep, Lengthen, Release
 from cubelake.catalog.state.veils import ranges_of
-from cubelake.errors import BadRequest, Conflict, NotFound, Unavailable
+from cubelake.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
 from cubelake.flow.tasks import all_of
 from cubelake.gateway.simulations.access import require_owner
 from cubelake.gateway.simulations.amending import Target, described
@@ -54,7 +54,7 @@ class Releaser:
             target.permit(done.site)
             pairs = await verifier.find_keepers(found)
             for site in sorted({kept.site for own, kept in pairs if kept.expires < own.expires}):
-                target.permit(site)
+                _permit_extension(target, site)
             began = runtime().monotonic()
             if dry_run or await self._hand_over(done.site, found, pairs, named):
                 done.simulations = sorted({one.holding.source for one in named})
@@ -129,6 +129,16 @@ def _others(row: Row, own: Copy) -> list[Copy]:
     others = (one for one in live(row.copies, "shown") if one.site != own.site)
     alike = (one for one in others if one.holding.run == own.holding.run and row.are_same(one, own))
     return sorted(alike, key=attrgetter("expires", "site"))
+
+
+def _permit_extension(target: Target, site: str) -> None:
+    try:
+        target.permit(site)
+    except Forbidden as error:
+        raise Forbidden(
+            f"nothing was released, since {site}'s copy expires sooner, and {error}. Ask a writer"
+            " there to `extend` it"
+        ) from None
 
 
 def _refusal(lone: Copy, silent: set[str]) -> Conflict | Unavailable:

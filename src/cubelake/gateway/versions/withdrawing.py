@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts
 from cubelake.config import Settings
-from cubelake.errors import BadRequest, NotFound, Unavailable
+from cubelake.errors import BadRequest, Forbidden, NotFound, Unavailable
 from cubelake.flow.workshop import Workshop
 from cubelake.gateway.simulations.access import require_owner
 from cubelake.gateway.simulations.amending import Target, described
@@ -54,8 +54,8 @@ class Withdrawer:
             raise _not_found(target)
         done.snapshot = snapshot
         done.free_at = self._nodes.now() + self._settings.keep_aside if asked.free else None
-        for site in done.sites:
-            target.permit(site)
+        done.sites = [site for site in self._gatherer.sites if site in done.sites]
+        _permit(target, rows, done.sites, frees=asked.free)
         if not asked.dry_run and (done.hidden or asked.free):
             await self._give(Order("withdrawn", (), reason, done.free_at or 0.0, rank), named)
         return done
@@ -66,8 +66,8 @@ class Withdrawer:
         sites = self._gatherer.sites_named(target)
         rows, snapshot, rank = await self._look(target, sites, asked.as_of, caller)
         named, done = await self._threads.run(_plan_reinstatement, rows, sites, snapshot)
-        for site in done.sites:
-            target.permit(site)
+        done.sites = [site for site in self._gatherer.sites if site in done.sites]
+        _permit(target, rows, done.sites, frees=False)
         if not asked.dry_run:
             await self._give(Order("reinstated", (), rank=rank), named)
         return done
@@ -99,6 +99,19 @@ class Withdrawer:
                 f"the change is recorded, but {', '.join(untold)} did not confirm it. It takes"
                 " effect there once the site can be reached"
             )
+
+
+def _permit(target: Target, rows: list[Row], sites: list[str], *, frees: bool) -> None:
+    """A run's owner needs only one of the sites. Each site decides on its bytes and grid files."""
+    refusals = []
+    for site in sites:
+        try:
+            target.permit(site)
+        except Forbidden as error:
+            refusals.append(error)
+    needs_all = frees or any(row.is_grid_file for row in rows)
+    if refusals and (needs_all or len(refusals) == len(sites)):
+        raise refusals[0]
 
 
 def _not_found(target: Target) -> NotFound:
