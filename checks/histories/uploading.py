@@ -43,7 +43,6 @@ def _obey(run: Run, claim: Claim, sites: tuple[str, ...]) -> None:
             one.state = "superseded" if one.state in THERE else one.state
         elif claim.kind != "unnumbered" and one.version == claim.version:
             one.rank, one.is_numbered = claim.rank, True
-            one.doubtful |= claim.kind == "new"  # The bytes were new only to the other side.
 
 
 class _Step:
@@ -58,6 +57,7 @@ class _Step:
         if unsure and run.either():
             self.there = [one for one in self.there if one not in unsure]
         self.live = [one for one in self.there if one.state == "live"]
+        self.here = [one for one in self.live if one.site == call.site]
         self.claims = [claim for claim in run.claims_at(call.site) if claim.key.step == step]
         self.changed = [o for o in self.live if self.sent.get(o.key, o.version) != o.version]
         self.new = self.sent.keys() - {one.key for one in self.live if one not in self.changed}
@@ -74,7 +74,7 @@ class _Step:
                 raise Refused("Conflict")
         if self.changed and not (self.is_taken or self.call.replace):
             raise Refused("Conflict")
-        is_saved = any(self.call.attempt in (None, one.attempt) for one in self.live)
+        is_saved = any(self.call.attempt in (None, one.attempt) for one in self.here)
         if self.call.kind == "step" and is_saved and self.new - {one.key for one in self.there}:
             raise Refused("Conflict")
 
@@ -186,16 +186,17 @@ def _add_part(run: Run, call: Call, versions: Versions) -> None:
         part.call.part == call.part or part.versions.keys() & versions.keys() for part in mates
     ):
         raise Unspecified("parts that overlap")
-    if any((part.call.attempt or 0) > call.attempt for part in near):  # 1
-        raise Refused("Conflict")
     steps = _steps(run, call, versions)
-    here = [one for step in steps for one in step.live if one.site == call.site]
-    if any(one.attempt == call.attempt for one in here):  # 3
+    here = [one for step in steps for one in step.here]
+    saved = [one.attempt or 0 for one in here if one.is_numbered or one.key in versions]
+    if saved and max(saved) >= call.attempt:  # 3
         if versions.items() - {(one.key, one.version) for one in here}:
             raise Refused("Conflict")
         if mates:
             raise Unspecified("a repeated part beside one that waits")
         return _save(run, call, versions)
+    if any((part.call.attempt or 0) > call.attempt for part in near):  # 1
+        raise Refused("Conflict")
     if mates:  # 2
         (mate,) = mates
         expires = max(call.expires, mate.call.expires)
