@@ -210,7 +210,7 @@ def test_it_ends_with_the_same_bytes_despite_a_cut_dead_gateways_and_a_withdrawa
     at_lynx = cluster.connect("lynx")
     days, told = [day for own in parts for day in own], []
     cluster.links.set("orca", "lynx", rate=2e6)
-    events = lake.subscribe(name)
+    events = lake.subscribe({"expver": run.expver}, timeout=60)
     heard = [next(events).key["date"] for _ in days]
     with ThreadPoolExecutor() as threads:
         copying = threads.submit(lake.copy, name, "lynx", progress=lambda n, _: told.append(n))
