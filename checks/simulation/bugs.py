@@ -117,7 +117,7 @@ def keep_lower_attempts() -> None:
 
 def reinstate_nothing() -> None:
     """A reinstatement is confirmed, and changes nothing."""
-    hiding._reinstate = lambda *_: None
+    hiding.reinstate = lambda *_: None
 
 
 def mend_badly() -> None:

@@ -91,6 +91,7 @@ class Lake:
             await asyncio.sleep(0)
 
     def copy(self, source, target, day, member=0, expires=1e9):
+        target.hear(source)
         saved, volume = source.holds(day, member), target.apply(records.Open(["n"], "g", 0))
         one = UploadedField(member, NAME, (day * DAY, 0), (volume, member, 0), 1, None)
         steps = number_steps(target.view, [one], Terms(), ())

@@ -134,6 +134,17 @@ def test_releases_that_race_leave_one_copy_with_the_latest_expiry(seed):
     assert [site.view.last_change(NAME) for site in lake.sites.values()] == changes
 
 
+def test_a_release_leaves_replaced_steps_for_their_snapshots():
+    lake, orca, lynx, _ = three_sites()
+    for attempt in 1, 2:
+        before = orca.view.index
+        orca.save(1, attempt, members=[0], attempt=attempt)
+    lake.copy(orca, lynx, 1)
+    assert asyncio.run(lake.release([1], "orca")).fields == 1
+    orca.apply(Expire(100.0))
+    assert orca.state.locate(0, (DAY, 0), before) and orca.view.count_live_steps() == 1
+
+
 def test_a_rival_is_withdrawn_with_its_copies_and_the_last_withdrawn_comes_back():
     lake, orca, lynx, kestrel = three_sites()
     orca.save(1, 1)

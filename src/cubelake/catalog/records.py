@@ -365,7 +365,7 @@ class Release(Record):
     fields: tuple[FieldSelection, ...]
     mark: str  # from before any other site was asked to keep them
     at: float
-    steps: list[Lengthen]  # all that were named, with the expiries that they had at the mark
+    steps: list[Lengthen]  # of those fields, with the expiries that they had at the mark
 
 
 class Learn(Record):

@@ -118,6 +118,12 @@ def probes(collection, job):
         ("POST", "/v1/copies"): bodies(
             "/v1/copies", [{"selector": one} for one in (NAME, *selectors[:3])]
         ),
+        ("POST", "/v1/releases"): bodies(
+            "/v1/releases?site=orca", [{"selector": one} for one in (NAME, *selectors[:3])]
+        ),
+        ("POST", "/v1/restarts"): bodies(
+            "/v1/restarts", [{"selector": one, "attempt": 2} for one in (NAME, *selectors[:3])]
+        ),
         ("POST", "/v1/schedules"): bodies(
             "/v1/schedules", [{"simulation": one, "schedule": "1d"} for one in (NAME, *selectors)]
         ),
@@ -347,7 +353,7 @@ def test_a_restart_by_an_outsider_behind_a_cut_hides_nothing_of_the_project(make
     eventually(lambda: all(link["up"] for link in other.status()["links"]))
     with pytest.raises(cubelake.Forbidden):  # at once, though Orca's record may not have come
         other.ingest(Simulation(seed=3).steps([0]), attempt=3)
-    other.withdraw(run.request([1]), "not ours", site="lynx")  # Orca now has the restarts too.
+    other.withdraw(run.request([1]), "not ours")  # Orca now has the restarts too.
     Simulation(seed=2).check_readable(other, [0])
     writer.ingest(run.steps([3]), stream="ours")
     run.check(writer.extract(run.request(range(4), source="ours", feature=BOX)), range(4))

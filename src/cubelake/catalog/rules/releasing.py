@@ -6,15 +6,20 @@ relies on a promise that was made later than any which relied on it, and the las
 """
 
 from collections import defaultdict
+from collections.abc import Iterator
+from operator import attrgetter
+
+import numpy as np
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.records import Keep, Lengthen, Release
-from cubelake.catalog.rules.commits import lengthen
 from cubelake.catalog.simulations.field_states import change_fields, states_of
 from cubelake.catalog.simulations.hiding import by_stream, groups_in
+from cubelake.catalog.simulations.numbering import share_expiry
 from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.veils import SHOWN, SUPERSEDED, Hiding, sequences_in
-from cubelake.model.arrays import distinct
+from cubelake.model.arrays import Ints
 
 LONG_AGO = 1.0  # an expiry that has passed by any clock
 
@@ -26,9 +31,11 @@ def keep(state: State, record: Keep) -> bool:
     )
     if not (are_there and state.has_passed(Mark.parse(record.mark))):
         return False
-    lengthen(state, *record.lengthen)
-    for stream, _ in by_stream(state, record.fields):
+    for stream, steps, expiries in _by_step(state, record.lengthen):
+        stream.lengthen(steps, expiries)
         stream.kept_at = state.index
+        state.note_change(stream)
+        share_expiry(state, stream, steps)
     return True
 
 
@@ -42,14 +49,22 @@ def release(state: State, record: Release) -> bool:
     )
     for stream, selections in by_stream(state, record.fields):
         change_fields(stream, selections, SHOWN, blank)
-    ranges = defaultdict(list)
-    for one in record.steps:
-        ranges[one.stream].append((one.first, one.last))
-    for name, own in ranges.items():
-        stream, steps = state.tables.streams[name], distinct(sequences_in(tuple(own)))
+    for stream, steps, _ in _by_step(state, record.steps):
         stream.shorten(steps[states_of(stream, steps) == SUPERSEDED], LONG_AGO)
         state.note_change(stream)
     return True
+
+
+def _by_step(state: State, ranges: list[Lengthen]) -> Iterator[tuple[Stream, Ints, np.ndarray]]:
+    """Yields each stream once, with its steps and the latest expiry that is given for each."""
+    by_name = defaultdict(list)
+    for one in sorted(ranges, key=attrgetter("expires"), reverse=True):
+        by_name[one.stream].append(one)
+    for name, own in by_name.items():
+        steps = sequences_in(tuple((one.first, one.last) for one in own))
+        expiries = np.repeat([one.expires for one in own], [o.last + 1 - o.first for o in own])
+        steps, firsts = np.unique(steps, return_index=True)
+        yield state.tables.streams[name], steps, expiries[firsts]
 
 
 def _are_as_seen(state: State, steps: Lengthen, mark: Mark) -> bool:

@@ -4,6 +4,7 @@ from collections.abc import Collection
 
 from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.gateway.versions.table import Copy, Row, live
+from cubelake.simulations import doubt
 from cubelake.simulations.orders import OrderName
 
 Chosen = list[tuple[Row, list[Copy]]]
@@ -61,7 +62,8 @@ def _coming_back(row: Row, sites: Collection[str]) -> list[Copy]:
     ]
     if not candidates:
         return []
-    if len({one.holding.run for one in row.copies}) > 1:
+    projects = {one.holding.run.project for one in row.copies}
+    if len(projects) > 1 and any(map(doubt.is_stand_in, projects)):
         raise Unavailable("versions are compared once both sites know the run's project")
     rivals = candidates if sites else [*candidates, *filter(_is_ranked, row.copies)]
     last = max(map(_withdrawal_of, rivals))

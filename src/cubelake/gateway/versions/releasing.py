@@ -56,7 +56,7 @@ class Releaser:
             for site in sorted({kept.site for own, kept in pairs if kept.expires < own.expires}):
                 _permit_extension(target, site)
             began = runtime().monotonic()
-            if dry_run or await self._hand_over(done.site, found, pairs, named):
+            if dry_run or not pairs or await self._hand_over(done.site, found, pairs):
                 done.simulations = sorted({one.holding.source for one in named})
                 _finish(done, pairs)
                 return
@@ -65,9 +65,7 @@ class Releaser:
             await asyncio.sleep(took * runtime().random.uniform(0, 4 * 2**tries))
         raise Unavailable("nothing was released, since those fields kept changing: try again")
 
-    async def _hand_over(
-        self, site: str, found: Gathered, pairs: list[Pair], named: list[Copy]
-    ) -> bool:
+    async def _hand_over(self, site: str, found: Gathered, pairs: list[Pair]) -> bool:
         by_keeper, calls = defaultdict[str, list[Copy]](list), []
         for own, kept in pairs:
             by_keeper[kept.site].append(kept._replace(expires=own.expires))
@@ -76,8 +74,9 @@ class Releaser:
             calls.append(self._gatherer.ask(keeper, LogMove(keep)))
         if not all(await all_of(calls)):
             return False
-        fields = table.selections_of(own for own, _ in pairs)
-        release = Release(fields, found.selected_at[site], self._nodes.now(), _expiries(named))
+        released = [own for own, _ in pairs]
+        fields = table.selections_of(released)
+        release = Release(fields, found.selected_at[site], self._nodes.now(), _expiries(released))
         return await self._gatherer.ask(site, LogMove(release))
 
 
