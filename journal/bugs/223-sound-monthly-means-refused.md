@@ -1,6 +1,6 @@
 # 223. Sound monthly means are refused
 
-**Status:** partly fixed.
+**Status:** fixed. The other three cases are a true limit.
 
 **Found by** a model reviewing the release.
 
@@ -23,4 +23,4 @@ No GRIB key says what a job meant to write, so any rule gives both twins one ver
 
 **Cost.** None.
 
-**Tests.** `tests/query/test_one_judge.py`, with the open cases as expected failures.
+**Tests.** `tests/query/test_one_judge.py`, which requires the three refusals, and that the printed declaration ends each.

@@ -1,6 +1,6 @@
 # 226. By `valid`, a forecast that stops short is whole
 
-**Status:** partly fixed.
+**Status:** fixed, as far as a lake can know.
 
 **Found by** a model that reproduced the known issues.
 
@@ -11,6 +11,7 @@ A run that declared nothing, and lost its steps evenly from its start, is whole 
 
 **Fix.** The declared steps of a forecast that has begun are due by `valid`, in open and closed windows alike.
 The second case cannot be fixed: such a run sends the same bytes as one that was meant to be sparser. A declared schedule tells them apart.
+An answer for an undeclared run now names the keys that were `inferred`. See [What is due in any order](../due-in-any-order.md).
 
 **Why the lake cannot know.** A daily run sends its midnights. A 6-hourly run whose other uploads all failed makes the very same calls with the very same bytes, since no GRIB key gives the interval of an instant's output.
 Any rule gives both one verdict, and to refuse it would refuse `time=all` for every run that declares nothing, at any spacing.
@@ -18,4 +19,4 @@ The case is confined to steps that never arrived: once one step of the finer spa
 
 **Cost.** A request by `valid` is refused while a forecast with declared steps is still being written, as `step=all` is.
 
-**Tests.** `tests/query/test_one_judge.py`, with the open case as an expected failure.
+**Tests.** `tests/query/test_one_judge.py` and `tests/cluster/reading/test_inferred_mark.py`.

@@ -12,11 +12,9 @@ both saved.
 **Cause.** Another forecast's field counted as proof that a step was whole. `--fields` could mean
 each simulation's step, or all together.
 
-**Fix.** `--fields` counts all last steps together. When another forecast begins, the earlier one's
-step is saved if it has that number. Where no number applies, it must be as large as any step of its
-forecast. Otherwise it waits, and ends in the file.
+**Fix.** `--fields` counts all last steps together. When another forecast begins, the earlier one's step is saved only if it has that number. Otherwise it waits, and ends in the file.
+At first a step as large as its forecast's earlier ones also passed, but step 0 often lacks the totals.
 
-**Cost.** Forecasts of a single step need `--fields`. Without it, a forecast that dies just as its
-step has reached the size of its earlier ones is taken as whole.
+**Cost.** A pipe with several forecasts needs `--fields`.
 
-**Tests.** The last four tests in `tests/cli/test_following.py`.
+**Tests.** The last five tests in `tests/cli/test_following.py`.

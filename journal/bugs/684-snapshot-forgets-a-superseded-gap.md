@@ -18,6 +18,7 @@ in `catalog/rules/scheduling.py`, which never counts them.
 streams has hidden a field (`Tables.rescheduled`). A snapshot is judged by the one that held then.
 Counting the superseded steps again would not do, since the steps do not show which restart took
 them all.
+From format 5 on, these rows stay until their variables are forgotten, so the cap below applies only to format 4. See [What is due in any order](../due-in-any-order.md).
 
 **Cost.** A row for each such change. Only the last 4,096 are kept. A snapshot from before those, or
 from before format 4, is judged as it was before this fix.

@@ -1,6 +1,6 @@
 # A parameter that stops early in one of two forecasts is called whole
 
-**Status.** Partly fixed. It stays open for a forecast that is not the newest.
+**Status.** Fixed.
 
 **Found by.** A model testing the clients and connectors.
 
@@ -8,8 +8,8 @@
 
 **Cause.** By reading: each parameter's steps are inferred for each time of day, so the short forecast sets its own schedule. `_further_leads` in `query/completeness/timetable.py` compares a parameter with the rest of its run only if it has a single forecast.
 
-**Fix.** In the newest forecast, a parameter is due at every step that it has in other forecasts and that its run has reached. For an earlier one, a site would have to tell how far each of its forecasts went, which was not tried.
+**Fix.** Each site tells how far its runs' forecasts go at each time of day. A parameter is due that far, at the steps that it has in other forecasts. See [What is due in any order](../due-in-any-order.md).
 
 **Cost.** None.
 
-**Tests.** `tests/client/test_short_forecasts.py`. The case of an earlier forecast is expected to fail.
+**Tests.** `tests/client/test_short_forecasts.py`.

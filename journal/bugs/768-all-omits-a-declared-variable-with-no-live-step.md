@@ -10,7 +10,7 @@ The promise: a declared schedule counts on any dates that you give, and a variab
 
 **Cause.** By reading, `Families.idle` in `query/completeness/members.py` lets `all` mean what is stored, and such a row is judged only for its holes. `holes` finds none in a series that has no live step, and its declaration is not looked at.
 
-**Fix.** A variable with no live step is due where it was declared, between its run's first and last live step. One that declared nothing may have ended on purpose, and the lake cannot tell.
+**Fix.** A variable with no live step is due between its run's first and last live step. If it declared nothing, that holds only after its last expired step, and ends when a restart takes it. See [What is due in any order](../due-in-any-order.md).
 
 **Cost.** `param=all` is refused for a run whose declared variable was withdrawn or has stopped, until its dates are declared `irregular`.
 

@@ -1,6 +1,6 @@
 # A declared parameter's only step does not make the others due
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md): seed 10740.
 
@@ -11,8 +11,6 @@ whole if it is asked for alone. By the manual, only a field with no declared sch
 **Cause.** `told` in `query/completeness/runs.py` leaves every variable with one live step out of its
 run's span, whatever was declared.
 
-**Fix.** None yet. A run's schedule is often declared for all its parameters, and so for its
-orography too. To count that would refuse every such run whose first output follows its orography.
+**Fix.** A constant is an undeclared variable of which only one step was ever saved. Orography and other fixed surface fields stay out of the span even if a schedule covers them. See [What is due in any order](../due-in-any-order.md).
 
-**Tests.** `test_the_only_step_of_a_declared_parameter_makes_the_others_due` in
-`tests/query/test_one_judge.py` is expected to fail.
+**Tests.** `test_the_only_step_of_a_declared_parameter_makes_the_others_due` and `test_the_last_step_that_is_left_of_a_series_is_no_constant` in `tests/query/test_one_judge.py`.

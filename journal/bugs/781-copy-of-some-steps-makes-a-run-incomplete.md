@@ -1,6 +1,6 @@
 # A copy of some steps makes a run of forecasts that became denser incomplete
 
-**Status.** Open. The fix for [228](228-correction-outlives-its-neighbours.md) left it, and the last release does the same.
+**Status.** Fixed, by a stricter rule.
 
 **Found by** a model testing the fixes of freeing, corrections and owners.
 
@@ -9,6 +9,6 @@ The promise: a copy keeps the run's schedule.
 
 **Cause.** The copy has too few steps to show that the wider spacing was a rule, so it infers the narrower one for all dates. A request merges both sites' schedules. `spaced_like` only ever narrows.
 
-**Fix.** None yet. A variable that has only copies could take the original's stretches in place of its own.
+**Fix.** An undeclared variable has one spacing at all sites, so a copy changes nothing. Such a run must declare its change, copied or not. See [What is due in any order](../due-in-any-order.md).
 
 **Tests.** `test_a_run_whose_forecasts_became_denser_stays_whole_when_some_steps_are_copied` in `tests/cluster/simulations/test_amending.py`.

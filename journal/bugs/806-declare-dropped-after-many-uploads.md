@@ -9,7 +9,8 @@
 **Cause.** Since 726 each such upload adds an order to the run's record. Since 724 a full record drops dated orders first. With 256 undated ones it dropped the new order before any variable had followed it.
 
 **Fix.** The record keeps its last 256 orders, and also its last 256 with no end.
+From format 5 on it drops none. See [What is due in any order](../due-in-any-order.md).
 
 **Cost.** A record holds up to 512 orders.
 
-**Tests.** `test_a_record_that_is_full_of_schedules_with_no_end_takes_a_dated_one` in `tests/query/test_schedules.py`.
+**Tests.** `test_a_record_with_many_schedules_with_no_end_takes_a_dated_one` in `tests/query/test_schedules.py`.

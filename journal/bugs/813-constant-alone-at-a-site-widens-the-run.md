@@ -1,6 +1,6 @@
 # A constant that is all a site has of a run makes the days since its date due
 
-**Status.** Open. The fix of 702 left it, and the last release does the same.
+**Status.** Fixed.
 
 **Found by.** A model testing the fixes of reads and schedules.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `told` in `query/completeness/runs.py` counts lone fields towards the run's span if the site has no others of that run. It cannot see that another site has a series.
 
-**Fix.** None yet. Such a site could tell its fields as `Lone`, and the entry gateway could drop its span if another site has a series. That would add an entry for every variable to each answer while a run has only one step at a site.
+**Fix.** A site never counts a constant towards the span. The entry gateway does so only if no site has a series of that run. See [What is due in any order](../due-in-any-order.md).
 
-**Tests.** `test_a_constant_that_is_all_its_site_has_of_a_run_makes_nothing_due` in `tests/query/test_one_judge.py`, which is expected to fail.
+**Tests.** `test_a_constant_that_is_all_its_site_has_of_a_run_makes_nothing_due` in `tests/query/test_one_judge.py`.

@@ -240,6 +240,16 @@ def test_the_last_step_that_is_left_of_a_series_is_no_constant():
     assert counts(lake, "param=165, date=all") == [("expired", 8)]
 
 
+def test_a_parameter_that_has_expired_is_due_only_at_the_steps_that_it_never_had():
+    for held, times in (
+        ("date time", every("2000-01-01", 4)),
+        (FORECAST, forecast("2000-01-01", [6, 12, 18, 24])),
+    ):
+        for had, lacking in (4, []), (2, [("absent", 2)]):
+            lake = Lake().add(variable(held, param=165), times).add(variable(held), [], times[:had])
+            assert counts(lake, "param=all, date=all, step=all") == lacking
+
+
 def test_orography_makes_nothing_due_though_the_runs_schedule_covers_it():
     days = every("2000-01-01", 6)
     for param, lacking in (129, []), (165, [("absent", 2)]):

@@ -57,3 +57,13 @@ def test_a_declared_start_is_missing_until_a_later_step_has_expired(cluster):
     assert sorted(missing(lake, run)) == [("absent", 2), ("withdrawn", 2)]
     cluster.expire_brief_steps()
     eventually(lambda: not missing(lake, run))
+
+
+def test_a_variable_leaves_all_once_a_restart_has_taken_all_its_steps(shared_cluster):
+    lake, run = shared_cluster.connect(), Simulation("g005")
+    lake.ingest(run.steps([0]), attempt=1)
+    lake.ingest(run.steps([1], ["2t"]), attempt=5)
+    lake.restart({"expver": "g005", "date": "19900101"}, attempt=2)
+    lake.ingest(run.steps([0], ["2t"]), attempt=2)
+    assert missing(lake, run) == []
+    assert missing(lake, run, param="msl", date="off") == [("superseded", 1)]

@@ -144,7 +144,8 @@ def hide_for_attempt(
     late_for = _late_for(state, before.run, claims, rank) if is_news else []
     if selections:
         hiding.hide(state, selections, "superseded", reason, rank)
-    if restarts and rank >= claims_in(before.claims)["rank"].max(initial=0):
+    is_highest = rank >= claims_in(before.claims)["rank"].max(initial=0)
+    if attempts.is_restart(claims).any() or (restarts and is_highest):
         (base, lead), last = ends(claims)
         variables = sorted({number for one in selections for number in one.variables or ()})
         scheduling.note_restart(state, variables, (int(base), int(lead)), last[0])

@@ -226,6 +226,8 @@ class _Asked:
         """The dates, times and steps asked. Open dates are those of its run, and all it saved."""
         closed, series, schedule = self.closed, self._series, self._series.schedule
         bases = [schedule.first, max(schedule.first, schedule.last)]
+        if schedule.empty and len(series.expired):
+            bases = series.expired.base[[0, -1]].tolist()
         bases += [base for base, _ in series.ends or ()]
         saved = days_between(min(bases), max(bases))
         dates = closed.get("date", saved)
@@ -254,6 +256,9 @@ class _Asked:
             rules = [rule for rule in series.rules(self._axes()[0]) if rule.day_stride]
             own = [rule.times if name == "time" else rule.steps.listed for rule in rules]
             values = distinct(np.concatenate([values, *own]))
+        elif series.schedule.empty:  # A restart took all its steps.
+            values = distinct(column(name, series.expired))
+            values = values[: len(values) == 1]
         elif not (len(values) or series.schedule.day_stride):
             values = day_column(name, np.array([series.schedule.first // DAY]))
         if len(values) > 1:

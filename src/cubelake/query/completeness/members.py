@@ -92,7 +92,11 @@ class Families:
         spans = np.array([own[[0, -1]] if len(own) else [0, 0] for own in bases])
         first, last = spans[self._lines.codes[delivers]].T
         earliest, latest = np.full((2, len(delivers)), [[_NEVER], [-_NEVER]])
-        np.maximum.at(latest, self._families[delivers], (begins + REPEATS * strides)[delivers])
+        rows = _any(self._sorting.groups, delivers) & (begins <= ends)  # at all their sites
+        own, start, stride = self._families[rows], earliest.copy(), np.zeros_like(latest)
+        np.minimum.at(start, own, begins[rows])
+        np.gcd.at(stride, own, np.gcd(strides[rows], begins[rows] - start[own]))
+        latest[own] = start[own] + REPEATS * stride[own]
         np.minimum.at(earliest, self._families[delivers], first)
         np.maximum.at(latest, self._families[delivers], last)
         has_begun = begins <= latest[self._families]

@@ -256,7 +256,7 @@ class Timetable:
 
         Many parameters lack step 0, and a forecast's periods lengthen as its steps widen.
         """
-        (own_first, own_last), ends = rule.steps.bounds, self.ends
+        (own_first, own_last), ends = rule.steps.bounds, self.ends or self.run_ends
         if self.interval or own_first == own_last or not ends or ends == self.own_ends:
             return np.zeros(0, np.int64)
         first, last = max(ends[0][1], 1), ends[1][1]
