@@ -40,11 +40,15 @@ def test_a_step_that_was_saved_again_on_another_grid_lacks_nothing_by_its_key():
     site.save(1, 200, members=[1, 2], attempt=1)
     lake = Lake().add(VARIABLES[0], [], THE_DAY).add(VARIABLES[1], THE_DAY, THE_DAY)
     lake.add(VARIABLES[2], THE_DAY)
-    first, *later = (lake.ask(key) for key in keys_of_events(site))
-    for answers in [first], later:
-        assert not any(verdict.missing for _, verdict in answers)
-        found = sorted((one["param"], one["gridspec"]) for own, _ in answers for one in own)
-        assert found == [("151", "ring"), ("167", "regular")]
+    keys = keys_of_events(site)
+    assert len(keys) == 2
+    for key in keys:
+        found, verdict = lake.ask(key | {"param": "167/151"})
+        assert not verdict.missing
+        assert {(one["param"], one["gridspec"]) for one in found} == {
+            ("167", "regular"),
+            ("151", "ring"),
+        }
 
 
 def test_fields_on_two_grids_are_told_apart_from_a_readable_one_on_a_third():

@@ -139,7 +139,10 @@ def _events(
         return
     keys = {code: key for one in logs for code, key in one.keys.items()}
     own = {code: key for code, key in log.keys.items() if code in news.variables}
-    for part in split(own, [keys[code] for code in others & told.had(entry.moment) & keys.keys()]):
+    # A field that is saved while the subscriber still has it had expired, and so had its step.
+    had = told.had(entry.moment)
+    spared = others & had if entry.kind == "withdrawn" or had.isdisjoint(own) else ()
+    for part in split(own, [keys[code] for code in spared if code in keys]):
         rest = (keys[code] for code in (others | news.variables) - part.keys() if code in keys)
         key = short_key = narrowed(entry.key, [*part.values()], rest)
         if log.source.listings:
