@@ -61,6 +61,8 @@ def never_missing(run: Run) -> set[Key]:
     dated = [key.day for key, said in run.declared.items() if said in ("dated", "unknown")]
     outside = {key for key in EVERY_KEY if not min([*days, *dated]) <= key.day <= max(days)}
     outside -= {one.key for one in expired_halves(run)}
+    left, delivered = {key[:2] for key in readable}, {key.param for key in readable}
+    outside = {key for key in outside if key[:2] in left or key.param not in delivered}  # 6
     if run.is_forecast and run.declared:  # Its steps are then due to the end.
         spared = outside = set()
     variables = {one.key[:2] for one in run.held}
