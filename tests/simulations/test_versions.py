@@ -7,14 +7,14 @@ import random
 import numpy as np
 import pytest
 
-from cubelake.catalog.records import AddFacts, Expire, Lengthen, Upgrade
+from cubelake.catalog.records import AddFacts, Expire, Keep, Lengthen, Release, Upgrade
 from cubelake.catalog.state import lifetimes
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.versions import NO_VERSIONS, ROW
 from cubelake.errors import BadRequest, Conflict
 from cubelake.model.moments import DAY
 from cubelake.simulations.orders import Order, fields_of
-from cubelake.simulations.record import RunRecord
+from cubelake.simulations.record import FieldSelection, RunRecord
 from cubelake.simulations.versions import Origin, Version
 from tests.simulations.paper import NAME, RUN, VARIABLES, Site
 from tests.simulations.paper_lake import Lake
@@ -109,13 +109,14 @@ def test_a_late_withdrawal_follows_a_move_and_spares_what_was_reinstated():
     assert (lake.holders(1), lake.holders(2)) == ([], ["lynx"])
 
 
-@pytest.mark.parametrize("seed", range(60))
-def test_releases_that_race_leave_one_copy_with_the_latest_expiry(seed):
+@pytest.mark.parametrize("seed", range(36))
+@pytest.mark.parametrize("expiries", [(2e9, 5e8), (1e9, 1e9)])
+def test_releases_that_race_leave_one_copy_with_the_latest_expiry(seed, expiries):
     lake, orca, lynx, kestrel = three_sites(seed)
     orca.save(1, 1, members=[0])
-    lake.copy(orca, lynx, 1, expires=2e9)
-    lake.copy(orca, kestrel, 1, expires=5e8)
-    changes, latest = [site.view.last_change(NAME) for site in lake.sites.values()], 2e9
+    lake.copy(orca, lynx, 1, expires=expiries[0])
+    lake.copy(orca, kestrel, 1, expires=expiries[1])
+    changes, latest = [site.view.last_change(NAME) for site in lake.sites.values()], max(expiries)
 
     async def extend_at_orca():
         nonlocal latest
@@ -132,6 +133,15 @@ def test_releases_that_race_leave_one_copy_with_the_latest_expiry(seed):
     (left,) = lake.holders(1)
     assert expiry_at(lake.sites[left], 1) == latest
     assert [site.view.last_change(NAME) for site in lake.sites.values()] == changes
+
+
+def test_a_site_either_keeps_a_field_for_another_or_releases_it():
+    fields, steps = (FieldSelection(NAME, ((1, 1),), None),), [Lengthen(NAME, 1, 1, 1e9)]
+    for turn in 1, -1:
+        (orca := Site("orca")).save(1, 1)
+        mark = str(orca.view.mark())
+        both = Keep(fields, mark, steps), Release(fields, mark, 2.0, steps)
+        assert [orca.apply(record) for record in both[::turn]] == [True, False]
 
 
 def test_a_release_leaves_replaced_steps_for_their_snapshots():

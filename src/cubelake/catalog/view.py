@@ -68,7 +68,7 @@ class View(StorageView):
     def __init__(self, state: State) -> None:
         super().__init__(state)
         self.as_of: int | None = None  # the last entry that counts, for `match` and `locate`
-        self.later_orders: frozenset[OrderName] = frozenset()  # that count for `match` all the same
+        self.later_orders: frozenset[OrderName] = frozenset()  # that count all the same
         self._projects: Projects = None
         self.whole = self  # the view that it was narrowed from
         self._whole_logs = LRUCache[tuple, WholeLog](
@@ -171,7 +171,7 @@ class View(StorageView):
         return self._state.searchable.alternatives(request, hidden)
 
     def locate(self, variable: int, moment: Moment) -> Saved | None:
-        saved = self._state.locate(variable, moment, self.as_of)
+        saved = self._state.locate(variable, moment, self.as_of, self.later_orders)
         return saved if saved and self.may_see(saved.stream.source) else None
 
     def saved_by(self, upload: int, variable: int, moment: Moment) -> tuple[str, int] | None:

@@ -29,6 +29,7 @@ def test_answers_and_their_snapshots_have_whole_steps_while_two_sites_give_order
     lakes, run = [*map(cluster.connect, ["kestrel", "lynx"])], Simulation("h002")
     for lake, param in zip(lakes, PARAMS, strict=True):
         lake.ingest(run.steps(range(12), [param]))
+    lakes[0].copy(run.request(range(0, 12, 3)), "lynx")
     cluster.links.set("kestrel", "lynx", delay=0.03)
 
     def change(day):

@@ -1,7 +1,7 @@
 """What a site holds, as of one entry of its log. No I/O and no clock."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass
 
 import numpy as np
@@ -32,6 +32,7 @@ from cubelake.model.moments import Moment
 from cubelake.model.slices import Address, FieldList, expand, gather, table_of
 from cubelake.node.calls import Vitals, digest_volumes
 from cubelake.query import VariableIndex
+from cubelake.simulations.orders import OrderName
 from cubelake.simulations.record import RunName, RunRecord
 
 REMEMBERED_MOMENTS = 1000
@@ -260,13 +261,19 @@ class State:
             self._holdings[disk] = digest_volumes(self.volumes_on[disk])
         return self._holdings[disk]
 
-    def locate(self, variable: int, moment: Moment, as_of: int | None = None) -> Saved | None:
-        """The readable copy of a key, now or after the entry `as_of`."""
+    def locate(
+        self,
+        variable: int,
+        moment: Moment,
+        as_of: int | None = None,
+        orders: Container[OrderName | None] = (),
+    ) -> Saved | None:
+        """The readable copy of a key, now or after the entry `as_of` and those later orders."""
         latest = self.tables.variables[variable].latest
         if latest is None or moment > latest:
             return None
         for stream, sequence in self._steps(self.streams_of[variable], moment, as_of is None):
-            then = stream if as_of is None else stream.as_of(as_of)
+            then = stream if as_of is None else stream.as_of(as_of, orders)
             readable = sequence <= then.last and then.expiry(sequence) != EXPIRED
             address = readable and stream.address(variable, sequence)
             if address and not (then.hidings and then.is_hidden(variable, sequence)):

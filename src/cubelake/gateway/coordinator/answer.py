@@ -362,7 +362,8 @@ class Answer:
         marks = self._order.request.as_of or {}
 
         async def digests(name: str) -> list[bytes | None]:
-            call = Digests(variable, moments.pack(), marks.get(name))
+            reread = self._streams[name].reread if name in self._streams else None
+            call = Digests(variable, moments.pack(), marks.get(name), reread)
             try:
                 return await self._routes.ask(name, call, expected=1.0)
             except Unavailable:

@@ -161,6 +161,10 @@ class SiteStream:
     def opened(self) -> Opened:
         return self._opened.value
 
+    @property
+    def reread(self) -> Reread | None:
+        return self._order.reread
+
     def start_early(self, inputs: ReductionInputs) -> None:
         """Has another site plan a reduction while this one does."""
         if (

@@ -176,3 +176,4 @@ class Digests(Call[list[bytes | None]]):
     variable: Variable
     moments: bytes
     as_of: str | None = None  # a mark
+    reread: Reread | None = None  # as for the result that has the fields

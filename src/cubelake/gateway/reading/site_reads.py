@@ -33,6 +33,7 @@ from cubelake.gateway.reading.calls import (
     ReadBatch,
     ReadCells,
     ReduceBatch,
+    Reread,
     ShortBatch,
 )
 from cubelake.gateway.reading.fetching.reader import FieldReader
@@ -113,7 +114,10 @@ class SiteReads:
             await self._turnstile.enter(call.analyst)
         with contextlib.ExitStack() as pin:
             pin.enter_context(self._catalog.pinned())
-            view = await self._view_for(call)
+            view = await self._view_for(
+                (call.request.as_of or {}).get(self._site_name), call.reread
+            )
+            view = view.narrowed(call.projects, view.as_of)
             mark, stamp = view.mark(), view.last_stamp
             plan = await self._plans.plan(view, call.request, listing=call.want == "keys")
             history = history_of(view, mark, call.request, plan.site_result, plan.past)
@@ -151,12 +155,10 @@ class SiteReads:
         held = {grid: encoded.digest for grid, encoded in batches.held_cells.items()}
         return Reply(Opened(pack(plan.site_result), cost, count, 0, batches.gaps, history, held))
 
-    async def _view_for(self, call: OpenResult) -> View:
-        mark = call.reread.mark if call.reread else (call.request.as_of or {}).get(self._site_name)
-        view = await self._view(mark)
-        view = view.narrowed(call.projects, view.as_of)
-        if call.reread:
-            view.later_orders = later_orders(view, self._site_name, call.reread.orders)
+    async def _view_for(self, as_of: str | None, reread: Reread | None) -> View:
+        view = await self._view(reread.mark if reread else as_of)
+        if reread:
+            view.later_orders = later_orders(view, self._site_name, reread.orders)
         return view
 
     async def _view(self, as_of: str | None) -> View:
@@ -272,7 +274,7 @@ class SiteReads:
 
     async def _digests(self, call: Digests, body: memoryview) -> list[bytes | None]:
         with self._catalog.pinned():
-            view = await self._view(call.as_of)
+            view = await self._view_for(call.as_of, call.reread)
             number = view.numbers[call.variable.identity]
             found = [view.locate(number, moment) for moment in Moments.unpack(call.moments).pairs()]
             addresses = [saved.address if saved else None for saved in found]
