@@ -21,6 +21,9 @@ A successor that was saved behind a cut, or before the upgrade, could not do tha
 A stream now notes which steps were saved unchecked, and by when. Such a version counts as saved as late as it can have been, even once it has expired or is lost, and its stream is not forgotten while another site has an earlier withdrawal.
 The upgrade supersedes a withdrawn field whose successor at the same site has expired.
 
+From format 5 on, [orders name versions](../version-identity.md), and every site knows them. A site that saves a withdrawn key supersedes the old version itself, even behind a cut, so no times are compared.
+Where a withdrawal from before format 5 may have had a successor that has expired, `reinstate` refuses, and the caller chooses with `site`.
+
 **Cost.** Format 4. Each hiding keeps its set of variables. An upload that goes back in time looks for withdrawn versions. Fields that format 3 wrongly brought back stay readable.
 Where the order cannot be told any more, a field stays withdrawn, and can be downloaded from a snapshot. Nothing is left of a successor whose stream an earlier release has forgotten.
 

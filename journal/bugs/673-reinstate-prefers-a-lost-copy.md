@@ -15,13 +15,10 @@ or been replaced or saved again (M10).
 It wins as the readable one, or as the last withdrawn, and `_is_like` finds no other version like an
 empty digest.
 
-**Fix.** A lost version is taken to have the bytes of its key's best other version, unless its site
-says that the step's checksum shows others (`gateway/simulations/lost_fields.py`). So it keeps no
-sound field out, and comes back with it, in case its disk returns.
+**Fix.** At first, a lost version was taken to have the bytes of its key's best other version, unless its step's
+checksum showed others. That could bring back an older version. Now [versions are compared by identity](../version-identity.md).
+A lost copy comes back with its version, and a lost rival keeps it out. A move is a `release`, which first verifies the other copy.
 
-**Cost.** One more call to each site that has lost such fields. The checksum cannot tell for a step
-from before format 4, or if only some of its lost fields are reinstated. The older version then
-comes back, as it does when that site is silent. Two versions stand side by side only after a cut or
-from before format 4. A refusal would have left the only sound bytes to be freed.
+**Cost.** None.
 
-**Tests.** The three tests of reinstating in `tests/cluster/failures/test_lost_copies.py`.
+**Tests.** `tests/cluster/failures/test_lost_copies.py` and `tests/simulations/test_versions_behind_a_cut.py`.

@@ -14,8 +14,9 @@ The promise: a repeated copy sends what the target lacks (M14).
 one that had gone. The gateway's further tries probably last long enough for it to report progress, and
 the client then waits as for any copy that has begun.
 
-**Fix.** A field stands while it keeps its place. Its step's checksum is compared afterwards, as for an upload.
+**Fix.** A field stands while its site has its [version](../version-identity.md). The target's counts as present if it is that version, or if the step's checksum shows the same bytes.
+Likewise, only the same version or a checksum lets a copy restore a field that the target has lost.
 
-**Cost.** Where the checksum cannot tell, the target's field counts as present, whatever the lost bytes were.
+**Cost.** Where neither tells, the copy gets `Conflict`. Before format 5 it took the two for the same.
 
 **Tests.** `tests/cluster/failures/test_copy_from_a_loss.py`.

@@ -1,6 +1,6 @@
 # A snapshot is refused because another step has expired
 
-**Status.** Open.
+**Status.** Fixed, up to a limit.
 
 **Found by.** Random histories, compared with [the reference model](../../checks/histories/README.md): seeds 408 and 9105.
 
@@ -12,8 +12,12 @@ too, and so was refused. The promise: a snapshot gives the same answer until one
 snapshot, the site cannot tell which of the expired steps that a request reaches were live then, and
 lists them all.
 
-**Fix.** None yet. The catalog would have to keep the entry at which each step expired, and the one
-that saved it, which a rolling stream now forgets. Guessing instead could call a shrunken answer whole.
+**Fix.** From format 5 on, a stream keeps the entries that saved and that expired each range of steps
+(`catalog/state/lifetimes.py`).
+
+**Cost.** 24 bytes a range, for a stream's last 1,024. Older ranges, and those that expired before
+format 5, count as expired at the latest entry that any of them was. So a snapshot which is older than that
+entry is still refused if its request reaches them.
 
 **Tests.** `test_a_snapshot_outlasts_the_expiry_of_a_step_that_it_does_not_have` in
-`tests/cluster/reading/test_snapshots.py` is expected to fail.
+`tests/cluster/reading/test_snapshots.py`, and `tests/simulations/test_versions.py`.

@@ -1,6 +1,6 @@
 # The withdrawal of a step that lies at two sites is seen half done
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** a model testing the storage core.
 
@@ -12,6 +12,10 @@ The promise: a request sees each step whole or not at all (B3).
 
 **Fix.** One was tried and undone. An order for several sites was made urgent, so that a site which had not obeyed it was told, and read again.
 No read then had half a step, in 116. But while days were withdrawn in quick succession, 9 of 40 reads called a live site unreachable, which is [695](695-withdrawals-make-a-site-unreachable.md) again.
-That is worse, since the half step is at least listed. Reading the lagging site as of the entry at which it heeded the other's orders might serve both, and was not tried.
+
+Now each result says which orders it has. A site that lacks one is told, and read again as of its first mark, with just those orders added (`gateway/coordinator/orders.py`).
+That needs one round however many orders follow, and the answer's snapshot comes to the same orders. See [version identity](../version-identity.md).
+
+**Cost.** Each result names its runs' last orders. A site that lags costs a relay and a second read.
 
 **Tests.** `tests/cluster/simulations/test_withdrawing_a_split_step.py`.

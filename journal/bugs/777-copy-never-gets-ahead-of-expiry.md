@@ -1,6 +1,6 @@
 # A copy of a run that has begun to expire saves nothing
 
-**Status.** Partly fixed. The fix of [707](707-copy-fails-when-a-step-expires.md) left it, and the last release has it too.
+**Status.** Fixed. The fix of [707](707-copy-fails-when-a-step-expires.md) left it, and the last release has it too.
 
 **Found by.** A model testing the fixes to storage.
 
@@ -8,10 +8,11 @@
 
 **Cause.** A commit has up to 128 MB, begins with the oldest step, and is given up if any of its steps has gone. Every try so lost its first step. And a step that went before it was read gave 503, and not a new plan: the link turned `NotFound` into `Unavailable`, which the test of 707 had mocked away.
 
-**Fix.** A round that is planned again begins with a commit of one step, and doubles from there. The same copy now saves 54 steps. A step that goes before it is read has the round planned again too.
+**Fix.** The first fix began a round that was planned again with a commit of one step, and doubled from there. That copy then saved 54 steps, but none if they expired faster than one could be committed.
 
-What is left: if steps expire faster than a single one can be committed, the copy still saves none of them. Extending the run first avoids that. A commit could leave out the steps that have expired, but the source does not yet say whether a step expired or was corrected.
+Now only a hiding stops a commit. A step that expires before it is read is left out. One that expires afterwards is saved, unless the run's record has an order for its version, or a claim on its step that came since it was listed.
+The doubling is gone.
 
-**Cost.** A few more commits after a round was overtaken. Their sealed layers may be read more than once.
+**Cost.** An offer carries the run's claims.
 
-**Tests.** `tests/gateway/test_overtaken_copy.py` and `tests/simulations/test_copies.py`. What is left is expected to fail in `tests/cluster/simulations/test_copy_of_an_expiring_run.py`.
+**Tests.** `tests/gateway/test_overtaken_copy.py`, `tests/simulations/test_copies.py` and `tests/cluster/simulations/test_copy_of_an_expiring_run.py`.
