@@ -250,6 +250,12 @@ def test_a_parameter_that_has_expired_is_due_only_at_the_steps_that_it_never_had
             assert counts(lake, "param=all, date=all, step=all") == lacking
 
 
+def test_a_member_with_no_live_step_is_missing_on_the_days_that_the_others_have():
+    days = every("2000-01-01", 5)
+    lake = Lake().add(variable(number=1), days[3:], days[:3]).add(variable(number=2), [], days[:3])
+    assert counts(lake, "number=all, date=all") == [("absent", 2)]
+
+
 def test_orography_makes_nothing_due_though_the_runs_schedule_covers_it():
     days = every("2000-01-01", 6)
     for param, lacking in (129, []), (165, [("absent", 2)]):

@@ -131,6 +131,8 @@ class _Asked:
     def holes(self) -> Moments:
         """The scheduled times between its run's first and last live step that it lacks."""
         series = self._series
+        if not series.ends and series.has_live_siblings:
+            return self._in_its_runs_span(declared=False)
         if not series.ends:
             return self._in_its_runs_span(declared=True) if series.schedule.declared else NOTHING
         lacking = self._lacking_between(*(base // DAY for base, _ in series.ends))
@@ -141,13 +143,14 @@ class _Asked:
         series, schedule = self._series, self._series.schedule
         if series.ends or schedule.empty:
             return NOTHING
-        due = _after(self._in_its_runs_span(declared=False), self._lapsed)
-        return due if series.interval else due[due.base == schedule.first]
+        return _after(self._in_its_runs_span(declared=False), self._lapsed)
 
     def _in_its_runs_span(self, *, declared: bool) -> Moments:
         if not (ends := self._series.run_ends):
             return NOTHING
         lacking = self._lacking_between(ends[0][0] // DAY, ends[1][0] // DAY, declared=declared)
+        if not (self._series.interval or self._series.schedule.declared):
+            lacking = lacking[lacking.base == self._series.schedule.first]  # It has one date.
         order = lacking.sortable()
         return lacking[(complex(*ends[0]) <= order) & (order <= complex(*ends[1]))]
 

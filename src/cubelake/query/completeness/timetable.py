@@ -90,6 +90,10 @@ class Timetable:
         alike = [span for span in self._run if span.dating == digest(self.dating)]
         return (min(one.first for one in alike), max(one.last for one in alike)) if alike else None
 
+    @property
+    def has_live_siblings(self) -> bool:
+        return any(stock.timeline for stock in self._family)
+
     def are_within_ends(self, moments: Moments) -> Flags:
         """Variables that are dated otherwise only prove what lies wholly between their steps.
 
