@@ -17,6 +17,7 @@ from cubelake.gateway.following.follower import Follower
 from cubelake.gateway.operations.access import Access
 from cubelake.gateway.reading.site_reads import SiteReads
 from cubelake.query.completeness import verdict
+from cubelake.simulations import attempts
 
 
 def expire_kept_steps_early() -> None:
@@ -88,10 +89,10 @@ def keep_the_old_run() -> None:
     """A restart hides only the step at which it begins."""
     overtaken = overtaking.overtaken
 
-    def at_its_start(state: Any, run: Any, before: Any, new: Any) -> Any:
-        shortened = new.copy()
-        shortened["last"] = shortened["first"]
-        return overtaken(state, run, before, shortened)
+    def at_its_start(state: Any, before: Any, new: Any, scopes: Any) -> Any:
+        shortened, restarts = new.copy(), attempts.is_restart(new)
+        shortened["last"].real[restarts] = shortened["first"].real[restarts]
+        return overtaken(state, before, shortened, scopes)
 
     overtaking.overtaken = at_its_start
 

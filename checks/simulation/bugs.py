@@ -105,12 +105,12 @@ def snapshots_are_believed() -> None:
 
 
 def keep_lower_attempts() -> None:
-    """Only `supersede` hides what a lower attempt saved at another site."""
+    """Only `restart` hides what a lower attempt saved at another site."""
     hide = overtaking.hide_overtaken
 
-    def hide_here(state: Any, run: Any, before: Any, new: Any, site: str, *rest: Any) -> None:
+    def hide_here(state: Any, before: Any, new: Any, scopes: Any, site: str, *rest: Any) -> None:
         if site == state.tables.site or attempts.is_open_ended(new).any():
-            hide(state, run, before, new, site, *rest)
+            hide(state, before, new, scopes, site, *rest)
 
     rebind(hide, hide_here)
 

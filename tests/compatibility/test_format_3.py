@@ -30,6 +30,8 @@ def test_its_cubes_attempts_and_schedules_are_as_they_were_left(make_cluster, ar
     assert (due.reason, due.key["date"], due.key["time"]) == ("absent", "19900102", "1200")
     with pytest.raises(cubelake.Conflict, match="attempt"):
         lake.ingest(FIRST_JOB.steps([3]), stream="jobs", attempt=1)
-    assert lake.ingest(SECOND_JOB.steps([5]), stream="jobs").attempt == 2
+    assert lake.ingest(SECOND_JOB.steps([5]), stream="jobs").steps[0].status == "saved"
+    with pytest.raises(cubelake.Conflict, match="attempt"):
+        lake.ingest(FIRST_JOB.steps([5]), stream="jobs", attempt=1)
     listed = [token["subject"] for token in lake.tokens()["tokens"]]
     assert (SUBJECT in listed) == (archive == LATER_ARCHIVE)

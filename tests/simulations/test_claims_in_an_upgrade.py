@@ -8,11 +8,14 @@ import pytest
 from cubelake.catalog.older_formats import format_needed
 from cubelake.catalog.records import Learn, Upgrade
 from cubelake.errors import Conflict, Unavailable
-from cubelake.gateway.simulations.calls import Held, Run, Surveyed
-from cubelake.gateway.simulations.comparing import Comparer
+from cubelake.gateway.simulations.calls import Held, Occupants, Run, Surveyed
+from cubelake.gateway.simulations.comparing import Comparer, Elsewhere
 from cubelake.gateway.simulations.reconciling import Reconciler
-from cubelake.model.moments import DAY
-from tests.simulations.paper import NAME, Site
+from cubelake.gateway.writing.committing.claiming import Likeness, RunUpload
+from cubelake.gateway.writing.fields import Terms, UploadedField
+from cubelake.model.moments import DAY, Moments
+from cubelake.simulations.attempts import member_of
+from tests.simulations.paper import NAME, VARIABLES, Site
 from tests.simulations.test_between_sites import Catalog
 
 BESIDE_OLDER = pytest.mark.parametrize(("version", "beside_older"), [(4, False), (5, True)])
@@ -47,6 +50,16 @@ def test_no_attempt_claims_a_whole_step_that_a_silent_site_may_have(version, bes
     orca.hear(other)
     with pytest.raises(Unavailable, match="until every site is upgraded"):
         orca.save(0, 2, attempt=1, beside_older=beside_older)
+
+
+def test_a_rerun_waits_for_an_older_site_that_does_not_tell_a_steps_fields():
+    orca, run, step = Site("orca", version=4), Run(NAME, None), (DAY, 0)
+    unknown = Occupants(member_of(VARIABLES[0]), Moments.of([step]).pack(), None)
+    upload = RunUpload(
+        orca.view, run, [UploadedField(0, NAME, step, None, 1, None)], Terms(attempt=2)
+    )
+    with pytest.raises(Unavailable, match="until every site is upgraded"):
+        upload.judge(Likeness({(0, step)}, set()), Elsewhere(occupants={run: [unknown]}))
 
 
 def test_a_job_that_passed_supersede_before_the_upgrade_goes_on_with_no_number():

@@ -342,14 +342,15 @@ def test_a_run_whose_forecasts_became_denser_stays_whole_when_some_steps_are_cop
     assert is_whole_once_copied(lake, "m091", *steps, early, step="30/33/36")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its own site knows an heir")
-def test_a_snapshot_keeps_fields_that_a_restart_at_another_site_sent_unchanged(lake):
+def test_a_snapshot_ends_with_its_own_fields_though_another_site_has_their_bytes(lake):
     run = Simulation("m092")
     lake.ingest(run.steps([0, 1]), attempt=1, expires="6s")
     snapshot = lake.extract(request := run.request([0], feature=BOX)).snapshot
     lake.ingest(run.steps([0]), "lynx", attempt=2)
     eventually(lambda: lake.download(run.request([1]), partial=True).partial)
-    assert not lake.extract(request, as_of=snapshot, partial=True).partial
+    missing = lake.extract(request, as_of=snapshot, partial=True).missing
+    assert {one.reason for one in missing} == {"expired"}
+    run.check_readable(lake, [0])
 
 
 def test_a_run_that_has_two_names_is_published_whole(shared_cluster, lake):

@@ -114,17 +114,18 @@ def test_a_dry_run_says_what_the_real_one_hides(
     assert (said["attempt"], [one["fields"] for one in said["hidden"]]) == (3, [4, 2])
 
 
-def test_a_withdrawal_at_one_site_can_be_undone(lake, shared_cluster, run_cli):
+def test_a_withdrawal_can_be_undone(lake, shared_cluster, run_cli):
     run = Simulation("a010")
     name = lake.ingest(run.steps(range(3))).steps[0].stream
     lake.ingest(run.steps([0]), "lynx")
-    run_cli("withdraw", shared_cluster, name, "--site", "orca", "--reason", "moved")
+    later = f"expver=a010,date={date(1)}/{date(2)}"
+    run_cli("withdraw", shared_cluster, later, "--reason", "moved")
     assert {key["date"] for key in lake.keys({"expver": "a010"})} == {date(0)}
     during = lake.download(everything(run))
     assert lake.reinstate(run.request([1, 2]), dry_run=True).steps == 2
     assert lake.reinstate(run.request([2], ["2t"])).shown[0].fields == 1
     assert refusal(lake, run.request([2])) == {("withdrawn", "moved")}
-    assert "Reinstated 5 fields in 3 steps" in run_cli("reinstate", shared_cluster, name).stdout
+    assert "Reinstated 3 fields in 2 steps" in run_cli("reinstate", shared_cluster, name).stdout
     assert lake.reinstate(name).steps == 0
     run.check(lake.extract(run.request(range(3), site="orca"), feature=BOX), range(3))
     assert lake.download(everything(run), as_of=during.snapshot) == during
@@ -149,7 +150,7 @@ def test_reinstating_brings_back_one_version_of_each_key(lake, expver, sites):
     lake.withdraw(new.request([2, 3]), "a slip")
     assert lake.reinstate(old.request([1]), site=first).steps == 0
     shown = {one.site: one.steps for one in lake.reinstate(name).shown}
-    assert shown == {first: 2, second: 2}
+    assert shown == {first: 1, second: 2}
     old.check_readable(lake, [0, 3])
     new.check_readable(lake, [1, 2])
     assert lake.reinstate(name).steps == 0

@@ -58,8 +58,8 @@ def test_parts_that_add_a_variable_are_not_charged_for_what_they_repeat(lake):
     run, params = Simulation("w006"), ["2t", "msl", "10u"]
     lake.set_quota(run.expver, sum(len(run.field(0, param)) for param in params))
     lake.ingest(run.steps([0]), project=run.expver, attempt=1)
-    lake.ingest(run.steps([0], ["2t", "10u"]), part=0, of=2, attempt=1)
-    lake.ingest(run.field(0, "msl"), part=1, of=2, attempt=1)
+    lake.ingest(run.steps([0], ["2t", "10u"]), part=0, of=2, attempt=2)
+    lake.ingest(run.field(0, "msl"), part=1, of=2, attempt=2)
     run.check_readable(lake, [0], params)
 
 

@@ -67,6 +67,7 @@ class RunUpload:
         self._highest = attempts.highest_of_run(self._claims, run.base)
         self.attempt = attempts.numbered(self._claims, run.base, terms.attempt or 0)
         self._own = _rank(self.attempt.rank)
+        self._there, self._is_upgrading = dict[MemberStep, list[Occupants]](), False
         self.replaced = set[Key]()  # whose saved fields give way to this attempt
         self.first_of_attempt = set[Key]()  # in steps where the attempt has no field yet
         self.takes_saved_keys = False  # whether any pass to this attempt, changed or not
@@ -100,6 +101,7 @@ class RunUpload:
     def judge(self, keys: Likeness, others: Elsewhere) -> None:
         """Raises Conflict if any step breaks a rule. Other bytes may still need `replace`."""
         self._there = self.occupants(others)
+        self._is_upgrading = self._view.format < 5 or bool(others.not_upgraded)
         if self._terms.attempt is not None:
             last_changes = self._by_key(self._ranking.by_last_change().of) if keys.unchanged else {}
             for step, fields in self._steps.items():
@@ -139,6 +141,8 @@ class RunUpload:
         elif self._terms.replace:
             self._claim_without_number(member, fresh)
         elif fresh and all(self._outranks(ranks[one.key]) for one in changed):
+            if self._is_upgrading:  # An older release does not tell which fields a step has.
+                raise self._must_wait()
             raise HalfStep(
                 f"{key_of(self._view, (changed or fresh)[0])} is of a step with other fields, which"
                 f" attempt {self.attempt.number} does not bring. Nothing was saved: send the whole"
@@ -199,7 +203,7 @@ class RunUpload:
     # The claims that follow from `judge`
 
     def claims(self, others: Elsewhere) -> tuple[Claims, Scopes]:
-        if self._view.format < 5 or others.not_upgraded:
+        if self._is_upgrading:
             return self._claims_of_whole_steps(others), {}
         rows, scopes = [], Scopes()
         for (kind, member), keys in self._claimed.items():
@@ -248,13 +252,16 @@ class RunUpload:
             if kind.attempt != self.attempt:
                 rows.append(attempts.claim_steps(self._highest, member, empty, attempts.CONTINUES))
             elif self.attempt.rank and (silent or len(empty) < len(moments)):
-                raise Unavailable(
-                    f"attempt {self.attempt.number} cannot take steps that are saved, or may be at"
-                    " a silent site, until every site is upgraded. Nothing was saved"
-                )
+                raise self._must_wait()
             elif self.attempt.rank:
                 rows.append(attempts.claim_steps(self.attempt, member, empty))
         return attempts.joined(rows)
+
+    def _must_wait(self) -> Unavailable:
+        return Unavailable(
+            f"attempt {self.attempt.number} cannot take steps that are saved, or may be at a silent"
+            " site, until every site is upgraded. Nothing was saved"
+        )
 
     def _by_key(self, ranks_of: Callable[[Variable], Ranks]) -> dict[Key, Rank]:
         numbers = {one.variable for one in self.fields}

@@ -329,6 +329,7 @@ class Committer:
         """Proposes the commit, and fills in the receipt. Returns False if it was turned down."""
         view, sorting = self._catalog.view, decision.sorting
         replacing = decision.replacement.keys | decision.replacement.first_of_attempt
+        replacing |= decision.others.digests.keys()  # Those are not new to the lake.
         steps = number_steps(view, sorting.new, order.terms, replacing)
         replayed = Counter((saved.stream.name, saved.sequence) for _, saved in sorting.replayed)
         record = self._record(order, decision, steps, replayed)
