@@ -58,11 +58,40 @@ def test_what_may_stand_for_a_message_is_refused_by_its_offset(stray, cause, chu
             split(before + stray + after, chunk)
 
 
+@pytest.mark.parametrize("place", range(3))
+def test_room_that_a_download_never_filled_is_no_padding(place):
+    parts = [ONE, TWO]
+    parts.insert(place, bytes(50_000))
+    with pytest.raises(BadGrib, match="too many for padding"):
+        split(b"".join(parts), 999)
+
+
+@pytest.mark.parametrize(
+    ("before", "last"),
+    [
+        (
+            b"\r\n--3d6b6a41\r\nContent-type: application/octet-stream\r\n"
+            b"Content-Range: bytes 0-999/99999\r\n\r\n",
+            b"\r\n--3d6b6a41--\r\n",
+        ),
+        (b"123 \r\r\nYTPA85 KWBC 010000\r\r\n\x1e", b""),
+    ],
+    ids=["byte ranges", "NOAAPORT"],
+)
+def test_the_framing_of_a_transfer_is_skipped(before, last):
+    assert split(before + ONE + before + TWO + last) == [ONE, TWO]
+
+
 def tar(files, kind=tarfile.PAX_FORMAT):
     with tarfile.open(fileobj=(content := io.BytesIO()), mode="w", format=kind) as archive:
         for name, own in files.items():
-            (member := tarfile.TarInfo(name)).size = len(own)
-            archive.addfile(member, io.BytesIO(own))
+            member = tarfile.TarInfo(name)
+            if isinstance(own, str):
+                member.type, member.linkname = tarfile.SYMTYPE, own
+                archive.addfile(member)
+            else:
+                member.size = len(own)
+                archive.addfile(member, io.BytesIO(own))
     return content.getvalue()
 
 
@@ -70,6 +99,8 @@ def tar(files, kind=tarfile.PAX_FORMAT):
 @pytest.mark.parametrize("kind", [tarfile.PAX_FORMAT, tarfile.GNU_FORMAT])
 def test_a_tar_gives_its_messages_and_tells_of_its_notes(kind, chunk, caplog):
     files = {"./a.grib": ONE, "._a.grib": b"\0\5\26\7", "README": b"Hello", "b" * 200: TWO + ONE}
+    files |= {"long/" * 30 + "notes.txt": b"Hello", "latest": "a.grib", "sub/b": "../" + "b" * 200}
+    assert split(tar({"../a.grib": ONE}, kind), chunk) == [ONE]
     assert split(content := tar(files, kind), chunk) == [ONE, TWO, ONE]
     assert [content[at : at + length] for at, length, _ in locate(content)] == [ONE, TWO, ONE]
     assert "left out README" in caplog.text
@@ -80,11 +111,13 @@ def test_a_tar_gives_its_messages_and_tells_of_its_notes(kind, chunk, caplog):
     [
         (tar({"a.grib.bz2": bz2.compress(ONE), "b.grib": TWO}), "bzip2"),
         (tar({"a.grib": ONE, "b.grib.gz": gzip.compress(TWO)}), "gzip"),
-        (tar({"a.grib": ONE, "b.grib": b""}), "b.grib in the tar archive is empty"),
+        (tar({"a.grib": ONE, "b.grib": b""}), "b.grib: empty"),
+        (tar({"a.grib": ONE, "b.grib": bytes(len(TWO))}), "b.grib: not GRIB"),
+        (tar({"a.grib": ONE, "b.grib": "/scratch/b.grib"}), "b.grib is a link"),
         (tar({"a.grib": ONE, "b.txt": TWO}), "b.txt holds GRIB"),
         (tar({"a.grib": ONE + TWO})[: 512 + len(ONE)], "cut short"),
     ],
-    ids=["bzip2", "gzip", "empty", "misnamed", "cut"],
+    ids=["bzip2", "gzip", "empty", "zeros", "link", "misnamed", "cut"],
 )
 def test_no_member_of_a_tar_is_lost(content, cause):
     with pytest.raises(BadGrib, match=cause):
@@ -104,10 +137,10 @@ def test_whole_messages_are_views_of_the_chunk():
 
 
 def test_locate_gives_offsets_in_the_file(tmp_path):
-    content = gribs.bulletin(ONE) + bytes(5 << 20) + TWO  # more than one read
+    content = (gribs.bulletin(ONE) + bytes(30_000) + TWO) * 180  # more than one read
     (tmp_path / "a").write_bytes(content)
     spans = [content[at : at + length] for at, length, _ in locate(tmp_path / "a")]
-    assert spans == list(scan(tmp_path / "a")) == [ONE, TWO]
+    assert spans == list(scan(tmp_path / "a")) == [ONE, TWO] * 180
 
 
 def test_a_pipe_is_read():

@@ -29,7 +29,7 @@ _DAMAGE = (zipfile.BadZipFile, zlib.error, lzma.LZMAError, EOFError, RuntimeErro
 
 
 def is_hidden(path: PurePath) -> bool:
-    return path.name.startswith(".") or path.suffix in _SIDECARS
+    return (path.name.startswith(".") and path.name != "..") or path.suffix in _SIDECARS
 
 
 def is_a_note(path: PurePath, opened: Callable[[], IO[bytes]]) -> bool:

@@ -1,4 +1,4 @@
-"""What may lie between two messages: padding, bulletin headers and Fortran's record markers.
+"""What may lie between two messages: padding, a transfer's headers and Fortran's record markers.
 
 Anything else may stand where a message should have been, so it is refused.
 """
@@ -22,7 +22,9 @@ _OTHER_FORMATS = {
     rb"version https": "a Git LFS pointer",
 }
 _ALLOWED = re.compile(
-    rb"""(?: [\0\s\x03]
+    rb"""(?: [\0\s\x03\x1e]
+    | --[\w=.+-]+ (?:-- | (?i:\r\ncontent-(?:type|range):[\ -~]+)+)    # HTTP's, around byte ranges
+    | \d{3}\ ?\r\r\n    # a bulletin's number, where a receiver has taken its start away
     | (?:\x01|ZCZC) (?:\s*\d{3,5})? | NNNN    # a bulletin's start, with its number, and its end
     | \d{8}0[01] | \*{4}\d+\*{4} | \#{4}\d+\#{4}    # its length, by the WMO's and NOAA's rules
     | [A-Z]{4}\d\d\ [A-Z0-9]{4}\ \d{6} (?:\ [A-Z]{3})? (?:\r\r\n[A-Z0-9\ ]{4,6}\r)?    # its heading
@@ -31,7 +33,7 @@ _ALLOWED = re.compile(
 )
 _PADDING = re.compile(rb"([\0 ])\1{7}\1++")
 _KEPT_BYTES = 4096  # No gap that is allowed is as long, once its padding is shortened.
-_RECORD_PADDING = 1 << 16  # by which a Fortran record may be longer than its message
+_MOST_PADDING = 1 << 15  # to the end of a block, or of a Fortran record
 
 
 def other_format(start: bytes) -> str | None:
@@ -64,6 +66,8 @@ class Gap:
             return None
         readings = self._without_markers(after)
         if len(self._start) < _KEPT_BYTES and any(map(_ALLOWED.fullmatch, readings)):
+            if self.length > _MOST_PADDING:
+                return f"{self.length} blank bytes are too many for padding (a broken download?)"
             return None
         rest = _ALLOWED.sub(b"", self._start, count=1)
         if name := other_format(rest):
@@ -90,4 +94,4 @@ class Gap:
 
 def _is_marker(word: bytes, length: int) -> bool:
     stated = int.from_bytes(word, "little"), int.from_bytes(word, "big")
-    return len(word) == 4 and any(0 < length <= own < length + _RECORD_PADDING for own in stated)
+    return len(word) == 4 and any(0 < length <= own < length + _MOST_PADDING for own in stated)

@@ -9,7 +9,7 @@ from cubelake.errors import BadGrib
 from cubelake.grib.messages.files import files_within
 from cubelake.grib.messages.gaps import Gap, other_format
 from cubelake.grib.messages.sections import message_length, standalone
-from cubelake.grib.messages.tarfiles import TarFilter
+from cubelake.grib.messages.tarfiles import Skipped, TarFilter
 from cubelake.host import buffers
 from cubelake.model.arrays import Buffer
 
@@ -31,7 +31,10 @@ class Splitter:
         self._name = name
         self._opening = b""
         self._fed = 0
-        self._found = 0
+        self._found = 0  # messages, in this file of an archive
+        self._file = ""  # its name
+        self._file_start = 0
+        self._files_read = 0
         self._offset = 0  # of the message or gap being read
         self._tar = TarFilter()
         self._gap = Gap()
@@ -44,8 +47,11 @@ class Splitter:
 
     def messages(self, chunk: Buffer) -> Iterator[tuple[int, int, list[Buffer]]]:
         """The offset, length and fields of each message that `chunk` completes."""
-        with self._placing_errors():
-            for view in self._tar.feed(memoryview(chunk).cast("B")):
+        for view in self._parts(chunk):
+            if isinstance(view, Skipped):
+                self._skip(view)
+                continue
+            with self._placing_errors():
                 for message in self._cut(view):
                     fields = standalone(message)
                     yield self._offset, len(message), fields
@@ -56,6 +62,22 @@ class Splitter:
     def finish(self) -> None:
         with self._placing_errors():
             list(self._cut(self._tar.finish()))
+        if self._fed > self._file_start or not self._files_read:
+            self._end_file()
+
+    def _parts(self, chunk: Buffer) -> Iterator[memoryview | Skipped]:
+        with self._placing_errors():
+            yield from self._tar.feed(memoryview(chunk).cast("B"))
+
+    def _skip(self, skipped: Skipped) -> None:
+        """Each GRIB file of an archive is judged as it would be by itself."""
+        if self._file:
+            self._end_file()
+            self._files_read += 1
+        self._offset = self._file_start = self._fed = self._fed + skipped.length
+        self._file, self._opening, self._found, self._gap = skipped.next_file, b"", 0, Gap()
+
+    def _end_file(self) -> None:
         if self._body is not None:
             had = f"after {self._filled} of its {len(self._body)} bytes"
             raise self._error(f"at byte {self._offset}: the message is cut {had}")
@@ -69,12 +91,11 @@ class Splitter:
             raise self._error(
                 f"at byte {self._offset}: {fault}. If you know that these last"
                 f" {self._gap.length} bytes are only left over from an older file, cut them off"
-                f" with `head -c {self._offset}`"
+                f" with `head -c {self._offset - self._file_start}`"
             )
         if not self._found:
-            raise self._error(
-                f"not GRIB: no message in {self._fed} bytes" if self._fed else "empty: no GRIB"
-            )
+            size = self._fed - self._file_start
+            raise self._error(f"not GRIB: no message in {size} bytes" if size else "empty: no GRIB")
 
     def _cut(self, view: memoryview) -> Iterator[Buffer]:
         self._refuse_other_formats(view)
@@ -126,7 +147,7 @@ class Splitter:
             raise self._error(f"at byte {self._offset}: {error}") from None
 
     def _error(self, cause: str) -> BadGrib:
-        return BadGrib(f"{self._name}: {cause}" if self._name else cause)
+        return BadGrib(": ".join(filter(None, (self._name, self._file, cause))))
 
 
 def scan(source: Source) -> Iterator[Buffer]:
