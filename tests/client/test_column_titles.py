@@ -114,3 +114,31 @@ def test_columns_can_be_named_in_every_kind_of_table(tmp_path):
 def test_no_row_with_coordinates_is_skipped(text, cause):
     with pytest.raises(BadRequest, match=cause):
         places(text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "# lat,lon\n-12.05,-77.04",  # as numpy.savetxt writes it
+        "lat,lon\ndegN,degE\n-12.05,-77.04",
+        ",°S,°W\nname,lat,lon\nLima,12.05,77.04",
+    ],
+)
+def test_a_header_may_be_a_comment_or_have_its_units_beside_it(text):
+    assert places(text) == [LIMA]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "x,y,XLAT,XLONG\n3,4,-12.05,-77.04",
+        "x,y,lats,lons\n3,4,-12.05,-77.04",
+        "x,y,GPSLatitude,GPSLongitude\n3,4,-12.05,-77.04",
+        "lat,lon,hemisphere\n12.05,77.04,SW",
+        "lat,lon,hemisphere\n12.05,-77.04,Southern",
+        "lat,N/S,lon,E/W\n12.05,S,77.04,W\n0,-,0,-",
+    ],
+)
+def test_a_table_whose_other_columns_may_place_it_elsewhere_is_refused(text):
+    with pytest.raises(BadRequest, match="--latitude"):
+        places(text)

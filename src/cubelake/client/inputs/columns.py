@@ -54,6 +54,7 @@ _PREFIX = "((station|site|decimal|geo) ?)?"
 _DEGREES = "( in)?( decimal)? ?(°|deg|degs|degrees?|dd|decimal|grad)"
 _DATUM = "( ?wgs ?84)?"
 _LONGEST_TITLE = 60
+_SIDE_TITLE = r"\b(hem|hemi\w*|{}[ /]?{})\b"
 _SIDE = re.compile(
     r"(?P<forwards>[ne]|nor(th|d|te)|east|este?|ost)\.?|(?P<NS>s|south|s[uü][drl])\.?"
     r"|(?P<EW>[wo]|west|ouest|oeste|ovest)\.?|",
@@ -115,9 +116,18 @@ def _fitting(coordinate: Coordinate, titles: list[str], named: Named) -> list[in
     if (name := getattr(named, coordinate.name)) is not None:
         return titled(titles, name)
     listed = [at for at, title in enumerate(titles) if _direction(coordinate, title)]
-    if listed and any(re.fullmatch(coordinate.words, w) for own in titles for w in words_of(own)):
+    if listed and _speak_of(coordinate, titles):
         return [at for at in listed if not _plain(titles[at]).startswith(coordinate.letter)]
     return listed
+
+
+def _speak_of(coordinate: Coordinate, titles: list[str]) -> bool:
+    """By a word of a title, or by a pair of titles such as XLAT and XLONG."""
+    plain = set(map(_plain, titles))
+    norths = {re.sub("lat(itude?)?", "", own) for own in plain if "lat" in own}
+    easts = {re.sub("long?(itude?)?|lng", "", own) for own in plain if re.search("lon|lng", own)}
+    words = (word for own in titles for word in words_of(own))
+    return bool(norths & easts) or any(re.fullmatch(coordinate.words, word) for word in words)
 
 
 def titled(titles: list[str], name: str) -> list[int]:
@@ -141,6 +151,7 @@ def _direction(coordinate: Coordinate, title: str) -> int | None:
 def _plain(title: str) -> str:
     """In lower case, without accents or brackets. Many keyboards have º for °."""
     spaced = unicodedata.normalize("NFKD", re.sub("[°\u00ba\u02da]", " ° ", title)).lower()
+    spaced = re.sub(r"\bdeg(?=[new]\b)", "deg ", spaced.lstrip("#"))
     return " ".join(re.sub(r"[_.,()\[\]]", " ", re.sub("[\u0300-\u036f]", "", spaced)).split())
 
 
@@ -158,9 +169,12 @@ def _check_whole(column: Column, titles: list[str], units: list[str], rows: Body
                 f"column {at + 1} seems to hold the minutes of {column.title!r}. If so, write each"
                 f" coordinate in one cell, as 48°52'. {if_not}"
             )
-        if told != "region" and all(map(_SIDE.fullmatch, beside)):
-            for row, cell, side in zip(rows, cells, map(_SIDE.fullmatch, beside), strict=True):
-                if side and side[own.hemispheres] and is_angle(cell) and column.degrees(row) > 0:
+        sides = list(map(_SIDE.fullmatch, beside))
+        says_side = re.search(_SIDE_TITLE.format(*own.hemispheres.lower()), told)
+        if says_side or (told != "region" and all(sides)):
+            for row, cell, side in zip(rows, cells, sides, strict=True):
+                may_mirror = not side or side[own.hemispheres]
+                if may_mirror and is_angle(cell) and column.degrees(row) > 0:
                     raise ValueError(
                         f"column {at + 1} seems to hold the hemisphere of {column.title!r}. If so,"
                         f" write both in one cell, as {cell} {own.hemispheres[1]}. {if_not}"

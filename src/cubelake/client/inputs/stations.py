@@ -57,6 +57,8 @@ def read_stations(table: Rows, source: str, named: Named, unit: str = "row") -> 
         cells += [""] * (len(titles) - len(cells))
     has_units = bool(rows) and _is_units(rows[0][1])
     units = rows.pop(0)[1] if has_units else [""] * len(titles)
+    if above and not has_units and _is_units(above[-1][1]):
+        units = above[-1][1] + units
     if _may_end_in_a_total([cells for _, cells in rows]) and _has_no_place(
         rows[-1][1], titles, named
     ):
