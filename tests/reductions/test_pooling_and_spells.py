@@ -56,3 +56,12 @@ def test_a_step_that_was_not_asked_for_ends_a_spell(lake):
     for steps, longest in ("all", 9), ("0/24/48", 1):
         result = lake.extract({"case": "warm", "step": steps}, True, feature=POINT, reduce=spell)
         assert result.series()[0].values.item() == longest
+
+
+def test_a_spell_goes_on_where_the_steps_of_one_of_several_forecasts_widen(lake):
+    steps = [*range(0, 24, 3), *range(24, 73, 6)]
+    warm = [field(start, {"step": step}, 305) for start in (0, 48, 96) for step in steps]
+    lake.ingest(warm, set={"case": "widening"})
+    request = {"case": "widening", "date": "20200101/20200105", "step": "all", "feature": POINT}
+    result = lake.extract(request, reduce={"time": "spell", "above": 300, "period": "all"})
+    assert result.series()[0].values.item() == len(steps)

@@ -36,6 +36,20 @@ def instants_due(series: Timetable, moments: Moments, starts: Ints, stops: Ints)
     return counts
 
 
+def are_next_steps(series: Timetable, moments: Moments) -> np.ndarray:
+    """Whether each moment is of the same forecast as the one before, with no step due between."""
+    base, lead = moments.base, moments.lead
+    continues = np.append(False, base[1:] == base[:-1])
+    if not continues.any():
+        return continues
+    first, last = int(lead.min()), int(lead.max())
+    runs = axis_of(distinct(base // DAY)), axis_of(distinct(base % DAY))
+    due = series.named(*runs, Axis(spans=((first, last),)))
+    # Complex numbers sort by forecast, and then by step.
+    known = np.unique(np.append(due.base + 1j * due.lead, own := base + 1j * lead))
+    return continues & (np.diff(known.searchsorted(own), prepend=0) == 1)
+
+
 def _axes_between(
     first: int, last: int, moments: Moments, is_one_run: bool
 ) -> tuple[Axis, Axis, Axis]:

@@ -16,7 +16,7 @@ from cubelake.errors import BadRequest
 from cubelake.model.arrays import Flags, Floats, Ints, aranges, changes, lengths_from
 from cubelake.model.moments import DAY, Moments
 from cubelake.model.reduction import Stage, weighs_by_length
-from cubelake.query.completeness.instants import instants_due
+from cubelake.query.completeness.instants import are_next_steps, instants_due
 from cubelake.query.window import EARLIEST, LATEST, time_text
 from cubelake.reductions.aggregator import CENTRED, FOLLOWS, SECONDS, WEIGHTS, Factors
 from cubelake.reductions.planning.calendar import (
@@ -106,7 +106,10 @@ def by_period(times: Times, stage: Stage, asked: Range) -> Grouping:
         made, takes = _across_years(made, first, asked)
     factors = _factors(stage, local, lengths, takes, made.steps)
     if FOLLOWS in factors and times.are_instants and len(times) > 1:
-        factors[FOLLOWS] *= _skip_no_step(times, asked.hours)[takes]
+        follows = factors[FOLLOWS] * _skip_no_step(times, asked.hours)[takes]
+        # A forecast's steps may widen, and other forecasts may have instants between them.
+        is_next = are_next_steps(times.history, times.moments)[takes]
+        factors[FOLLOWS] = np.maximum(follows, is_next & (np.diff(takes, prepend=0) == 1))
     return Grouping(made, takes, made.steps, factors)
 
 
