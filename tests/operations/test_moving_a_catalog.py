@@ -97,6 +97,7 @@ def test_a_move_may_add_a_gateway_and_rename_a_node_but_waits_for_all_nodes(site
 
 def test_a_silent_gateway_must_be_named_as_stopped_and_a_move_can_be_undone(site):
     before = site.config()
+    assert "already" in site.move()
     site.unit("stop", "gateway", K1)
     site.describe(catalog=NODES)
     assert site.shell.local(f"add `--stopped kestrel-gateway-{K1}`") in site.move()

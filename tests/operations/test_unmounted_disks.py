@@ -56,3 +56,8 @@ def test_only_an_order_begins_such_a_site_anew(make_cluster, run_cli):
     assert run_cli(*create).stdout == "kestrel serves.\n"
     cluster.connect().ingest(RUN.steps([0]))
     RUN.check_readable(cluster.connect(), [0])
+
+    cluster.down()  # A script that sets the site up runs again, while its disks are not mounted.
+    shutil.rmtree(cluster.folder / "data")
+    cluster.start(*cluster.names(), wait=False)
+    assert "was created before" in run_cli(*create, check=False).stderr

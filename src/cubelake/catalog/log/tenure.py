@@ -75,7 +75,7 @@ class Tenure:
     def _left_behind(self, store: str) -> Unavailable:
         return Unavailable(
             f"the site has moved it to {store}, and this gateway started with {self.store}."
-            " Deploy, and restart the gateway"
+            " Deploy, and restart the gateway. If `cubelake catalog move` did not end, repeat it"
         )
 
     def _may_miss_a_claim(self) -> bool:

@@ -1,6 +1,7 @@
 """`site create`: beginning a site, which no deploy does."""
 
 import asyncio
+import contextlib
 import time
 from pathlib import Path
 
@@ -36,6 +37,12 @@ def create(config: Path, gateway: str, wait: float) -> None:
         raise BadRequest(f"{gateway} is not a gateway")
     if not asyncio.run(complaint_about(lake, gateway)):
         raise Conflict(f"{name} exists already")
+    record = config.with_name(f"created.{name}")  # It is there when the site's disks are not.
+    if record.exists():
+        raise Conflict(
+            f"{name} was created before. Mount its disks, and restart its processes."
+            f" If all its data is lost for good, delete {record} and try again"
+        )
     order = CreationOrder(lake, gateway)
     order.give()
     try:
@@ -45,4 +52,6 @@ def create(config: Path, gateway: str, wait: float) -> None:
             time.sleep(RETRY_PAUSE)
     finally:
         order.remove()
+    with contextlib.suppress(OSError):  # A container's config may be read-only.
+        record.touch()
     click.echo(f"{name} serves.")

@@ -81,7 +81,7 @@ def next_config(
         if name != moving:
             require_store_kept(name, known[name], config.sites[name])
     config.revisions = revisions_after(earlier, config)
-    config.moves = earlier.moves | ({moving: config.revisions[moving]} if moving else {})
+    config.moves = earlier.moves | ({moving: config.revisions.get(moving, 0)} if moving else {})
     config.written = written_after(earlier, config)
     return config
 
