@@ -112,18 +112,18 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [A last copy that seemed gone, and other seeds](last-storage-seeds.md) | Seed 870068, a loss with all copies on one machine, slow refusals beside a hung disk, a repair that a stopped clean-up blocked, and the checks that changed |
 | [Faults of whole machines](faults-of-machines.md) | Shared clocks, snapshots, full sites and default timers in the checks |
 | [Finding a place, in every interface](finding-a-place.md) | One rule for a point's cell in every interface |
-| [Schedules are recorded, and requests only subtract](recorded-schedules.md) | Ingest records when a run writes, and requests only subtract |
+| [Schedules are recorded, and requests only subtract](recorded-schedules.md) | Ingest records when a run writes, and requests only subtract. **Partly replaced:** the [order of arrival](due-in-any-order.md) no longer counts |
 | [Restoring the fault checks](restoring-the-checks.md) | Each of the 19 weakened checks, and what became of it |
 | [Waiting for a silent node, and retiring it](retiring-nodes.md) | The log counts failure domains, waits where a snapshot could hide commits, and does not wait for the dead |
 | [Room for upkeep on a full site](room-for-upkeep.md) | What a full site keeps free so that it can still free and repair |
 | [Scrubbing the embedded catalog](scrubbing-the-catalog.md) | Seeds 52007 and 53938, what a scrub must read, and a rebuild that cannot starve |
 | [Selections that recur](selections-that-recur.md) | Months and hours narrow a period, and dates only cut it |
 | [Seed 701309: lost fields that the status did not show](status-of-lost-fields.md) | Seed 701309, where the count of lost fields waited behind repair |
-| [The site's time](the-sites-time.md) | One vote a machine, no expiry by a jump until it has held, and revocations that no clock defeats |
+| [The site's time](the-sites-time.md) | One vote a machine, no expiry by a jump until it has held, and revocations that no clock defeats. **Partly replaced:** only [an operator](the-last-minute.md) makes a site believe a large jump |
 | [Waiting for a reboot](waiting-for-a-reboot.md) | `repair_after` of 600 s, and what does not wait for it |
 | [What a number allows](what-a-number-allows.md) | One rule for which statistics suit a number, and for their units |
 | [Whose grid file places a project's fields](whose-grid-file.md) | Which projects a grid file may place |
-| [Attempts](attempts.md) | Each attempt claims its steps in a record that sites merge. It replaces the restarts of [Simulations](simulations.md) |
+| [Attempts](attempts.md) | Each attempt claims its steps in a record that sites merge. It replaces the restarts of [Simulations](simulations.md). **Partly replaced:** attempts and restarts are now [explicit](explicit-attempts.md) |
 | [Cubes](cubes.md) | Tiles of 32 cells by 32 steps beside records, a lane for each variable, and why cubes won |
 | [A cold read's cost](read-cpu.md) | Where a node's CPU went, reading past the page cache, and why tiles of grids in rows are tall. **Partly replaced:** points now [pass the cache too](cold-calls.md) |
 | [Cold calls](cold-calls.md) | A call costs by the code that it touches, so the event loop waits a moment for a quick disk, and threads need no executor |
@@ -134,4 +134,16 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Judging attempts](judging-attempts.md) | Jobs side by side, joins, publishing and reinstating under faults |
 | [Order near faults](order-near-faults.md) | Sites exchange their records before a step passes for a copy, and subscribers wait for every silent site |
 | [An independent audit](independent-audit.md) | Two further readings of every change to a fault check, the excuses that were narrowed or undone, and what is still not judged |
-| [Copying a run](copy.md) | The target draws it and saves it as an upload, and an order to hide fields carries their keys to reach copies on their way |
+| [Copying a run](copy.md) | The target draws it and saves it as an upload, and an order to hide fields carries their keys to reach copies on their way. **Partly replaced:** orders now [name versions](version-identity.md) |
+| [Explicit attempts](explicit-attempts.md) | An upload hides only what it brings other bytes for, and a restart is a call of its own |
+| [A version's identity](version-identity.md) | Copies keep it, orders name it, and a release waits for another site's word |
+| [Telling by identity](telling-by-identity.md) | Subscribers hear of each version and each order once, whatever has expired since |
+| [Due in any order](due-in-any-order.md) | One spacing for each variable, and a mark on answers that rest on it |
+| [Creating and moving](creating-and-moving.md) | A site begins, and its catalog moves, only on an operator's order |
+| [The last minute](the-last-minute.md) | After a jump of the clocks, expiry stays up to a minute behind |
+| [Owners and publishing](owners-and-publishing.md) | Both are facts of the run, and not of a name or a site |
+| [Tokens and issuers](tokens-and-issuers.md) | A token ends with its issuer, whatever the clocks say |
+| [Station tables](station-tables.md) | A short list of titles, or columns that the caller names |
+| [Doubtful input](doubtful-input.md) | What may lie between messages, and periods whose ends contradict their steps |
+| [Checksums in sealing](checksums-in-sealing.md) | Bytes from a disk or a network are checked before a new checksum is made of them |
+| [Format 5](format-5.md) | Old rules are frozen, and all sites move together |
