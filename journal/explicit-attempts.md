@@ -43,6 +43,12 @@ My first version hid every key that an upload had brought, once the silent site 
 | Refuse the news until the claiming site answers | While that site is dead, the two others could not answer together for any step of the run |
 | **Compare before taking the news, and hide if the site cannot be asked** | Chosen. It costs one round trip, and only for news that would hide something |
 
+## Half a step behind a cut
+
+If an upload brings some of the fields that a silent site has in a step, the step ends up with two attempts, and is served as whole. The manual says so.
+Refusing the upload would also refuse a moved job's orography, whose bytes cannot be compared yet. Hiding the rest is the loss that this design ends.
+Marking such steps when they are read was not tried.
+
 ## What it cost
 
 No other design was built, so the tables rest on reasoning, and only the figures below were measured.

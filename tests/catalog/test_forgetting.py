@@ -15,6 +15,7 @@ from cubelake.gateway.writing.fields import UploadedField
 from cubelake.model.field import Variable
 from cubelake.protocol.api import StreamListing
 from cubelake.query import parse_request
+from cubelake.simulations.attempts import claims_in
 from tests.simulations import paper
 from tests.simulations.test_long_histories import lines_run
 
@@ -128,15 +129,19 @@ def test_a_selectors_cursor_keeps_nothing_of_a_forgotten_simulation(version, kep
     assert View(state).streams_with_cursor("ana", "by name") == ["gone"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attempts are kept for good")
-def test_a_forgotten_simulation_leaves_no_record_of_its_attempts():
+def test_a_forgotten_simulation_leaves_only_its_highest_attempt_at_every_site():
     site = paper.Site("orca")
     site.save(1, 1, attempt=1)
     site.save(1, 2, attempt=2)
+    (other := paper.Site("lynx")).hear(site)
+    before = other.record
     site.apply(records.Expire(2e9))
     for volume in list(site.state.tables.volumes):
         site.apply(records.Drop(volume))
     site.apply(records.Forget(list(site.state.tables.streams)))
     if site.state.tables.streams:
         pytest.fail("the simulation was not forgotten")
-    assert not site.record.claims
+    other.hear(site)
+    site.apply(records.Learn(before))
+    assert site.record == other.record and not site.record.scopes
+    assert claims_in(site.record.claims)["number"].tolist() == [2]

@@ -16,6 +16,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from cubelake.model.moments import Moments
 from cubelake.simulations import attempts, schedules
 from cubelake.simulations.attempts import claims_in
 from cubelake.simulations.copies import Copies
@@ -24,6 +25,7 @@ from cubelake.simulations.scopes import Scopes, scopes_of
 
 Versions = dict[str, float]  # a stamp for each site
 _STAMP = attrgetter("stamp")
+_NO_MEMBER = 1
 
 
 class RunName(NamedTuple):
@@ -90,6 +92,7 @@ class RunRecord(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fie
     agreed: bool = False  # whether they all did, and none had the keys for another project
     orders: dict[str, tuple[Order, ...]] = {}  # by the site that took each
     scopes: Scopes = {}  # of the claims
+    dropped: Versions = {}  # the stamp up to which a site has given up its claims
 
     def lacks(self, versions: Versions) -> bool:
         return is_behind(self.seen, versions)
@@ -104,6 +107,13 @@ def merge(one: RunRecord, other: RunRecord, site_format: int = 4) -> RunRecord:
     claims = one.claims
     if other.claims:
         claims = attempts.merged(claims_in(one.claims), claims_in(other.claims)).tobytes()
+    scopes = one.scopes | other.scopes if other.scopes else one.scopes
+    for site, stamp in (dropped := latest(one.dropped, other.dropped)).items():
+        rows = claims_in(claims)
+        rows = attempts.chosen(
+            rows, (rows["site"] != attempts.code_of(site)) | (rows["stamp"] > stamp)
+        )
+        claims, scopes = rows.tobytes(), scopes_of(rows, scopes)
     return RunRecord(
         one.run,
         one.sites | other.sites,
@@ -117,7 +127,8 @@ def merge(one: RunRecord, other: RunRecord, site_format: int = 4) -> RunRecord:
         one.reserved or other.reserved,
         one.agreed or other.agreed,
         _united(one.orders, other.orders),
-        one.scopes | other.scopes if other.scopes else one.scopes,
+        scopes,
+        dropped,
     )
 
 
@@ -221,3 +232,11 @@ def stamped(
         seen=seen,
         urgent=seen if urgent else {},
     )
+
+
+def without_own_claims(record: RunRecord, site: str) -> RunRecord:
+    """Returns the record of a run that has wholly gone. One claim keeps its highest attempt."""
+    highest = attempts.highest_of_run(claims_in(record.claims), None)
+    kept = attempts.claim_steps(highest, _NO_MEMBER, Moments.of([(0, 0)]), attempts.CONTINUES)
+    facts = RunRecord(record.run, claims=kept.tobytes(), dropped={site: record.seen[site]})
+    return merge(record, stamped(replace(record, claims=b""), facts, site, 0.0, urgent=False), 5)

@@ -134,6 +134,7 @@ def test_a_restart_takes_only_its_members_and_ends_their_withdrawn_fields(lake):
         ("t011", {"date": "../to/19900102"}, [2, 2.5]),
         ("t012", {"date": [19900101, 19900103]}, [1, 1.5]),
         ("t013", {"date": 19900102, "time": 12}, [0, 0.5, 1, 2, 2.5]),
+        ("t020", {"date": slice(19900102, None)}, [0, 0.5]),
         ("t014", {}, []),
     ],
 )

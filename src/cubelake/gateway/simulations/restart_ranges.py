@@ -1,6 +1,5 @@
 """Reads a restart's selector, and turns it into claims."""
 
-import re
 from typing import Any
 
 from msgspec.structs import replace
@@ -45,9 +44,15 @@ def _listed(others: list[str], request: Request) -> str:
 
 def _with_ends(key: str, value: Any) -> Any:
     ends = _ENDS.get(canonical_key(key))
-    if not (ends and isinstance(value, str)) or ":" in value:  # Date-times stand for `valid`.
+    items = value.split("/") if isinstance(value, str) else value
+    if not (ends and isinstance(items, list)) or ":" in str(value):  # Date-times stand for `valid`.
         return value
-    return re.sub(r"/\s*\.\.\s*$", f"/{ends[1]}", re.sub(r"^\s*\.\.\s*/", f"{ends[0]}/", value))
+    words = ["", *(".." if item is None else str(item).strip().lower() for item in items), ""]
+    closed = [
+        ends[before == "to"] if word == ".." and "to" in (before, after) else item
+        for item, before, word, after in zip(items, words, words[1:], words[2:], strict=False)
+    ]
+    return "/".join(closed) if isinstance(value, str) else closed
 
 
 def run_keys(request: Request) -> Request:
