@@ -75,7 +75,8 @@ class _Step:
         if self.changed and not (self.is_taken or self.call.replace):
             raise Refused("Conflict")
         is_saved = any(self.call.attempt in (None, one.attempt) for one in self.here)
-        if self.call.kind == "step" and is_saved and self.new - {one.key for one in self.there}:
+        own = {one.key for one in self.there if one.site == self.call.site}
+        if self.call.kind == "step" and is_saved and self.sent.keys() - own:
             raise Refused("Conflict")
 
     def is_outranked(self) -> bool:
@@ -188,8 +189,9 @@ def _add_part(run: Run, call: Call, versions: Versions) -> None:
         raise Unspecified("parts that overlap")
     steps = _steps(run, call, versions)
     here = [one for step in steps for one in step.here]
-    saved = [one.attempt or 0 for one in here if one.is_numbered or one.key in versions]
-    if saved and max(saved) >= call.attempt:  # 3
+    is_saved = any(one.is_numbered and one.rank >= call.attempt for one in here)
+    is_alike = call.attempt == 0 and any(one.key in versions for one in here)  # to no number
+    if is_saved or (is_alike and run.either()):  # 3
         if versions.items() - {(one.key, one.version) for one in here}:
             raise Refused("Conflict")
         if mates:
