@@ -18,7 +18,8 @@ from checks.histories.calls import (
 
 WEIGHTS = {
     **{"ingest": 5, "step": 1, "part": 2, "replace": 2, "restart": 2, "withdraw": 2},
-    **{"reinstate": 1, "copy": 2, "release": 1, "extend": 1, "declare": 1, "wait": 1.5, "cut": 1.5},
+    **{"reinstate": 1, "copy": 2, "release": 0.5, "extend": 1, "declare": 1, "wait": 1.5},
+    "cut": 1.5,
 }
 
 
@@ -54,7 +55,9 @@ class _Author:
 
     def add(self) -> None:
         dice = self.dice
-        if self.owed and dice.random() < 0.35:
+        if self.silent and self.history[-1].kind in ("ingest", "step") and dice.random() < 0.5:
+            call = self._on_the_other_side(self.history[-1])
+        elif self.owed and self.history[-1].kind != "cut" and dice.random() < 0.4:
             call = self.owed.pop(0 if dice.random() < 0.6 else -1)
         else:
             kinds = self.kinds if self.history else ["ingest"]
@@ -66,6 +69,13 @@ class _Author:
             if dice.random() < 0.5:  # The last upload may have a rival.
                 self._owe_a_choice(next(c for c in reversed(self.history) if c.kind in UPLOADS))
         self.history.append(call)
+
+    def _on_the_other_side(self, upload: Call) -> Call:
+        sites = [site for site in SITES if (site == self.silent) != (upload.site == self.silent)]
+        call = replace(upload, site=self.dice.choice(sites))
+        if self.dice.random() < 0.5:
+            return call
+        return self._upload(replace(call, params=self._some(PARAMS), attempt=None))
 
     def _owe_a_choice(self, upload: Call) -> None:
         choice = Call("withdraw", upload.members, upload.params, upload.days)
@@ -84,9 +94,10 @@ class _Author:
         site, first = dice.choice(self.sites), dice.choice(DAYS)
         days = DAYS[first - 1 :][: dice.randint(1, 3)] if dice.random() < 0.7 else self._some(DAYS)
         call = Call(kind, self._some(MEMBERS), self._some(PARAMS), days)
-        if self.history and dice.random() < 0.3:  # the fields of an earlier upload
+        source: str | None = site
+        if self.history and dice.random() < (0.3 if kind in UPLOADS else 0.5):
             earlier = dice.choice([each for each in self.history if each.kind in UPLOADS])
-            call = Call(kind, earlier.members, earlier.params, earlier.days)
+            call, source = Call(kind, earlier.members, earlier.params, earlier.days), earlier.site
         expires = LONG
         if "wait" in self.kinds:
             expires = dice.choice([self.waits + 1, self.waits + 1, self.waits + 2, LONG])
@@ -113,8 +124,9 @@ class _Author:
                 return replace(call, site=dice.choice([None, site]), expires=expires)
             case "copy":
                 if "release" in self.kinds:
-                    self.owed.append(replace(call, kind="release", site=site))
-                return replace(call, site=dice.choice(SITES), expires=expires)
+                    self.owed.append(replace(call, kind="release", site=source))
+                targets = [each for each in SITES if each != source or dice.random() < 0.3]
+                return replace(call, site=dice.choice(targets), expires=expires)
             case "release":
                 return replace(call, site=site)
             case "declare":
@@ -126,7 +138,7 @@ class _Author:
         attempt = self._number(self.dice.choice(self.writers), [-1, 0, 1, 1, 1, 1])
         if self.dice.random() < 0.5:
             call = replace(call, days=call.days[:1], onwards=True)
-        return replace(call, attempt=attempt)
+        return replace(call, attempt=max(1, attempt))
 
     def _number(self, writer: _Writer, moves: list[int]) -> int:
         attempt = writer.highest + self.dice.choice(moves)

@@ -24,7 +24,9 @@ def expired_halves(run: Run) -> list[Held]:
 
 def surely_missing(run: Run) -> set[Key]:
     readable = run.readable()
-    saved = {one.key for one in run.held if not _is_restarted(run, one)}
+    afresh = {claim.key[:2] for claim in run.claims if claim.kind == "restart"}
+    kept = (one for one in run.held if one.least > run.now or one.key[:2] not in afresh)
+    saved = {one.key for one in kept if not _is_restarted(run, one)}
     series = Counter(key[:2] for key in saved)  # One date may be that of a constant field.
     daily = {key for key, said in run.declared.items() if said in ("daily", "dated")}
     daily = set() if run.is_forecast else daily

@@ -125,6 +125,7 @@ class Player(ExitStack):
             receipts.check_plan(call, plan, answer)
 
         run = self.runs[0]
+        counts["calls that leave rival versions"] += bool(run.rivals())
         self.subscribers.note(run, expiry=call.kind == "wait")
         checks = [partial(self.subscribers.check_live, run)]
         if call.kind == "wait":

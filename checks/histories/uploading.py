@@ -75,8 +75,7 @@ class _Step:
         if self.changed and not (self.is_taken or self.call.replace):
             raise Refused("Conflict")
         is_saved = any(self.call.attempt in (None, one.attempt) for one in self.here)
-        own = {one.key for one in self.there if one.site == self.call.site}
-        if self.call.kind == "step" and is_saved and self.sent.keys() - own:
+        if self.call.kind == "step" and is_saved and self.sent.keys() - {o.key for o in self.here}:
             raise Refused("Conflict")
 
     def is_outranked(self) -> bool:
@@ -88,17 +87,16 @@ class _Step:
             if self.new or self.changed:
                 raise Refused("Conflict")
             return
+        if number < self.highest and not all(one.is_numbered for one in self.changed):
+            raise Refused("Conflict")
         is_whole = all(one.key in self.sent or one.attempt == number for one in self.live)
         is_whole &= any(one.key in self.sent for one in self.there)
-        self.is_taken = is_whole and all(self._may_hide(number, one) for one in self.changed)
+        self.is_taken = is_whole and all(one.rank < number for one in self.changed)
         others = {one.attempt for one in self.there if one.key not in self.new}
         if not self.is_taken and (self.changed or (self.new and others - {number, None})):
             if not self.call.replace:
                 raise Refused("Conflict")
             self.number = None
-
-    def _may_hide(self, number: int, one: Held) -> bool:
-        return one.rank < number and (one.is_numbered or number >= self.highest)
 
     def store(self) -> list[Held]:
         """Returns the corrections."""
@@ -197,7 +195,8 @@ def _add_part(run: Run, call: Call, versions: Versions) -> None:
         if mates:
             raise Unspecified("a repeated part beside one that waits")
         return _save(run, call, versions)
-    if any((part.call.attempt or 0) > call.attempt for part in near):  # 1
+    alike = [part for part in near if part.call.members == call.members]
+    if any((part.call.attempt or 0) > call.attempt for part in alike):  # 1
         raise Refused("Conflict")
     if mates:  # 2
         (mate,) = mates
@@ -209,7 +208,7 @@ def _add_part(run: Run, call: Call, versions: Versions) -> None:
         is_lost = any(one.rank >= call.attempt for one in step.changed)
         if (step.new and step.is_outranked()) or (is_lost and run.either()):
             raise Refused("Conflict")  # No other part could make the upload a sound one.
-    run.parts = [*(part for part in run.parts if part not in near), Part(call, versions)]
+    run.parts = [*(part for part in run.parts if part not in alike), Part(call, versions)]
     run.pending = True
 
 
