@@ -536,6 +536,19 @@ def test_a_copy_that_lands_just_after_its_original_was_withdrawn_is_never_told()
         assert [kind for kind, *_ in events] == ["step", "withdrawn"]
 
 
+def test_a_late_copy_of_a_corrected_step_does_not_overtake_its_reinstatement():
+    orca, lynx = Site("orca"), Site("lynx")
+    orca.save(1, 1)
+    orca.withdraw([1], 2)
+    orca.reinstate([1], 3)
+    orca.save(1, 4, members=[0], replace=True)
+    lynx.hear(orca)
+    lynx.copy_from(orca, 1, 5)
+    lynx.apply(Expire(2e9))
+    for events in heard_in_each_order(orca, lynx):
+        assert [e[0] for e in events] == ["step", "withdrawn", "step", "withdrawn", "backfill"]
+
+
 @pytest.mark.parametrize("loser", [0, 1])
 def test_rivals_both_come_and_the_one_that_remains_comes_again(loser):
     sites = Site("orca"), Site("lynx")

@@ -213,9 +213,10 @@ def _first_for(told: Told, log: Log) -> tuple[Log, Entry] | None:
     return path[-1]
 
 
-def _haste(entry: Entry) -> tuple[bool, bool, bool]:
-    """Of changes that wait for each other, those go first whose fields do not last."""
-    return entry.kind == "withdrawn", entry.is_undone or entry.expired, bool(entry.shown)
+def _haste(entry: Entry) -> tuple[bool, ...]:
+    """Of changes that wait for each other, originals go first, and those that do not last."""
+    is_gone = entry.is_undone or entry.expired
+    return entry.kind == "withdrawn", not entry.copied, is_gone, bool(entry.shown)
 
 
 def _next_of(unread: list[Log]) -> Log:

@@ -51,9 +51,13 @@ class Versions:
 
     def ahead_of(self, log: Log) -> Log | None:
         """Returns a log whose next change of the field comes before this one's."""
-        if len(self._by_log) < 2:
+        if len(self._by_log) < 2 or not (own := self.next_in(log)):
             return None
-        places = {k: self._place(turn) for k in self._by_log if (turn := self.next_in(k))}
+        turns = {other: self.next_in(other) for other in self._by_log}
+        for other, turn in turns.items() if own.effect.is_ordered else ():
+            if turn and turn.effect.act == Act.COPY and turn.version == own.version:
+                turns[other] = turn.then  # An order holds for copies, whenever those are heard.
+        places = {other: self._place(turn) for other, turn in turns.items() if turn}
         first = min(places, key=places.__getitem__)
         return first if places[first] < places[log] else None
 
