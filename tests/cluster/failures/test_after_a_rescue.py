@@ -10,10 +10,12 @@ import pytest
 import cubelake
 from cubelake.cli.operating.moving import tell_gateways
 from cubelake.config import save_config
+from cubelake.grib.messages.sections import only_field
 from cubelake.protocol.moves import MoveOrder
 from tests.cluster.failures.test_recovery import ONE, RUN, THREE, TWO, forget_catalog
 from tests.cluster.failures.test_rescue import GATEWAY, forget_entries, lose_disks, settled_index
 from tests.lake import Simulation, eventually, volume_files
+from tests.reductions.test_meanings import field
 
 PRIVATE, EXPIRING, PUBLISHED = Simulation("0002"), Simulation("0003"), Simulation("0004")
 FOLLOWED = Simulation("0005")
@@ -96,6 +98,29 @@ def test_found_files_are_not_opened_by_another_site(make_cluster, run_cli, tmp_p
         orca.ingest(files)
     orca.ingest(files, project="p1")
     assert not outsider(orca).download(PRIVATE.request([0]), partial=True)
+
+
+def test_a_found_period_with_two_ends_is_not_opened_either(make_cluster, run_cli, tmp_path):
+    cluster = make_cluster(sites=["kestrel", "orca"], settings={"sealing": False})
+    lake, stated = cluster.connect("kestrel"), {"endoffset": "stated"}
+    rain = field(0, {"paramId": 228228, "stepType": "accum", "stepRange": "0-6"}, 1)
+    only_field(moved := memoryview(bytearray(rain))).identification[16] += 1  # its hour
+    eventually(lambda: lake.ingest(RUN.steps([0]), project="p1"))
+    cluster.links.cut("kestrel", "orca")
+    index = settled_index(lake)
+    lake.ingest(bytes(moved), project="p1", set=stated)
+    lose_entries(cluster, index)
+    run_cli("rescue", cluster.config_path, GATEWAY, "--accept-loss", found := tmp_path / "found")
+    orca = cluster.up().connect("orca")
+    cluster.links.heal("kestrel", "orca")
+
+    def refusal():
+        try:
+            orca.ingest(found, set=stated, dry_run=True)
+        except cubelake.BadRequest as error:
+            return str(error)
+
+    assert "rescue has lost" in eventually(refusal)
 
 
 def test_an_admin_or_a_member_begins_an_open_run_after_a_rescue(rescued):

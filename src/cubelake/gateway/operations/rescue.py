@@ -317,7 +317,7 @@ async def _copy_fields(
             file.write(message := reply.body[offset : offset + length])
             copied[place] = table.digest(message)
             with contextlib.suppress(BadRequest):  # No upload would take it either.
-                runs.add(simulation_name(grib.describe(message).variable))
+                runs.add(simulation_name(grib.describe_stored(message).variable))
             offset += size
         at += asked.index(found[-1]) + 1 if found else len(asked)
     return copied
