@@ -81,3 +81,12 @@ def test_an_operator_whose_token_was_revoked_gets_in_by_deploying(make_cluster, 
         assert works(operator := other.with_token((folder / "token").read_text()))
         other.revoke(subject="admin", keep_issued=True)
         assert not works(operator)
+
+
+def test_a_local_lake_whose_admin_was_revoked_gets_a_new_token(make_cluster, run_cli):
+    cluster = make_cluster(nodes=1)
+    old = cluster.connect()
+    said = run_cli("token", "revoke", cluster.folder, "--subject", "admin")
+    assert "issued" in said.stdout and not said.stderr
+    (cluster.folder / "token").unlink()
+    assert works(cluster.up().connect()) and not works(old)

@@ -110,7 +110,7 @@ class LocalCluster:
         before = self.config if self.config_path.exists() else None
         config = lay_out(self.folder, Shape(**shape), before)
         self.folder.mkdir(parents=True, exist_ok=True)
-        if config != before:
+        if config != before or not (self.folder / "token").exists():
             self._write_credentials(config)
             for site in config.sites.keys() - (before.sites if before else {}).keys():
                 self._new_site_mark(site).touch()
@@ -309,8 +309,8 @@ class LocalCluster:
 
         if not self.config_path.exists():
             write_private(Path(config.secret_file), tokens.new_secret())
-            token = tokens.issue(config.secret(), "admin", "admin", lifetime=TOKEN_LIFETIME)
-            write_private(self.folder / "token", token.encode())
+        if not (self.config_path.exists() and (self.folder / "token").exists()):
+            tokens.write_folder_token(self.folder, config.secret(), TOKEN_LIFETIME)
         if config.tls:
             certificates.issue_federation(config, Path(config.tls.folder))
 

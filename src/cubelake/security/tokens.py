@@ -6,12 +6,14 @@ import re
 import secrets
 import time
 from collections.abc import Sequence
+from pathlib import Path
 from typing import Literal, NamedTuple, get_args
 
 import jwt
 import msgspec
 
 from cubelake.errors import BadRequest, Forbidden, Unauthorized
+from cubelake.host.files import write_private
 from cubelake.simulations import doubt
 
 Role = Literal["read", "write", "admin"]
@@ -137,6 +139,13 @@ def issue(
     now = time.time() if now is None else now
     identity = Identity(subject, role, site, _new_id(secret), now + lifetime, issued, own)
     return sign(secret, msgspec.structs.replace(identity, issuers=issuers))
+
+
+def write_folder_token(folder: Path, secret: bytes, lifetime: float) -> None:
+    """Gives the operator's folder a fresh admin token, and names it for the gateways."""
+    admin = issue(secret, "admin", "admin", lifetime=lifetime)
+    (folder / FOLDER_TOKEN_ID).write_text(verify(secret, admin, 0.0).id)
+    write_private(folder / "token", admin.encode())
 
 
 def sign(secret: bytes, identity: Identity) -> str:

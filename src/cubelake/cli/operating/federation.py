@@ -95,13 +95,17 @@ def revoke(
         raise click.UsageError("give either --id or --subject")
     with open_lake(lake, site) as admin:
         unreached = admin.revoke(id=token_id, subject=subject, keep_issued=keep_issued)["unreached"]
-        click.echo("Revoked.")
+        click.echo("Revoked." + " So is any token that was issued with it." * (not keep_issued))
         for name in unreached:
             warning = f"{name} cannot be reached, and accepts the token until it is back."
             click.echo(warning, err=True)
         # No error: a subject may be blocked before it signs in, and some tokens are not listed.
         key, value = ("id", token_id) if subject is None else ("subject", subject)
-        if all(listed[key] != value for listed in admin.tokens()["tokens"]):
+        try:
+            tokens = admin.tokens()["tokens"]
+        except Unauthorized:  # The caller's own token has ended, so the name was right.
+            return
+        if all(listed[key] != value for listed in tokens):
             click.echo(f"But `token list` has no {key} {value!r}: check the spelling.", err=True)
 
 

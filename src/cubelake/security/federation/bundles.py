@@ -97,9 +97,7 @@ def write_federation(
     if not secret_path.exists():
         write_private(secret_path, tokens.new_secret())
     secret = secret_path.read_bytes().strip()
-    admin = tokens.issue(secret, "admin", "admin", lifetime=ADMIN_LIFETIME)
-    write_private(folder / "token", admin.encode())
-    (folder / tokens.FOLDER_TOKEN_ID).write_text(tokens.verify(secret, admin, 0.0).id)
+    tokens.write_folder_token(folder, secret, ADMIN_LIFETIME)
     save_config(config, config_path)
 
     by_host = defaultdict(list)
