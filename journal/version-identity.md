@@ -54,4 +54,5 @@ The source of these parts grew from 2,349 lines to about 3,400, without the froz
 
 - Every commit looked through all of its run's orders. After 10,000 withdrawals a step ran 17 times the lines of Python, so their times are now kept in an array.
 - `omit_defaults` was expected to leave a record's new, empty fields off the wire. It does not for arrays, and the previous release refuses longer ones.
+- Withdrawals still counted as possible moves. In 4 of 12 runs of a test with many reinstatements, an answer then differed from its snapshot. By reading, a reinstated step passed for a late arrival, and its site was given up.
 - A release also freed replaced steps ([840](bugs/840-release-frees-replaced-steps.md)).

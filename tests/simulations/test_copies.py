@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog import records
 from cubelake.errors import Unavailable
-from cubelake.gateway.simulations.calls import Place, StepQuery
+from cubelake.gateway.simulations.calls import Place, Run, StepQuery
 from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.transfer import source
 from cubelake.gateway.transfer.calls import ListSteps
@@ -18,7 +18,12 @@ from cubelake.gateway.versions import table
 from cubelake.gateway.versions.calls import SelectHoldings
 from cubelake.gateway.versions.choosing import to_withdraw
 from cubelake.gateway.versions.holdings import selected
-from cubelake.gateway.writing.committing.originals import Original, note_copies, still_stand
+from cubelake.gateway.writing.committing.originals import (
+    Original,
+    lack_hidings,
+    note_copies,
+    still_stand,
+)
 from cubelake.gateway.writing.committing.steps import appends_for, number_steps
 from cubelake.gateway.writing.fields import Terms, UploadedField, by_run
 from cubelake.model.moments import DAY
@@ -93,6 +98,16 @@ def hearing(rival, sites, kestrel):
     for site in sites:
         site.hear(kestrel)
         yield
+
+
+def test_an_upload_asks_again_if_the_bytes_that_it_repeats_have_just_been_withdrawn():
+    orca, lynx = Site("orca"), Site("lynx")
+    orca.save(1, 1)
+    others = Elsewhere(seen={(Run(NAME, None), "orca"): orca.record.seen})
+    assert not lack_hidings(lynx.view, others)
+    orca.withdraw([1], 2)
+    lynx.hear(orca)
+    assert lack_hidings(lynx.view, others)
 
 
 def test_an_original_that_only_expires_is_copied():

@@ -1,5 +1,7 @@
 """A step whose fields lie at two sites leaves answers all at once."""
 
+import itertools
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from tests.lake import PARAMS, Simulation
@@ -50,3 +52,23 @@ def test_answers_and_their_snapshots_have_whole_steps_while_two_sites_give_order
         list(readers.map(read, lakes * 2))
         assert not any(one.exception() for one in changes)
     run.check_readable(lakes[0], range(12))
+
+
+def test_a_copied_step_has_no_rival_while_it_is_being_corrected(make_cluster):
+    cluster = make_cluster(sites=["orca", "lynx", "kestrel"], nodes=1, copies=1)
+    orca, kestrel = cluster.connect("orca"), cluster.connect("kestrel")
+    for pair in itertools.combinations(["orca", "lynx", "kestrel"], 2):
+        cluster.links.set(*pair, delay=0.04)
+
+    def read(run, pause):
+        time.sleep(pause)
+        return frozenset(map(bytes, kestrel.download(run.request([0])).messages()))
+
+    for number, terms in enumerate([{"replace": True}, {"attempt": 1}] * 2):
+        old, new = (Simulation(f"h10{number}", seed=seed) for seed in (0, 1))
+        orca.ingest(old.steps([0]), "lynx")
+        orca.copy({"expver": old.expver}, "orca")
+        with ThreadPoolExecutor(20) as readers:
+            answers = readers.map(read, [old] * 20, [0.02 * turn for turn in range(20)])
+            orca.ingest(new.steps([0]), **terms)
+        assert set(answers) <= {frozenset(run.field(0, p) for p in PARAMS) for run in (old, new)}

@@ -273,7 +273,9 @@ class State:
         if latest is None or moment > latest:
             return None
         for stream, sequence in self._steps(self.streams_of[variable], moment, as_of is None):
-            then = stream if as_of is None else stream.as_of(as_of, orders)
+            then = stream
+            if as_of is not None and stream.changed > as_of:
+                then = stream.as_of(as_of, orders)
             readable = sequence <= then.last and then.expiry(sequence) != EXPIRED
             address = readable and stream.address(variable, sequence)
             if address and not (then.hidings and then.is_hidden(variable, sequence)):

@@ -35,7 +35,7 @@ from cubelake.gateway.simulations.spreading import relay
 from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Buffer
 from cubelake.model.field import Variable, key_text
-from cubelake.model.moments import Moments
+from cubelake.model.moments import Moment, Moments
 from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.answer import End, SiteResult
 from cubelake.protocol.api import Cost, SiteCost, with_address
@@ -361,39 +361,47 @@ class Answer:
         variable = msgspec.structs.replace(series.variable, key=stored)
         marks = self._order.request.as_of or {}
 
-        async def digests(name: str) -> list[bytes | None]:
-            reread = self._streams[name].reread if name in self._streams else None
-            call = Digests(variable, moments.pack(), marks.get(name), reread)
-            try:
-                return await self._routes.ask(name, call, expected=1.0)
-            except Unavailable:
-                self._withdraw(name, may_be_higher=True)
-                return []
-
-        first, second = await all_of([digests(duplicate.site_a), digests(duplicate.site_b)])
-        told = self._runs_of(variable) if first != second and not marks else []
+        sites = duplicate.site_a, duplicate.site_b
+        if not self._streams.keys() >= set(sites):
+            return
+        now, streams = Digests(variable, moments.pack()), map(self._streams.__getitem__, sites)
+        as_read = [Digests(variable, now.moments, s.opened.history.mark, s.reread) for s in streams]
+        if not (differing := await self._differing(sites, as_read, moments)):
+            return
+        rivals = [moment for moment, are_live in differing.items() if are_live]
+        told = [] if marks else self._runs_of(variable)
         if told:
             await self._share_records(told, duplicate)
-            first, second = await all_of([digests(duplicate.site_a), digests(duplicate.site_b)])
-        pairs = zip(moments.pairs(), first, second, strict=False)
-        differing = {
-            moment: both for moment, *both in pairs if both[0] != both[1] and None not in both
-        }
-        rivals = [moment for moment, both in differing.items() if all(both)]
-        if not differing:
-            return
+        if not marks:
+            still = await self._differing(sites, [now, now], moments)
+            rivals = list(filter(still.get, rivals))
         key = key_text(series.variable.key_at(*next(iter(rivals or differing))))
         if not rivals:
             raise Unavailable(f"a copy of {key} expired or was replaced while it was being read")
         if any(one.heeded and doubt.is_stand_in(one.run.project) for one in told):
             raise Unavailable(f"two attempts may have saved {key}, and its project is in doubt")
         if not marks:
-            sites = duplicate.site_a, duplicate.site_b
             await note_rivals(self._routes, simulation_name(variable), sites, rivals)
         raise Conflict(
             f"{duplicate.site_a} and {duplicate.site_b} hold different bytes for {key}:"
             " add `site` to the request, or have a writer withdraw one of them"
         )
+
+    async def _differing(
+        self, sites: tuple[str, str], calls: list[Digests], moments: Moments
+    ) -> dict[Moment, bool]:
+        """Returns the moments at which two sites differ, and whether both have a field then."""
+
+        async def digests(name: str, call: Digests) -> list[bytes | None]:
+            try:
+                return await self._routes.ask(name, call, expected=1.0)
+            except Unavailable:
+                self._withdraw(name, may_be_higher=True)
+                return []
+
+        first, second = await all_of(list(map(digests, sites, calls)))
+        pairs = zip(moments.pairs(), first, second, strict=False)
+        return {at: all(both) for at, *both in pairs if both[0] != both[1] and None not in both}
 
     def _runs_of(self, variable: Variable) -> list[RunHistory]:
         """Returns what the sites told of its simulation, which is nothing for a plain open run."""

@@ -1,6 +1,6 @@
 """Finds results that were read before a step came to their site, though it has left another since.
 
-A move is a copy, and then a withdrawal or an expiry at the source. If the target is read before
+A move is a copy, and then a release or an expiry at the source. If the target is read before
 both and the source after both, neither delivers the step. So a result is in question unless it was
 asked for after this gateway knew of every entry that took fields from the other results.
 """

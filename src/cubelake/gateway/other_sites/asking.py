@@ -26,13 +26,6 @@ class Asker:
         """Whether the site answers, but runs a release that keeps no simulations' records."""
         return self._routes.reads_less_than(name, 3)
 
-    def lacks_format(self, name: str, version: int) -> bool:
-        return self._routes.reads_less_than(name, version)
-
-    def reads(self, name: str, format: int) -> bool:
-        """False only if the site answers, but runs a release that lacks that format."""
-        return not self._routes.reads_less_than(name, format)
-
     async def ask(self, name: str, call: Call[R], work: float = 0.0) -> R:
         """Calls a site. `work` is the seconds that it may take beyond those of any call.
 

@@ -21,13 +21,10 @@ class CompareLost(Call[list[tuple[Place, bool]]]):
 
     digests: list[tuple[Place, bytes]]
 
-    def needs_format(self) -> int:
-        return 4
-
 
 async def are_same(asker: Asker, site: str, digests: dict[Place, bytes]) -> dict[Place, bool]:
     """Returns whether each lost field at the site had its digest, where that is known."""
-    if not (digests and asker.reads(site, 4)):
+    if not digests:
         return {}
     return dict(await asker.ask(site, CompareLost([*digests.items()]), len(digests) / 1e4))
 

@@ -45,9 +45,6 @@ class MatchExpiries(Call[list[list[float]]]):
     keys: list[Keys]
     expires: float
 
-    def needs_format(self) -> int:
-        return 4
-
 
 class Outlaster:
     def __init__(self, catalog: Replica, asker: Asker) -> None:
@@ -59,7 +56,6 @@ class Outlaster:
 
         `expires` is what the writer asked for, or 0.
         """
-        others = [site for site in others if not self._asker.lacks_format(site, 4)]
         told, silent = await self._ask(MatchExpiries(keys, 0.0), others)
         view, records, corrected = self._catalog.view, [], []
         for place, own in enumerate(keys):

@@ -37,17 +37,11 @@ class TakeNews(Call[list[Versions]]):
 
     news: list[msgspec.Raw]  # as from `encode_record`
 
-    def needs_format(self) -> int:
-        return 3
-
 
 class FetchNews(Call[list[tuple[msgspec.Raw, bool]]]):
     """Asks for what copies that have seen so much lack, and whether still more is to come."""
 
     copies: list[tuple[RunName, Versions]]
-
-    def needs_format(self) -> int:
-        return 3
 
 
 def encode_record(record: RunRecord) -> msgspec.Raw:
@@ -110,7 +104,7 @@ class Spreader:
         await relay(self._asker.ask, runs, source, target)
 
     async def send_changes(self) -> None:
-        if self._catalog.ready and self._catalog.format >= 3 and self._gateways.leads():
+        if self._catalog.ready and self._gateways.leads():
             await asyncio.gather(*map(self._send_changes, self._asker.others))
 
     async def _send_changes(self, site: str) -> None:

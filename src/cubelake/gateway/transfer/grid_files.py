@@ -14,9 +14,6 @@ class DigestGridFile(Call[str | None]):
 
     grid: GridSpec
 
-    def needs_format(self) -> int:
-        return 4
-
 
 class GridFileComparer:
     def __init__(self, catalog: Replica, routes: Routes, files: GridFiles) -> None:

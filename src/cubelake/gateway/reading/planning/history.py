@@ -138,6 +138,11 @@ class Historian:
             self._past.gone = list(self._gone.values())
         return self._past
 
+    def _holds_everywhere(self, hiding: Hiding) -> bool:
+        """Whether all results get its order, and no other site can have the fields instead."""
+        is_added = self._as_of is not None and hiding.entry > self._as_of
+        return bool(hiding.order) and (hiding.kind == "withdrawn" or is_added)
+
     def _split(self, stream: Stream, packed: bytes) -> list[tuple[Gone, bytes]]:
         """Sorts the moments that a veiled stream lacks by their reasons."""
         gone = Moments.unpack(packed)
@@ -147,7 +152,8 @@ class Historian:
         for code in np.unique(codes).tolist():
             hiding = None if code % KINDS == SHOWN else stream.hidings[code // KINDS - 1]
             reasons[_cause(hiding)].append(code)
-            self.note_entry(hiding.entry if hiding else stream.expired_at)
+            if not (hiding and self._holds_everywhere(hiding)):
+                self.note_entry(hiding.entry if hiding else stream.expired_at)
         expired = steps[codes % KINDS == SHOWN]
         if self._as_of is not None and len(expired) and stream.has_lost_since(self._as_of, expired):
             self._lapsed.add((stream.name, packed))

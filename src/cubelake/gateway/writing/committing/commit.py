@@ -22,6 +22,7 @@ from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.gateway.writing.committing import correcting
 from cubelake.gateway.writing.committing.originals import (
     Original,
+    lack_hidings,
     note_copies,
     still_stand,
     versions_copied,
@@ -228,6 +229,7 @@ class Committer:
         behind = any(others.is_ahead(run, min(at for _, at in own)) for run, own in keys.items())
         alike = others.digests.keys() - rivals.keys() - replacement.keys
         mirrored = set() if order.originals else alike
+        confirmed = confirmed and not (mirrored and lack_hidings(view, others))
         await require_owner(self._spreader, replacement.amended, terms.writer)
         return Decision(
             seen,

@@ -62,6 +62,15 @@ def still_stand(
     return True
 
 
+def lack_hidings(view: View, others: Elsewhere) -> bool:
+    """Whether any site answered before it knew of a change that may have hidden its versions."""
+    records = ((view.record(run.of_record), seen) for (run, _), seen in others.seen.items())
+    return any(
+        is_behind(seen, record.urgent) or given_between(record.orders, seen, record.seen)
+        for record, seen in records
+    )
+
+
 def _refuse_other_bytes(
     view: View, one: UploadedField, original: Original, others: Elsewhere
 ) -> None:
