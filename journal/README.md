@@ -147,3 +147,4 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Doubtful input](doubtful-input.md) | What may lie between messages, and periods whose ends contradict their steps |
 | [Checksums in sealing](checksums-in-sealing.md) | Bytes from a disk or a network are checked before a new checksum is made of them |
 | [Format 5](format-5.md) | Old rules are frozen, and all sites move together |
+| [Version identity](version-identity.md) | Copies keep their version, orders name versions, and a release needs another site's promise |

@@ -41,6 +41,7 @@ from cubelake.query import parse_request
 from cubelake.simulations.attempts import member_of
 from tests.gateway.holders import Holder
 from tests.simulations.paper import NAME, RUN, VARIABLES, Site, date
+from tests.simulations.paper_lake import Lake
 
 
 class Catalog:
@@ -139,6 +140,24 @@ def test_a_part_that_is_sent_again_forms_no_step_alone_if_its_step_goes_meanwhil
     committer = Committer(catalog, nodes, reader, comparer, None, None, None)
     receipt = asyncio.run(Parts(catalog, nodes, reader, committer, None, None, order).commit())
     assert [step.status for step in receipt.steps] == ["pending"] and not orca.holds(1)
+
+
+def test_a_replay_promises_no_expiry_for_a_field_that_is_released_just_before_its_commit():
+    lake = Lake(orca := Site("orca"), lynx := Site("lynx"))
+    orca.save(1, 1, members=[0])
+    lake.copy(orca, lynx, 1)
+
+    async def propose(record):
+        await lake.release([1], "orca")
+        return orca.apply(record)
+
+    catalog, nodes = Catalog(orca), SimpleNamespace(site="orca", now=lambda: 3.0)
+    catalog.propose, reader = propose, SimpleNamespace()
+    reader.digests = lambda addresses, **_: asyncio.sleep(0, [b"same"] * len(addresses))
+    comparer = SimpleNamespace(look_elsewhere=lambda *_: asyncio.sleep(0, Elsewhere()), others=[])
+    order = Order([UploadedField(0, NAME, (DAY, 0), None, 1, b"same")], Terms(), Owners(), 2e9)
+    with pytest.raises(Unavailable, match="send it again"):
+        asyncio.run(Committer(catalog, nodes, reader, comparer, None, None, None).commit(order))
 
 
 def test_answers_wait_for_a_claim_only_if_its_attempt_is_new():

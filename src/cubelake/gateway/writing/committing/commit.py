@@ -343,6 +343,8 @@ class Committer:
         elif not (await self._catalog.sync()).has_records(decision.records_seen):
             return False
         untold = await self._spreader.spread(news) if news else []
+        if record.lengthen and _lacks_any(self._catalog.view, sorting):
+            return False  # It may have been released, to a site that keeps its old expiry.
         if order.terms.replace:
             await self._outlast(order, decision, untold)
         counts = replayed + Counter({step: len(members) for step, members in steps.items()})
