@@ -234,7 +234,10 @@ def test_two_attempts_are_rivals_only_once_their_sites_surely_share_one_record(
     order = SiteOrder(parse_request({"expver": NAME}), "messages", "ana", partial=True)
     asked = answer.Answer(routes, None, Judge(None, None), Admission(), order)
     history = ResultHistory(runs=[RunHistory(RUN._replace(project=project), {"orca": 1.0}, b"")])
-    asked._streams = {"orca": SimpleNamespace(opened=SimpleNamespace(history=history))}
+    asked._streams = {
+        site: SimpleNamespace(opened=SimpleNamespace(history=own), reread=None)
+        for site, own in (("orca", history), ("lynx", ResultHistory()))
+    }
     series = SeriesRows(VARIABLES[0], NAME, 0, 0, 0, 0)
     result = SiteResult("orca", [series], [Moments.of([(DAY, 0)]).pack()])
     both = SimpleNamespace(site_a="orca", site_b="lynx", series_a=0, rows_a=slice(None))

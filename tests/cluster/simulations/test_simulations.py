@@ -368,8 +368,10 @@ def test_subscribers_hear_a_step_again_once_its_rival_bytes_are_withdrawn(make_c
 
     eventually(is_known)
     heard = list(orca.subscribe(name, timeout=0))
-    assert len(heard) == 4
-    orca.withdraw(run.request([1, 2], site="orca"), reason="the wrong one")
+    assert sorted(one.kind for one in heard) == ["backfill"] + ["step"] * 4
+    with pytest.raises(cubelake.BadRequest, match="no other site has other bytes"):
+        orca.withdraw(run.request([1, 2], site="orca"), reason="the wrong one")
+    orca.withdraw(run.request([2], site="orca"), reason="the wrong one")
     gone, event = orca.subscribe(name, after=heard[-1].position, timeout=0)
     assert (gone.kind, gone.site, gone.key) == ("withdrawn", "orca", event.key)
     assert (event.kind, event.site, event.expired) == ("backfill", "lynx", False)
