@@ -109,10 +109,14 @@ async def reload(request: web.Request) -> web.Response:
 @routes.post(MOVE_PATH)
 async def move_catalog(request: web.Request) -> web.Response:
     gateway, shown = request.app[GATEWAY], bearer_token(request)
-    order = await read_body(request, MoveOrder)
+    refusal = Unauthorized("only `cubelake catalog move` moves a catalog, with the lake's secret")
+    try:
+        order = await read_body(request, MoveOrder)
+    except BadRequest:  # A key is good for one order, so without that it proves nothing.
+        raise refusal from None
     key = derive(gateway.credentials.secret, order.label(gateway.site_name)).hex()
     if not hmac.compare_digest(shown.encode(), key.encode()):
-        raise Unauthorized("only `cubelake catalog move` moves a catalog, with the lake's secret")
+        raise refusal
     note(stage=order.stage, store=order.store)
     await obey_move(gateway.catalog, order)
     return reply(order)
