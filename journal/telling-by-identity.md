@@ -34,8 +34,11 @@ With `only`, no change needs several events. They stay for changes to part of a 
 ## Checks
 
 - A model of three catalogs draws saves, copies, releases, orders, equal bytes and expiries. Live, lagging and late subscribers must hear the same of each field.
+  5 of 3,000 seeds disagree, all with clocks 14 s apart: a field's next version comes before the withdrawal of one that is gone.
+- Splitting a key by all the fields that a subscriber has made several events of a step that was saved again after its expiry. The simulator found that.
+- Letting every order wait for the copies of its version told a correction too early, if the copy had both. The reference model found that.
 - Logs of format 4 have copies with no original. A first guess, the last original that was saved before the copy, repeated a field in 6 of 150 histories
-  of the earlier model, because a site sends no times for changes that were heard. Going by how each version ended as well leaves 1 of 400, which has an expiry.
+  of the earlier model, because a site sends no times for changes that were heard. Going by how each version ended as well leaves none of 400.
 - Catching up on 6,000 steps at two sites took 0.56 to 0.65 s of CPU before, and 0.66 to 0.90 s after, in three runs on a busy machine.
 
 **The folder did not get smaller**, as had been expected. The merge itself lost a tenth. The refusals, `only`, the comparison, and cursors that outlive a site added more than that.
