@@ -67,3 +67,13 @@ def test_a_variable_leaves_all_once_a_restart_has_taken_all_its_steps(shared_clu
     lake.ingest(run.steps([0], ["2t"]), attempt=2)
     assert missing(lake, run) == []
     assert missing(lake, run, param="msl", date="off") == [("superseded", 1)]
+
+
+def test_a_withdrawn_variable_stays_due_though_an_earlier_copy_has_gone(shared_cluster):
+    lake, run = shared_cluster.connect(), Simulation("g006")
+    lake.ingest(run.steps([0, 1], ["msl"]), "orca")
+    lake.copy({"expver": "g006"}, "lynx")
+    lake.release({"expver": "g006"}, site="orca")
+    lake.ingest(run.steps([0, 1], ["2t"]), "orca")
+    lake.withdraw({"expver": "g006", "param": "msl"}, "wrong units")
+    assert missing(lake, run) == [("withdrawn", 2)]

@@ -2,16 +2,17 @@
 
 from collections import defaultdict
 from collections.abc import Callable, Mapping
+from functools import cache
 
 import msgspec
 from msgspec.structs import replace
 
 from cubelake.errors import Missing
-from cubelake.model.field import SOFT_KEYS
+from cubelake.model.field import SOFT_KEYS, Identity
 from cubelake.model.moments import Moments
 from cubelake.protocol.answer import SiteResult
 from cubelake.query.match.explain import GONE
-from cubelake.query.match.timelines import among, united
+from cubelake.query.match.timelines import Timelines, among, united
 
 MOST_NOTES = 8  # beyond which fields are grouped by their reason alone
 Cause = tuple[str, str]  # a reason and its note
@@ -56,13 +57,24 @@ def only_expired(
     """What has gone from each series though no writer hid it. None if none hid anything."""
     if not any(gone.values()):
         return None
-    parts = ((own.site, one) for own in results for one in gone.get(own.site) or _all_expired(own))
+    parts = [(own, one) for own in results for one in gone.get(own.site) or _all_expired(own)]
+    withdrawn: defaultdict[Identity, list[bytes]] = defaultdict(list)  # at any site
+    for own, one in parts:
+        for number, packed in one.series.items() if one.reason == "withdrawn" else ():
+            withdrawn[own.series[number].variable.identity].append(packed)
+
+    timelines = Timelines()
+
+    @cache
+    def joined(packed: bytes, earlier: bytes, *left_out: bytes) -> bytes:
+        moments = timelines.union((packed, earlier))
+        return moments[~among(moments, timelines.union(left_out))].pack()
+
     found: dict[Place, bytes] = {}
-    for site, one in parts:
+    for own, one in parts:
         for number, packed in one.series.items() if one.reason == "expired" else ():
-            if earlier := found.get((site, number)):
-                packed = united([Moments.unpack(earlier), Moments.unpack(packed)]).pack()
-            found[site, number] = packed
+            place, identity = (own.site, number), own.series[number].variable.identity
+            found[place] = joined(packed, found.get(place, b""), *withdrawn[identity])
     return found
 
 
