@@ -63,7 +63,7 @@ class Claim:
 
     key: Key
     rank: float
-    kind: str  # restart, unnumbered, or an attempt's new bytes or replay
+    kind: str  # a restart, or a numbered or unnumbered upload
     known_at: tuple[str, ...]
     version: int | None = None
 

@@ -39,9 +39,9 @@ def _obey(run: Run, claim: Claim, sites: tuple[str, ...]) -> None:
     for one in run.held:
         if one.key != claim.key or one.site not in sites or one.rank >= claim.rank:
             continue
-        if claim.kind == "restart" or (claim.kind == "new" and one.version != claim.version):
+        if claim.kind == "restart" or (claim.kind == "numbered" and one.version != claim.version):
             one.state = "superseded" if one.state in THERE else one.state
-        elif claim.kind != "unnumbered" and one.version == claim.version:
+        elif claim.kind == "numbered":
             one.rank, one.is_numbered = claim.rank, True
 
 
@@ -75,7 +75,7 @@ class _Step:
         if self.changed and not (self.is_taken or self.call.replace):
             raise Refused("Conflict")
         is_saved = any(self.call.attempt in (None, one.attempt) for one in self.here)
-        if self.call.kind == "step" and is_saved and self.sent.keys() - {o.key for o in self.here}:
+        if self.call.kind == "step" and is_saved and self.new - {one.key for one in self.here}:
             raise Refused("Conflict")
 
     def is_outranked(self) -> bool:
@@ -89,9 +89,14 @@ class _Step:
             return
         if number < self.highest and not all(one.is_numbered for one in self.changed):
             raise Refused("Conflict")
+        gone = [claim for claim in self.claims if claim.key in self.new and claim.rank > number]
+        if gone and self.run.reads("a key keeps the rank of a field that is gone"):
+            raise Refused("Conflict")
         is_whole = all(one.key in self.sent or one.attempt == number for one in self.live)
         is_whole &= any(one.key in self.sent for one in self.there)
         self.is_taken = is_whole and all(one.rank < number for one in self.changed)
+        if self.is_taken and number < self.highest and None in (one.attempt for one in self.live):
+            self.is_taken = self.run.either()  # Would that be to replace them?
         others = {one.attempt for one in self.there if one.key not in self.new}
         if not self.is_taken and (self.changed or (self.new and others - {number, None})):
             if not self.call.replace:
@@ -125,8 +130,7 @@ class _Step:
             for source in same:
                 mine.rank, mine.is_numbered = source.rank, source.is_numbered
         if self.number is not None and (self.is_taken or not same):
-            kind = "replay" if same else "new"
-            run.claims.append(Claim(key, self.number, kind, self.side, version))
+            run.claims.append(Claim(key, self.number, "numbered", self.side, version))
             for one in (mine, *same):
                 if one.rank <= self.number:
                     one.rank, one.is_numbered = self.number, True
