@@ -42,4 +42,4 @@ disagree on whether the run was restarted. The receipt gives the attempt and nam
 `test_a_restart_keeps_the_files_that_it_sent_before_it_changed_anything`,
 `test_a_constant_field_that_comes_again_moves_no_restart_back` and the test of a cut in
 `tests/cluster/simulations/test_jobs.py`, which also has restarts at two sites. The open cases are in
-`tests/cluster/simulations/test_changes_behind_a_cut.py` and `checks/histories/known.py`.
+`tests/cluster/simulations/test_changes_behind_a_cut.py` and `tests/simulations/test_open_histories.py`.

@@ -15,7 +15,7 @@ A key is judged against the fields that had been saved when it was told. Our fir
 
 The new client met [a step that is announced twice](676-copy-corrected-at-its-site-told-twice.md) in one of its first seeds. While that is open, it sends no correction to the copy's site.
 
-Forecasts, declared schedules, quotas, the lazy view and short clock steps still meet no faults, and deep stripes only with a setting.
+[Random histories](../reference-model.md) write at the silent site, and take forecasts and declared schedules through a cut, but through no other fault. Quotas, the lazy view and short clock steps still meet no faults, and deep stripes only with a setting.
 
 **Cost.** About two minutes of one worker for the upgrade, and 3% more calls in a run.
 

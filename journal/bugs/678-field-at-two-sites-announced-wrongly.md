@@ -10,7 +10,7 @@ it again. It also hears of such a field again when the first site's expires. The
 subscriber hears of a field once, and of its withdrawal when the last site has hidden it.
 
 ```sh
-python -m checks.histories --real --strict --calls 'ingest site=orca; ingest site=lynx again; withdraw days=3 site=orca'
+python -m checks.histories --real --calls 'ingest site=orca; ingest site=lynx again; withdraw days=3 site=orca'
 ```
 
 **Cause.** The second upload was logged as an original, which the merge takes for a new version. So

@@ -12,7 +12,7 @@ a job is in the attempt that was current when it first wrote that member, so a r
 `Conflict` even if it names none.
 
 ```sh
-python -m checks.histories --real --strict --calls 'ingest site=orca job=1; ingest site=orca attempt=2; ingest site=orca job=1 replace'
+python -m checks.histories --real --calls 'ingest site=orca job=1; ingest site=orca attempt=2; ingest site=orca job=1 replace'
 ```
 
 **Cause.** A correction was taken to be for whatever attempt is there. It was neither checked against

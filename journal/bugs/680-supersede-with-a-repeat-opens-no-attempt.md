@@ -11,7 +11,7 @@ step, it opens the next attempt. The promise: `supersede` opens the next attempt
 only repeats fields or adds variables to steps that are there.
 
 ```sh
-python -m checks.histories --real --strict --calls 'ingest days=1/2 site=orca; ingest days=2/3 site=orca supersede again'
+python -m checks.histories --real --calls 'ingest days=1/2 site=orca; ingest days=2/3 site=orca supersede again'
 ```
 
 **Cause.** The upload counted as an addition, since its first step was not past the run's last.

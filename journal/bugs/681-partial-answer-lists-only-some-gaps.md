@@ -12,7 +12,7 @@ the run's readable steps. The promise: whatever is asked for and not delivered i
 `all` the schedule counts from the run's first readable step to its last.
 
 ```sh
-python -m checks.histories --real --strict --calls 'ingest days=3/4 site=orca; ingest members=2 params=167 days=2 site=orca'
+python -m checks.histories --real --calls 'ingest days=3/4 site=orca; ingest members=2 params=167 days=2 site=orca'
 ```
 
 **Cause.** A variable was due as far as its own member's run reached, and as far as its siblings did, but not as far as its siblings' runs.

@@ -11,7 +11,7 @@ there. That opened an attempt, which hid the other variable for good. The promis
 no attempt if the upload only repeats fields or adds variables to steps that are there.
 
 ```sh
-python -m checks.histories --real --strict --calls 'ingest params=165 days=1/3 site=orca; ingest params=167 days=1/2 site=orca; ingest params=165 days=1/2/3 site=orca supersede again'
+python -m checks.histories --real --calls 'ingest params=165 days=1/3 site=orca; ingest params=167 days=1/2 site=orca; ingest params=165 days=1/2/3 site=orca supersede again'
 ```
 
 **Cause.** Any new field before its variable's last one counted as going back in time.

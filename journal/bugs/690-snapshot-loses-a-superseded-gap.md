@@ -10,7 +10,7 @@ With the first answer's snapshot, the same fields now came as a whole answer. Th
 gives the same answer as before, and none is silently incomplete.
 
 ```sh
-python -m checks.histories --real --strict --calls 'ingest members=2 params=167 days=2/3 site=lynx; step members=2 params=165 days=2 site=lynx attempt=4; ingest members=2 params=167 days=1/2/3 site=lynx replace'
+python -m checks.histories --real --calls 'ingest members=2 params=167 days=2/3 site=lynx; step members=2 params=165 days=2 site=lynx attempt=4; ingest members=2 params=167 days=1/2/3 site=lynx replace'
 ```
 
 **Cause.** That of [684](684-snapshot-forgets-a-superseded-gap.md): the variable's schedule was

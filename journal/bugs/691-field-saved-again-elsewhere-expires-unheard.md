@@ -10,14 +10,14 @@ It gets one if the second upload goes to the first site. The promise: a subscrib
 field that became readable, with `expired` if it missed it.
 
 ```sh
-python -m checks.histories --real --strict --calls 'ingest days=1 site=lynx attempt=1 expires=1; wait; ingest days=1 site=kestrel attempt=4 expires=2; wait'
+python -m checks.histories --real --calls 'ingest days=1 site=lynx attempt=1 expires=1; wait; ingest days=1 site=kestrel attempt=4 expires=2; wait'
 ```
 
 In the simulator, a late subscriber has also got the expired version's event after the withdrawal of
 the newer one, and so two steps in a row for one field:
 
 ```sh
-python -m checks.histories --strict --seeds 1174:1175
+python -m checks.histories --seeds 1174:1175
 ```
 
 **Cause.** An expired original was passed over if any other log had told its field, even if that had

@@ -10,7 +10,7 @@ replacement, and only then day 1, as a backfill. A `reinstate` of days that lie 
 also bring the later day first. The promise: a subscriber gets each step in order.
 
 ```sh
-python -m checks.histories --real --strict --calls 'ingest params=167 days=2 site=lynx expires=1; wait; ingest params=165 days=1/2 site=kestrel; ingest days=2 site=kestrel attempt=2'
+python -m checks.histories --real --calls 'ingest params=167 days=2 site=lynx expires=1; wait; ingest params=165 days=1/2 site=kestrel; ingest days=2 site=kestrel attempt=2'
 ```
 
 **Cause.** One log's change waited for another's of the same step, which was then brought forward

@@ -12,7 +12,7 @@ promise: if only a silent site of the run could tell whether an upload repeats f
 `Unavailable`.
 
 ```sh
-python -m checks.histories --real --strict --calls 'ingest site=orca; ingest days=4 site=lynx attempt=1; cut site=orca; ingest params=167 days=3/4 site=lynx supersede again'
+python -m checks.histories --real --calls 'ingest site=orca; ingest days=4 site=lynx attempt=1; cut site=orca; ingest params=167 days=3/4 site=lynx supersede again'
 ```
 
 **Cause.** `supersede` with no number weighed several signs, each added for one bug. A new field

@@ -12,7 +12,7 @@ attempt unless they change one of its own fields, so a replaced job gets `Confli
 none.
 
 ```sh
-python -m checks.histories --real --strict --calls 'ingest site=orca; ingest days=3 site=orca job=1 supersede; ingest days=2/3 site=orca job=2 supersede; ingest days=2 site=orca job=1 supersede'
+python -m checks.histories --real --calls 'ingest site=orca; ingest days=3 site=orca job=1 supersede; ingest days=2/3 site=orca job=2 supersede; ingest days=2 site=orca job=1 supersede'
 ```
 
 **Cause.** A job whose steps had passed to a higher attempt was judged as if it had none, and so

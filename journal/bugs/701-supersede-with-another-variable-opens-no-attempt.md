@@ -11,7 +11,7 @@ promise: `supersede` opens the next attempt unless the upload only repeats field
 to steps that are there.
 
 ```sh
-python -m checks.histories --real --strict --calls 'ingest params=165 days=3 site=orca; ingest params=167 days=2 site=orca supersede'
+python -m checks.histories --real --calls 'ingest params=165 days=3 site=orca; ingest params=167 days=2 site=orca supersede'
 ```
 
 **Cause.** A field that followed its own variable's last counted as an addition, whether or not its

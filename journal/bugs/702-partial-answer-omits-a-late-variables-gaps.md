@@ -10,7 +10,7 @@ but none of the second's. With those days at one site, it lists them. The promis
 for and not delivered is listed, and a parameter is due as early as the run's others.
 
 ```sh
-python -m checks.histories --real --strict --calls 'ingest members=1 days=1 site=lynx; withdraw members=1 params=167 days=1; ingest days=3/4 site=orca; ingest params=167 days=3/4 site=lynx again'
+python -m checks.histories --real --calls 'ingest members=1 days=1 site=lynx; withdraw members=1 params=167 days=1; ingest days=3/4 site=orca; ingest params=167 days=3/4 site=lynx again'
 ```
 
 **Cause.** A site leaves a variable with one live step out of its run's span, since it may be orography. It cannot see that the variable goes on at another site.

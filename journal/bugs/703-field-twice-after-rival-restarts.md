@@ -8,8 +8,8 @@
 withdrawal between them. It was 1 of 419 histories.
 
 ```sh
-python -m checks.histories --strict --seeds 56:57
-python -m checks.histories --strict --seeds 1174:1175
+python -m checks.histories --seeds 56:57
+python -m checks.histories --seeds 1174:1175
 ```
 
 **Cause.** That of [718](718-new-version-overtakes-a-withdrawal.md): a live version was told before an older one that

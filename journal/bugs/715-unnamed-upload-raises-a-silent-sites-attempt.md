@@ -14,7 +14,7 @@ only a silent site has from one that nobody has, and gave both to the job's atte
 A later step still joins that attempt, with any fields that the silent site has, and hides none.
 Refusing those too would stop every restarted job while another site of its run is down. Leaving
 them in attempt 0 would let the job's next named upload hide them. The manual now states this. The
-reference model does not allow it, so it is a case in `checks/histories/known.py`.
+reference model does not allow it, so it is a history in `tests/simulations/test_open_histories.py`.
 
 **Cost.** Such an earlier step waits for the site, or names its attempt.
 

@@ -12,7 +12,7 @@ after day 3. It ended with the right fields. The promise: a withdrawal comes bef
 replaces it. It was 1 of 150 histories.
 
 ```sh
-python -m checks.histories --real --strict --calls 'ingest members=1 params=167 days=1/3 site=orca expires=1; wait; step params=165 days=1 site=orca; withdraw params=165 days=1; ingest members=2 days=1 site=lynx; ingest members=1 days=3/4 site=lynx expires=2'
+python -m checks.histories --real --calls 'ingest members=1 params=167 days=1/3 site=orca expires=1; wait; step params=165 days=1 site=orca; withdraw params=165 days=1; ingest members=2 days=1 site=lynx; ingest members=1 days=3/4 site=lynx expires=2'
 ```
 
 **Cause.** The merge chose between two logs by a dozen rules, each for one pair of changes, and none
