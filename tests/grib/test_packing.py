@@ -12,6 +12,7 @@ from cubelake.errors import BadGrib, Unavailable
 from cubelake.grib import decode, describe, validate
 from cubelake.grib.isolation import Children
 from cubelake.grib.messages.sections import only_field
+from cubelake.grib.values.packing import check_reference
 from tests import gribs
 
 KINDS = [(edition, packing) for edition, all_of in gribs.PACKINGS.items() for packing in all_of]
@@ -54,6 +55,11 @@ def test_reference_values_are_read_as_eccodes_reads_them(edition):
         *(draw.getrandbits(32) for _ in range(99)),
     ]:
         message[at : at + 4] = word.to_bytes(4, "big")
+        if edition == 2 and not np.isfinite(np.uint32(word).view(np.float32)):
+            with pytest.raises(BadGrib, match="NaN or infinite"):
+                check_reference(only_field(message))
+            continue
+        check_reference(only_field(message))
         assert (
             describe(message).packing.reference.hex() == gribs.get(message, "referenceValue").hex()
         )
