@@ -60,7 +60,11 @@ class _Step:
         self.here = [one for one in self.live if one.site == call.site]
         self.claims = [claim for claim in run.claims_at(call.site) if claim.key.step == step]
         self.changed = [o for o in self.live if self.sent.get(o.key, o.version) != o.version]
-        self.new = self.sent.keys() - {one.key for one in self.live if one not in self.changed}
+        repeated = {one.key for one in self.live if one not in self.changed}
+        rivals = [o for o in self.changed if o.key in repeated and o.rank >= (call.attempt or 0)]
+        if rivals and not call.replace and run.either():  # It has the same bytes, and other ones.
+            self.changed = [one for one in self.changed if one not in rivals]
+        self.new = self.sent.keys() - repeated
         self.highest = max((claim.rank for claim in run.claims_at(call.site)), default=0)
         self.number = call.attempt
         self.is_taken = False
@@ -210,8 +214,8 @@ def _add_part(run: Run, call: Call, versions: Versions) -> None:
         return run.parts.remove(mate)
     for step in steps:
         is_lost = any(one.rank >= call.attempt for one in step.changed)
-        if (step.new and step.is_outranked()) or (is_lost and run.either()):
-            raise Refused("Conflict")  # No other part could make the upload a sound one.
+        if (is_lost or (step.new and step.is_outranked())) and run.either():
+            raise Refused("Conflict")  # Otherwise the last part gets it.
     run.parts = [*(part for part in run.parts if part not in alike), Part(call, versions)]
     run.pending = True
 
