@@ -2,14 +2,14 @@
 
     python -m checks.upgrade [--format 4] [--catalog etcd] [--order nodes-first] [--seed 1]
 
-The release of that format writes the lake. If it is the last release, it also seals the lake, and
+The release of that format writes the lake, and from format 2 on seals it. If it is the last one,
 its processes are restarted as this checkout one at a time. An older release is stopped first.
 
 Meanwhile a writer saves one run's steps at both sites, short streams expire, a reader compares what
 it gets and a subscriber counts. Another run is run again, corrected, withdrawn and reinstated, and
-only those calls may have to wait for the upgrade. Nodes are killed in turn until every stripe is
-rewritten as cubes. It exits with 1 if any call failed, any answer was wrong, or an upgraded site
-lacks anything.
+only those calls may have to wait for the upgrade. After format 2, nodes are killed in turn until
+every stripe is rewritten as cubes. It exits with 1 if any call failed, any answer was wrong, or an
+upgraded site lacks anything.
 """
 
 import contextlib
@@ -81,9 +81,11 @@ class Load:
         self.failures: list[str] = []
         self.longest_wait = 0.0
         self._cluster = cluster
+        self._amended = b""  # what can be read of the run that is changed
         self._dice = random.Random(seed)
         self._stopped = threading.Event()
         jobs = [self._write, self._write_short_lived, self._read, self._listen, self._amend]
+        jobs += [self._write_numbered]
         self.upgraded = threading.Event()
         self._threads = [threading.Thread(target=self._repeat, args=[job]) for job in jobs]
 
@@ -123,30 +125,39 @@ class Load:
     def _write_short_lived(self, lake: cubelake.Lake) -> None:
         lake.ingest(field("9999", self.done["write_short_lived"]), expires="3s")
 
+    def _write_numbered(self, lake: cubelake.Lake) -> None:
+        day = self.saved.get("9997", 0)
+        lake.ingest(field("9997", day), SITES[0], attempt=1)
+        self.saved["9997"] = day + 1
+
     def _amend(self, lake: cubelake.Lake) -> None:
         run, attempt = "9998", self.done["amend"] + 1
         sent = [field(run, day, 2 * attempt) for day in range(3)]
 
-        def check(days: int) -> None:
+        def check(*allowed: bytes) -> None:
             got = lake.download(request(run, 3), partial=True)
-            assert isinstance(got, bytes) and got == b"".join(sent[:days]), f"attempt {attempt}"
+            assert isinstance(got, bytes) and got in allowed, f"attempt {attempt}"
 
-        def change(call: Callable[[], object]) -> None:
+        def change(call: Callable[[], object], days: int) -> None:
+            before, self._amended = self._amended, b"".join(sent[:days])
             while not self.upgraded.is_set():
-                with contextlib.suppress(cubelake.Unavailable):
+                try:
                     call()
-                    return
-            call()
+                    break
+                except cubelake.Unavailable:
+                    check(before, self._amended)
+            else:
+                call()
+            check(self._amended)
 
-        change(lambda: lake.ingest(sent, SITES[attempt % 2], attempt=attempt))
-        check(3)
+        change(lambda: lake.ingest(sent, SITES[attempt % 2], attempt=2 * attempt), days=3)
         sent[1] = field(run, 1, 2 * attempt + 1)
-        change(lambda: lake.ingest(sent[1], replace=True))
+        change(lambda: lake.ingest(sent[1], replace=True), days=3)
         last = {"expver": run, "date": f"{when(2):%Y%m%d}"}
-        change(lambda: lake.withdraw(last, "a trial"))
-        check(2)
-        change(lambda: lake.reinstate(last))
-        check(3)
+        change(lambda: lake.withdraw(last, "a trial"), days=2)
+        change(lambda: lake.reinstate(last), days=3)
+        if self.upgraded.is_set():  # The last release's gateways lack this call.
+            change(lambda: lake.restart(last, attempt=2 * attempt + 1), days=2)
 
     def _read(self, lake: cubelake.Lake) -> None:
         check_run(lake, *self._dice.choice(list(self.saved.items())))
@@ -224,6 +235,7 @@ def seal(cluster: LocalCluster, stored_format: int) -> None:
         assert formats_of(lake) == {stored_format}, "the site is not at the last release's format"
         lake.seal()
     assert list(cluster.folder.glob("data/*/v1/volumes/*.shard")), "the last release sealed nothing"
+    assert stored_format > 2 or stripes_of_records(cluster), "format 2 has no cubes"
 
 
 def stripes_of_records(cluster: LocalCluster) -> set[str]:
@@ -291,6 +303,8 @@ def main(
         load = Load(cluster, seed, streams, steps)
         load.write_old_streams()
         if not rolling:
+            if stored > 1:
+                seal(cluster, stored)
             cluster.down()
             cluster.up()
         with load:

@@ -135,7 +135,11 @@ class Reader:
         held = [run.held[at] for at in places if at < len(run.held)]
         detail = f"{request}: {answer}, not {old}"
         if (answer.fields, answer.missing.keys()) == (old.fields, old.missing.keys()):
-            return  # An expiry is a least lifetime.
+            # An expiry is a least lifetime, so a field may last as long as any of its day.
+            kept = {one.key.day for one in run.held if one.most > run.now}
+            if any(key.day not in kept for key in old.fields):
+                raise Disagreement("a snapshot gives a field that has expired", detail)
+            return
         if all(one.least > run.now for one in held):
             what = "other fields" if answer.fields != old.fields else "other gaps"
             raise Disagreement(f"a snapshot gives {what}", detail)

@@ -9,7 +9,6 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Sequence
-from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -18,13 +17,14 @@ import xxhash
 
 from checks.promises import record
 from checks.promises.faults import Schedule, disks
-from checks.promises.health import RECOVERY, await_no_complaint
+from checks.promises.health import RECOVERY
 from checks.promises.judge import History, Verdict, judge
 from checks.promises.local import ANOTHER_LAKE_SECONDS, HEAD_START, inspect_disks
 from checks.promises.setups import Setup
 from checks.promises.workload import run_workload
 from checks.promises.workload.clients import Target
 from checks.promises.workload.sweep import sweep
+from checks.simulation import outages
 from checks.simulation.copies import Watch
 from checks.simulation.faults import draw_kinds
 from checks.simulation.forks import Outcome, listed, show_life
@@ -33,7 +33,6 @@ from checks.simulation.rig import SimulatedRig
 from checks.simulation.sealing import vary_sealing
 from checks.simulation.servers import Logs
 from cubelake.catalog.stores.sqlite import SqliteStore
-from cubelake.errors import Unavailable
 from cubelake.local import LocalCluster
 from cubelake.protocol import deposits
 from cubelake.transport import server
@@ -64,9 +63,9 @@ def simulate(
     rig = SimulatedRig(folder / "lake", logs, machines=setup.machines)
     disks.leave_room = rig.leave_room
     collect_garbage()
-    watches: list[Watch] = []
+    seen: list[tuple[Watch, dict[str, float]]] = []
     operator = Thread(
-        Process("operator"), lambda: watches.append(_operate(rig, seed, seconds, kinds, setup))
+        Process("operator"), lambda: seen.append(_operate(rig, seed, seconds, kinds, setup))
     )
     world.run(operator, until=began + seconds + OVERTIME)
     logs.save(folder / "logs")
@@ -75,13 +74,15 @@ def simulate(
     if not operator.finished:
         return Outcome(seed, f"The operator waits at:\n{operator.stack()}", ["the run never ends"])
     verdict = judge(History(record.load(folder / "record")))
-    verdict.findings += watches[0].judge(verdict.history)
+    watch, delays = seen[0]
+    verdict.findings += watch.judge(verdict.history)
+    verdict.findings += outages.judge_delays(verdict.history, rig.servers.blackouts, delays)
     return _conclude(seed, verdict, stripes, folder, world.now - began)
 
 
 def _operate(
     rig: SimulatedRig, seed: int, seconds: float, kinds: Sequence[str], setup: Setup
-) -> Watch:
+) -> tuple[Watch, dict[str, float]]:
     dice = random.Random(f"{seed}/plan")
     kinds = kinds or draw_kinds(dice)
     # A slow repair is still under way when the next fault comes.
@@ -106,26 +107,12 @@ def _operate(
     schedule = Schedule(rig, record.Recorder(records, "faults"), seed, kinds)
     schedule.run(seconds - 2 * HEAD_START)
     workload.join()
-    _accept_clocks(rig)
+    delays = outages.accept_clocks(rig)
     sweep(target, records)
     inspect_disks(rig, records, setup, RECOVERY)
     watch.stop()
     schedule.run_last()
-    return watch
-
-
-def _accept_clocks(rig: SimulatedRig) -> None:
-    """As the manual has an operator do after a whole site's power cut, which nothing can time."""
-
-    def accept(site: str) -> str | None:
-        try:
-            rig.lakes[site].accept_clocks()
-        except Unavailable as error:
-            return str(error)
-        return None
-
-    for site in sorted(rig.servers.blacked_out):
-        await_no_complaint(partial(accept, site))  # The sweep reports a site that stays down.
+    return watch, delays
 
 
 def collect_garbage(count: int = 0) -> None:

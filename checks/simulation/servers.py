@@ -28,7 +28,8 @@ class Servers:
         self._logs = logs
         self._machines: dict[str, str] = {}  # by the name of a process
         self._power_cuts: Counter[str] = Counter()  # by machine
-        self.blacked_out: set[str] = set()  # sites that were wholly down, with a gateway rebooted
+        # By site, the times at which it started after being wholly down, with a gateway rebooted.
+        self.blackouts: dict[str, list[float]] = {}
 
     def disk(self, folder: Path) -> disks.Disk:
         return self._disks.setdefault(folder, disks.Disk(folder))
@@ -41,7 +42,7 @@ class Servers:
         if not any(one.alive for one in self._running.values() if one.site == site):
             gateways = (self._machines.get(one.name, "") for one in config.sites[site].gateways)
             if any(self._power_cuts[one] for one in gateways):
-                self.blacked_out.add(site)
+                self.blackouts.setdefault(site, []).append(world.now)
         earlier, process = self._running.get(name), Process(name, site)
         process.clock_error = earlier.clock_error if earlier else 0.0
         self._running[name], disks.mounted[process] = process, self.disk(Path(section.data))

@@ -28,8 +28,8 @@ HISTORIES = (
     "restart members=2 site=orca attempt=3; ingest members=2 days=1/2/4 site=orca attempt=3;"
     "restart members=1 site=lynx attempt=4; ingest members=1 params=165 days=1 site=lynx attempt=4",
     # The same bytes go to a second site: beside new fields, and while the first is silent.
-    "ingest params=165 site=orca; ingest site=lynx again; withdraw days=3 site=orca",
-    "ingest site=orca; cut site=orca; ingest site=lynx again; heal; withdraw days=3 site=orca",
+    "ingest params=165 site=orca; ingest site=lynx again; release days=3 site=orca",
+    "ingest site=orca; cut site=orca; ingest site=lynx again; heal; release days=3 site=orca",
     # They come again after a restart had hidden them, and so are a new version.
     "ingest days=2/3 site=kestrel; restart days=2 site=orca attempt=1 onwards;"
     "ingest days=2 site=orca attempt=1;"

@@ -45,7 +45,11 @@ class Gateway:
         if getattr(record, "appends", None):
             self.has_decided.set()
             await self.may_commit.wait()
-        return self._site.apply(record)
+        outcome = self._site.apply(record)
+        one, other = (gateway._site for gateway in self._gateways.values())
+        if one.holds(STEP) and other.holds(STEP):  # Answers and subscribers must wait meanwhile.
+            assert one.record.urgent != other.record.urgent
+        return outcome
 
     async def save(self, attempt):
         address = self._site.apply(Open(["n"], "g", 0)), 0, 0

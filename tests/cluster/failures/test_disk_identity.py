@@ -26,15 +26,6 @@ def refusal_of(lake):
     return str(refusal.value)
 
 
-def refusal_with(lake, node, words):
-    """Why the node is not used, whether or not the site serves without it."""
-    try:
-        why = nodes_of(lake)[node]["refused"] or ""
-    except cubelake.Unavailable as error:
-        why = str(error)
-    return words in why and why
-
-
 def rotate(cluster, by):
     folders = [cluster.data(name) for name in cluster.names(role="node")]
     moved = [folder.rename(folder.with_suffix(".moved")) for folder in folders]
@@ -165,8 +156,9 @@ def test_a_disk_without_a_label_is_held_to_what_was_sealed_meanwhile(
     run.check_readable(lake, range(3))
 
 
+@pytest.mark.parametrize("is_own", [False, True])
 def test_with_one_copy_only_the_operator_can_vouch_for_a_disk_without_a_label(
-    make_cluster, unsealed_lake, tmp_path
+    make_cluster, unsealed_lake, tmp_path, is_own
 ):
     cluster, run = make_cluster(nodes=2, copies=1, settings=COPIES), RUNS[0]
     lake = cluster.connect()
@@ -176,16 +168,18 @@ def test_with_one_copy_only_the_operator_can_vouch_for_a_disk_without_a_label(
     node = next(name for name in (ONE, TWO) if (cluster.data(name) / "v1/volumes/1.data").exists())
     cluster.stop(node)
     own = shutil.copytree(cluster.data(node), tmp_path / "own")
-    impatient = cluster.connect(timeouts=cubelake.Timeouts(retry=0))
-    for folder in unsealed_lake.data(ONE), own:  # Nothing tells the second from one fed alike.
+
+    def put_in_bare(folder):
         cluster.stop(node)
         put_in(cluster, node, folder)
         strip_label(cluster.data(node))
         strip_journal(cluster.data(node))
-        cluster.stop("kestrel-gateway-1")  # so that no earlier refusal is shown
-        cluster.start(node, "kestrel-gateway-1", wait=False)
-        why = eventually(lambda: refusal_with(impatient, node, "v1/vouched"))
-    cluster.stop(node)
+
+    # Nothing tells its own from one of a lake that was fed alike.
+    put_in_bare(own if is_own else unsealed_lake.data(ONE))
+    cluster.start(node, wait=False)
+    why = eventually(lambda: nodes_of(lake)[node]["refused"], timeout=20)
+    put_in_bare(own)
     label = re.search(r"create the empty file (\S+)", why)[1]
     (cluster.data(node) / label).touch()
     cluster.start(node, wait=False)

@@ -117,6 +117,7 @@ def test_a_sequence_from_before_a_run_was_lost_skips_no_step(make_cluster, rescu
     with pytest.raises(cubelake.Conflict, match="resume with the `position`"):
         list(lake.subscribe("run", after=heard, timeout=0))
     first, second = lake.subscribe("run", timeout=0)
+    assert [first.key["date"], second.key["date"]] == ["19900102", "19900103"]
     assert list(lake.subscribe("run", after=first.position, timeout=0)) == [second]
 
 

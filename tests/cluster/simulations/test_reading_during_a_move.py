@@ -21,7 +21,9 @@ def test_steps_that_move_between_two_sites_reads_are_delivered(make_cluster):
         time.sleep(1)  # Lynx has answered that it has nothing, and Orca has yet to be asked.
         lynx.copy(oldest | {"site": "orca"}, to="lynx")
         # Through Lynx, which need not wait to hear from Kestrel.
-        pool.submit(lynx.call, "POST", "/v1/releases?site=orca", {"selector": oldest}, "lynx")
+        order = "POST", "/v1/releases?site=orca", {"selector": oldest}, "lynx"
+        release = pool.submit(lynx.call, *order)
         eventually(lambda: not list(orca.keys(oldest | {"site": "orca"})))
         cluster.links.heal("kestrel", "orca")
         assert sorted(answer.result().messages()) == sorted(before)
+        assert [one["steps"] for one in release.result()["released"]] == [2]
