@@ -23,3 +23,5 @@ The promise check allows expiry 4 s. We kept that limit, and the simulator now r
 
 We first did so only after a power cut of the whole site. Seed 1 then failed with a lag of 50 s: the simulator had cut the power of nodes on the gateways' machine, and later killed the site.
 That also showed that the last note could be from an earlier boot, so a gateway now writes one as soon as it has rebooted.
+
+That act makes the check [weaker](checks-under-the-explicit-rules.md). So the simulator first measures the delay, and fails if the outages do not explain it.
