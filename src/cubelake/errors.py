@@ -13,7 +13,7 @@ class Missing(msgspec.Struct, frozen=True):
     """
 
     key: dict[str, str]
-    reason: str  # absent, expired, withdrawn, superseded, lost, unreachable; incomplete (a period)
+    reason: str  # absent, expired, withdrawn, superseded, lost, unreachable, mixed, incomplete
     count: int | None = None
     site: str | None = None
     note: str | None = None  # why, in a person's words

@@ -176,6 +176,7 @@ class Gateway:
             *answering,
             self._cursors,
             self._reconciler,
+            learner,
             registry,
             self.restarter,
             HoldingsServer(catalog, reader, site),

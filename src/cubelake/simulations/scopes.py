@@ -34,11 +34,12 @@ class Scope(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=
     # If their bytes were there already: the rank of the attempt that had saved those bytes.
     repeats: tuple[float, float] | None = None
     replaces_step: bool = False  # whether they are all of a saved step, and some are new bytes
-    restart: RestartRange | None = None  # in place of all the above
+    restart: RestartRange | None = None  # in place of all the others
+    counted: tuple[str, ...] = ()  # with `replaces_step`: the other sites that told of their fields
 
     @property
     def code(self) -> int:
-        parts = sorted(self.variables), self.repeats, self.replaces_step, self.restart
+        parts = sorted(self.variables), self.repeats, self.replaces_step, self.restart, self.counted
         return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(parts, order="sorted"))
 
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from cubelake.catalog.frozen import older_attempts, site_orders
 from cubelake.catalog.records import AddFacts
 from cubelake.catalog.rules import scheduling
-from cubelake.catalog.simulations import obeying, overtaking, projects
+from cubelake.catalog.simulations import half_steps, obeying, overtaking, projects
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Tables
 from cubelake.simulations import attempts, doubt
@@ -24,7 +24,7 @@ from cubelake.simulations.record import (
     merge,
     stamped,
 )
-from cubelake.simulations.scopes import Scopes, scopes_of
+from cubelake.simulations.scopes import scopes_of
 
 
 def record_of(tables: Tables, run: RunName) -> RunRecord:
@@ -77,13 +77,18 @@ def hidden_by(
 
 
 def replaced_by(state: State, news: RunRecord, site: str) -> list[FieldSelection]:
-    """Returns the fields that the news of one site's uploads would hide. Restarts are left out."""
+    """Returns the fields that the news of one site's uploads would hide, and no restart does."""
     before = record_of(state.tables, news.run)
     if state.tables.format < 5 or news.run.name not in state.by_default_name:
         return []
     new = _unheard(claims_in(before.claims), news, site, before.seen.get(site, 0.0))
-    uploads = attempts.chosen(new, ~attempts.is_open_ended(new))
-    return overtaking.overtaken(state, before, uploads, news.scopes)
+    codes = [code for code, scope in news.scopes.items() if scope.variables]
+    uploads = attempts.chosen(new, attempts.has_scope(new, codes))
+    if not (replaced := overtaking.overtaken(state, before, uploads, news.scopes)):
+        return []
+    restarts = attempts.chosen(told := claims_in(news.claims), attempts.is_open_ended(told))
+    restarted = overtaking.overtaken(state, before, restarts, news.scopes)
+    return overtaking.apart_from(replaced, restarted)
 
 
 def add_facts(state: State, added: AddFacts) -> None:
@@ -103,10 +108,8 @@ def learn(state: State, news: RunRecord, spared: Sequence[FieldSelection] = ()) 
         scheduling.learn(state, run, after.schedule, before.schedule)
     known = claims_in(before.claims)
     for site in sorted(news.seen, key=news.seen.__getitem__):
-        seen = before.seen.get(site, 0.0)
-        _hide_overtaken(
-            state, before, _unheard(known, news, site, seen), after.scopes, site, spared
-        )
+        new = _unheard(known, news, site, seen := before.seen.get(site, 0.0))
+        _hide_overtaken(state, before, new, after, site, spared)
         for order in news.withdrawals.get(site, ()):
             if order.site == tables.site and order.stamp > seen:
                 site_orders.obey(state, order, epoch_of(tables, [run]))
@@ -122,14 +125,17 @@ def _hide_overtaken(
     state: State,
     before: RunRecord,
     new: Claims,
-    scopes: Scopes,
+    after: RunRecord,
     site: str,
     spared: Sequence[FieldSelection],
 ) -> None:
     if state.tables.format < 5:
         older_attempts.hide_overtaken(state, before, new, site, spared)
-    else:
-        overtaking.hide_overtaken(state, before, new, scopes, site, spared)
+        return
+    if site != state.tables.site:
+        half_steps.note_leftovers(state, before, after, new, spared)
+    overtaking.hide_overtaken(state, before, new, after.scopes, site, spared)
+    half_steps.end_leftovers(state, after, new)
 
 
 def _store(state: State, record: RunRecord) -> None:
@@ -188,10 +194,10 @@ def settle_doubts(state: State, name: str, *, after_commit: bool = False) -> Non
 
 def _hide_what_lost(state: State, doubtful: RunRecord, record: RunRecord) -> None:
     """Hides the steps in doubt that higher attempts had claimed under the run's real owner."""
-    theirs = claims_in(record.claims)
+    theirs, both = claims_in(record.claims), merge(doubtful, record, state.tables.format)
     for site in sorted(record.seen):
         news = attempts.chosen(theirs, theirs["site"] == attempts.code_of(site))
-        _hide_overtaken(state, doubtful, news, record.scopes, site, ())
+        _hide_overtaken(state, doubtful, news, both, site, ())
 
 
 def _join(state: State, doubtful: RunRecord, record: RunRecord) -> None:

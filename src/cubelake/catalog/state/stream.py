@@ -25,6 +25,7 @@ from cubelake.catalog.state.extents import (
     sequences_of,
     without_volume,
 )
+from cubelake.catalog.state.leftovers import Leftover
 from cubelake.catalog.state.lifetimes import Lifetimes
 from cubelake.catalog.state.schema import NO_TRACK, TRACK, Schema
 from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding, Ranges, Variables, Veils
@@ -106,6 +107,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     versions: StreamVersions = NO_VERSIONS
     kept_at: int = 0  # the last entry at which another site came to rely on any of its fields
     lifetimes: Lifetimes | None = None  # of the steps that have expired
+    leftovers: tuple[Leftover, ...] = ()
 
     @property
     def source(self) -> str:
@@ -228,6 +230,12 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         """The steps in which the variable is live and not hidden. With None, any may be."""
         own = sequences if variable is None else self.steps_of(variable, sequences)
         return self.unhidden(variable, own[self.are_live(own)])
+
+    def left_over(self, variable: int, as_of: int | None) -> Iterator[tuple[Leftover, Ints]]:
+        """Yields each note on the variable that holds, with those of its steps that can be read."""
+        for one in self.leftovers:
+            if one.holds_at(as_of) and variable in one.variables:
+                yield one, self.readable(variable, veils.sequences_in(one.steps))
 
     def alike(self, variables: Iterable[int]) -> list[list[int]]:
         """Groups those of the variables that it has, by their tracks, hidings and versions."""

@@ -71,6 +71,8 @@ def rule(
 
     missing = with_reasons(verdict.missing, results, gone, again)
     missing = missing + doubts(list(histories.values()), evidence.silent)
+    if evidence.whole or not evidence.listing:
+        missing += [entry for history in histories.values() for entry in history.mixed]
     for site in evidence.silent:
         if not any(entry.site == site for entry in missing):
             missing = missing + seams(results, list(histories.values()), site, heard[site])
@@ -110,9 +112,9 @@ class Judge:
         return whole.said if whole else None
 
     async def rule(self, evidence: Evidence) -> Ruling:
-        lapsed = any(history.lapsed for history in evidence.histories.values())
+        flawed = any(one.lapsed or one.mixed for one in evidence.histories.values())
         key = _key(evidence.request, evidence.projects, evidence.listing, evidence.whole)
-        said = b"" if evidence.silent or lapsed or any(evidence.gaps.values()) else _said(evidence)
+        said = b"" if evidence.silent or flawed or any(evidence.gaps.values()) else _said(evidence)
         if (known := self._whole.get(key)) and known.said == said:
             return known.ruling
         request = evidence.request

@@ -67,6 +67,7 @@ class ResultHistory(msgspec.Struct):
     scopes: Scopes = {}  # of the runs' restarts
     closed: list[ClosedRun] = []
     orders: Orders = {}  # that it is the outcome of, for every run that it reaches
+    mixed: list[Missing] = []  # what it delivers of steps that a higher attempt replaced in part
 
 
 class Opened(msgspec.Struct):

@@ -22,7 +22,7 @@ from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.asking import Asker
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
-from cubelake.simulations.record import RunName, RunRecord, Versions, is_news, news_since
+from cubelake.simulations.record import RunName, RunRecord, Versions, is_behind, is_news, news_since
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 
@@ -51,11 +51,24 @@ def encode_record(record: RunRecord) -> msgspec.Raw:
 
 async def relay(ask: Ask, runs: Sequence[RunName], source: str, target: str) -> None:
     """Gives one site what another knows of these records."""
-    seen, more = await ask(target, TakeNews([encode_record(RunRecord(run)) for run in runs])), True
-    while more:
-        fetched = await ask(source, FetchNews(list(zip(runs, seen, strict=True))))
-        more = any(unfinished for _, unfinished in fetched)
+    if await _offer(ask, runs, source, target):
+        raise Unavailable(f"{target} cannot compare its fields with a higher attempt's yet")
+
+
+async def _offer(ask: Ask, runs: Sequence[RunName], source: str, target: str) -> set[RunName]:
+    """Returns the runs whose news the target cannot take yet. They hold up no others."""
+    seen = await ask(target, TakeNews([encode_record(RunRecord(run)) for run in runs]))
+    copies, untaken = list(zip(runs, seen, strict=True)), set[RunName]()
+    while copies:
+        fetched, copies = await ask(source, FetchNews(copies)), []
         seen = await ask(target, TakeNews([news for news, _ in fetched]))
+        for (encoded, is_unfinished), own in zip(fetched, seen, strict=True):
+            news = msgspec.msgpack.decode(encoded, type=RunRecord)
+            if is_behind(own, news.seen):
+                untaken.add(news.run)
+            elif is_unfinished:
+                copies.append((news.run, own))
+    return untaken
 
 
 class Spreader:
@@ -120,11 +133,13 @@ class Spreader:
         self._noted[site], unsent = ((view.generation, theirs), view.index), self._unsent[site]
         for run in reversed(view.records_changed_since(since)):
             unsent[run] = unsent.pop(run, None)
+        untaken = set[RunName]()
         with contextlib.suppress(Unavailable):
             for _ in range(CALLS_A_ROUND):
-                if runs := list(itertools.islice(reversed(unsent), RECORDS_A_CALL)):
-                    await self.relay(runs, self._nodes.site, site)
-                for run in runs:
+                untried = (run for run in reversed(unsent) if run not in untaken)
+                if runs := list(itertools.islice(untried, RECORDS_A_CALL)):
+                    untaken |= await _offer(self._asker.ask, runs, self._nodes.site, site)
+                for run in set(runs) - untaken:
                     del unsent[run]
 
     async def _current(self) -> View:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN
 from cubelake.catalog.view import View
-from cubelake.errors import Forbidden, Incomplete, NotFound, Unavailable
+from cubelake.errors import Conflict, Forbidden, Incomplete, NotFound, Unavailable
 from cubelake.gateway.reading.batches import A_MESSAGE_BYTE
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations import selecting
@@ -153,6 +153,8 @@ def offer_of(view: View, call: ListSteps) -> Offer | None:
     groups = by_simulation[name := min(by_simulation)]
     if doubt.is_stand_in(owners[name]) or any(one.stream.name in view.unread for one in groups):
         raise Unavailable(f"the project or the keys of {name!r} are not settled yet")
+    for one in groups:
+        _refuse_leftovers(view, one)
     until = _end_of_offer(groups)
     numbers = sorted({number for one in groups for number in one.variables or ()})
     variables = {number: view.variable(number) for number in numbers}
@@ -174,6 +176,15 @@ def offer_of(view: View, call: ListSteps) -> Offer | None:
         selecting.count(view, chosen),
         [replace(view.record(run), withdrawals={}, orders={}) for run in sorted(runs)],
     )
+
+
+def _refuse_leftovers(view: View, one: Chosen) -> None:
+    """The other site would serve their copies as part of a whole step."""
+    for number in sorted(one.variables or ()) if one.stream.leftovers else ():
+        for leftover, steps in one.stream.left_over(number, None):
+            if len(chosen := steps[np.isin(steps, one.steps)]):
+                key = _key_of(view, Place(one.stream.name, int(chosen[0]), number))
+                raise Conflict(f"{key} cannot be copied, since {leftover.advice}")
 
 
 def _readable_after(one: Chosen, after: tuple[str, Moment] | None) -> list[Chosen]:

@@ -26,7 +26,7 @@ from cubelake.simulations.orders import OrderName
 from cubelake.simulations.record import RunName, given_between
 from cubelake.simulations.scopes import scopes_of
 
-MOST_LISTED = 100  # steps of a rival, and series of a snapshot that have expired
+MOST_LISTED = 100  # steps of a rival, fields of mixed steps, and expired series of a snapshot
 SINCE_THE_SNAPSHOT = "since the snapshot"
 
 
@@ -39,13 +39,14 @@ class PlannedHistory:
     gone: list[Gone] = field(default_factory=list)
     lapsed: list[Missing] = field(default_factory=list)
     last_gone: int = 0
+    mixed: list[Missing] = field(default_factory=list)
 
 
 def history_of(
     view: View, mark: Mark, request: Request, result: SiteResult, past: PlannedHistory
 ) -> ResultHistory:
     """`mark` is where the view stood when the result was planned."""
-    history = ResultHistory(str(mark), past.gone, last_gone=past.last_gone)
+    history = ResultHistory(str(mark), past.gone, last_gone=past.last_gone, mixed=past.mixed)
     history.closed = [
         ClosedRun(ClosedRun.code_of(RunName(run.name, project)), run.base)
         for project, run in view.closed_runs(request)
@@ -105,6 +106,7 @@ class Historian:
 
     def __init__(self, as_of: int | None, streams: list[Stream], past: PlannedHistory) -> None:
         self.is_needed = as_of is not None or any(stream.hidings for stream in streams)
+        self.has_leftovers = any(one.holds_at(as_of) for own in streams for one in own.leftovers)
         self._past = past
         self._as_of = as_of
         self._lapsed: set[tuple[str, bytes]] = set()  # those of `_splits` that the snapshot had
@@ -128,6 +130,18 @@ class Historian:
         if (stream.name, gone) in self._lapsed and len(self._past.lapsed) < MOST_LISTED:
             key = {name: value for name, value in variable.key.items() if name not in SOFT_KEYS}
             self._past.lapsed.append(Missing(key, "expired", note=SINCE_THE_SNAPSHOT))
+
+    def note_mixed(self, number: int, variable: Variable, stream: Stream, delivered: bytes) -> None:
+        """Lists the left-over fields among the moments that are delivered of a series."""
+        mixed = self._past.mixed
+        for one, steps in stream.left_over(number, self._as_of) if len(mixed) < MOST_LISTED else ():
+            moments = stream.moments(steps)
+            asked = moments[np.isin(moments.sortable(), Moments.unpack(delivered).sortable())]
+            key = {name: value for name, value in variable.key.items() if name not in SOFT_KEYS}
+            for moment in asked[: MOST_LISTED - len(mixed)].pairs():
+                entry = Missing(key | time_key(variable.axes, *moment), "mixed", note=one.advice)
+                mixed += [entry] * (entry not in mixed)
+                self.note_entry(one.entry)
 
     def note_entry(self, entry: int) -> None:
         """Notes one that hid or expired fields which are asked for."""

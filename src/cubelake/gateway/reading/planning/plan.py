@@ -170,6 +170,9 @@ class Planner:
                     self._historian.note_entry(stream.expired_at)
                 result.series.append(series)
                 self._fields += cut.rows
+                if cut.rows and self._historian.has_leftovers:
+                    delivered = self._cutter.timelines[cut.timeline]
+                    self._historian.note_mixed(number, known.variable, stream, delivered)
                 if cut.rows:
                     self._takers[grid].append((cut.slices, extents, place.column, row))
                     self._plan.undated = variable.key.get(UNDATED_KEY, self._plan.undated)

@@ -43,6 +43,7 @@ class _Kind(NamedTuple):
     attempt: Attempt
     repeats: Rank | None = None
     replaces_step: bool = False
+    counted: tuple[str, ...] = ()
 
 
 class RunUpload:
@@ -68,6 +69,7 @@ class RunUpload:
         self.attempt = attempts.numbered(self._claims, run.base, terms.attempt or 0)
         self._own = _rank(self.attempt.rank)
         self._there, self._is_upgrading = dict[MemberStep, list[Occupants]](), False
+        self._counted: tuple[str, ...] = ()  # as in Scope
         self.replaced = set[Key]()  # whose saved fields give way to this attempt
         self.first_of_attempt = set[Key]()  # in steps where the attempt has no field yet
         self.takes_saved_keys = False  # whether any pass to this attempt, changed or not
@@ -101,6 +103,7 @@ class RunUpload:
     def judge(self, keys: Likeness, others: Elsewhere) -> None:
         """Raises Conflict if any step breaks a rule. Other bytes may still need `replace`."""
         self._there = self.occupants(others)
+        self._counted = tuple(sorted(others.holders.difference(others.silent)))
         self._is_upgrading = self._view.format < 5 or bool(others.not_upgraded)
         if self._terms.attempt is not None:
             last_changes = self._by_key(self._ranking.by_last_change().of) if keys.unchanged else {}
@@ -131,7 +134,8 @@ class RunUpload:
         staying = (one.rank for one in there if one.rank and (one.is_readable or not one.is_sent))
         if is_whole and all(self._outranks(ranks[one.key]) for one in changed):
             self.replaced.update(one.key for one in changed)
-            self._claim(_Kind(self.attempt, None, bool(there)), member, fresh)
+            kind = _Kind(self.attempt, None, True, self._counted) if there else _Kind(self.attempt)
+            self._claim(kind, member, fresh)
             for one in set(fields).difference(fresh):
                 if self._outranks(ranks[one.key]):
                     self._claim(_Kind(self.attempt, last_changes[one.key]), member, [one])
@@ -209,7 +213,7 @@ class RunUpload:
         for (kind, member), keys in self._claimed.items():
             for variables, moments in self._by_moments(keys):
                 for some in self._as_claimed_before(variables, kind, member):
-                    scope = Scope(some, kind.repeats, kind.replaces_step)
+                    scope = Scope(some, kind.repeats, kind.replaces_step, counted=kind.counted)
                     scopes[code := scope.code] = scope
                     rows.append(attempts.claim_steps(kind.attempt, member, moments, code))
         return attempts.joined(rows), {c: one for c, one in scopes.items() if c not in self._scopes}
@@ -236,7 +240,7 @@ class RunUpload:
         latest = claims["scope"][is_own][np.argsort(claims["stamp"][is_own])][::-1]
         for code in latest[:SCOPES_TRIED].tolist():
             known = self._scopes.get(code, Scope())
-            is_alike = (known.repeats, known.replaces_step) == kind[1:]
+            is_alike = (known.repeats, known.replaces_step, known.counted) == kind[1:]
             if is_alike and known.variables and known.variables <= variables:
                 variables -= known.variables
                 yield known.variables

@@ -1,0 +1,128 @@
+"""What becomes of an upload that could not be compared with a silent site's fields."""
+
+import contextlib
+
+import pytest
+
+import cubelake
+from tests.cluster.simulations.test_attempts import versions
+from tests.cluster.simulations.test_simulations import date
+from tests.lake import eventually
+
+
+@pytest.fixture(scope="module")
+def cluster(make_module_cluster):
+    return make_module_cluster(sites=["orca", "lynx", "ibex"], nodes=1, copies=1)
+
+
+def heal(cluster, *others):
+    for other in others:
+        cluster.links.heal("orca", other)
+        for site, far in ("orca", other), (other, "orca"):
+            lake = cluster.connect(site)
+            eventually(
+                lambda lake=lake, far=far: all(
+                    link["up"] for link in lake.status()["links"] if link["site"] == far
+                )
+            )
+
+
+@contextlib.contextmanager
+def orca_cut_off(cluster):
+    for other in "lynx", "ibex":
+        cluster.links.cut("orca", other)
+    try:
+        yield
+    finally:
+        heal(cluster, "lynx", "ibex")
+
+
+def mixed(lake, request, **options):
+    missing = lake.download(request, partial=True, **options).missing
+    return [(one.reason, one.key.get("param"), one.key.get("date")) for one in missing]
+
+
+MENDS = {
+    "the rest": lambda lake, old, new: lake.ingest(new.field(0, "msl"), attempt=2),
+    "the same bytes": lambda lake, old, new: lake.ingest(old.field(0, "msl"), attempt=2),
+    "a restart": lambda lake, old, new: new.rerun(lake, [0, 1], attempt=2),
+}
+
+
+@pytest.mark.parametrize(
+    ("expver", "first", "mend"),
+    [("h001", 1, "the rest"), ("h002", None, "the same bytes"), ("h003", 1, "a restart")],
+)
+def test_a_step_that_was_replaced_in_part_is_not_whole_until_mended(cluster, expver, first, mend):
+    (old, new), lynx = versions(expver), cluster.connect("lynx")
+    lynx.ingest(old.steps([0, 1]), "orca", attempt=first)
+    with orca_cut_off(cluster):
+        lynx.ingest(new.field(0), attempt=2)
+    eventually(lambda: mixed(lynx, old.request([0, 1])) == [("mixed", "151", date(0))])
+    for request in old.request([0]), old.request([0], ["msl"], site="orca"):
+        with pytest.raises(cubelake.Incomplete, match=r"whole step with attempt=2.*`restart`"):
+            lynx.download(request)
+    with pytest.raises(cubelake.Conflict, match="only part of the step"):
+        lynx.copy({"expver": expver}, to="ibex")
+    both = lynx.download(old.request([0]), partial=True)
+    assert set(both.messages()) == {new.field(0), old.field(0, "msl")}
+    old.check_readable(lynx, [1])
+
+    MENDS[mend](lynx, old, new)
+    assert len(list(lynx.download(old.request([0])).messages())) == 2
+    assert mixed(lynx, old.request([0]), as_of=both.snapshot) == [("mixed", "151", date(0))]
+
+
+@pytest.mark.parametrize(("expver", "site"), [("h004", "lynx"), ("h005", "ibex")])
+def test_the_replaced_part_may_be_at_another_site(cluster, expver, site):
+    (old, new), lynx = versions(expver), cluster.connect("lynx")
+    lynx.ingest(old.field(0, "msl"), "orca", attempt=1)
+    lynx.ingest(old.field(0), site, attempt=1)
+    with orca_cut_off(cluster):
+        cluster.links.cut("lynx", "ibex")
+        lynx.ingest(new.field(0), attempt=2)
+        cluster.links.heal("lynx", "ibex")
+    eventually(lambda: mixed(lynx, old.request([0])) == [("mixed", "151", date(0))])
+
+
+def test_a_constant_and_one_file_for_each_variable_leave_nothing_over(cluster):
+    (old, new), lynx = versions("h006"), cluster.connect("lynx")
+    lynx.ingest(old.steps([0, 1]), "orca", attempt=1)
+    with orca_cut_off(cluster):
+        for field in old.field(0), new.field(1), new.field(1, "msl"):
+            lynx.ingest(field, attempt=2)
+    eventually(lambda: not mixed(lynx, old.request([0, 1])))
+    old.check_readable(lynx, [0])
+    new.check_readable(lynx, [1])
+
+
+def test_bytes_are_compared_through_the_site_that_brings_the_news(cluster):
+    (old, new), orca, lynx = versions("h007"), cluster.connect("orca"), cluster.connect("lynx")
+    orca.ingest(old.steps([0, 1]), attempt=1)
+    with orca_cut_off(cluster):
+        lynx.ingest(old.field(0) + new.steps([1]), attempt=2)
+        heal(cluster, "ibex")
+        eventually(lambda: not list(orca.keys(old.request([1], site="orca"), partial=True)))
+        assert len(list(orca.download(old.request([0], site="orca")).messages())) == 2
+
+
+def test_nothing_is_hidden_for_an_upload_while_nobody_reaches_its_site(cluster):
+    (old, new), (other, _) = versions("h008"), versions("h009")
+    orca, lynx, ibex = map(cluster.connect, ("orca", "lynx", "ibex"))
+
+    def at_orca(run, day):
+        return len(list(orca.keys(run.request([day], site="orca"), partial=True)))
+
+    orca.ingest(old.steps([0, 1]), attempt=1)
+    orca.ingest(other.steps([0]), attempt=1)
+    with orca_cut_off(cluster):
+        lynx.ingest(old.field(0) + new.steps([1]), attempt=2)
+        cluster.links.cut("lynx", "ibex")
+        other.restart(ibex, 0, attempt=2)
+        heal(cluster, "ibex")
+        eventually(lambda: not at_orca(other, 0))  # Other runs' news is not held up.
+        assert "orca" in old.restart(ibex, 5, attempt=3).unasked
+        assert (at_orca(old, 0), at_orca(old, 1)) == (2, 2)
+        cluster.links.heal("lynx", "ibex")
+    eventually(lambda: not at_orca(old, 1))
+    assert at_orca(old, 0) == 2
