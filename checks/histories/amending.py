@@ -1,5 +1,7 @@
 """The manual's rules for every call but an upload. It imports nothing of the product."""
 
+from collections import Counter
+
 from checks.histories.calls import DAYS, Call, Key
 from checks.histories.model import Held, Refused, Run, Unspecified
 from checks.histories.uploading import agree, restart
@@ -23,12 +25,14 @@ def withdraw(run: Run, call: Call) -> None:
 
 
 def _choose_rivals(run: Run, named: list[Held]) -> list[Held]:
-    """One site's versions of the keys that have others, with their copies."""
+    """One site's versions with their copies, but not those on which several sites agree."""
     rivals, live = run.rivals(), [one for one in named if one.state == "live"]
     chosen = {(one.key, one.version) for one in live if one.key in rivals}
     plain = {one.key.step for one in live} - {key.step for key, _ in chosen}
     if plain or (not live and run.either()):
         raise Refused("BadRequest")
+    holders = Counter(one.key for one in run.live())
+    chosen |= {(one.key, one.version) for one in live if holders[one.key] == 1}
     for one in named:
         if one.state != "live":  # A repeat may free these.
             one.least = min(one.least, run.now + 1)
@@ -138,6 +142,11 @@ def copy(run: Run, call: Call) -> None:
     if not sources and run.either():
         raise Refused(NOTHING)
     here = {one.key: one for one in run.live([call.site])}
+    surely, maybe = run.mixed()
+    if sources and surely >= sources.keys():
+        raise Refused("Conflict")
+    if maybe.intersection(call.keys):
+        raise Unspecified("how far a copy gets among mixed steps")
     if rivals := run.rivals() & sources.keys():
         if not rivals & here.keys() or sources.keys() - rivals or sources.keys() - here.keys():
             raise Unspecified("how far a copy gets among rival versions")
@@ -148,7 +157,7 @@ def copy(run: Run, call: Call) -> None:
                 if (one.site, one.key, one.state) == (call.site, key, "withdrawn"):
                     one.state = "superseded"
             here[key] = Held(call.site, key, source.version, source.rank, 0, 0, run.calls)
-            here[key].is_numbered = source.is_numbered
+            here[key].is_numbered, here[key].saved_as = source.is_numbered, source.saved_as
             run.held.append(here[key])
     for key in {one.key for one in named}:
         least = here[key].least

@@ -36,15 +36,18 @@ def surely_missing(run: Run) -> set[Key]:
         for one in expired_halves(run)
         if one.ran_out and all(c.rank <= one.rank for c in run.claims if c.key.step == one.key.step)
     }
-    hidden = {one.key for one in run.held if one.state == "withdrawn" and one.least > run.now}
-    has_lost_none = all(one.least > run.now for one in run.held)
+    expired = {one.key for one in run.held if one.least <= run.now}
+    hidden = {one.key for one in run.held if one.state == "withdrawn"}
+    hidden -= {
+        key for key in hidden for old in expired if old.param == key.param and old.day >= key.day
+    }
     for member, param in {key[:2] for key in readable.keys() | hidden}:
         own = [Key(member, param, day) for day in DAYS]
         is_declared = any(key.param == param for key in run.declared)
         is_daily = any(key in saved and key._replace(day=key.day + 1) in saved for key in own)
         for key in own if readable.keys() & own else hidden.intersection(own):  # 6
             is_begun = min(days) <= key.day or (  # 3 and 4
-                key in daily and run.declared[key] == "dated" and has_lost_none
+                key in daily and run.declared[key] == "dated" and not expired
             )
             if (
                 (key in daily or (is_daily and not is_declared))

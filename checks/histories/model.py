@@ -43,6 +43,9 @@ class Held:
     before_free: tuple[int, int] | None = None  # `least` and `most`
     doubtful: bool = False  # whether it is in that state, or hidden for good
     is_numbered: bool = False
+    saved_as: float = 0  # its rank before any replay
+    mixed_by: float = 0  # an attempt that may have replaced a part of its step, behind a cut
+    is_surely_mixed: bool = False
     withdrawn_by: int = 0  # the call
     owed: int = 0  # After a release, this copy or another must last until then.
     was: str = ""  # its state when it expired
@@ -66,6 +69,7 @@ class Claim:
     kind: str  # a restart, or a numbered or unnumbered upload
     known_at: tuple[str, ...]
     version: int | None = None
+    saved_as: float = 0
 
 
 @dataclass
@@ -152,6 +156,12 @@ class Run:
 
     def rivals(self, sites: Sites = SITES) -> set[Key]:
         return {key for key, versions in self.versions(sites).items() if len(versions) > 1}
+
+    def mixed(self) -> tuple[set[Key], set[Key]]:
+        """The keys that must be called so, and those that may."""
+        may = [one for one in self.live() if one.rank < one.mixed_by]
+        unsure = {one.key for one in self.live() if not (one in may and one.is_surely_mixed)}
+        return {one.key for one in may} - unsure, {one.key for one in may}
 
     def is_held_behind_the_cut(self, site: str | None) -> bool:
         holders = {one.site for one in self.held}

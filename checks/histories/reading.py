@@ -25,6 +25,7 @@ class Answer:
     fields: Fields
     missing: dict[Key, str]
     snapshot: str | None = None
+    mixed: frozenset[Key] = frozenset()  # These are delivered, and listed.
 
 
 class Reader:
@@ -72,7 +73,7 @@ class Reader:
         except (Incomplete, NotFound):
             got = None
         sent = sorted(message(self._names, *each) for each in answer.fields.items())
-        if (got and sorted(got)) != (None if lacking else sent):
+        if (got and sorted(got)) != (None if lacking or answer.mixed else sent):
             raise Disagreement("a download differs from an extraction", str(request))
 
     def check_all(self, run: Run, dice: random.Random) -> None:
@@ -174,6 +175,7 @@ class Reader:
         fields = {key: readable[key] for key in asked if key in readable}
         if answer.fields.items() - fields.items() or (answer.fields != fields and not run.silent):
             raise Disagreement("an answer has other fields", f"{answer.fields}, not {fields}")
+        self._require(partial(_check_mixed, answer=answer))
         return answer
 
     def _extract(self, lake: Any, request: dict[str, str], **options: Any) -> Answer:
@@ -184,7 +186,10 @@ class Reader:
             if self._names.keys_in(each.key) != {key} or key in fields:
                 raise Disagreement("a field comes twice, or has another's values", str(each.key))
             fields[key] = version
-        return Answer(fields, self._missing(result.missing), result.snapshot)
+        mixed = (self._names.keys_in(gap.key) for gap in result.missing if gap.reason == "mixed")
+        return Answer(
+            fields, self._missing(result.missing), result.snapshot, frozenset().union(*mixed)
+        )
 
     def _view(self, lake: Any) -> Answer:
         view = lake.open_dataset(self._run, feature=POINT, partial=True)
@@ -199,13 +204,22 @@ class Reader:
                     if key != (int(member), param, int(cell.time.dt.day)):
                         raise Disagreement("the view has a field in another's place", str(key))
                     fields[key] = version
-        gaps = json.loads(view.attrs["missing"])
+        gaps = [gap for gap in json.loads(view.attrs["missing"]) if gap["reason"] != "mixed"]
         return Answer(
             fields, {key: gap["reason"] for gap in gaps for key in self._names.keys_in(gap["key"])}
         )
 
     def _missing(self, gaps: Iterable[Any]) -> dict[Key, str]:
+        gaps = (gap for gap in gaps if gap.reason != "mixed")
         return {key: gap.reason for gap in gaps for key in sorted(self._names.keys_in(gap.key))}
+
+
+def _check_mixed(run: Run, answer: Answer) -> None:
+    surely, maybe = run.mixed()
+    if unmarked := (surely & answer.fields.keys()) - answer.mixed:
+        raise Disagreement("a step of two attempts is not marked", str(sorted(unmarked)))
+    if extra := answer.mixed - maybe:
+        raise Disagreement("a field is wrongly called mixed", str(sorted(extra)))
 
 
 def _check_reasons(run: Run, answer: Answer) -> None:

@@ -30,8 +30,12 @@ def restart(run: Run, call: Call) -> None:
 
 def agree(run: Run) -> None:
     """A cut has healed."""
+    live = run.live()
     for claim in run.claims:
         _obey(run, claim, tuple(set(SITES).difference(claim.known_at)))
+    for claim in run.claims:
+        if claim.kind == "numbered":
+            _mix(run, claim, [one for one in live if one.state != "live"])
         claim.known_at = SITES
 
 
@@ -39,10 +43,26 @@ def _obey(run: Run, claim: Claim, sites: tuple[str, ...]) -> None:
     for one in run.held:
         if one.key != claim.key or one.site not in sites or one.rank >= claim.rank:
             continue
-        if claim.kind == "restart" or (claim.kind == "numbered" and one.version != claim.version):
-            one.state = "superseded" if one.state in THERE else one.state
-        elif claim.kind == "numbered":
+        if claim.kind == "unnumbered" or one.state not in THERE:
+            continue
+        if one.version == claim.version:
             one.rank, one.is_numbered = claim.rank, True
+        elif claim.kind == "restart" or one.rank < int(claim.saved_as) == claim.saved_as:
+            one.state = "superseded"
+        elif one.saved_as != claim.saved_as:  # A replay leaves only one attempt's rivals for sure.
+            one.doubtful = True
+
+
+def _mix(run: Run, claim: Claim, hidden: list[Held]) -> None:
+    """By "Uploads behind a cut" in docs/ingest.md."""
+    others = [one for one in run.held if one.key == claim.key and one.version != claim.version]
+    replaced = {one.site for one in others if one in hidden and one.rank < claim.saved_as}
+    for one in run.live(set(SITES).difference(claim.known_at)) if others else ():
+        if one.key.step == claim.key.step:
+            one.mixed_by = max(one.mixed_by, claim.rank)
+            is_brought = any(c.key == one.key and c.rank > one.saved_as for c in run.claims)
+            one.is_surely_mixed |= one.site in replaced and one.rank < claim.saved_as
+            one.is_surely_mixed &= not is_brought
 
 
 class _Step:
@@ -133,14 +153,20 @@ class _Step:
             run.held.append(mine := Held(site, key, version, 0, 0, 0, run.calls))
             for source in same:
                 mine.rank, mine.is_numbered = source.rank, source.is_numbered
+                mine.saved_as, mine.mixed_by = source.saved_as, source.mixed_by
+        for one in same if self.call.attempt else ():
+            one.is_surely_mixed = False
         if self.number is not None and (self.is_taken or not same):
-            run.claims.append(Claim(key, self.number, "numbered", self.side, version))
+            mine.saved_as = mine.saved_as if same else self.number
+            run.claims.append(
+                Claim(key, self.number, "numbered", self.side, version, mine.saved_as)
+            )
             for one in (mine, *same):
                 if one.rank <= self.number:
                     one.rank, one.is_numbered = self.number, True
         elif not same:
             own = (claim.rank for claim in self.claims if claim.key == key)
-            mine.rank = max(0, self.highest - 0.5, *own)
+            mine.rank = mine.saved_as = max(0, self.highest - 0.5, *own)
             mine.is_numbered = mine.rank == self.highest > 0
             run.claims.append(Claim(key, mine.rank, "unnumbered", self.side, version))
         return mine
@@ -196,7 +222,8 @@ def _add_part(run: Run, call: Call, versions: Versions) -> None:
     steps = _steps(run, call, versions)
     here = [one for step in steps for one in step.here]
     is_saved = any(one.is_numbered and one.rank >= call.attempt for one in here)
-    is_alike = call.attempt == 0 and any(one.key in versions for one in here)  # to no number
+    takes_nothing = call.attempt == 0 or any(step.is_outranked() for step in steps)
+    is_alike = takes_nothing and any(one.key in versions for one in here)  # to no number
     if is_saved or (is_alike and run.either()):  # 3
         if versions.items() - {(one.key, one.version) for one in here}:
             raise Refused("Conflict")
