@@ -201,7 +201,10 @@ def follow(seed, acts, say=None):
         assert late.heard == lagging.heard == live.heard
 
 
-@pytest.mark.parametrize("seed", range(48))
+MISLED_BY_CLOCKS = 695, 1526, 1733, 1814, 2294  # They put a correction before what it corrects.
+
+
+@pytest.mark.parametrize("seed", [*range(48), *MISLED_BY_CLOCKS])
 def test_each_field_is_told_as_it_comes_and_goes(seed, monkeypatch):
     monkeypatch.setattr(stamps, "STAMPS_KEPT", 2 if seed % 2 else 32)
     follow(seed, ACTS + ["expire"] * (seed % 4 > 1))

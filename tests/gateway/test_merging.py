@@ -248,7 +248,10 @@ def side_by_side(seed):
     return {date(day): s.name for day in range(30) for s in sites if s.holds(day)}, heard
 
 
-@pytest.mark.parametrize("seed", range(60))
+HIDDEN_TOGETHER = 77, 110, 208, 352, 355, 368, 401, 410, 436  # One attempt hides two sites' steps.
+
+
+@pytest.mark.parametrize("seed", [*range(60), *HIDDEN_TOGETHER])
 def test_of_jobs_side_by_side_each_step_is_told_once_and_withdrawn_before_its_winner(seed):
     left, heard = side_by_side(seed)
     for events in heard:
@@ -459,7 +462,7 @@ def test_subscribers_wait_while_two_running_attempts_may_have_saved_the_same_ste
     lynx.save(2, 3, attempt=2, sees_others=True)
     orca.save(2, 3, attempt=3, sees_others=True)
     live = Subscriber()
-    assert len(of_day(live.catch_up(sites), date(2))) <= 1
+    assert live.catch_up(sites) == [("step", date(0), "orca"), ("step", date(1), "lynx")]
     for events in *heard_in_each_order(orca, lynx), live.catch_up(sites):
         assert picture(events)[date(2)] == "orca"
 

@@ -192,21 +192,24 @@ def _next_log(logs: list[Log], told: Told | None) -> Log | None:
     return log
 
 
-def _first_for(told: Told, log: Log) -> tuple[Log, Entry] | None:
+def _first_for(told: Told, log: Log, *, by_clocks: bool = True) -> tuple[Log, Entry] | None:
     """Follows what the log's next change waits for, to a change that waits for nothing.
 
     A log that is waited for goes on in its own order. If that would let a later step go first, or
     if it waits itself, a withdrawal or a version that is gone is brought forward instead.
     """
     path = [(log, log.entries[0])]
-    while (other := told.in_the_way_of(*path[-1])) and (moment := path[-1][1].moment):
-        entry = other.entries[0]
+    while other := told.in_the_way_of(*path[-1], by_clocks=by_clocks):
+        entry, moment = other.entries[0], path[-1][1].moment
+        assert moment
         is_later = entry.kind != "withdrawn" and (entry.moment or moment) > moment
         if is_later or (other, entry) in path:
             if not (awaited := other.next_of(moment)):
                 return None
             is_gone = (awaited.is_undone or awaited.expired) and not other.has_earlier_step(awaited)
             entry = awaited if is_gone or awaited.kind == "withdrawn" else entry
+        if (other, entry) in path and by_clocks:  # The clocks may contradict what the logs prove.
+            return _first_for(told, log, by_clocks=False)
         if (other, entry) in path:  # Jobs side by side can each replace fields of the other.
             return max(path[path.index((other, entry)) :], key=lambda change: _haste(change[1]))
         path.append((other, entry))

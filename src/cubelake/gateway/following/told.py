@@ -51,14 +51,16 @@ class Told:
         """Returns those that it has been told of, and not of their withdrawal."""
         return NONE.union(*(own for own, versions in self._grouped(moment) if versions.is_had()))
 
-    def in_the_way_of(self, log: Log, entry: Entry) -> Log | None:
+    def in_the_way_of(self, log: Log, entry: Entry, *, by_clocks: bool) -> Log | None:
         """Returns a log that must go first. The change is the next of its step in its own."""
-        ahead = (part.versions.ahead_of(log) for part in self._parts(log, entry))
+        ahead = (one.versions.ahead_of(log, by_clocks=by_clocks) for one in self._parts(log, entry))
         return next(filter(None, ahead), None)
 
     def meets_another_site(self, log: Log, entry: Entry) -> bool:
-        rivals = (one.versions.rival_of(one.turn) for one in self._parts(log, entry))
-        return entry.copied or any(rivals)
+        return entry.copied or any(
+            versions.is_contested() or versions.rival_of(turn)
+            for _, versions, turn in self._parts(log, entry)
+        )
 
     def readable_rivals(self, log: Log, entry: Entry) -> set[tuple[Log, Log]]:
         """Returns where the change's versions can be read, and where others of the same fields."""
@@ -74,7 +76,8 @@ class Told:
 
     def take(self, log: Log, entry: Entry, moment: Moment) -> list[News]:
         """Returns what the subscriber must be told of the log's next change."""
-        parts = [part for part in self._parts(log, entry) if part.versions.is_news(part.turn)]
+        every = list(self._parts(log, entry))
+        parts = [part for part in every if part.versions.is_news(part.turn)]
         if entry.kind == "withdrawn":
             # The subscriber drops the field, so a version that stays has to come again.
             rivals = ((one, one.versions.rival_of(one.turn)) for one in parts)
@@ -82,7 +85,10 @@ class Told:
             holder = parts[0].versions.first_holder(parts[0].turn) if parts else None
             news = [News("withdrawn", _variables(parts), {}, holder), _arrival("backfill", staying)]
         else:
-            parts = _without_outdated(log, parts)
+            outdated = [part for part in parts if part.versions.is_outdated(part.turn)]
+            outdated += [part for part in every if part.versions.goes_with_held(part.turn)]
+            passed = _pass_over(log, outdated)
+            parts = [part for part in parts if part not in passed]
             news = [_arrival("step" if parts and self._leads(moment) else "backfill", parts)]
             bisect.insort(self._steps, moment)
         return [one for one in news if one.variables]
@@ -113,16 +119,15 @@ class Told:
         return self._groups[moment]
 
 
-def _without_outdated(log: Log, parts: list[Part]) -> list[Part]:
+def _pass_over(log: Log, outdated: list[Part]) -> list[Part]:
     """Passes over outdated versions with their withdrawals, unless those have other fields too."""
-    outdated = [part for part in parts if part.versions.is_outdated(part.turn)]
     passed = []
     for end in {part.turn.then and part.turn.then.effect for part in outdated}:
         own = [part for part in outdated if (part.turn.then and part.turn.then.effect) == end]
         if not end or end.variables <= _variables(own):
             passed += own
             log.heard = log.heard.adding(end.number) if end else log.heard
-    return [part for part in parts if part not in passed]
+    return passed
 
 
 def _variables(parts: list[Part]) -> Variables:

@@ -43,13 +43,14 @@ class Versions:
         self._by_log = {log: own for log in logs if (own := _turns_in(log, moment, field))}
         self._turns = [turn for own in self._by_log.values() for turn in own]
         self._readable = [own[-1] for k, own in self._by_log.items() if field in k.readable(moment)]
+        self._bytes: dict[Turn, VersionName] = {}  # the same where they are known to be equal
         if len(self._by_log) > 1:
             self._join_equal_versions(logs, field)
 
     def next_in(self, log: Log) -> Turn | None:
         return next((turn for turn in self._by_log.get(log, ()) if not turn.is_heard), None)
 
-    def ahead_of(self, log: Log) -> Log | None:
+    def ahead_of(self, log: Log, *, by_clocks: bool) -> Log | None:
         """Returns a log whose next change of the field comes before this one's."""
         if len(self._by_log) < 2 or not (own := self.next_in(log)):
             return None
@@ -57,9 +58,8 @@ class Versions:
         for other, turn in turns.items() if own.effect.is_ordered else ():
             if turn and turn.effect.act == Act.COPY and turn.version == own.version:
                 turns[other] = turn.then  # An order holds for copies, whenever those are heard.
-        places = {other: self._place(turn) for other, turn in turns.items() if turn}
-        first = min(places, key=places.__getitem__)
-        return first if places[first] < places[log] else None
+        ahead = [one for one in turns.values() if one and self._precedes(one, own, by_clocks)]
+        return min(ahead, key=self._place).log if ahead else None
 
     def is_news(self, turn: Turn) -> bool:
         """Whether hearing it gives the subscriber its version, or takes that away."""
@@ -75,7 +75,9 @@ class Versions:
         return sorted(logs, key=lambda log: log is not turn.log)
 
     def first_holder(self, turn: Turn) -> Log:
-        saves = (one for one in self._turns if one.alike == turn.alike and one.is_heard)
+        saves = [one for one in self._turns if one.alike == turn.alike and one.is_heard]
+        if not turn.effect.is_ordered:  # Others may have been passed over: see `goes_with_held`.
+            saves = [one for one in saves if self._bytes.get(one) == self._bytes.get(turn)]
         return min(saves, key=lambda one: (one.effect.act, one.effect.at), default=turn).log
 
     def is_outdated(self, turn: Turn) -> bool:
@@ -85,6 +87,15 @@ class Versions:
         is_late_copy = turn.effect.act == Act.COPY and turn.then is not None
         ended = (one.effect.hides for one in self._heard(turn.alike, None))
         return bool(self.rival_of(turn)) or (is_late_copy and any(ended))
+
+    def goes_with_held(self, turn: Turn) -> bool:
+        """Whether one attempt hid both its version and another that the subscriber has."""
+        cause = turn.then.effect.cause if turn.then else 0j
+        ends = (one.then for one in self._held(None) if one.version != turn.version)
+        return cause.real < 0 and any(end and end.effect.cause == cause for end in ends)
+
+    def is_contested(self) -> bool:
+        return len({turn.alike for turn in self._readable}) > 1
 
     def were_side_by_side(self) -> bool:
         """Whether a site saved a version while another site had one that then stayed in use."""
@@ -122,6 +133,25 @@ class Versions:
             if is_live and not (turn.effect.hides or orders.get(turn.version, turn).effect.hides):
                 yield turn
 
+    def _precedes(self, one: Turn, other: Turn, by_clocks: bool) -> bool:
+        """A version is hidden before the next is saved, so their first orders say which is older.
+
+        An order's stamp is above all that its site had heard, whatever its clock says.
+        """
+        acts = {one.effect.act, other.effect.act}
+        if one.alike != other.alike and acts == {Act.SUPERSEDE, Act.REINSTATE}:
+            return one.effect.hides
+        first, second = self._place(one), self._place(other)
+        if first[0] and first[:2] == second[:2] and one.alike != other.alike:
+            if (own := self._first_order(one)) and (theirs := self._first_order(other)):
+                return own < theirs
+            return by_clocks and first < second
+        return first < second
+
+    def _first_order(self, turn: Turn) -> float | None:
+        own = (one.effect for one in self._turns if one.alike == turn.alike)
+        return min((effect.cause.imag for effect in own if effect.is_ordered), default=None)
+
     def _place(self, turn: Turn) -> tuple[float, ...]:
         """What is done to known versions comes first, and a version that can be read comes last."""
         own = [one for one in self._turns if one.alike == turn.alike]
@@ -147,13 +177,16 @@ class Versions:
             for log in logs
             for other in log.equal_to(name, field)
         }
+        for pair in self._equal:
+            self._join(pair)
+        for copy in filter(_is_untraced, self._turns):
+            self._join({copy.version, self._original_of(copy).version})
+        self._bytes = {turn: turn.alike for turn in self._turns}
         by_cause: dict[complex, set[VersionName]] = {}
         for turn in (one for one in self._turns if one.effect.hides and one.effect.cause):
             by_cause.setdefault(turn.effect.cause, set()).add(turn.version)
-        for group in (*self._equal, *by_cause.values()):
+        for group in by_cause.values():
             self._join(group)
-        for copy in filter(_is_untraced, self._turns):
-            self._join({copy.version, self._original_of(copy).version})
 
     def _join(self, versions: Iterable[VersionName]) -> None:
         names = {turn.alike for turn in self._turns if turn.version in versions}
