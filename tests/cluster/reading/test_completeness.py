@@ -168,6 +168,7 @@ def test_a_declaration_that_cannot_be_meant_is_refused(lake):
             "dates in the schedule",
         ),
         ({"expver": "refu"}, "param=tp, every=1d", cubelake.BadRequest, "fits none"),
+        ({"expver": "refu", "only": "param:167"}, "1d", cubelake.BadRequest, "takes no `only`"),
         ({"expver": "refu"}, "soon", cubelake.BadRequest, "schedule"),
         ({"expver": "none"}, "1d", cubelake.NotFound, "no simulation"),
     ]:

@@ -50,6 +50,16 @@ def test_the_same_bytes_among_others_behind_a_cut_are_told_once_also_after_an_ex
     assert heard(lynx, {"expver": "m002"}) == once
 
 
+def test_the_same_bytes_behind_a_cut_are_told_once_if_the_first_is_released_at_once(cluster):
+    (kestrel, lynx), run = map(cluster.connect, SITES), Simulation("m004")
+    kestrel.ingest(run.steps([0], ["2t"]))
+    cluster.links.cut(*SITES)
+    lynx.ingest(run.steps([0], ["2t"]))
+    cluster.links.heal(*SITES)
+    kestrel.release({"expver": "m004"}, site="kestrel")
+    assert heard(kestrel, {"expver": "m004"}) == [("step", "167", False)]
+
+
 async def kept_at_kestrel(cluster, followed):
     (gateway,) = cluster.config.sites["kestrel"].gateways
     credentials = Credentials.of(cluster.config, gateway.name)

@@ -16,10 +16,16 @@ from cubelake.simulations.versions import Version
 Pair = tuple[int, Version, Version]  # a variable's hash, the version here, and the other
 
 
+def hash_for(code: int) -> int:
+    """Turns a variable's code, as orders have it, into the hash by which subscribers know it."""
+    return int.from_bytes(code.to_bytes(8, "big"), "little")
+
+
 def grouped(pairs: Iterable[Pair]) -> tuple[SameBytes, ...]:
     steps = defaultdict[tuple[Version, Version], set[int]](set)
     for variable, own, other in pairs:
-        steps[own, other].add(variable)
+        if own != other and not (own.origin.untraced or other.origin.untraced):
+            steps[own, other].add(variable)
     return joined(
         SameBytes(frozenset(variables), own[:2], other[:2], Moments.of([(number, theirs)]).pack())
         for ((own, number), (other, theirs)), variables in steps.items()

@@ -11,6 +11,7 @@ import xxhash
 from cachetools import LRUCache
 
 from cubelake.catalog.simulations.altered import Numbers
+from cubelake.catalog.simulations.same_bytes import hash_for
 from cubelake.catalog.view import View
 from cubelake.model.caching import cached_property
 from cubelake.model.field import SOFT_KEYS, Variable
@@ -95,7 +96,7 @@ def variable_set(view: View, numbers: Numbers) -> VariableSet:
 
 
 def hash_of(variable: Variable) -> int:
-    return int.from_bytes(code_of(variable).to_bytes(8, "big"), "little")
+    return hash_for(code_of(variable))
 
 
 def unpack_keys(packed: bytes) -> Keys:

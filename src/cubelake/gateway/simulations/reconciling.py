@@ -144,8 +144,7 @@ class Reconciler:
         view, pairs = self._catalog.view, defaultdict[str, list[same_bytes.Pair]](list)
         for saved, variable, theirs in equal if view.format >= 5 else ():
             own = saved.stream.version(variable, saved.sequence)
-            if own != theirs and not (own.origin.untraced or theirs.origin.untraced):
-                pairs[saved.stream.source].append((hash_of(view.variable(variable)), own, theirs))
+            pairs[saved.stream.source].append((hash_of(view.variable(variable)), own, theirs))
         for name, some in pairs.items():
             found, row = same_bytes.grouped(some), view.simulation(name)
             if row and same_bytes.joined(row.same_bytes, found) != row.same_bytes:

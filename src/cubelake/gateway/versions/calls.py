@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-from cubelake.catalog.records import Keep, Release
+from cubelake.catalog.records import Keep, NoteSameBytes, Release
 from cubelake.catalog.state.veils import Ranges
 from cubelake.gateway.simulations.calls import Place, StepQuery
 from cubelake.simulations.orders import Fields, OrderName
@@ -74,7 +74,7 @@ class DigestFields(Call[list[bytes | None]]):
 class LogMove(Call[bool]):
     """Has the site log its part in a release. Replies with False if that was turned down."""
 
-    record: Keep | Release
+    record: Keep | Release | NoteSameBytes
 
     def needs_format(self) -> int:
         return 5

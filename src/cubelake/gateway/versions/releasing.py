@@ -11,7 +11,8 @@ from operator import attrgetter
 
 import numpy as np
 
-from cubelake.catalog.records import Keep, Lengthen, Release
+from cubelake.catalog.records import Keep, Lengthen, NoteSameBytes, Release
+from cubelake.catalog.simulations import same_bytes
 from cubelake.catalog.state.veils import ranges_of
 from cubelake.errors import BadRequest, Conflict, Forbidden, NotFound, Unavailable
 from cubelake.flow.tasks import all_of
@@ -72,6 +73,7 @@ class Releaser:
         for keeper, copies in by_keeper.items():
             keep = Keep(table.selections_of(copies), found.found_at[keeper], _expiries(copies))
             calls.append(self._gatherer.ask(keeper, LogMove(keep)))
+        calls += (self._gatherer.ask(keeper, LogMove(note)) for keeper, note in _notes(pairs))
         if not all(await all_of(calls)):
             return False
         released = [own for own, _ in pairs]
@@ -128,6 +130,18 @@ def _others(row: Row, own: Copy) -> list[Copy]:
     others = (one for one in live(row.copies, "shown") if one.site != own.site)
     alike = (one for one in others if one.holding.run == own.holding.run and row.are_same(one, own))
     return sorted(alike, key=attrgetter("expires", "site"))
+
+
+def _notes(pairs: list[Pair]) -> list[tuple[str, NoteSameBytes]]:
+    """Tells keepers of other versions that the bytes are equal, which none can find out later."""
+    equal = defaultdict[tuple[str, str], list[same_bytes.Pair]](list)
+    for own, kept in pairs:
+        for code in kept.codes if own.version != kept.version else ():
+            pair = same_bytes.hash_for(code), kept.version, own.version
+            equal[kept.site, kept.holding.source].append(pair)
+    return [
+        (site, NoteSameBytes(name, same_bytes.grouped(own))) for (site, name), own in equal.items()
+    ]
 
 
 def _permit_extension(target: Target, site: str) -> None:
