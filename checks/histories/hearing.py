@@ -42,9 +42,14 @@ class Chronicle:
             was, now = before.versions(side), run.versions(side)
             for key in EVERY_KEY:
                 self.most_told[key] += len(now[key] - was[key])
-                if was[key] - now[key] and old[key] & new[key]:  # What stays may come again.
-                    self.most_told[key] += 1
+                if was[key] - now[key] and (old[key] & new[key] or len(old[key]) > 1):
+                    self.most_told[key] += 1  # The other version comes again.
                     self.contested.add(key)
+
+    def has_one_source(self, key: Key) -> bool:
+        """If both sides of a cut have saved it, an event may be of either call."""
+        saves = sum(not news.withdrawn for news in self.news[key])
+        return key not in self.contested and self.most_told[key] == saves
 
 
 @dataclass
@@ -113,7 +118,8 @@ class Listener:
         if day > self.latest and event.kind != "step" and self.keys == EVERY_KEY:
             raise self._wrong("a new latest step comes as a backfill", said)
         self.latest = max(day, self.latest)
-        told = {chronicle.news[k][len(self.heard[k]) - 1] for k in named - chronicle.contested}
+        sure = [key for key in named if chronicle.has_one_source(key)]
+        told = {chronicle.news[key][len(self.heard[key]) - 1] for key in sure}
         for other in sorted(self.keys - chronicle.contested):
             if other.day < day and self._next(other, chronicle) in told:
                 raise self._wrong("steps come out of order", f"{said} before {other}")

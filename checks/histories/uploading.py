@@ -193,14 +193,10 @@ def _save(run: Run, call: Call, versions: Versions) -> None:
 
 
 def _keep_the_rest(run: Run, correction: Held, expires: int) -> None:
-    """After `replace` with a later expiry, whole steps last until then, at one site or another.
-
-    A hidden field expires with the rest of what was saved with it.
-    """
+    """After `replace` with a later expiry, whole steps last until then, at one site or at all."""
     step = [one for one in run.live() if one.key.step == correction.key.step]
-    kept = {(one.batch, one.site, one.key.day) for one in step}
     for one in run.held:
-        if (one.batch, one.site, one.key.day) in kept and one.state != "expired":
+        if one.key.day == correction.key.day and one.state != "expired":
             one.most = max(one.most, correction.most)
     for one in step:
         if one.site == correction.site and sum(other.key == one.key for other in step) == 1:
