@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import msgspec
 
 from cubelake.catalog.records import Learn
-from cubelake.gateway.simulations.spreading import Spreader, encode_record
+from cubelake.gateway.simulations.spreading import Spreader, TakeNews, encode_record
 from cubelake.simulations.orders import Order
 from cubelake.simulations.record import RunName, RunRecord
 from tests.simulations.paper import RUN, Site
@@ -17,15 +17,17 @@ def test_a_new_gateway_sends_news_first_and_every_old_record_in_the_end():
     for run in old:
         site.apply(Learn(RunRecord(run, frozenset(["orca"]))))
 
-    class Counting(Spreader):
-        async def relay(self, runs, source, target):
-            sent.extend(runs)
+    async def ask(site, call):
+        if isinstance(call, TakeNews):
+            return [{}] * len(call.news)
+        sent.extend(run for run, _ in call.copies)
+        return [(encode_record(RunRecord(run)), False) for run, _ in call.copies]
 
-    spreader = Counting(
+    spreader = Spreader(
         SimpleNamespace(view=site.view, ready=True, format=3),
         SimpleNamespace(site="orca"),
         SimpleNamespace(leads=lambda: True, partners=lambda _: []),
-        SimpleNamespace(others=["lynx"]),
+        SimpleNamespace(others=["lynx"], ask=ask),
     )
     asyncio.run(spreader.send_changes())
     site.save(1, 1.0)

@@ -277,7 +277,7 @@ class AddFacts(Record):
     site: str
     at: float
     urgent: bool = False  # whether they may hide fields at another site
-    spared: tuple[FieldSelection, ...] = ()  # by their claims, since the same job sent them
+    spared: tuple[FieldSelection, ...] = ()  # by their claims, since the upload repeats them
 
 
 class NoteSent(Record):

@@ -126,3 +126,24 @@ def test_nothing_is_hidden_for_an_upload_while_nobody_reaches_its_site(cluster):
         cluster.links.heal("lynx", "ibex")
     eventually(lambda: not at_orca(old, 1))
     assert at_orca(old, 0) == 2
+
+
+@pytest.mark.parametrize(("expver", "site"), [("h010", "orca"), ("h011", "ibex")])
+def test_a_higher_attempt_with_one_rivals_bytes_hides_only_the_other(cluster, expver, site):
+    (right, wrong), orca, lynx = versions(expver), cluster.connect("orca"), cluster.connect("lynx")
+    with orca_cut_off(cluster):
+        orca.ingest(right.steps([0]), attempt=1)
+        lynx.ingest(wrong.steps([0]), attempt=1)
+    receipt = orca.ingest(right.steps([0]), site, attempt=2)
+    assert len(list(orca.keys(right.request([0], site="orca")))) == 2
+    right.check_readable(lynx, [0])
+    assert [one.site for one in receipt.hidden] == ["lynx"]
+
+
+def test_one_part_alone_replaces_nothing_in_its_attempts_saved_step(cluster):
+    (old, new), lake = versions("h012"), cluster.connect("orca")
+    lake.ingest(old.field(0), attempt=1)
+    lake.ingest(old.field(0, "msl"))
+    with pytest.raises(cubelake.Conflict, match="without `part`"):
+        lake.ingest(new.field(0, "msl"), attempt=1, part=1, of=2)
+    old.check_readable(lake, [0])

@@ -69,7 +69,8 @@ def hidden_by(
         scopes = scopes_of(new, before.scopes | facts.scopes)
         free = [code for code, one in scopes.items() if one.variables and not one.replaces_step]
         meant = attempts.chosen(new, ~attempts.has_scope(new, free))
-        selections = overtaking.overtaken(state, before, meant, scopes)
+        overtaken = overtaking.overtaken(state, before, meant, scopes)
+        selections = overtaking.apart_from(overtaken, spared)
     named = (fields for order in obeying.orders_in([facts]) for fields in order.fields)
     selections += obeying.held_of(state, facts.run.name, named)
     orders = (order for own in facts.withdrawals.values() for order in own)

@@ -109,7 +109,7 @@ class Answerer:
         for name, project in (facts.run for facts in call.facts):
             if has_run(view, Run(name, None, project)) and view.project_by_keys(name) != project:
                 raise Unavailable("what that hides is not known until the run's project is")
-        selections = [one for facts in call.facts for one in view.hidden_by(facts)]
+        selections = [one for facts in call.facts for one in view.hidden_by(facts, call.spared)]
         return summarize(view, self._here, view.readable_among(selections))
 
     async def _take_news(self, call: Tell, body: memoryview) -> None:

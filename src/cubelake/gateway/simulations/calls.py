@@ -121,7 +121,7 @@ class Preview(Call[list[Changed]]):
     """Asks what these facts would hide at the site."""
 
     facts: list[RunRecord]
-    spared: tuple[FieldSelection, ...] = ()  # Only a release that knows no format 5 sets it.
+    spared: tuple[FieldSelection, ...] = ()  # as in AddFacts
 
 
 class Tell(Call[None]):

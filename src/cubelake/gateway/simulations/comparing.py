@@ -34,7 +34,7 @@ from cubelake.membership.gateways import Gateways
 from cubelake.model.moments import Moment, Moments
 from cubelake.protocol.api import Changed
 from cubelake.runtime import runtime
-from cubelake.simulations.record import RunName, RunRecord, Versions
+from cubelake.simulations.record import FieldSelection, RunName, RunRecord, Versions
 from cubelake.simulations.versions import Version
 
 ABSENCE_HOLDS = 60.0  # seconds, unless the other site says sooner that it writes the simulation
@@ -90,28 +90,34 @@ class Comparer:
     async def look_elsewhere(
         self,
         keys: dict[Run, list[Key]],
-        places: bool,
+        afresh: bool,
         saving: bool | None = None,
         turn: float = 0.0,
     ) -> Elsewhere:
         """Asks the other sites for these keys.
 
-        With `places` it asks where they lie. `saving` is False for a dry run.
+        With `afresh`, it asks those that lately lacked the run. `saving` is False for a dry run.
         """
         found = Elsewhere(bool(saving), saving is False, turn)
         if keys and self.others:
             await self._catalog.current()
-            looks = [self._look_at(name, keys, places, found) for name in self.others]
+            looks = [self._look_at(name, keys, afresh, found) for name in self.others]
             await asyncio.gather(*looks)
         found.not_upgraded = [
             name for name in self.others if self._catalog.view.format_of(name) < 5
         ]
         return found
 
-    async def preview(self, facts: list[RunRecord], sites: list[str]) -> dict[str, list[Changed]]:
+    async def preview(
+        self,
+        facts: list[RunRecord],
+        sites: list[str],
+        spared: dict[str, tuple[FieldSelection, ...]],
+    ) -> dict[str, list[Changed]]:
         """Returns what the facts would hide, here and at those of the sites that answer."""
-        here = {self._here: await self._answerer.preview(call := Preview(facts), memoryview(b""))}
-        return here | await answers_from(sites, lambda site: self._asker.ask(site, call))
+        calls = {site: Preview(facts, spared.get(site, ())) for site in [self._here, *sites]}
+        here = {self._here: await self._answerer.preview(calls[self._here], memoryview(b""))}
+        return here | await answers_from(sites, lambda site: self._asker.ask(site, calls[site]))
 
     async def are_same(self, site: str, digests: dict[Place, bytes]) -> dict[Place, bool]:
         return await lost_fields.are_same(self._asker, site, digests)
@@ -143,14 +149,14 @@ class Comparer:
         return await self._asker.ask(name, call, len(keys) / 1e4)
 
     async def _look_at(
-        self, name: str, keys: dict[Run, list[Key]], places: bool, found: Elsewhere
+        self, name: str, keys: dict[Run, list[Key]], afresh: bool, found: Elsewhere
     ) -> None:
         moments = {run: [moment for _, moment in own] for run, own in keys.items()}
         spans = [Span(run, min(own), max(own)) for run, own in moments.items()]
         try:
-            for span, held, steps in await self._holdings(name, spans, places, found):
+            for span, held, steps in await self._holdings(name, spans, afresh, found):
                 if held.in_span or steps:
-                    await self._compare_keys(name, span, keys[span.run], steps or {}, places, found)
+                    await self._compare_keys(name, span, keys[span.run], steps or {}, found)
                 if held.head:
                     found.heads[span.run] = max(held.head, found.heads.get(span.run, held.head))
         except Unavailable:
@@ -184,14 +190,13 @@ class Comparer:
         span: Span,
         keys: list[Key],
         steps: dict[int, bytes],
-        places: bool,
         found: Elsewhere,
     ) -> None:
         numbers = sorted({number for number, _ in keys})
-        asked = name, span, numbers, keys, places
-        compared = await self.compare(*asked)
+        asked = name, span, numbers, keys
+        compared = await self.compare(*asked, places=True)
         if await self._agree_on(span.run.of_record, name, compared.seen):
-            compared = await self.compare(*asked)
+            compared = await self.compare(*asked, places=True)
         if (occupants := compared.occupants) is None:
             occupants = [Occupants(member, moments, None) for member, moments in steps.items()]
         found.occupants.setdefault(span.run, []).extend(occupants)

@@ -110,10 +110,11 @@ class Order:
 
     def refuse_lone_part(self, view: View, new: list[UploadedField]) -> None:
         for one in new if self.is_part else ():
-            if not (view.locate(*one.key) or view.is_terminated(one.stream)):
+            corrects = self.terms.replace and view.locate(*one.key)
+            if not (corrects or view.is_terminated(one.stream)):
                 raise Conflict(
                     f"{key_of(view, one)} is new, but its step is already saved, and parts make"
-                    " only whole steps. Add variables with `ingest`, without `part`"
+                    " only whole steps. Add or change fields with `ingest`, without `part`"
                 )
 
 
@@ -204,8 +205,8 @@ class Committer:
         if saving:
             await self._give_way(reaches, wants_turn=bool(turn))
         began, asked = runtime().monotonic(), (catalog.view.index, reaches)
-        places = terms.replace or bool(order.originals)
-        others = await self._comparer.look_elsewhere(keys, places, saving, turn)
+        afresh = terms.replace or bool(order.originals)
+        others = await self._comparer.look_elsewhere(keys, afresh, saving, turn)
         refuse_if_taken(others.taken, terms)
         view = await catalog.current() if terms.may_replace else catalog.view
         if terms.replace:
@@ -309,7 +310,9 @@ class Committer:
         receipt.attempt = order.terms.attempt or 0
         if order.terms.may_replace:
             holders = decision.others.holders if any(one.urgent for one in facts) else set()
-            hidden = await self._comparer.preview([one.facts for one in facts], sorted(holders))
+            spared = {site: selections_of(own) for site, own in decision.replacement.kept.items()}
+            records = [one.facts for one in facts]
+            hidden = await self._comparer.preview(records, sorted(holders), spared)
             receipt.hidden = [changed for own in hidden.values() for changed in own]
             receipt.unasked = sorted({*decision.others.silent, *(holders - hidden.keys())})
         return receipt

@@ -7,9 +7,10 @@ from cubelake.catalog.state.indexed import Saved
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.simulations.answering import known_writers
-from cubelake.gateway.simulations.calls import Key, Run
+from cubelake.gateway.simulations.calls import Key, Place, Run
 from cubelake.gateway.simulations.comparing import Elsewhere
 from cubelake.gateway.simulations.outlasting import REPLACED
+from cubelake.gateway.simulations.selecting import selections_of
 from cubelake.gateway.writing.committing.claiming import Likeness, RunUpload
 from cubelake.gateway.writing.committing.steps import Step
 from cubelake.gateway.writing.fields import Sorting, Terms, UploadedField, key_of
@@ -32,6 +33,8 @@ class Replacement:
     amended: set[RunName] = field(default_factory=set)  # runs that only their owners may so change
     expiries: dict[Key, float] = field(default_factory=dict)  # the latest of each corrected field
     given_up: dict[Key, Saved] = field(default_factory=dict)  # lost fields
+    # By site, the fields that have the upload's bytes for a key whose rivals give way.
+    kept: dict[str, list[Place]] = field(default_factory=dict)
 
     def give_up(self, unknown: dict[Key, Saved], others: Elsewhere) -> None:
         """Saves these lost fields as new versions, unless another site vouches for their bytes.
@@ -105,7 +108,13 @@ class Replacer:
         if not is_copy:  # Its keys have their attempts already.
             upload.judge(Likeness(self._changed, self._unchanged, unknown), others)
         claims, scopes = upload.claims(others)
-        found.keys |= upload.replaced
+        kept = self._repeated_here(upload.replaced)
+        found.keys |= upload.replaced - kept.keys()
+        found.kept.setdefault(self._site, []).extend(kept.values())
+        for (key, site), place in others.places.items() if upload.replaced else ():
+            is_same = site in others.digests.get(key, ()) and site not in self._rivals.get(key, ())
+            if is_same and key in upload.replaced:
+                found.kept.setdefault(site, []).append(place)
         found.first_of_attempt |= upload.first_of_attempt
         corrected = self._corrected(upload) if terms.replace else set()
         named = fields_of((self._view.variable(n), at, one) for (n, at), one in sorted(corrected))
@@ -125,7 +134,16 @@ class Replacer:
             is_news = upload.is_new or bool(others.silent or others.occupants.get(run))
             elsewhere = ((key, version) for (key, _), version in others.versions.items())
             urgent = (may_hide and is_news) or not corrected.isdisjoint(elsewhere)
-            found.facts.append(AddFacts(facts, self._site, self._now, urgent))
+            spared = selections_of(kept.values())
+            found.facts.append(AddFacts(facts, self._site, self._now, urgent, spared=spared))
+
+    def _repeated_here(self, replaced: set[Key]) -> dict[Key, Place]:
+        """Returns this site's fields that have the upload's bytes. Only their rivals give way."""
+        return {
+            one.key: Place(saved.stream.name, saved.sequence, one.variable)
+            for one, saved in (self._sorting.replayed if replaced else ())
+            if one.key in replaced and one.key not in self._sorting.unknown
+        }
 
     def _corrected(self, upload: RunUpload) -> set[tuple[Key, Version]]:
         """Returns the versions, at whatever sites, that have other bytes than the upload's."""
