@@ -123,7 +123,7 @@ GLOBAL = {
     "gaussian": lambda: build("regular_gg_sfc_grib2"),
     "reduced-gaussian": lambda: build("reduced_gg_pl_32_grib1"),
     "octahedral": lambda: octahedral(16),
-    "reduced-latlon": lambda: reduced_latlon([0, 6, 14, 24, 14, 0, 3], -90, 90, 0, 345),
+    "reduced-latlon": lambda: reduced_latlon([2, 6, 14, 24, 14, 0, 3], -90, 90, 0, 345),
     "reduced-rotated": lambda: build("reduced_rotated_gg_pl_32_grib2", **POLE),
 }
 REGIONAL = {
@@ -131,6 +131,7 @@ REGIONAL = {
     "over-date-line": lambda: latlon(-30, 10, 160, 200, 2, mode=128),
     "one-row": lambda: latlon(10, 10, 0, 20, 2),
     "octahedral-part": lambda: octahedral(32, 8, 14, -20, 40),
+    "wave": lambda: reduced_latlon([0, 6, 14, 24, 0, 0, 0], -90, 90, 0, 345),
     "reduced-latlon-part": lambda: reduced_latlon([5, 7, 9, 11], 0, 30, 10, 50),
     "rotated": lambda: latlon(-10, 12, -15, 11, 1, sample="rotated_ll_sfc_grib2", **POLE),
     "lambert": lambda: plane(30, (38, 350), **METRES, **CONE),

@@ -33,6 +33,7 @@ MAY_DESTROY = {
     "catalog/stores/sqlite.py": "a damaged embedded catalog, which is renamed and kept",
     "frontends/conversion/converter.py": "answers that were spooled",
     "node/storage/history.py": "an empty file, which it renames",
+    "catalog/log/creating.py": "the empty file that orders a site to be created",
     "frontends/polytope/regridding.py": "an answer's scratch file",
 }
 
