@@ -39,6 +39,16 @@ def test_a_restart_hides_nothing_at_a_site_that_its_token_may_not_write(lake):
     run.check_readable(lake, range(3))
 
 
+def test_a_second_writer_at_the_runs_only_site_corrects_its_variable(lake):
+    run, fixed = Simulation("r009"), Simulation("r009", seed=1)
+    writer_of(lake, "model", "lynx").ingest(run.steps([0], ["2t"]), "lynx")
+    second = writer_of(lake, "post-processor", "lynx")
+    second.ingest(run.steps([0], ["msl"]), "lynx")
+    second.ingest(fixed.steps([0], ["msl"]), "lynx", replace=True)
+    found = set(map(bytes, lake.download(run.request([0])).messages()))
+    assert found == {run.field(0, "2t"), fixed.field(0, "msl")}
+
+
 def test_a_job_moves_and_corrects_its_copies_with_a_token_for_one_site(lake):
     old, new, fixed = (Simulation("r003", seed=seed) for seed in range(3))
     orca, lynx = (writer_of(lake, "model", site) for site in ("orca", "lynx"))

@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from cubelake.catalog.records import Owner
 from cubelake.errors import Forbidden
 from cubelake.gateway.simulations.spreading import Spreader
+from cubelake.model.field import GRID_STREAM_PREFIX
 from cubelake.protocol.api import Access
 from cubelake.security.tokens import Identity, Projects, is_member
 from cubelake.simulations import doubt
@@ -37,14 +38,28 @@ def is_owner(record: RunRecord, caller: Identity) -> bool:
     return caller.role == "admin" or not owners or not owners.isdisjoint(names)
 
 
+async def _writes_wherever_it_is(spreader: Spreader, record: RunRecord, caller: Identity) -> bool:
+    """Such a writer may hide an open run's fields."""
+    if record.run.project:
+        return False
+    if caller.site is None:
+        return True
+    own = {caller.site}
+    return record.sites <= own and (await spreader.fetch(record.run)).sites <= own
+
+
 async def require_owner(
     spreader: Spreader, runs: Iterable[RunName], caller: Identity | None
 ) -> None:
-    """Raises Forbidden unless the caller may hide the runs' fields. None is the lake itself."""
+    """Raises Forbidden unless the caller may act as the runs' owner. None is the lake itself."""
     if caller is None or caller.sees is None:
         return
-    for record in await spreader.look_up(sorted(set(runs))):
+    named = sorted(set(runs))
+    has_grid_file = any(run.name.startswith(GRID_STREAM_PREFIX) for run in named)
+    for record in await spreader.look_up(named):
         if is_owner(record, caller):
+            continue
+        if not has_grid_file and await _writes_wherever_it_is(spreader, record, caller):
             continue
         if record.run.project:
             raise Forbidden("only the writers of its project may change a simulation")
@@ -53,7 +68,7 @@ async def require_owner(
             for one in sorted(owners_of(record))
         )
         raise Forbidden(
-            f"{record.run.name!r} belongs to {' and '.join(owners)}, and only its owner or an admin"
-            " may replace or hide its fields or grid file. Nothing was changed: ask one of them."
-            " Writers who share a run should begin it in a project"
+            f"{record.run.name!r} belongs to {' and '.join(owners)}. Only its owner or an admin"
+            " may change its grid file, or hide its fields while it is at sites that your token"
+            " may not write. Nothing was changed: ask one of them, or share runs in a project"
         )

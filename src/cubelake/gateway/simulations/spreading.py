@@ -18,7 +18,7 @@ from cubelake.catalog.older_formats import as_written_in, format_needed
 from cubelake.catalog.records import AddFacts, Learn
 from cubelake.catalog.view import View
 from cubelake.errors import Unavailable
-from cubelake.flow.tasks import answers_from
+from cubelake.flow.tasks import all_of, answers_from
 from cubelake.gateway.other_sites.asking import Asker
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
@@ -112,6 +112,12 @@ class Spreader:
         if unknown := [run for run in runs if not view.record(run).sites]:
             await answers_from(self._asker.others, lambda site: self.relay(unknown, site, here))
         return [self._catalog.view.record(run) for run in runs]
+
+    async def fetch(self, run: RunName) -> RunRecord:
+        """Returns the record with all that any site knows. Raises Unavailable if one is silent."""
+        here = self._nodes.site
+        await all_of([self.relay([run], site, here) for site in self._asker.others])
+        return self._catalog.view.record(run)
 
     async def relay(self, runs: Sequence[RunName], source: str, target: str) -> None:
         await relay(self._asker.ask, runs, source, target)
