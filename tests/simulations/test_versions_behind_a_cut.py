@@ -1,5 +1,7 @@
 """Whether a withdrawn field comes back, if a site that could not be told has saved its key too."""
 
+import itertools
+
 import pytest
 
 from cubelake.catalog.records import Drop, Expire, Forget, Upgrade
@@ -107,3 +109,25 @@ def test_a_site_forgets_no_version_that_may_be_such_a_successor(older, monkeypat
     for record in Expire(2e9), Drop(1), Drop(2):
         lynx.apply(record)
     assert bool(forgetting.due(lynx.state)) != behind_a_cut
+
+
+@pytest.mark.parametrize("moment", range(24))
+def test_an_older_withdrawal_is_not_undone_beside_a_key_that_is_saved_meanwhile(moment):
+    lake = Lake(orca := Site("orca", version=4), lynx := Site("lynx", version=4))
+    orca.save(1, 1)
+    orca.withdraw([1], 2)
+    lynx.hear(orca)
+    for site in orca, lynx:
+        site.apply(Upgrade(5))
+    pauses = itertools.count()
+
+    async def save_once():
+        if next(pauses) == moment:
+            orca.hear(lynx)
+            if not orca.holds(1):
+                lynx.save(1, 60)
+
+    lake.pause = save_once
+    lake.reinstate([1], at="lynx")
+    orca.hear(lynx)
+    assert len(lake.holders(1)) == 1

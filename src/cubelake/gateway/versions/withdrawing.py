@@ -63,13 +63,22 @@ class Withdrawer:
     async def reinstate(
         self, target: Target, asked: Reinstatement, caller: Identity | None
     ) -> Reinstated:
-        sites = self._gatherer.sites_named(target)
-        rows, snapshot, rank = await self._look(target, sites, asked.as_of, caller)
-        named, done = await self._threads.run(_plan_reinstatement, rows, sites, snapshot)
-        done.sites = [site for site in self._gatherer.sites if site in done.sites]
-        _permit(target, rows, done.sites, frees=False)
-        if not asked.dry_run:
-            await self._give(Order("reinstated", (), rank=rank), named)
+        """A withdrawal from before format 5 first gets an order, below every other.
+
+        Only that makes an upload which saves its keys meanwhile supersede it at every site.
+        """
+        sites, as_of = self._gatherer.sites_named(target), asked.as_of
+        for is_first_look in True, False:
+            rows, as_of, rank = await self._look(target, sites, as_of, caller)
+            named, older, done = await self._threads.run(_plan_reinstatement, rows, sites, as_of)
+            done.sites = [site for site in self._gatherer.sites if site in done.sites]
+            _permit(target, rows, done.sites, frees=False)
+            if asked.dry_run:
+                return done
+            if not (older and is_first_look):
+                break
+            await self._give(Order("withdrawn", (), rank=0), older)
+        await self._give(Order("reinstated", (), rank=rank), named)
         return done
 
     async def _look(
@@ -130,12 +139,14 @@ def _plan_withdrawal(rows: list[Row], sites: list[str], free: bool) -> tuple[Nam
 
 def _plan_reinstatement(
     rows: list[Row], sites: list[str], snapshot: str
-) -> tuple[Named, Reinstated]:
+) -> tuple[Named, Named, Reinstated]:
+    """Returns the fields that come back, those withdrawn before format 5, and the receipt."""
     copies = _copies_of(choosing.to_reinstate(rows, sites), "withdrawn")
     shown = table.summarize(copies)
     sources, holders = _names_in(shown + table.summarize(_meant(rows)))
     done = Reinstated(sum(one.steps for one in shown), sources, holders, shown, snapshot)
-    return table.fields_by_record(copies), done
+    older = (one for one in copies if one.holding.hidden_by and not one.holding.hidden_by.rank)
+    return table.fields_by_record(copies), table.fields_by_record(older), done
 
 
 def _copies_of(chosen: Chosen, *states: FieldState) -> list[Copy]:
