@@ -246,6 +246,13 @@ class View(StorageView):
         """The last urgent facts of the record that the site had applied, now or by that entry."""
         return recording.heeded(self._tables, run, entry)
 
+    def restarted_runs(self, request: Request) -> list[RunName]:
+        """The restarted runs that the request may reach at any site, as far as their names tell."""
+        if not (restarted := self._state.restarted):
+            return []
+        listed = {key: own.listed for key, own in request.keys.items() if not own.spans}
+        return [run for run in restarted.fitting(listed) if run in self._tables.runs_changed]
+
     @property
     def last_stamp(self) -> float:
         """The stamp of the last urgent fact that was stated here. For a snapshot it is unknown."""

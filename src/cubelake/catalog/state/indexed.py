@@ -13,6 +13,7 @@ from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.extents import AT, IN_COLUMN, IN_VOLUME, LENGTH, sequences_of
 from cubelake.catalog.state.order_spans import OrderSpans
 from cubelake.catalog.state.ranking import Ranking
+from cubelake.catalog.state.restarted_runs import RestartedRuns
 from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.spans import HIDDEN, NO_STREAMS, Spans, Streams
 from cubelake.catalog.state.stream import EXPIRED, Stream
@@ -82,6 +83,7 @@ class State:
         for restarted in tables.restarts:
             self.restarts_of[restarted.restart.name].append(restarted)
         self.recorded_projects = {run.project for run in tables.runs_changed}  # It only grows.
+        self.restarted = RestartedRuns(one for own in tables.runs.values() for one in own.values())
         self.by_project: dict[str, set[str]] = {}
         self.unpublished: dict[str, set[str]] = {}  # by project
         self.projects_changed = 0
@@ -199,6 +201,7 @@ class State:
         if record:
             others[run.project], tables.runs_changed[run] = record, self.index
             self.recorded_projects.add(run.project)
+            self.restarted.note(record)
         if others:
             tables.runs[run.name] = others
 

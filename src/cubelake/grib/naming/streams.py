@@ -69,9 +69,17 @@ def simulation_name(variable: Variable) -> str:
 
 def may_have_keys(name: str, choices: Mapping[str, Sequence[str]]) -> bool:
     """Whether a simulation of that default name may have one of the values given for each key."""
-    parts = set(name.lower().split("_"))
-    return all(
-        any(_UNSAFE.sub("-", SIMULATION_KEYS[key].format(one)).lower() in parts for one in values)
+    return not any(map(words_in(name).isdisjoint, words_for(choices)))
+
+
+def words_in(name: str) -> set[str]:
+    return set(name.lower().split("_"))
+
+
+def words_for(choices: Mapping[str, Sequence[str]]) -> list[set[str]]:
+    """Returns, for each key that default names must show, the words that its values would give."""
+    return [
+        {_UNSAFE.sub("-", SIMULATION_KEYS[key].format(one)).lower() for one in values}
         for key, values in choices.items()
-        if values and key not in ("domain", "type")  # A name may leave these out.
-    )
+        if values and key in SIMULATION_KEYS and key not in ("domain", "type")
+    ]
