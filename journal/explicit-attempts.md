@@ -41,13 +41,11 @@ My first version hid every key that an upload had brought, once the silent site 
 | --- | --- |
 | Put digests into the claim | At 40 fields a second and 4 bytes each, a day's outage adds 14 MB to every site's record, for good |
 | Refuse the news until the claiming site answers | While that site is dead, the two others could not answer together for any step of the run |
-| **Compare before taking the news, and hide if the site cannot be asked** | Chosen. It costs one round trip, and only for news that would hide something |
+| Compare before taking the news, and hide if the site cannot be asked | Chosen at first. It costs one round trip, and only for news that would hide something |
 
 ## Half a step behind a cut
 
-If an upload brings some of the fields that a silent site has in a step, the step ends up with two attempts, and is served as whole. The manual says so.
-Refusing the upload would also refuse a moved job's orography, whose bytes cannot be compared yet. Hiding the rest is the loss that this design ends.
-Marking such steps when they are read was not tried.
+The first version served such a step as whole, and hid equal bytes if the claiming site could not be asked. [Uploads behind a cut](uploads-behind-a-cut.md) ends both.
 
 ## What it cost
 

@@ -8,6 +8,6 @@
 
 **Cause.** The upload could not compare its bytes with the silent site's, and its claim hid every key that it brought.
 
-**Fix.** The returning site compares its bytes with the claiming site's before it takes the news. If it hears through a third site while the claiming one cannot be asked, it still hides those keys.
+**Fix.** The returning site compares its bytes with the claiming site's before it takes the news. It asks through a third site if need be, and [takes no news](../uploads-behind-a-cut.md) until it has an answer.
 
-**Tests.** `test_an_upload_behind_a_cut_hides_only_the_fields_that_it_has_other_bytes_for` in `tests/cluster/simulations/test_jobs.py`.
+**Tests.** `test_an_upload_behind_a_cut_hides_only_the_fields_that_it_has_other_bytes_for` in `tests/cluster/simulations/test_jobs.py`, and `test_half_steps.py` beside it.

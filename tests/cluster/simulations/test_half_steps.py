@@ -64,6 +64,8 @@ def test_a_step_that_was_replaced_in_part_is_not_whole_until_mended(cluster, exp
             lynx.download(request)
     with pytest.raises(cubelake.Conflict, match="only part of the step"):
         lynx.copy({"expver": expver}, to="ibex")
+    with pytest.raises(cubelake.Conflict, match="only part of the step"):
+        lynx.ingest(old.field(0, "msl"), attempt=first)
     both = lynx.download(old.request([0]), partial=True)
     assert set(both.messages()) == {new.field(0), old.field(0, "msl")}
     old.check_readable(lynx, [1])
@@ -147,3 +149,15 @@ def test_one_part_alone_replaces_nothing_in_its_attempts_saved_step(cluster):
     with pytest.raises(cubelake.Conflict, match="without `part`"):
         lake.ingest(new.field(0, "msl"), attempt=1, part=1, of=2)
     old.check_readable(lake, [0])
+
+
+def test_a_restart_lets_two_sites_go_on_without_the_uploading_one(cluster):
+    (old, new), orca, ibex = versions("h013"), cluster.connect("orca"), cluster.connect("ibex")
+    orca.ingest(old.steps([0, 1]), attempt=1)
+    with orca_cut_off(cluster):
+        cluster.connect("lynx").ingest(new.steps([1]), attempt=2)
+        cluster.links.cut("lynx", "ibex")
+        heal(cluster, "ibex")
+        old.restart(ibex, 1, attempt=3)
+        eventually(lambda: not list(orca.keys(old.request([1], site="orca"), partial=True)))
+        cluster.links.heal("lynx", "ibex")

@@ -21,10 +21,14 @@ class Leftover(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_un
             return not self.ended
         return self.entry <= entry and not 0 < self.ended <= entry
 
-    @property
-    def advice(self) -> str:
-        number = self.attempt.number
-        return (
-            f"attempt {number} has replaced only part of the step. Send the whole step with"
-            f" attempt={number} or a higher one, or call `restart`"
-        )
+    def has(self, variable: int, sequence: int) -> bool:
+        """Whether that field is left over now."""
+        is_named = not self.ended and variable in self.variables
+        return is_named and any(first <= sequence <= last for first, last in self.steps)
+
+
+def why_mixed(attempt: int) -> str:
+    return (
+        f"attempt {attempt} has replaced only part of the step. Send the whole step with"
+        f" attempt={attempt} or a higher one, or call `restart`"
+    )

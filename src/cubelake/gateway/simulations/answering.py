@@ -101,6 +101,9 @@ class Answerer:
                     compared.expiries[at] = expiry
                 if view.format >= 5:
                     compared.versions[at] = saved.stream.version(number, saved.sequence)
+                for leftover in saved.stream.leftovers:
+                    if leftover.has(number, saved.sequence):
+                        compared.mixed[at] = leftover.attempt.number
         compared.digests = {at: own for at, own in zip(held, digests, strict=True) if own}
         return compared
 

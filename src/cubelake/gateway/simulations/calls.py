@@ -105,6 +105,7 @@ class Compared(msgspec.Struct):
     expiries: dict[int, float] = {}  # as `places`
     occupants: list[Occupants] | None = None  # None from a release that knows no format 5
     versions: dict[int, Version] = {}  # of the fields that it can read or has lost
+    mixed: dict[int, int] = {}  # for each left-over field, the attempt that left it
 
 
 class Compare(Call[Compared]):

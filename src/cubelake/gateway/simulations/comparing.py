@@ -57,7 +57,8 @@ class Elsewhere:
     heads: dict[Run, Moment] = field(default_factory=dict)
     digests: dict[Key, dict[str, bytes]] = field(default_factory=dict)  # by site
     versions: dict[tuple[Key, str], Version] = field(default_factory=dict)  # readable or lost
-    # If asked for, or lost: where each site has each key and until when.
+    mixed: dict[Key, int] = field(default_factory=dict)  # as in Compared
+    # Where each site has each key and until when.
     places: dict[tuple[Key, str], Place] = field(default_factory=dict)
     expiries: dict[tuple[Key, str], float] = field(default_factory=dict)
     seen: dict[tuple[Run, str], Versions] = field(default_factory=dict)  # of each site's record
@@ -206,6 +207,7 @@ class Comparer:
             found.digests.setdefault(keys[at], {})[name] = digest
         found.places |= {(keys[at], name): place for at, place in compared.places.items()}
         found.versions |= {(keys[at], name): one for at, one in compared.versions.items()}
+        found.mixed |= {keys[at]: attempt for at, attempt in compared.mixed.items()}
         found.expiries |= {(keys[at], name): when for at, when in compared.expiries.items()}
 
     async def _agree_on(self, run: RunName, site: str, seen: Versions | None) -> bool:

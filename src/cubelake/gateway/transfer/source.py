@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN
+from cubelake.catalog.state.leftovers import why_mixed
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Forbidden, Incomplete, NotFound, Unavailable
 from cubelake.gateway.reading.batches import A_MESSAGE_BYTE
@@ -184,7 +185,8 @@ def _refuse_leftovers(view: View, one: Chosen) -> None:
         for leftover, steps in one.stream.left_over(number, None):
             if len(chosen := steps[np.isin(steps, one.steps)]):
                 key = _key_of(view, Place(one.stream.name, int(chosen[0]), number))
-                raise Conflict(f"{key} cannot be copied, since {leftover.advice}")
+                reason = why_mixed(leftover.attempt.number)
+                raise Conflict(f"{key} cannot be copied, since {reason}")
 
 
 def _readable_after(one: Chosen, after: tuple[str, Moment] | None) -> list[Chosen]:

@@ -10,6 +10,7 @@ import numpy as np
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.simulations.obeying import record_for
+from cubelake.catalog.state.leftovers import why_mixed
 from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding
 from cubelake.catalog.view import View
@@ -138,8 +139,9 @@ class Historian:
             moments = stream.moments(steps)
             asked = moments[np.isin(moments.sortable(), Moments.unpack(delivered).sortable())]
             key = {name: value for name, value in variable.key.items() if name not in SOFT_KEYS}
+            note = why_mixed(one.attempt.number)
             for moment in asked[: MOST_LISTED - len(mixed)].pairs():
-                entry = Missing(key | time_key(variable.axes, *moment), "mixed", note=one.advice)
+                entry = Missing(key | time_key(variable.axes, *moment), "mixed", note=note)
                 mixed += [entry] * (entry not in mixed)
                 self.note_entry(one.entry)
 

@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 
 from cubelake.catalog.records import AddFacts
 from cubelake.catalog.state.indexed import Saved
+from cubelake.catalog.state.leftovers import why_mixed
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.simulations.answering import known_writers
@@ -89,6 +90,10 @@ class Replacer:
         for one in [*self._sorting.differing, *self._sorting.new]:
             if one.key in self._changed and one.key not in self._found.keys:
                 raise Conflict(f"{self._holding(one)} {key_of(self._view, one)}. {WAY_ON}")
+            higher = self._others.mixed.get(one.key, 0)
+            if higher > (self._terms.attempt or 0) and one.key in self._unchanged:
+                key = key_of(self._view, one)
+                raise Conflict(f"{key} cannot be copied, since {why_mixed(higher)}")
             sites = self._others.in_doubt.intersection(self._rivals.get(one.key, ()))
             if sites and self._terms.attempt is not None:
                 raise Unavailable(
