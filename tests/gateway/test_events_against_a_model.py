@@ -237,6 +237,10 @@ def test_a_late_subscriber_hears_once_of_a_field_that_several_sites_corrected(mo
     follow(6092, ACTS)
 
 
+def test_a_released_version_that_another_site_serves_keeps_its_turn():
+    follow(4580, ACTS)
+
+
 def test_each_of_many_withdrawals_of_parts_of_one_step_is_told():
     dice, lake = random.Random(0), Lake()
     site, live, late = lake.sites[0], Subscriber(lake, None), Subscriber(lake, None)

@@ -248,7 +248,7 @@ def side_by_side(seed):
     return {date(day): s.name for day in range(30) for s in sites if s.holds(day)}, heard
 
 
-HIDDEN_TOGETHER = 77, 110, 208, 352, 355, 368, 401, 410, 436  # One attempt hides two sites' steps.
+HIDDEN_TOGETHER = 77, 110, 208, 352, 355, 368, 401, 410, 436, 913  # by one attempt, at two sites
 
 
 @pytest.mark.parametrize("seed", [*range(60), *HIDDEN_TOGETHER])

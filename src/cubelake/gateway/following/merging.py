@@ -206,7 +206,7 @@ def _first_for(told: Told, log: Log, *, by_clocks: bool = True) -> tuple[Log, En
         if is_later or (other, entry) in path:
             if not (awaited := other.next_of(moment)):
                 return None
-            is_gone = (awaited.is_undone or awaited.expired) and not other.has_earlier_step(awaited)
+            is_gone = told.is_gone(other, awaited) and not other.has_earlier_step(awaited)
             entry = awaited if is_gone or awaited.kind == "withdrawn" else entry
         if (other, entry) in path and by_clocks:  # The clocks may contradict what the logs prove.
             return _first_for(told, log, by_clocks=False)

@@ -56,6 +56,11 @@ class Told:
         ahead = (one.versions.ahead_of(log, by_clocks=by_clocks) for one in self._parts(log, entry))
         return next(filter(None, ahead), None)
 
+    def is_gone(self, log: Log, entry: Entry) -> bool:
+        """Whether the change was undone. What its site no longer has may be readable at another."""
+        readers = (one.versions.readers(one.turn) for one in self._parts(log, entry))
+        return entry.undone_by > 0 or ((entry.hidden or entry.expired) and not any(readers))
+
     def meets_another_site(self, log: Log, entry: Entry) -> bool:
         return entry.copied or any(
             versions.is_contested() or versions.rival_of(turn)
