@@ -50,7 +50,8 @@ class Request(msgspec.Struct, omit_defaults=True):
     as_of: dict[str, str] | None = None  # a mark for each site
     runs: tuple[dict[str, KeyValues], ...] = ()  # if any, `join` takes only these, in this order
     pooled: tuple[str, ...] = ()  # keys whose `all` means the members, for a statistic over them
-    only: tuple[dict[str, KeyValues], ...] = ()  # if any, a variable must fit one of these too
+    # If any, a variable must fit one of these too. A gateway of format 4 would ignore them.
+    only: tuple[dict[str, KeyValues], ...] = ()
 
     @property
     def effort(self) -> int:

@@ -133,9 +133,6 @@ class SiteStream:
         """
         streams: list[SiteStream] = []
 
-        if order.request.only and routes.reads_less_than(name, 5):  # It would ignore the key.
-            raise Unavailable(f"{name} takes `only` once it has been upgraded")
-
         async def attempt(route: Route) -> SiteStream:
             stream = cls(route, order, admission.read_ahead, admission.windows[name])
             streams.append(stream)

@@ -143,6 +143,9 @@ class Look(Call[Looked]):
     in_full: bool = False
     cursor: tuple[str, str] | None = None  # a subject and a name, to start from as well
 
+    def needs_format(self) -> int:
+        return 5 if self.followed.request and self.followed.request.only else 4
+
 
 class AwaitChange(Call[None]):
     """Returns once a Look might give more than the one at this index did."""

@@ -105,7 +105,7 @@ class OpenResult(Call[Opened], tag="OpenShare"):
         return next((size for size in ALLOWANCE if size in self.tolerated), None)
 
     def needs_format(self) -> int:
-        return 5 if self.reread else 4
+        return 5 if self.reread or self.request.only else 4
 
 
 class HoldResult(Call[None], tag="HoldShare"):
