@@ -20,6 +20,23 @@ Behind a cut, two sites can save one field, with equal or different bytes.
 | **Note that they are equal, and tell all others** | Chosen. The sites compare such fields anyway. A subscriber that comes first has them do it at once |
 
 Versions that one order or restart hid count as one, since they may have gone before anyone compared them.
+Their one withdrawal first named the site that had saved first by its clock. In 9 of 400 histories of jobs side by side, that was not the site of the step that was told.
+A position does not say which of two heard saves was the news. So the second is now passed over together with its withdrawal, which leaves the first one's.
+Telling each by itself would also name the right site, but would repeat equal bytes.
+
+A release may rely on the other site's version before the sites have compared the two. It has compared them itself, so it leaves the note.
+
+## Which version is older
+
+Versions that were both gone came in the order of their sites' clocks. With clocks 14 s apart, 5 of 3,000 histories told two versions with no withdrawal between.
+The clocks put a correction first for one field, while another field of the same two changes needed it last. The merge took that for jobs that had replaced each other's fields, and chose by chance.
+
+| Option | Why not, or why |
+| --- | --- |
+| Store each version's predecessor | A site behind a cut does not know it, and every save would pay |
+| **Go by the first order that names each version** | Chosen. A version is hidden before the next is saved, and an order's stamp is above all that its site has heard |
+
+Clocks still order versions that no order names. If changes then wait for each other, the merge first drops what the clocks say.
 
 ## Keys
 
@@ -31,10 +48,12 @@ Versions that one order or restart hid count as one, since they may have gone be
 
 With `only`, no change needs several events. They stay for changes to part of a step, since programs may read a withdrawal's lists themselves.
 
+A gateway of format 4 ignores `only`. A first guard refused reads at sites that had no newer gateway, and missed sites with one of each.
+Each such call now says that it needs format 5, so the older gateway refuses it and the newer one answers.
+
 ## Checks
 
 - A model of three catalogs draws saves, copies, releases, orders, equal bytes and expiries. Live, lagging and late subscribers must hear the same of each field.
-  5 of 3,000 seeds disagree, all with clocks 14 s apart: a field's next version comes before the withdrawal of one that is gone.
 - Splitting a key by all the fields that a subscriber has made several events of a step that was saved again after its expiry. The simulator found that.
 - Letting every order wait for the copies of its version told a correction too early, if the copy had both. The reference model found that.
 - Logs of format 4 have copies with no original. A first guess, the last original that was saved before the copy, repeated a field in 6 of 150 histories
