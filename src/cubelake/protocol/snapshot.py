@@ -24,6 +24,15 @@ def last_heard_in(mark: str) -> float:
     return int(mark.removeprefix(NOT_HEARD) or 0) / 1000
 
 
+def with_later_orders(mark: str) -> str:
+    """The mark of a result that took orders from other results. A leading zero says so."""
+    return f"0{mark}"
+
+
+def has_later_orders(mark: str) -> bool:
+    return bool(re.match("0[0-9]", mark))
+
+
 def snapshot_text(marks: Mapping[str, str]) -> str:
     """Safe in a URL and in MARS text."""
     names = (quote(site, safe="").replace("~", "%7E") for site in marks)

@@ -72,3 +72,30 @@ def test_a_copied_step_has_no_rival_while_it_is_being_corrected(make_cluster):
             answers = readers.map(read, [old] * 20, [0.02 * turn for turn in range(20)])
             orca.ingest(new.steps([0]), **terms)
         assert set(answers) <= {frozenset(run.field(0, p) for p in PARAMS) for run in (old, new)}
+
+
+def test_a_snapshot_gains_no_withdrawn_field_while_the_site_that_gave_the_order_is_down(
+    make_cluster,
+):
+    cluster = make_cluster(sites=["kestrel", "lynx"], nodes=1, copies=1)
+    kestrel, lynx, run = cluster.connect("kestrel"), cluster.connect("lynx"), Simulation("h003")
+    lynx.ingest(run.steps([0, 1]))
+    lynx.copy({"expver": run.expver}, "kestrel")
+    cluster.links.set("kestrel", "lynx", delay=0.3)
+    request, snapshots = run.request([0, 1], area="50/0/20/30"), {}
+
+    def read_during(withdrawal, pause):
+        time.sleep(pause)
+        while not withdrawal.done():
+            result = lynx.extract(request, partial=True)
+            snapshots[result.snapshot] = len(list(result.fields()))
+
+    with ThreadPoolExecutor(5) as pool:
+        withdrawal = pool.submit(kestrel.withdraw, run.request([1]), "bad")
+        list(pool.map(read_during, [withdrawal] * 4, [0, 0.15, 0.3, 0.45]))
+    assert withdrawal.result().steps
+    cluster.links.set("kestrel", "lynx", delay=0)
+    cluster.kill(*cluster.names("kestrel", "gateway"))
+    for snapshot, count in snapshots.items():
+        again = lynx.extract(request, partial=True, as_of=snapshot)
+        assert len(list(again.fields())) in (0, count)

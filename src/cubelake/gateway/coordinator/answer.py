@@ -40,7 +40,12 @@ from cubelake.model.reduction import UNCOVERED
 from cubelake.protocol.answer import End, SiteResult
 from cubelake.protocol.api import Cost, SiteCost, with_address
 from cubelake.protocol.delivery import Delivery, deliveries
-from cubelake.protocol.snapshot import is_unheard, snapshot_text
+from cubelake.protocol.snapshot import (
+    has_later_orders,
+    is_unheard,
+    snapshot_text,
+    with_later_orders,
+)
 from cubelake.query.completeness import runs
 from cubelake.query.completeness.gaps import LOST, UNREACHABLE
 from cubelake.query.parse.spelling import A_POINT
@@ -109,6 +114,7 @@ class Answer:
                 await all_of(list(map(self._reopen, sorted(stale))))
             else:
                 await self._share_orders()
+            self._withdraw_if_orders_are_unknown()
             await self._settle()
         except BaseException:
             self.close()
@@ -163,7 +169,9 @@ class Answer:
         """Its snapshot, by site."""
         then = self._order.request.as_of or {}
         histories = {name: stream.opened.history for name, stream in self._streams.items()}
-        return marks_of(list(then or self._routes.sites), histories, self._ruling.heard)
+        marks = marks_of(list(then or self._routes.sites), histories, self._ruling.heard)
+        reread = (name for name, stream in self._streams.items() if stream.reread)
+        return marks | {name: with_later_orders(marks[name]) for name in reread}
 
     def close(self) -> None:
         for stream in self._streams.values():
@@ -230,6 +238,15 @@ class Answer:
         await all_of([catch_up(*one) for one in lacking_orders(histories).items()])
         return failed
 
+    def _withdraw_if_orders_are_unknown(self) -> None:
+        """Only the other results of a snapshot tell which later orders one of them was given."""
+        then = self._order.request.as_of or {}
+        absent = [then[name] for name in self._names if name in then and name not in self._streams]
+        for name, stream in list(self._streams.items()) if absent else ():
+            are_known = stream.reread and all(map(is_unheard, absent))
+            if has_later_orders(then[name]) and not are_known:
+                self._withdraw(name)
+
     async def _refuse_if_ambiguous(self) -> None:
         """A grid that cannot be cut is beside the point if it may not be meant."""
         self.close()
@@ -270,7 +287,8 @@ class Answer:
         """The other results are on their way, so this one must keep to their orders."""
         await self._open_stream(name, last_try=last_try)
         histories = {site: stream.opened.history for site, stream in self._streams.items()}
-        if lacking_orders(histories):
+        then = self._order.request.as_of or {}
+        if lacking_orders(histories) or has_later_orders(then.get(name, "")):
             self._withdraw(name)
             reread = Reread(before.mark, before.orders)
             await self._open_stream(name, last_try=last_try, reread=reread)
