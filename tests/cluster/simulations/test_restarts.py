@@ -208,3 +208,17 @@ def test_supersede_is_refused_with_what_to_call(lake, shared_cluster):
     )
     assert reply.status_code == 400 and "cubelake restart" in reply.json()["message"]
     old.check_readable(lake, [0])
+
+
+def test_a_request_heeds_a_restart_that_only_sites_without_the_run_have_heard_of(make_cluster):
+    cluster = make_cluster(sites=["orca", "lynx", "kestrel"], nodes=1, copies=1)
+    orca, lynx, kestrel = map(cluster.connect, ["orca", "lynx", "kestrel"])
+    runs = [Simulation(f"000{number}") for number in range(3)]
+    for run in runs:
+        orca.ingest(run.steps([0, 1]), attempt=1)
+        eventually(lambda run=run: not run.restart(lynx, 9, attempt=1).unasked)
+    cluster.links.cut("orca", "lynx")
+    for run in runs:
+        assert "orca" in run.restart(lynx, 1, attempt=2).unasked
+        answer = kestrel.download(run.request([1]), partial=True)
+        assert {one.reason for one in answer.missing} & {"superseded", "unreachable"}

@@ -98,11 +98,12 @@ class Agreement:
 
         The site is listed as it was when it had just heard, so the answer's snapshot passes too.
         """
+        ahead = [(lag.run, streams[lag.ahead].opened.history) for lag in lags]
         facts = [
-            (one.run, one.heeded)
-            for lag in lags
-            for one in streams[lag.ahead].opened.history.runs
-            if one.run == lag.run
+            (run, one.heeded)
+            for run, history in ahead
+            for one in history.runs + history.restarted
+            if one.run == run
         ]
         if not (mark := await self._ask(name, FirstHeeded(facts))):
             return False

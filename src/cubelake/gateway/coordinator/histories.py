@@ -38,9 +38,9 @@ def lagging(opened: Mapping[str, Opened]) -> dict[str, list[Lag]]:
     runs = {site: {one.run: one for one in own.history.runs} for site, own in opened.items()}
     lags = defaultdict(list)
     for (site, own), (ahead, theirs) in itertools.permutations(runs.items(), 2):
-        for run, news in theirs.items():
+        for news in *theirs.values(), *opened[ahead].history.restarted:
             if _lacks(own, news, site, opened[site]):
-                lags[site].append(Lag(run, ahead))
+                lags[site].append(Lag(news.run, ahead))
         for name in (run.name for run in own if doubt.is_stand_in(run.project)):
             run = next((run for run in theirs if run.name == name), RunName(name))
             has_any = run in theirs or _delivers(opened[ahead], name)

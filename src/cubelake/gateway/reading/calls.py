@@ -66,6 +66,7 @@ class ResultHistory(msgspec.Struct):
     last_gone: int = 0  # no later entry hid or expired any field which was asked for
     scopes: Scopes = {}  # of the runs' restarts
     closed: list[ClosedRun] = []
+    restarted: list[RunHistory] = []  # runs that the request may mean, and does not reach here
     orders: Orders = {}  # that it is the outcome of, for every run that it reaches
     mixed: list[Missing] = []  # what it delivers of steps that a higher attempt replaced in part
 

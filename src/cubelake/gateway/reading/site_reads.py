@@ -34,6 +34,7 @@ from cubelake.gateway.reading.calls import (
     ReadCells,
     ReduceBatch,
     Reread,
+    RunHistory,
     ShortBatch,
 )
 from cubelake.gateway.reading.fetching.reader import FieldReader
@@ -122,6 +123,11 @@ class SiteReads:
             plan = await self._plans.plan(view, call.request, listing=call.want == "keys")
             history = history_of(view, mark, call.request, plan.site_result, plan.past)
             history.stamp = stamp
+            history.restarted = [
+                RunHistory(run, view.heeded(run, mark.entry), b"")
+                for run in view.restarted_runs(call.request)
+                if run.name not in plan.past.names
+            ]
             history.orders = call.reread.orders if call.reread else history.orders
             if call.want != "keys":
                 batches = await self._batcher.divide(plan, call, view.as_of)
