@@ -29,7 +29,8 @@ def _choose_rivals(run: Run, named: list[Held]) -> list[Held]:
     rivals, live = run.rivals(), [one for one in named if one.state == "live"]
     chosen = {(one.key, one.version) for one in live if one.key in rivals}
     plain = {one.key.step for one in live} - {key.step for key, _ in chosen}
-    if plain or (not live and run.either()):
+    alone = {day for _, day in plain} - {key.day for key, _ in chosen}
+    if alone or (plain and run.reads("a step is one member's")) or (not live and run.either()):
         raise Refused("BadRequest")
     holders = Counter(one.key for one in run.live())
     chosen |= {(one.key, one.version) for one in live if holders[one.key] == 1}
@@ -80,7 +81,11 @@ def _coming_back(run: Run, key: Key, site: str | None) -> list[Held]:
     if site:
         chosen = {one.version for one in withdrawn if one.site == site}
         if chosen and not has_rivals and any(one.site != site for one in withdrawn):
-            raise Refused("BadRequest")
+            origins = {
+                one.origin or one.batch for one in withdrawn
+            }  # Each side of a cut has its own.
+            if len(origins) == 1 or (len(withdrawn) > 2 and run.reads("a copy is of that site's")):
+                raise Refused("BadRequest")
     else:
         last = max((one.withdrawn_by for one in withdrawn), default=0)
         chosen = {one.version for one in withdrawn if one.withdrawn_by == last}
@@ -158,6 +163,7 @@ def copy(run: Run, call: Call) -> None:
                     one.state = "superseded"
             here[key] = Held(call.site, key, source.version, source.rank, 0, 0, run.calls)
             here[key].is_numbered, here[key].saved_as = source.is_numbered, source.saved_as
+            here[key].origin = source.origin or source.batch
             run.held.append(here[key])
     for key in {one.key for one in named}:
         least = here[key].least
@@ -212,7 +218,8 @@ def _need_every_site(run: Run) -> None:
 
 
 def _need_a_field(run: Run, named: list[Held]) -> None:
-    if named and all(one.state == "expired" and one.was != "released" for one in named):
+    anywhere = [one for one in run.held if one.key in {each.key for each in named}]
+    if named and all(one.state == "expired" and one.was != "released" for one in anywhere):
         raise Refused("NotFound")
     there = [one for one in named if one.state in ("live", "withdrawn")]
     if all(_is_unsure(run, one) for one in there) and run.either():

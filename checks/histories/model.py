@@ -46,6 +46,7 @@ class Held:
     saved_as: float = 0  # its rank before any replay
     mixed_by: float = 0  # an attempt that may have replaced a part of its step, behind a cut
     is_surely_mixed: bool = False
+    origin: int = 0  # for a copy, the call that saved its original
     withdrawn_by: int = 0  # the call
     owed: int = 0  # After a release, this copy or another must last until then.
     was: str = ""  # its state when it expired

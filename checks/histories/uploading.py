@@ -31,6 +31,9 @@ def restart(run: Run, call: Call) -> None:
 def agree(run: Run) -> None:
     """A cut has healed."""
     live = run.live()
+    for claim in (claim for claim in run.claims if claim.kind == "restart"):
+        for one in run.live(set(SITES).difference(claim.known_at)):  # Its replay may be heard last.
+            one.doubtful |= one.key == claim.key and one.rank < claim.rank
     for claim in run.claims:
         _obey(run, claim, tuple(set(SITES).difference(claim.known_at)))
     for claim in run.claims:
@@ -98,6 +101,11 @@ class _Step:
                 raise Refused("Conflict")
         if self.changed and not (self.is_taken or self.call.replace):
             raise Refused("Conflict")
+        surely, maybe = self.run.mixed()
+        copied = self.sent.keys() - self.new - {one.key for one in self.here}
+        lower = {o.key for o in self.live if o.key in copied and (self.number or 0) < o.mixed_by}
+        if lower & surely or (lower & maybe and self.run.either()):
+            raise Refused("Conflict")
         is_saved = any(self.call.attempt in (None, one.attempt) for one in self.here)
         if self.call.kind == "step" and is_saved and self.new - {one.key for one in self.here}:
             raise Refused("Conflict")
@@ -154,6 +162,7 @@ class _Step:
             for source in same:
                 mine.rank, mine.is_numbered = source.rank, source.is_numbered
                 mine.saved_as, mine.mixed_by = source.saved_as, source.mixed_by
+                mine.origin = source.origin or source.batch
         for one in same if self.call.attempt else ():
             one.is_surely_mixed = False
         if self.number is not None and (self.is_taken or not same):
@@ -189,6 +198,8 @@ def _save(run: Run, call: Call, versions: Versions) -> None:
     corrections = [one for step in steps for one in step.store()]
     for one in corrections:  # only now, since what this call replaces is not kept with the rest
         _keep_the_rest(run, one, call.expires)
+    for one in run.live() if call.replace else ():
+        one.most = max(one.most, call.expires) if one.key.day in call.days else one.most
     run.sent = set(versions)
 
 
