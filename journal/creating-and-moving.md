@@ -16,7 +16,20 @@ Another store in the config meant a move, and seven bugs came of that: 102, 665,
 The order is an empty file in one gateway's folder, which that gateway removes before it first serves. A call would have done for real machines.
 But a local cluster may start its processes one by one, with nobody waiting to make the call.
 
-A new site counts as unreachable until it is created. And an operator who creates a site whose disks are only unmounted gets an empty one, though the disks stay untouched.
+A new site counts as unreachable until it is created.
+
+### Which sites may be created
+
+An operator who created a site whose disks were only unmounted got an empty one, and short answers.
+
+| Option | Verdict |
+| --- | --- |
+| Leave `created.SITE` beside the config | Kept, since it outlasts a stale config. But it is on one machine, and sites of the last release have none |
+| Ask the other sites | Their summaries are in memory, and a lake of one site has nobody to ask. Their silence proves nothing, yet all sites of a new lake are silent. Not built |
+| **Refuse every site that the config does not list as new** | Chosen. `federation init` lists a site that no earlier config had. `site create` takes it off in its machine's config, and the next deploy fetches that and passes it on |
+
+`--data-lost-for-good` overrules the refusal. A config that was written by hand needs that, or the line `new site SITE: '1'`.
+Between `site create` and the deploy that follows it in the manual, other machines still list the site as new.
 
 ## Moving
 

@@ -11,9 +11,9 @@ from cubelake.host.files import write_whole
 
 FORMAT_VERSION = 1
 # Earlier releases refuse a key that they do not know, and read the same file during an upgrade.
-# So `revisions`, `moves` and `written` are saved among `routes`, where they look up only their own.
+# So these and `written` are saved among `routes`, where they look up only their own.
 # A comment would not outlive a tool that rewrites the file.
-BY_SITE = {"revisions": "revision of ", "moves": "catalog move of "}
+BY_SITE = {"revisions": "revision of ", "moves": "catalog move of ", "new_sites": "new site "}
 WRITTEN = "written at"
 
 
@@ -192,6 +192,7 @@ class LakeConfig(Section):
     # By site. A gateway serves nothing once it knows of a higher one: see membership/editions.py.
     revisions: dict[str, int] = {}
     moves: dict[str, int] = {}  # by site, the revision with which its catalog last moved
+    new_sites: dict[str, int] = {}  # 1 for each site that is yet to be created
     written: int = 0  # when `federation init` last changed it, in seconds since 1970
 
     @property
@@ -268,5 +269,5 @@ def save_config(config: LakeConfig, path: Path) -> None:
         routes |= {prefix + site: str(number) for site, number in getattr(config, name).items()}
     if config.written:
         routes[WRITTEN] = str(config.written)
-    saved = msgspec.structs.replace(config, routes=routes, revisions={}, moves={}, written=0)
+    saved = msgspec.structs.replace(config, routes=routes, written=0, **{n: {} for n in BY_SITE})
     write_whole(path, msgspec.yaml.encode(saved))

@@ -4,8 +4,10 @@ import shutil
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from cubelake.catalog.log.creating import CreationOrder
+from cubelake.config import load_config, save_config
 from cubelake.errors import Unavailable
 from tests.lake import Simulation
 from tests.operations.test_missed_deploys import ORCA, soon
@@ -50,14 +52,21 @@ def test_only_an_order_begins_such_a_site_anew(make_cluster, run_cli):
         cluster.up()
 
     cluster.start(FIRST, wait=False)
+    # Nothing says that it is new, as in the config of an earlier release.
+    assert "may have held data" in run_cli(*create, "--wait", 0, check=False).stderr
+    as_new = replace(cluster.config, new_sites={"kestrel": 1})
+    save_config(as_new, cluster.config_path)
     assert "does not serve" in run_cli(*create, "--wait", 0, check=False).stderr
     assert not CreationOrder(cluster.config, FIRST).is_given()
     cluster.start(*cluster.names(), wait=False)
     assert run_cli(*create).stdout == "kestrel serves.\n"
+    assert not load_config(cluster.config_path).new_sites
     cluster.connect().ingest(RUN.steps([0]))
     RUN.check_readable(cluster.connect(), [0])
 
     cluster.down()  # A script that sets the site up runs again, while its disks are not mounted.
     shutil.rmtree(cluster.folder / "data")
     cluster.start(*cluster.names(), wait=False)
-    assert "was created before" in run_cli(*create, check=False).stderr
+    save_config(as_new, cluster.config_path)
+    assert "may have held data" in run_cli(*create, check=False).stderr
+    assert run_cli(*create, "--data-lost-for-good").stdout == "kestrel serves.\n"

@@ -9,7 +9,7 @@ import time
 import msgspec
 import pytest
 
-from cubelake.config import NodeConfig, TlsConfig, load_config
+from cubelake.config import NodeConfig, TlsConfig, load_config, save_config
 from cubelake.errors import BadRequest, Unauthorized
 from cubelake.security import tls, tokens
 from cubelake.security.federation import init_federation, read_description
@@ -57,6 +57,18 @@ def shake_hands(client, server, hostname, session=None):
     down.write(server.encrypt(b"hi"))
     assert caller.read() == b"hi"
     return caller.session
+
+
+def test_a_site_is_new_until_any_machine_says_that_it_was_created(tmp_path):
+    init(tmp_path)
+    config = installed(init(tmp_path), "a.test")
+    assert list(config.new_sites) == ["orca"]
+    (fetched := tmp_path / "out" / "installed").mkdir()
+    save_config(config, fetched / "b.test.yaml")
+    save_config(msgspec.structs.replace(config, new_sites={}), fetched / "a.test.yaml")
+    kestrel = "  kestrel: {gateways: [k.test], nodes: [k.test], copies: 1}\n"
+    for hosts in HOSTS + kestrel, "sites:\n" + kestrel, HOSTS + kestrel:
+        assert list(installed(init(tmp_path, hosts), "k.test").new_sites) == ["kestrel"]
 
 
 def test_a_bundle_holds_its_own_keys_and_no_others(tmp_path):

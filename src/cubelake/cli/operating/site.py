@@ -10,7 +10,7 @@ import click
 from cubelake.catalog.log.creating import CreationOrder
 from cubelake.cli.operating.health import complaint_about
 from cubelake.cli.options import config_argument
-from cubelake.config import load_config
+from cubelake.config import load_config, save_config
 from cubelake.errors import BadRequest, Conflict, Unavailable
 
 RETRY_PAUSE = 0.25
@@ -25,7 +25,10 @@ def site() -> None:
 @config_argument
 @click.argument("gateway")
 @click.option("--wait", default=120.0, metavar="SECONDS", help="Give up after this long.")
-def create(config: Path, gateway: str, wait: float) -> None:
+@click.option(
+    "--data-lost-for-good", is_flag=True, help="Begin a site that is not new again, with no data."
+)
+def create(config: Path, gateway: str, wait: float, data_lost_for_good: bool) -> None:
     """Begin the empty catalog of a new site, whose processes have been started.
 
     Run it once, on the machine of GATEWAY, which is any of the site's. It erases nothing: if a
@@ -37,11 +40,12 @@ def create(config: Path, gateway: str, wait: float) -> None:
         raise BadRequest(f"{gateway} is not a gateway")
     if not asyncio.run(complaint_about(lake, gateway)):
         raise Conflict(f"{name} exists already")
-    record = config.with_name(f"created.{name}")  # It is there when the site's disks are not.
-    if record.exists():
+    record = config.with_name(f"created.{name}")  # It outlasts a deploy of an older config.
+    is_new = name in lake.new_sites and not record.exists()
+    if not (is_new or data_lost_for_good):
         raise Conflict(
-            f"{name} was created before. Mount its disks, and restart its processes."
-            f" If all its data is lost for good, delete {record} and try again"
+            f"{name} is not a new site, and may have held data. Mount its disks, and restart its"
+            " processes. If it has no data left anywhere, add --data-lost-for-good"
         )
     order = CreationOrder(lake, gateway)
     order.give()
@@ -54,4 +58,8 @@ def create(config: Path, gateway: str, wait: float) -> None:
         order.remove()
     with contextlib.suppress(OSError):  # A container's config may be read-only.
         record.touch()
+        if (lake := load_config(config)).new_sites.pop(name, None):
+            mode = config.stat().st_mode  # The site's processes may run as another user.
+            save_config(lake, config)
+            config.chmod(mode)
     click.echo(f"{name} serves.")

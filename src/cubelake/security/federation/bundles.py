@@ -11,6 +11,8 @@ from collections import defaultdict
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from cubelake.config import GatewayConfig, LakeConfig, save_config
 from cubelake.host.files import write_private
 from cubelake.security import tokens
@@ -73,7 +75,7 @@ def next_config(
 ) -> LakeConfig:
     """Changes nothing. Only the site `moving` may get another store for its catalog."""
     if not earlier:
-        return lay_out(description, {})
+        return replace(lay_out(description, {}), new_sites=dict.fromkeys(description.sites, 1))
     known = sites_so_far(folder, earlier)
     config = lay_out(description, known)
     require_folders_kept(description, known, config)
@@ -82,6 +84,7 @@ def next_config(
             require_store_kept(name, known[name], config.sites[name])
     config.revisions = revisions_after(earlier, config)
     config.moves = earlier.moves | ({moving: config.revisions.get(moving, 0)} if moving else {})
+    config.new_sites = {n: 1 for n in config.sites if n not in known or n in earlier.new_sites}
     config.written = written_after(earlier, config)
     return config
 

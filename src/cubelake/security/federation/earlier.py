@@ -16,10 +16,15 @@ def running_config(folder: Path) -> LakeConfig | None:
     """The latest of the folder's own, which may be a backup's, and those fetched from machines.
 
     A machine that has no config yet, or could not be reached, leaves an empty file.
+    A site stays new only if it is so in every config that lists it.
     """
     own = [load_config(path) for path in folder.glob("lake.yaml")]
     fetched = [path for path in sorted(folder.glob(f"{INSTALLED}/*.yaml")) if path.stat().st_size]
-    return max([*own, *map(_load_fetched, fetched)], key=lambda one: one.serial, default=None)
+    if not (configs := [*own, *map(_load_fetched, fetched)]):
+        return None
+    created = {name for one in configs for name in one.sites if name not in one.new_sites}
+    latest = max(configs, key=lambda one: one.serial)
+    return replace(latest, new_sites={name: 1 for name in latest.sites if name not in created})
 
 
 def sites_so_far(folder: Path, earlier: LakeConfig) -> dict[str, SiteConfig]:
