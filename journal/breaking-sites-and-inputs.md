@@ -33,10 +33,9 @@ Each has a test that was seen to fail without its fix. "New" means that the last
 
 ## Left as they are
 
-- `site create` still empties the answers of a site whose disks are not mounted, if that site was made by the last release or from another machine.
-  Nothing is erased: emptying the catalog and mounting the disks brought every field back. Asking the other sites what they remember would close most of this.
+Two more were fixed afterwards: [`site create` on a site of the last release or from another machine](creating-and-moving.md), and [stored NaN reference values](stored-nan-references.md).
+
 - Zeros in place of a message of under 32 KiB pass as padding.
-- A field with a NaN reference value that the last release saved still counts from 0, and `copy` of its run is refused.
 - A second writer of an open run cannot replace even the variable that it added, and any writer can declare that run's schedule.
 - A sentence above a table, such as "longitudes in degrees west", is a title, and is not read.
 - A tar that holds a namelist, an empty flag file or another tar is now refused, as a folder is. The error names the member.

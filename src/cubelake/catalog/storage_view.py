@@ -39,6 +39,11 @@ class StorageView:
         return self._tables.format
 
     @property
+    def predates_format_5(self) -> bool:
+        """Whether any of its fields may have been saved in an earlier format."""
+        return self.format < 5 or bool(self._tables.format_before)
+
+    @property
     def history(self) -> HistoryMark:
         """What disks note, to be told from those of a copy of the lake."""
         return self._state.mark() if self.format >= 4 else NO_HISTORY

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from cubelake.errors import BadGrib
 from cubelake.grib.messages.sections import only_field
+from cubelake.grib.values.packing import check_reference
 from cubelake.model.arrays import Buffer
 from cubelake.model.caching import cached_property
 
@@ -116,7 +117,7 @@ def new_message() -> Iterator[Handle]:
 
 def decode(message: Buffer) -> NDArray[np.float64]:
     """All values in stored order, exactly as ecCodes gives them, with NaN for missing cells."""
-    only_field(message)
+    check_reference(only_field(message))
     with opened(message) as handle:
         handle.set("missingValue", float("nan"))
         return library().codes_get_double_array(handle.raw, "values")

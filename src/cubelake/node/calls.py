@@ -151,6 +151,7 @@ class Read(Call[Tiles]):
     shards: tuple[int, ...] = ()  # Only the first's chunks are cut. Other calls have the others'.
     newest_tiles: int = FIRST_TILES  # The encoding. An older node sends an older one.
     analyst: str = ""  # whose share of the disk it uses.
+    screened: bool = False  # The site has no field from before format 5: see reads/screening.py.
 
     @property
     def is_bulk(self) -> bool:

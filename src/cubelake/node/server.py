@@ -10,6 +10,8 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from cubelake import kernel
 from cubelake.config import LakeConfig, NodeConfig, load_config
 from cubelake.errors import StorageFull, Unavailable
@@ -28,6 +30,7 @@ from cubelake.node.reads.at_once import AtOnce, plain_cells
 from cubelake.node.reads.counting import CpuCounter
 from cubelake.node.reads.reading import Reading
 from cubelake.node.reads.reducing import Reducing
+from cubelake.node.reads.screening import Screen
 from cubelake.node.shards.building import Builder
 from cubelake.node.shards.gathering import Gatherer, Peers
 from cubelake.node.shards.layers import LayerDecoder
@@ -111,6 +114,7 @@ class Node:
             AtOnce(self.disk, self._disk_queue),
             CpuCounter(self.disk.counters),
         )
+        self._screen = Screen(self.disk)
         self._popular = PopularFields(self.disk, self._disk_queue, config.settings.piece_scale)
         self.shards = ShardStore(self.disk)
         self._peers = Peers(
@@ -263,6 +267,20 @@ class Node:
                 await asyncio.to_thread(self.label.write, call.lake)
 
     async def _read(self, call: calls.Read, body: memoryview) -> Reply[calls.Tiles]:
+        if not self._screen.is_needed(call):
+            return await self._read_screened(call)
+        gatherer = Gatherer(self._peers, call.holders, bulk=call.is_bulk)
+        pool = self._bulk_readers if call.bulk else self._readers
+        passed, unread = await drive(self._screen.steps(call), pool, gatherer)
+        reply = Reply(calls.Tiles([]), [])
+        if passed:
+            reply = await self._read_screened(replace(call, slices=passed))
+        if unread:
+            reply.value.lacking += unread
+            reply.value.unsure |= gatherer.unreached
+        return reply
+
+    async def _read_screened(self, call: calls.Read) -> Reply[calls.Tiles]:
         self._popular.note(call)
         at_once, count, cells = self._at_once, self._cpu.count, plain_cells(call)
         reply = count(at_once.on_loop, call, cells) if cells else None

@@ -8,9 +8,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake import grib
+from cubelake import grib, kernel
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import Define
+from cubelake.catalog.state import rescued
 from cubelake.config import Settings
 from cubelake.errors import StorageFull, TooLarge, Unavailable
 from cubelake.flow.tasks import abandon, all_of
@@ -20,6 +21,8 @@ from cubelake.gateway.writing.copying import Copying, MayLeave
 from cubelake.gateway.writing.deposits import Deposited, is_stand_in
 from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.gateway.writing.placing.volumes import OpenVolume, Volumes
+from cubelake.grib.messages.sections import only_field
+from cubelake.grib.values.packing import has_bad_reference
 from cubelake.host.process import Background
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
@@ -78,12 +81,26 @@ def prepare_one(message: Buffer, header: FieldHeader) -> Prepared:
     return Prepared(header, summary, [message, index])
 
 
-def prepare(messages: list[Buffer], overrides: dict[str, str]) -> list[Prepared]:
-    return [prepare_one(one, grib.describe(one, overrides)) for one in messages]
+def prepare_stored(message: Buffer, header: FieldHeader) -> Prepared:
+    """What the lake has saved once it saves again, even with a reference value that is NaN."""
+    if not has_bad_reference(only_field(message)):
+        return prepare_one(message, header)
+    index = kernel.build_index(message, header.packing)
+    return Prepared(header, table.summarize(message, index), [message, index])
+
+
+def prepare(messages: list[Buffer], overrides: dict[str, str], found: bytes) -> list[Prepared]:
+    """`found` has the fields that rescues saved as files."""
+    prepared = []
+    for one in messages:
+        was_stored = found and rescued.are_among(found, [table.digest(one)])[0]
+        work = prepare_stored if was_stored else prepare_one
+        prepared.append(work(one, grib.describe(one, overrides)))
+    return prepared
 
 
 def prepare_named(fields: list[Named]) -> list[Prepared]:
-    return [prepare_one(message, header) for message, header in fields]
+    return [prepare_stored(message, header) for message, header in fields]
 
 
 def _time_limit(size: int) -> float:
@@ -263,8 +280,9 @@ class Upload:
     def _start_preparing(self) -> None:
         if messages := self._unprepared:
             self._unprepared = []
+            found = self._catalog.view.found_by_rescues
             self._preparing.append(
-                self._upload_threads.run(prepare, messages, self._terms.overrides)
+                self._upload_threads.run(prepare, messages, self._terms.overrides, found)
             )
 
     def _start_batch(self, deposit: Deposited | None = None) -> None:

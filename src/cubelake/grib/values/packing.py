@@ -35,11 +35,15 @@ def read_scaling(field: Sections) -> tuple[float, int, int]:
     return _ibm(unsigned(field.data[6:10])), signed(field.data[4:6]), signed(field.product[26:28])
 
 
-def check_reference(field: Sections) -> None:
-    """Raises BadGrib if the value from which all the field's values count is no number."""
+def has_bad_reference(field: Sections) -> bool:
+    """Whether the value from which all the field's values count is no number."""
     section = field.representation
     has_one = field.edition == 2 and unsigned(section[9:11]) not in (_IEEE, _RUN_LENGTH)
-    if has_one and (unsigned(section[11:15]) >> 23) & 0xFF == 0xFF:
+    return has_one and (unsigned(section[11:15]) >> 23) & 0xFF == 0xFF
+
+
+def check_reference(field: Sections) -> None:
+    if has_bad_reference(field):
         raise BadGrib("the field's reference value is NaN or infinite: has the model blown up?")
 
 
@@ -54,7 +58,7 @@ def _grib2(field: Sections, cells: int) -> Packing:
     present = _present(field.bitmap, cells) if has_bitmap else cells
     if template == _IEEE and count == present:
         return _unpacked(field, cells, count, has_bitmap)
-    if template not in (_SIMPLE, _CCSDS):
+    if template not in (_SIMPLE, _CCSDS) or has_bad_reference(field):
         return Packing("other", cells)
     if len(section) < (25 if template == _CCSDS else 21):
         raise BadGrib("section 5 is too short for its packing")
@@ -139,14 +143,11 @@ def _present(section: memoryview, cells: int) -> int:
 
 
 def _ieee(word: int) -> float:
-    """Unlike IEEE, ecCodes gives subnormals a leading 1, and reads -0 as 0.
-
-    Ingest refuses NaN and infinity. A stored field that has one counts from 0, as in ecCodes 2.50.
-    """
+    """Unlike IEEE, ecCodes gives subnormals a leading 1, and reads -0 as 0."""
     exponent, mantissa = (word >> 23) & 0xFF, word & 0x7FFFFF
     if not (exponent or mantissa):
         return 0.0
-    magnitude = math.ldexp(mantissa | 0x800000, max(exponent, 1) - 150) if exponent < 0xFF else 0.0
+    magnitude = math.ldexp(mantissa | 0x800000, max(exponent, 1) - 150)
     return -magnitude if word >> 31 else magnitude
 
 

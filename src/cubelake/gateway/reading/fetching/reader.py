@@ -3,6 +3,8 @@
 import functools
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from cubelake.catalog.log.replica import Replica
 from cubelake.flow.overload import Backlog
 from cubelake.gateway.locator import Locator
@@ -50,6 +52,8 @@ class FieldReader:
         return self._nodes.usual_disk.seconds_a_read
 
     def fanout(self, call: Read, cost: float, bulk: bool = False) -> Fanout:
+        if call.want == "values" and not self._catalog.view.predates_format_5:
+            call = replace(call, screened=True)
         site = self._catalog, self._nodes, self._locator, self._metrics
         return Fanout(*site, self._backlogs[bulk], call, cost, bulk)
 
