@@ -161,3 +161,10 @@ def test_a_restart_lets_two_sites_go_on_without_the_uploading_one(cluster):
         old.restart(ibex, 1, attempt=3)
         eventually(lambda: not list(orca.keys(old.request([1], site="orca"), partial=True)))
         cluster.links.heal("lynx", "ibex")
+
+
+def test_a_variable_that_only_other_days_have_is_new_to_the_step(cluster):
+    (run, _), lake = versions("h014"), cluster.connect("orca")
+    lake.ingest(run.field(0, "msl") + run.field(1))
+    lake.ingest(run.field(1, "msl"), "lynx", attempt=3)
+    run.check_readable(lake, [1])

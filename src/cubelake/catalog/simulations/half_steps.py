@@ -10,12 +10,13 @@ from collections.abc import Iterable, Iterator, Sequence
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.simulations import overtaking
+from cubelake.catalog.simulations import hiding, overtaking
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.leftovers import Leftover
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.veils import ranges_of, sequences_in
 from cubelake.model.arrays import Flags, Ints
+from cubelake.model.field import Variable
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import NO_NUMBER, Attempt, Claims, Ranks, Times, claims_in
 from cubelake.simulations.ranking import Ranking
@@ -78,6 +79,15 @@ def _ranked(
     return ((kind[0], frozenset(own), ranks[kind]) for kind, own in groups.items())
 
 
+def _held(state: State, selections: list[FieldSelection]) -> Iterator[tuple[list[Variable], Times]]:
+    """Yields the selected fields that were saved here and are not superseded."""
+    for stream, alike, asked in hiding.groups_in(state, selections):
+        steps = stream.without_withdrawals().unhidden(alike[0], stream.steps_of(alike[0], asked))
+        if len(steps):
+            variables = [state.tables.variables[number].variable for number in alike]
+            yield variables, stream.moments(steps).sortable()
+
+
 class _Upload:
     """New claims of one attempt and one scope."""
 
@@ -94,15 +104,11 @@ class _Upload:
         self._scope, known = after.scopes[code], claims_in(before.claims)
         self._known = attempts.chosen(known, attempts.has_scope(known, [code]))
         self._hidden = defaultdict[int, list[Times]](list)  # the steps that lose a field, by member
-        overtaken, knowns = (
-            overtaking.overtaken(state, before, claims, after.scopes),
-            state.tables.variables,
-        )
-        for one in overtaking.apart_from(overtaken, spared):
-            times = state.tables.streams[one.stream].moments(sequences_in(one.steps)).sortable()
-            for member in {attempts.member_of(knowns[n].variable) for n in one.variables or ()}:
+        overtaken = overtaking.overtaken(state, before, claims, after.scopes)
+        for variables, times in _held(state, overtaking.apart_from(overtaken, spared)):
+            for member in set(map(attempts.member_of, variables)):
                 self._hidden[member].append(times)
-        here = {variable_code(knowns[n].variable) for one in overtaken for n in one.variables or ()}
+        here = {variable_code(one) for own, _ in _held(state, overtaken) for one in own}
         absent = set[int]() if self._scope.repeats else self._scope.variables - here
         codes = [own for own, one in after.scopes.items() if not absent.isdisjoint(one.variables)]
         rows = attempts.replacing(claims_in(after.claims))
