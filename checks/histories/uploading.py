@@ -124,12 +124,13 @@ class _Step:
         gone = [claim for claim in self.claims if claim.key in self.new and claim.rank > number]
         if gone and self.run.reads("a key keeps the rank of a field that is gone"):
             raise Refused("Conflict")
-        is_whole = all(one.key in self.sent or one.attempt == number for one in self.live)
+        own = {one.key for one in self.live if one.attempt == number}
+        is_whole = all(one.key in self.sent or one.key in own for one in self.live)
         is_whole &= any(one.key in self.sent for one in self.there)
         self.is_taken = is_whole and all(one.rank < number for one in self.changed)
         if self.is_taken and number < self.highest and None in (one.attempt for one in self.live):
             self.is_taken = self.run.either()  # Would that be to replace them?
-        others = {one.attempt for one in self.there if one.key not in self.new}
+        others = {one.attempt for one in self.there if one.key not in self.new | own}
         if not self.is_taken and (self.changed or (self.new and others - {number, None})):
             if not self.call.replace:
                 raise Refused("Conflict")
