@@ -1,8 +1,11 @@
 """A withdrawn field does not come back beside, or after, a version from behind a cut."""
 
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
-from cubelake import Timeouts, Unavailable
+from cubelake import Conflict, Timeouts, Unavailable
 from tests.lake import Simulation, eventually
 
 
@@ -35,3 +38,18 @@ def test_a_field_stays_withdrawn_once_its_successor_from_behind_a_cut_has_expire
     assert orca.reinstate(both, site="orca").steps == 1
     run.check_readable(orca, [0])
     assert not orca.download(run.request([1]), partial=True)
+
+
+def test_no_rival_returns_while_an_upload_waits_for_a_third_site(make_cluster):
+    cluster = make_cluster(sites=["orca", "lynx", "kestrel"], nodes=1, copies=1)
+    orca, run, rerun = cluster.connect("orca"), Simulation("slow"), Simulation("slow", seed=1)
+    for day, site in enumerate(["orca", "lynx", "kestrel"]):
+        orca.ingest(run.steps([day]), site)
+    orca.withdraw(run.request([0]), reason="in doubt")
+    cluster.links.set("lynx", "kestrel", delay=1.0)
+    with ThreadPoolExecutor() as pool:
+        upload = pool.submit(orca.ingest, rerun.steps([0]), "lynx")
+        time.sleep(0.3)
+        orca.reinstate(run.request([0]))
+    assert isinstance(upload.exception(), Conflict | None)
+    (run if upload.exception() else rerun).check_readable(orca, [0])

@@ -230,7 +230,9 @@ class Committer:
         behind = any(others.is_ahead(run, min(at for _, at in own)) for run, own in keys.items())
         alike = others.digests.keys() - rivals.keys() - replacement.keys
         mirrored = set() if order.originals else alike
-        confirmed = confirmed and not (mirrored and lack_hidings(view, others))
+        occupants = (one for own in others.occupants.values() for one in own)
+        may_return = any(one.is_sent and not one.is_readable for one in occupants)
+        confirmed = confirmed and not ((mirrored or may_return) and lack_hidings(view, others))
         await require_owner(self._spreader, replacement.amended, terms.writer)
         return Decision(
             seen,

@@ -63,7 +63,7 @@ def still_stand(
 
 
 def lack_hidings(view: View, others: Elsewhere) -> bool:
-    """Whether any site answered before it knew of a change that may have hidden its versions."""
+    """Whether any site answered before it knew of a change that may hide or show its versions."""
     records = ((view.record(run.of_record), seen) for (run, _), seen in others.seen.items())
     return any(
         is_behind(seen, record.urgent) or given_between(record.orders, seen, record.seen)
