@@ -1,6 +1,5 @@
 """A withdrawn field does not come back beside, or after, a version from behind a cut."""
 
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -42,14 +41,18 @@ def test_a_field_stays_withdrawn_once_its_successor_from_behind_a_cut_has_expire
 
 def test_no_rival_returns_while_an_upload_waits_for_a_third_site(make_cluster):
     cluster = make_cluster(sites=["orca", "lynx", "kestrel"], nodes=1, copies=1)
-    orca, run, rerun = cluster.connect("orca"), Simulation("slow"), Simulation("slow", seed=1)
-    for day, site in enumerate(["orca", "lynx", "kestrel"]):
-        orca.ingest(run.steps([day]), site)
-    orca.withdraw(run.request([0]), reason="in doubt")
-    cluster.links.set("lynx", "kestrel", delay=1.0)
-    with ThreadPoolExecutor() as pool:
-        upload = pool.submit(orca.ingest, rerun.steps([0]), "lynx")
-        time.sleep(0.3)
-        orca.reinstate(run.request([0]))
-    assert isinstance(upload.exception(), Conflict | None)
-    (run if upload.exception() else rerun).check_readable(orca, [0])
+    orca = cluster.connect("orca")
+    runs, reruns = ([Simulation(f"slo{n}", seed=seed) for n in range(6)] for seed in (0, 1))
+    for run in runs:
+        for day, site in enumerate(["orca", "lynx", "kestrel"]):
+            orca.ingest(run.steps([day]), site)
+        orca.withdraw(run.request([0]), reason="in doubt")
+    cluster.links.set("lynx", "kestrel", delay=0.6)
+    with ThreadPoolExecutor(len(runs)) as pool:
+        uploads = [pool.submit(orca.ingest, one.steps([0]), "lynx") for one in reruns]
+        for run in runs:
+            orca.reinstate(run.request([0]))
+    cluster.links.set("lynx", "kestrel", delay=0)
+    for run, rerun, upload in zip(runs, reruns, uploads, strict=True):
+        assert isinstance(upload.exception(), Conflict | None)
+        (run if upload.exception() else rerun).check_readable(orca, [0])
