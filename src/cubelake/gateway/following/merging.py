@@ -20,7 +20,7 @@ from cubelake.gateway.following.site_log import AT_ONCE, Log, Variables
 from cubelake.gateway.following.told import News, Told
 from cubelake.model.moments import Moment
 from cubelake.protocol.api import Event, EventKind
-from cubelake.simulations.record import RunName, Versions
+from cubelake.simulations.record import RunName, Versions, is_behind
 
 
 @dataclass(frozen=True)
@@ -69,12 +69,15 @@ def changes(
         return  # One site has applied an attempt that may still hide steps at another.
     told = Told(logs, position) if any(log.source.variables for log in logs) else None
     agreed = exchanged or not differing_records(logs)
+    behind = [] if agreed else [log for log in logs if _lacks_news(log, logs)]
     while log := _next_log(logs, told):
         entry = log.entries[0]
         if entry.selected and not (log.is_settled and silence.spares(entry.saved_by)):
             return  # A site that has not answered since may have a change that belongs before it.
         if told and not agreed and told.meets_another_site(log, entry):
             return  # An attempt or an order that one of the sites has yet to hear may hide either.
+        if told and log in behind and told.is_contested(log, entry):
+            return  # Its version may have lost to the other already.
         if told and entry.selected and entry.moment:
             if log.compared is not None and entry.number not in log.compared:
                 log.to_compare = told.readable_rivals(log, entry)
@@ -170,6 +173,11 @@ def differing_records(logs: list[Log]) -> list[RunName]:
     copies = [pair for log in logs for pair in log.source.seen]
     names = _differing((run.name, seen) for run, seen in copies)
     return sorted({run for run, _ in copies if run.name in names})
+
+
+def _lacks_news(log: Log, logs: list[Log]) -> bool:
+    own = dict(log.source.seen)
+    return any(is_behind(own.get(run, {}), seen) for k in logs for run, seen in k.source.seen)
 
 
 def _differing(pairs: Iterable[tuple[str, Versions]]) -> set[str]:

@@ -62,10 +62,12 @@ class Told:
         return entry.undone_by > 0 or ((entry.hidden or entry.expired) and not any(readers))
 
     def meets_another_site(self, log: Log, entry: Entry) -> bool:
-        return entry.copied or any(
-            versions.is_contested() or versions.rival_of(turn)
-            for _, versions, turn in self._parts(log, entry)
-        )
+        rivals = (one.versions.rival_of(one.turn) for one in self._parts(log, entry))
+        return entry.copied or any(rivals)
+
+    def is_contested(self, log: Log, entry: Entry) -> bool:
+        """Whether sites can read different versions of one of its fields."""
+        return any(one.versions.is_contested() for one in self._parts(log, entry))
 
     def readable_rivals(self, log: Log, entry: Entry) -> set[tuple[Log, Log]]:
         """Returns where the change's versions can be read, and where others of the same fields."""
