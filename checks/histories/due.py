@@ -34,6 +34,7 @@ def surely_missing(run: Run) -> set[Key]:
     missing = {  # 7
         one.key
         for one in expired_halves(run)
+        if run.declared.get(one.key) not in ("irregular", "unknown") or _is_last(run, one)
         if one.ran_out and all(c.rank <= one.rank for c in run.claims if c.key.step == one.key.step)
     }
     expired = {one.key for one in run.held if one.least <= run.now}
@@ -74,6 +75,10 @@ def never_missing(run: Run) -> set[Key]:
     members, params = {each[0] for each in variables}, {each[1] for each in variables}
     unknown = {key for key in EVERY_KEY if key[:2] not in {*product(members, params)}}
     return (spared | outside | unknown if readable else set()) | readable.keys()
+
+
+def _is_last(run: Run, one: Held) -> bool:
+    return all(other.ran_out for other in run.held if other.key == one.key)
 
 
 def _is_restarted(run: Run, one: Held) -> bool:

@@ -52,8 +52,8 @@ def _obey(run: Run, claim: Claim, sites: tuple[str, ...]) -> None:
             one.rank, one.is_numbered = claim.rank, True
         elif claim.kind == "restart" or one.rank < int(claim.saved_as) == claim.saved_as:
             one.state = "superseded"
-        elif one.saved_as != claim.saved_as:  # A replay leaves only one attempt's rivals for sure.
-            one.doubtful = True
+        elif not one.saved_as == claim.saved_as > 0:
+            one.doubtful = True  # A replay leaves only one attempt's rivals for sure.
 
 
 def _mix(run: Run, claim: Claim, hidden: list[Held]) -> None:
@@ -177,7 +177,8 @@ class _Step:
         elif not same:
             own = (claim.rank for claim in self.claims if claim.key == key)
             mine.rank = mine.saved_as = max(0, self.highest - 0.5, *own)
-            mine.is_numbered = mine.rank == self.highest > 0
+            named = {c.rank for c in self.claims if c.key == key and c.kind != "unnumbered"}
+            mine.is_numbered = self.highest in named
             run.claims.append(Claim(key, mine.rank, "unnumbered", self.side, version))
         return mine
 
