@@ -8,6 +8,6 @@
 
 **Cause.** A result told only of the runs whose variables its site had. `supersede` had always come with a step, and a restart comes with none.
 
-**Fix.** A result also lists the restarted runs whose names fit the request's keys. An index by the words of those names keeps that cheap.
+**Fix.** A result also lists the restarted runs whose names fit the request's keys. An index by the words of those names keeps that cheap. The first fix listed them for snapshots too, which a later restart could then spoil. The next two records showed that.
 
-**Tests.** The last test of `tests/cluster/simulations/test_restarts.py`.
+**Tests.** The last two tests of `tests/cluster/simulations/test_restarts.py`.

@@ -6,6 +6,7 @@ import pytest
 import requests
 
 import cubelake
+from cubelake.protocol.snapshot import parse_snapshot, snapshot_text
 from tests import gribs
 from tests.cluster.simulations.test_attempts import hidden, versions
 from tests.cluster.simulations.test_jobs import THIRD, held, of_members
@@ -222,3 +223,15 @@ def test_a_request_heeds_a_restart_that_only_sites_without_the_run_have_heard_of
         assert "orca" in run.restart(lynx, 1, attempt=2).unasked
         answer = kestrel.download(run.request([1]), partial=True)
         assert {one.reason for one in answer.missing} & {"superseded", "unreachable"}
+
+
+def test_a_later_restart_spoils_no_snapshot_that_was_read_as_an_attempt_began(lake):
+    old, new = versions("t960")
+    request = old.request([0], area="50/0/20/30")
+    lake.ingest(old.steps([0]), attempt=1)
+    before = lake.extract(request)
+    lake.ingest(new.steps([0]), attempt=2)
+    early, late = parse_snapshot(before.snapshot), parse_snapshot(lake.extract(request).snapshot)
+    old.restart(lake, 5, attempt=3)
+    again = lake.download(old.request([0]), as_of=snapshot_text(late | {"orca": early["orca"]}))
+    assert set(map(bytes, again.messages())) == {old.field(0, param) for param in PARAMS}

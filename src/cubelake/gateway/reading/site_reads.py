@@ -126,7 +126,7 @@ class SiteReads:
             history.restarted = [
                 RunHistory(run, view.heeded(run, mark.entry), b"")
                 for run in view.restarted_runs(call.request)
-                if run.name not in plan.past.names
+                if view.as_of is None and run.name not in plan.past.names
             ]
             history.orders = call.reread.orders if call.reread else history.orders
             if call.want != "keys":
