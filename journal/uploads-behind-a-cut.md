@@ -16,6 +16,7 @@ An upload is judged by the sites that answer, so that a job can move while its o
 
 The note is on the stream, with the entries at which it began and ended, so snapshots keep it and cached plans are renewed. A plan looks once at each stream for notes, and tests one flag for each series.
 A claim's scope names the sites whose fields the upload counted, and those look for nothing.
+The reference model found two false notes, both with no cut: one for a variable that the stream had only on other days, and one because at first only claims on whole steps named those sites.
 
 A copy of a left-over field would have no note, so it is refused.
 

@@ -35,7 +35,7 @@ class Scope(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=
     repeats: tuple[float, float] | None = None
     replaces_step: bool = False  # whether they are all of a saved step, and some are new bytes
     restart: RestartRange | None = None  # in place of all the others
-    counted: tuple[str, ...] = ()  # with `replaces_step`: the other sites that told of their fields
+    counted: tuple[str, ...] = ()  # if the steps had fields: the other sites that told of theirs
 
     @property
     def code(self) -> int:

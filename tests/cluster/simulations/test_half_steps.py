@@ -168,3 +168,11 @@ def test_a_variable_that_only_other_days_have_is_new_to_the_step(cluster):
     lake.ingest(run.field(0, "msl") + run.field(1))
     lake.ingest(run.field(1, "msl"), "lynx", attempt=3)
     run.check_readable(lake, [1])
+
+
+def test_an_upload_that_counted_a_sites_fields_leaves_none_over(cluster):
+    (old, new), lake = versions("h015"), cluster.connect("orca")
+    lake.ingest(old.steps([0]))
+    lake.withdraw(old.request([0], ["msl"]), "units")
+    lake.ingest(new.field(0, "msl"), "lynx", attempt=2)
+    assert set(lake.download(old.request([0])).messages()) == {old.field(0), new.field(0, "msl")}

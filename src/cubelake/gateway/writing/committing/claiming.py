@@ -132,16 +132,16 @@ class RunUpload:
         lacking = any(one.is_readable and not one.is_sent and one.rank != own for one in there)
         is_whole = not lacking and (not there or any(one.is_sent for one in there))
         staying = (one.rank for one in there if one.rank and (one.is_readable or not one.is_sent))
+        kind = _Kind(self.attempt, counted=self._counted if there else ())
         if is_whole and all(self._outranks(ranks[one.key]) for one in changed):
             self.replaced.update(one.key for one in changed)
-            kind = _Kind(self.attempt, None, True, self._counted) if there else _Kind(self.attempt)
-            self._claim(kind, member, fresh)
+            self._claim(kind._replace(replaces_step=bool(there)), member, fresh)
             for one in set(fields).difference(fresh):
                 if self._outranks(ranks[one.key]):
-                    self._claim(_Kind(self.attempt, last_changes[one.key]), member, [one])
+                    self._claim(kind._replace(repeats=last_changes[one.key]), member, [one])
             self.takes_saved_keys |= any(one.rank and self._outranks(one.rank) for one in there)
         elif not changed and all(rank == own or _has_no_number(rank) for rank in staying):
-            self._claim(_Kind(self.attempt), member, fresh)
+            self._claim(kind, member, fresh)
         elif self._terms.replace:
             self._claim_without_number(member, fresh)
         elif fresh and all(self._outranks(ranks[one.key]) for one in changed):
