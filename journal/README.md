@@ -146,6 +146,7 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [Station tables](station-tables.md) | A short list of titles, or columns that the caller names |
 | [Doubtful input](doubtful-input.md) | What may lie between messages, and periods whose ends contradict their steps |
 | [Checksums in sealing](checksums-in-sealing.md) | Bytes from a disk or a network are checked before a new checksum is made of them |
+| [Stored NaN references](stored-nan-references.md) | Their bytes are kept and copied, and their values are refused |
 | [Format 5](format-5.md) | Old rules are frozen, and all sites move together |
 | [Version identity](version-identity.md) | Copies keep their version, orders name versions, and a release needs another site's promise |
 | [Breaking sites and inputs](breaking-sites-and-inputs.md) | What other inputs of the same kinds did to the new rules for sites, files, statistics and rights |

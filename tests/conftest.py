@@ -9,6 +9,7 @@ import pytest
 from cubelake.local import LocalCluster
 
 LONGEST_FILES = {
+    "test_long_histories.py",
     "test_old_bugs.py",
     "test_rolling_upgrade.py",
     "test_runs.py",
