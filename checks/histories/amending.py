@@ -80,6 +80,9 @@ def _coming_back(run: Run, key: Key, site: str | None) -> list[Held]:
         raise Unspecified("a choice among versions that may have expired")
     if site:
         chosen = {one.version for one in withdrawn if one.site == site}
+        step = [o for o in run.held if o.key.day == key.day and o.state in ("live", "withdrawn")]
+        if chosen and len({(o.key, o.version) for o in step}) > len({o.key for o in step}):
+            has_rivals = has_rivals or run.reads("a version is of a whole step")
         if chosen and not has_rivals and any(one.site != site for one in withdrawn):
             origins = {
                 one.origin or one.batch for one in withdrawn
