@@ -1,6 +1,6 @@
 # The checks under the explicit rules
 
-The new rules changed about 180 files of tests and checks, mostly by the hands that changed the code. So a reader who wrote none of it read every such change from 238e1e2e to 819f6b1b.
+The new rules changed about 190 files of tests and checks, mostly by the hands that changed the code. So a reader who wrote none of it read every such change from 238e1e2e to c627335e.
 
 A new excuse, rest, longer limit, operator's act or feature switched off counts as weaker, however good its reason. A test may go only if the rule that it demanded was abolished.
 Numbers are pages in [bugs](bugs).
@@ -15,7 +15,8 @@ In the fault checks:
 3. **Nothing is withdrawn or reinstated behind a cut.** In the promise check, up to 60% of these calls named one site, and went through a cut. Now they wait for every site, and their writer makes no other change meanwhile.
 4. **A rescue into another store** needs a move order, a wait until the gateway has seen its nodes go, and a restart. Without the wait the order is refused.
 5. **The model lets a snapshot give an expired field** while any field of that day may still be kept (824).
-6. **The model accepts a step that is half of one attempt and half of another,** if the higher one was sent behind a cut. The old model demanded that the rest be hidden. The new rules say that such an upload is refused.
+6. **The model leaves more open than when it was first written.** Six later commits loosened it while it was being played against the lake, and the manual gained only a dozen lines meanwhile. So the histories agree with a model that was fitted to the lake in those corners.
+   It also accepts a step of two attempts after a cut, if answers mark it `mixed`. The old model demanded that the rest be hidden.
 7. **A stored period with two ends** is replayed only with `endoffset=stated`.
 
 In the other tests:
@@ -24,7 +25,7 @@ In the other tests:
 9. **Sound requests that were answered are refused:** output that became denser or longer until it is declared, 16 forms of station table and many wordings of titles, and GRIB files with free text or megabytes of padding.
    The property test that later output never spoils an answer has no successor, since that no longer holds.
 10. **A job whose tokens at two sites have two subjects** can no longer restart or correct its run. Its test now uses one.
-11. **Subscribers on logs of format 4** lost their model test, with its five pinned seeds, though sites serve that format during an upgrade. Its author reports that 1 of 400 such histories disagrees, and 1 of 1,200 of the new ones. The suite runs 48.
+11. **Subscribers on logs of format 4** lost their model test, with its five pinned seeds, though sites serve that format during an upgrade. Its author reports that 1 of 400 such histories disagrees.
 12. **Ten expected failures now demand less than they did,** as the second table shows, and seven still fail.
 
 ## The fault checks, by commit
@@ -48,10 +49,18 @@ In the other tests:
 | c12773ee | No reinstatement is narrowed | Stricter | |
 | a5948f70 | The model has no known case, and writes on both sides of a cut, with two writers and forecasts. Receipts and events' keys are exact. Events of rival versions are only counted, but were not drawn before | Stricter | |
 | a5948f70 | Any snapshot may give expired fields | Weaker (5) | In part |
-| a5948f70 | A claim behind a cut hides only its own keys | Weaker (6) | No: the lake fails |
+| a5948f70 | A claim behind a cut hides only its own keys | Weaker (6) | In part, by f7d3c9b3: the rest must be marked |
 | 6b1084aa, 38451820, 902472d5, bfb8ba42 | The model reads the manual otherwise. 38451820 brings back a tolerance that the old model had | As strict as the old model | |
 | 86b57973 | More rivals and releases are drawn | Stricter | |
-| 86b57973 | Three cases of unnumbered fields may have either outcome, and expired steps show no spacing after a restart | Weaker than a5948f70 | No: the manual leaves them open |
+| 86b57973 | Three cases of unnumbered fields may have either outcome, and expired steps show no spacing after a restart | Weaker (6) | No |
+| 132f2ccc | An upload of one rival's bytes, and a part that cannot succeed, may be refused or not | Weaker (6) | No |
+| f7d3c9b3 | A mixed step must be marked, and no other. Snapshots, `keys` and the view are not held to that mark | Stricter | |
+| f7d3c9b3 | A replay behind a cut may hide other bytes or not. A withdrawn variable need not be listed after an expiry. Most copies of mixed steps are left out | Weaker (6) | No |
+| 74e1c240 | No order of events for a key that both sides of a cut saved. A correction may extend its day at every site | Weaker (6) | No |
+| 88077128 | Two choices by `site` may be refused or not. A replayed field may outlast a restart behind a cut or not | Weaker (6) | No |
+| 6f3fece5 | Some expired halves of irregular steps need not be listed. A replay may hide a rival of attempt 0 | Weaker (6) | No |
+| adb6e594 | A key with rivals has its highest attempt | As strict | |
+| 1d45793e | A stored lake with NaN reference values | Stricter | |
 | d29c19db | The upgrade has two sites, and checks events' dates. A stored lake of 288 random calls | Stricter | |
 | d29c19db | Changes may get 503, and older releases stop | Weaker (2) | In part: the run is read after each refusal, and numbered new steps must go on |
 | d29c19db | The upgrade restarted no run | Weaker | Yes, once it has ended |
@@ -94,16 +103,17 @@ All were run on 819f6b1b: 82 cases passed, and 7 failed as expected.
 | Those of parts that add to a saved step | Abolished |
 | Deploys that move a catalog, and three of new nodes in a rebuild | Abolished. `test_moving_a_catalog.py` follows the manual |
 | Serving beside formats 2 and 3 | Abolished |
-| Answers and subscribers wait while two running attempts may hold one step | Two pure tests lost this demand. It is restored in `test_racing_attempts.py`, on the real committing code |
+| Answers and subscribers wait while two running attempts may hold one step | Two pure tests lost this demand. It is restored in `test_racing_attempts.py`, on the real committing code. Since d13a4943, `test_merging.py` again demands that the contested step waits |
 | A read during a move | It ignored the outcome of its `release`, even an error. Restored |
 | Two histories of late subscribers | They ended in a withdrawal at one site, which is now refused, so no copy went. Restored with `release` |
 | A copy meets a withdrawal, a cut and dead gateways | The withdrawal now comes before the cut (3). `test_copies.py` still tries every order of events |
 | Expiry catches up after a reboot or an outage | It stays a minute behind, or waits for an operator (1) |
 | Schedules, station tables and GRIB splitting | Weaker (9). They demand the refusal, and most also its cure |
+| A global grid of the geometry tests | Its empty polar row was filled, and a grid with such rows is tested as regional. As strict, by the new rule for wave grids |
 | Three bounds, one job's tokens, and the events' model | Weaker (8, 10, 11). For format 5 that model is stricter |
 
 ## What the reading found
 
 - **A wrong answer.** A seed that was run to try the new bound broke the snapshot promise. An answer was read while a withdrawal spread, so only one site's mark had it. With that site silent, `as_of` later gave the withdrawn fields.
-  It is seed 4 on 819f6b1b, for 50 s, with the faults `power-cut-site`, `clock-jump`, `snapshot-rollback` and `fill-site`.
+  It is seed 4 on 819f6b1b, for 50 s, with the faults `power-cut-site`, `clock-jump`, `snapshot-rollback` and `fill-site`. c6631f0c fixes it, with a test of its own, and the seed now passes.
 - **A wrong guess.** The new model draws no expiry during a cut, which looked like a loss. The old one drew such waits, but left them all out.
