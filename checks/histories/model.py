@@ -47,6 +47,7 @@ class Held:
     mixed_by: float = 0  # an attempt that may have replaced a part of its step, behind a cut
     is_surely_mixed: bool = False
     origin: int = 0  # for a copy, the call that saved its original
+    is_saved_again: bool = False  # behind a cut, since it was withdrawn
     withdrawn_by: int = 0  # the call
     owed: int = 0  # After a release, this copy or another must last until then.
     was: str = ""  # its state when it expired

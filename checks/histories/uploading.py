@@ -30,6 +30,9 @@ def restart(run: Run, call: Call) -> None:
 
 def agree(run: Run) -> None:
     """A cut has healed."""
+    for one in run.held:
+        if one.state == "withdrawn" and one.is_saved_again:
+            one.state = "superseded"
     live = run.live()
     for claim in (claim for claim in run.claims if claim.kind == "restart"):
         for one in run.live(set(SITES).difference(claim.known_at)):  # Its replay may be heard last.
@@ -156,7 +159,8 @@ class _Step:
         same = [one for one in self.live if (one.key, one.version) == (key, version)]
         for one in self.changed + (run.held if key in self.new else []):
             if one.key == key and (one.state == "withdrawn" or one in self.changed):
-                one.state = "superseded"
+                one.is_saved_again = True
+                one.state = "superseded" if one.site in self.side else one.state
         mine = next((one for one in same if one.site == site), None)
         if not mine:
             run.held.append(mine := Held(site, key, version, 0, 0, 0, run.calls))
