@@ -11,6 +11,7 @@ from cubelake.catalog.older_formats import as_written_in, format_needed
 from cubelake.catalog.state import checkpoints
 from cubelake.catalog.state.tables import Tables
 from cubelake.errors import CubelakeError, Unavailable
+from cubelake.gateway.simulations.calls import StepCounts
 from cubelake.node.calls import Pulse
 from cubelake.transport.call import encode_call, without_format
 from tests.catalog.test_replica import LogReplicas, gateway
@@ -77,3 +78,7 @@ def test_a_call_of_a_newer_format_cannot_be_read_as_an_older_one():
     assert msgspec.msgpack.decode(head, type=Pulse) == Pulse(2)
     with pytest.raises(Unavailable, match="format 6"):
         without_format(memoryview(encode_call(Pulse(6))))
+
+
+def test_the_last_release_does_not_take_an_upgraded_site_for_one_of_format_2():
+    assert msgspec.to_builtins(StepCounts()).get("format", 2) >= 4

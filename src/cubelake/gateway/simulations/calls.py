@@ -1,12 +1,10 @@
 """What sites ask each other about simulations. A name here is a default name, without any run."""
 
-from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
 
 from cubelake.catalog.records import NoteRivals
-from cubelake.errors import Conflict
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment
 from cubelake.protocol.api import Changed
@@ -17,14 +15,6 @@ from cubelake.simulations.versions import Version
 from cubelake.transport import Call
 
 Key = tuple[int, Moment]  # a variable's number here, and a moment
-
-
-def not_upgraded(sites: Iterable[str]) -> Conflict:
-    """A site of format 2 keeps no records, and would go on serving what was hidden."""
-    return Conflict(
-        f"nothing was changed, since steps of this simulation are at {', '.join(sorted(sites))},"
-        " which must be upgraded first. `cubelake status` there shows what it waits for"
-    )
 
 
 class Run(NamedTuple):
@@ -152,6 +142,7 @@ class StepCounts(msgspec.Struct):
     foreign: bool = False  # whether any is of a project that the caller is not in
     live_at: bytes = b""  # the packed moments of the live steps, and of the expired ones
     expired_at: bytes = b""
+    format: int = 4  # Without it, a gateway of format 4 would change a run and leave this site out.
 
 
 class Amend(Call[StepCounts]):
