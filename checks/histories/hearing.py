@@ -25,6 +25,7 @@ class Chronicle:
     news: defaultdict[Key, list[News]] = field(default_factory=lambda: defaultdict(list))
     contested: set[Key] = field(default_factory=set)
     most_told: Counter[Key] = field(default_factory=Counter)
+    changed_at: dict[Key, tuple[str, ...]] = field(default_factory=dict)  # during this cut
     run: Run = field(default_factory=Run)
 
     def add(self, run: Run, *, expiry: bool) -> None:
@@ -38,10 +39,15 @@ class Chronicle:
         self.contested |= run.rivals()
         if before.silent and not run.silent:
             self.contested |= {key for _, key in before.shown().keys() - run.shown().keys()}
+        if not (before.silent and run.silent):
+            self.changed_at.clear()
         for side in run.sides():
             was, now = before.versions(side), run.versions(side)
             for key in EVERY_KEY:
                 self.most_told[key] += len(now[key] - was[key])
+                if was[key] - now[key] or now[key] - old[key]:
+                    is_first = self.changed_at.setdefault(key, side) == side
+                    self.contested.update([] if is_first else [key])
                 if was[key] - now[key] and (old[key] & new[key] or len(old[key]) > 1):
                     self.most_told[key] += 1  # The other version comes again.
                     self.contested.add(key)
