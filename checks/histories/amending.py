@@ -89,6 +89,8 @@ def _coming_back(run: Run, key: Key, site: str | None) -> list[Held]:
             }  # Each side of a cut has its own.
             if len(origins) == 1 or (len(withdrawn) > 2 and run.reads("a copy is of that site's")):
                 raise Refused("BadRequest")
+            own = {one.origin or one.batch for one in withdrawn if one.site == site}
+            withdrawn = [one for one in withdrawn if (one.origin or one.batch) in own]
     else:
         last = max((one.withdrawn_by for one in withdrawn), default=0)
         chosen = {one.version for one in withdrawn if one.withdrawn_by == last}
