@@ -153,3 +153,4 @@ The files named `limit-` argue why something has no fix. [What the fixes cost](c
 | [The checks under the explicit rules](checks-under-the-explicit-rules.md) | Which tests and fault checks became weaker, and which demands were restored |
 | [Uploads behind a cut](uploads-behind-a-cut.md) | The rest of a half replaced step is listed as mixed, and nothing is hidden before its bytes are compared |
 | [Breaking the explicit rules](breaking-the-explicit-rules.md) | What racing calls and faults did to attempts, versions and subscriptions on real processes |
+| [A reference model](reference-model.md) | Random histories against the new manual: what they found, and five that still disagree |
