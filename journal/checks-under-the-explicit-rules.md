@@ -15,7 +15,7 @@ In the fault checks:
 3. **Nothing is withdrawn or reinstated behind a cut.** In the promise check, up to 60% of these calls named one site, and went through a cut. Now they wait for every site, and their writer makes no other change meanwhile.
 4. **A rescue into another store** needs a move order, a wait until the gateway has seen its nodes go, and a restart. Without the wait the order is refused.
 5. **The model lets a snapshot give an expired field** while any field of that day may still be kept (824).
-6. **The model leaves more open than when it was first written.** Eight later commits loosened it while it was being played against the lake, and the manual gained only a dozen lines meanwhile. So the histories agree with a model that was fitted to the lake in those corners.
+6. **The model leaves more open than when it was first written.** Eight later commits loosened it while it was being played against the lake, and the manual gained only a dozen lines meanwhile. So histories that agree do so with a model that was fitted to the lake in those corners.
    It also accepts a step of two attempts after a cut, if answers mark it `mixed`. The old model demanded that the rest be hidden.
 7. **A stored period with two ends** is replayed only with `endoffset=stated`.
 
@@ -61,7 +61,7 @@ In the other tests:
 | 6f3fece5 | Some expired halves of irregular steps need not be listed. A replay may hide a rival of attempt 0 | Weaker (6) | No |
 | 8a78251c | One more reinstatement by `site` may be refused or not | Weaker (6) | No |
 | 109c3a32 | Events are only counted for any key that both sides of a cut changed | Weaker (6) | No |
-| adb6e594, a174a654 | A key with rivals has its highest attempt. A silent site's withdrawn field is replaced only once the cut heals | As strict | |
+| adb6e594, a174a654, e77fc516 | A key with rivals has its highest attempt. A silent site's withdrawn field is replaced only once the cut heals. `site` reinstates only its own version | As strict | |
 | 1d45793e | A stored lake with NaN reference values | Stricter | |
 | d29c19db | The upgrade has two sites, and checks events' dates. A stored lake of 288 random calls | Stricter | |
 | d29c19db | Changes may get 503, and older releases stop | Weaker (2) | In part: the run is read after each refusal, and numbered new steps must go on |
