@@ -17,7 +17,7 @@ The cost is that one site that is down holds back restarts and withdrawals every
 **Wrong guesses.**
 
 - Two of us took msgspec's `omit_defaults` to drop the last fields of a struct that is encoded as an array. It does not, so the last release refused every exchange of records. The check of upgrades had one site and could not have seen that. It now has two.
-- A reply's field `format` was deleted since no new code read it. The last release took its absence for format 2, and refused a withdrawal for good, or could have left that site out. The check of upgrades met that in two of five runs.
+- A reply's field `format` was deleted since no new code read it. The last release took its absence for format 2, and refused a withdrawal for good, or could have left that site out. The check of upgrades met that in one of four runs.
 - A call with no format byte looked like something that only version 0.2 sends, and its handling was deleted. Clients send deposits that way.
 
 **How it is checked.** `tests/compatibility/test_random_calls.py` opens three sites that the last release wrote with 288 random calls, some behind a cut. Every field, snapshot and position must be as that release gave it.

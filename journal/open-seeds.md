@@ -27,6 +27,18 @@ A seed repeats only on its own commit. Those that begin with 11 or 12 are of the
 | 1200609 | A correction takes over 120 s | Outages kept its two sites apart for all but 2 s of that, which the check did not allow for |
 | 1303103 | A field is no version of what was asked for | **The check was wrong.** Two days had the same constant field, and the judge told fields apart by their values. Since fixed |
 
+## Under the explicit rules
+
+| Commit | Seeds | Broke a rule |
+| --- | --- | --- |
+| 88077128 | 201 to 228, of 60 s | 0 |
+| c627335e | 3100001 to 3100015, of 100 s, with the links' three faults alone | 1 |
+
+None delivered half a step, as 1101519 did. That is too few seeds to close any row above.
+
+**3100009 is open.** While Lynx's links were lossy, a request at Kestrel listed Orca as unreachable after 0.7 s, though the link between those two was sound. The answer was marked partial, and the seed repeats.
+The cause was not traced. A site now [compares bytes before it takes the news of a higher attempt](uploads-behind-a-cut.md), so Orca may have been waiting for Lynx. 1101901 broke the same rule before that change.
+
 ## A foreign disk of version 0.1 was accepted
 
 `test_a_disk_of_another_stored_lake_is_refused_though_they_were_fed_alike` failed in one of three full runs, and in one of four runs by itself. The test was right, and the cause has since been fixed (101).
