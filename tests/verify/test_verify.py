@@ -68,7 +68,8 @@ def files():
     yield "spectral", [gribs.spectral()]
 
 
-def test_every_kind_of_file_is_clean(shared_cluster, run_cli, tmp_path):
+def test_every_kind_of_file_is_clean(shared_cluster, run_cli, tmp_path, monkeypatch):
+    monkeypatch.setenv("ECCODES_ECKIT_GEO", "1")  # as importing earthkit-data does
     made = dict(files())
     for name, fields in made.items():
         (tmp_path / name).write_bytes(b"".join(fields))

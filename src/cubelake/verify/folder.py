@@ -1,5 +1,6 @@
 """A folder of GRIB files and polygons, tried file by file in worker processes."""
 
+import os
 import secrets
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -27,6 +28,8 @@ def verify(connect: Callable[[], Lake], folder: Path, jobs: int) -> Iterator[Rep
         raise BadRequest(f"{folder} holds no GRIB file")
     shapes = {path.name: _shape(path) for path in paths if path.suffix.lower() == ".geojson"}
     attempt = partial(_attempt, connect, secrets.token_hex(4), shapes)
+    # earthkit-data sets this. ecCodes then places cells by another library, with other quirks.
+    os.environ.pop("ECCODES_ECKIT_GEO", None)
     workers = ProcessPool(jobs)
     threads = ThreadPoolExecutor(jobs)
     try:

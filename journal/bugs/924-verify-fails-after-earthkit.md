@@ -1,0 +1,11 @@
+# `verify` fails a sound file if earthkit-data was imported first
+
+**Status.** Fixed.
+
+**Found by** `test_every_kind_of_file_is_clean`, in two of three full runs with ecCodes 2.51.1, and never by itself.
+
+**Cause.** Importing earthkit-data sets `ECCODES_ECKIT_GEO`, which child processes inherit. ecCodes then reverses alternating rows itself, and `verify` reversed them again. The lake's coordinates were right.
+
+**Fix.** `verify` starts its workers without that variable. The test now always sets it.
+
+**Cost.** None.
