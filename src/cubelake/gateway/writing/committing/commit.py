@@ -341,12 +341,15 @@ class Committer:
         replayed = Counter((saved.stream.name, saved.sequence) for _, saved in sorting.replayed)
         record = self._record(order, decision, steps, replayed)
         news = [added.facts.run for added in record.facts if self._is_pressing(added)]
+        given = {run: self._orders_given(run) for run, _ in decision.records_seen}
         if steps or record.lengthen or record.completes or record.facts:
             order.named.update(one.address for one in sorting.new)
             if not await self._catalog.propose(record):
                 return False
         elif not (await self._catalog.sync()).has_records(decision.records_seen):
             return False
+        # Other sites may be copying or reinstating the versions that the commit has superseded.
+        news += [run for run in given if run not in news and self._orders_given(run) != given[run]]
         untold = await self._spreader.spread(news) if news else []
         if record.lengthen and _lacks_any(self._catalog.view, sorting):
             return False  # It may have been released, to a site that keeps its old expiry.
@@ -381,6 +384,9 @@ class Committer:
                 f"the correction is saved, but {', '.join(unconfirmed)} did not confirm it, and may"
                 " keep the old fields for longer: send it again"
             )
+
+    def _orders_given(self, run: RunName) -> int:
+        return len(self._catalog.view.record(run).orders.get(self._nodes.site, ()))
 
     def _is_pressing(self, added: AddFacts) -> bool:
         """Whether other sites should hear of the facts before the writer does.
