@@ -27,9 +27,9 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import NO_STREAMS
 from cubelake.catalog.state.tables import Restarted, SimulationRow, Tables
 from cubelake.catalog.state.veils import ranges_of
-from cubelake.grib.naming.streams import run_name, simulation_name
 from cubelake.model.field import GRID_FILE_KEY, Variable, key_text
 from cubelake.model.moments import Moment, Moments, time_key
+from cubelake.model.run_names import run_name, simulation_name
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import MEMBER_KEY, Attempt, end_of
 from cubelake.simulations.record import (

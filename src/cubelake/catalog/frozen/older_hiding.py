@@ -28,9 +28,9 @@ from cubelake.catalog.state.veils import (
     ranges_of,
     sequences_in,
 )
-from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import distinct, without
 from cubelake.model.field import GRID_FILE_KEY
+from cubelake.model.run_names import simulation_name
 from cubelake.simulations import attempts
 from cubelake.simulations.record import FieldSelection
 

@@ -13,9 +13,9 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import ALL_TIME, SUPERSEDED, Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known, Redeclared, Rescheduled, Tables
-from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints
 from cubelake.model.moments import DAY, Moment
+from cubelake.model.run_names import simulation_name
 from cubelake.query import Schedule
 from cubelake.query.parse.schedules import fits
 from cubelake.query.schedules.declared import Declarations

@@ -20,10 +20,10 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import ALL_TIME, HIDDEN, NO_STREAMS, Bound, Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import SimulationRow
-from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints
 from cubelake.model.field import GRID_FILE_KEY, Variable
 from cubelake.model.moments import Moment
+from cubelake.model.run_names import simulation_name
 
 # The first change's number, how many there are, the stream's place, and its first sequence.
 LOG_ROW = np.dtype([(name, "<i4") for name in ("number", "count", "place", "sequence", "kind")])

@@ -17,9 +17,9 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import NO_STREAMS, SUPERSEDED, Bound
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.veils import SHOWN, WITHDRAWN, Hiding, ranges_of, sequences_in
-from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Flags, Ints, without
 from cubelake.model.field import GRID_FILE_KEY
+from cubelake.model.run_names import simulation_name
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import NO_NUMBER, Claims, Ranks, claims_in
 from cubelake.simulations.ranking import Ranking

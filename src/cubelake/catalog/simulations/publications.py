@@ -15,8 +15,8 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import SimulationRow
-from cubelake.grib.naming.streams import is_operational_forecast, run_name, simulation_name
 from cubelake.model.arrays import distinct
+from cubelake.model.run_names import is_operational_forecast, run_name, simulation_name
 from cubelake.simulations.record import RunRecord
 
 

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
-from cubelake.grib.naming.streams import words_for, words_in
+from cubelake.model.run_names import words_for, words_in
 from cubelake.simulations import attempts
 from cubelake.simulations.record import RunName, RunRecord
 

@@ -12,9 +12,9 @@ from cubelake import grib
 from cubelake.client.write.step import Step
 from cubelake.errors import BadGrib
 from cubelake.grib.messages.splitting import Splitter
-from cubelake.grib.naming.streams import run_name
 from cubelake.model.arrays import Buffer
 from cubelake.model.moments import Moment
+from cubelake.model.run_names import run_name
 from cubelake.protocol.api import Receipt
 
 READ_BYTES = 1 << 20

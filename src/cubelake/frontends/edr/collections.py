@@ -14,10 +14,10 @@ from msgspec.structs import replace
 from cubelake.gateway.assembly import Gateway
 from cubelake.gateway.listing.directory import LiveFields
 from cubelake.gateway.listing.parts import GroupSteps, VariableGroup
-from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.field import SOFT_KEYS, UNDATED_KEY, Variable
 from cubelake.model.meaning import meaning_of
 from cubelake.model.measures import may_change_units, measure_of
+from cubelake.model.run_names import simulation_name
 from cubelake.protocol.snapshot import NOT_HEARD, snapshot_text
 from cubelake.security.tokens import Projects
 

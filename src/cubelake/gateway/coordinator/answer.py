@@ -32,11 +32,11 @@ from cubelake.gateway.reading.calls import (
 )
 from cubelake.gateway.simulations.reconciling import note_rivals
 from cubelake.gateway.simulations.spreading import relay
-from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Buffer
 from cubelake.model.field import Variable, key_text
 from cubelake.model.moments import Moment, Moments
 from cubelake.model.reduction import UNCOVERED
+from cubelake.model.run_names import simulation_name
 from cubelake.protocol.answer import End, SiteResult
 from cubelake.protocol.api import Cost, SiteCost, with_address
 from cubelake.protocol.delivery import Delivery, deliveries

@@ -11,9 +11,9 @@ from msgspec.structs import replace
 from cubelake.errors import Conflict, Missing
 from cubelake.gateway.reading.calls import Opened, ResultHistory, RunHistory
 from cubelake.gateway.reading.packing import unpack
-from cubelake.grib.naming.streams import is_operational_forecast, simulation_keys, simulation_name
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment, Moments, time_key
+from cubelake.model.run_names import is_operational_forecast, simulation_keys, simulation_name
 from cubelake.protocol.answer import SeriesRows, SiteResult
 from cubelake.protocol.snapshot import silent_since
 from cubelake.query import Request

@@ -6,8 +6,8 @@ from cubelake.catalog.simulations.publications import SingleRun
 from cubelake.errors import Missing
 from cubelake.gateway.reading.calls import ClosedRun, Opened
 from cubelake.gateway.reading.packing import unpack
-from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.moments import Moments
+from cubelake.model.run_names import simulation_name
 
 NOT_OPENED = (
     "the run is published, but this site has not opened all of it yet. If that lasts, ask its"

@@ -9,15 +9,15 @@ import numpy as np
 
 from cubelake.catalog.summaries.times import TimeExtent
 from cubelake.gateway.other_sites.summaries import PackedVariables, StreamSummary, unpack_variables
-from cubelake.grib.naming.streams import (
+from cubelake.model.dating import Dating, dating_of
+from cubelake.model.field import GRID_FILE_KEY, SOFT_KEYS, Variable
+from cubelake.model.moments import Moment, Moments, time_key
+from cubelake.model.run_names import (
     is_operational_forecast,
     run_name,
     simulation_keys,
     simulation_name,
 )
-from cubelake.model.dating import Dating, dating_of
-from cubelake.model.field import GRID_FILE_KEY, SOFT_KEYS, Variable
-from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.protocol.api import LastKnownVariable
 from cubelake.query import Schedule
 from cubelake.query.parse.spelling import DAY, EPOCH_DAY, parse_step, parse_time

@@ -33,13 +33,13 @@ from cubelake.errors import BadRequest, Conflict, Unavailable
 from cubelake.flow.tasks import answers_from
 from cubelake.gateway.storage import open_storage
 from cubelake.gateway.upkeep.sealing.finding import FoundStripe, find_stripes, unrecorded_in
-from cubelake.grib.naming.streams import simulation_name
 from cubelake.host.process import Background
 from cubelake.membership.gateways import Memory, Recollect
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.membership.register import new_disk_name
 from cubelake.model.arrays import Ints
+from cubelake.model.run_names import simulation_name
 from cubelake.model.slices import expand, slices_at, table_of
 from cubelake.node import table
 from cubelake.node.calls import Contents, Fetch, Inventory, LogDump

@@ -15,8 +15,8 @@ from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.summaries.listing import StreamKeys, Tally, keys_of, list_streams, tally
 from cubelake.catalog.summaries.times import TimeExtent, extents_of, is_uniform, pack_members
 from cubelake.catalog.view import View
-from cubelake.grib.naming.streams import is_operational_forecast
 from cubelake.host.process import Pacer
+from cubelake.model.run_names import is_operational_forecast
 from cubelake.protocol.api import LastKnownVariable, StreamListing
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers

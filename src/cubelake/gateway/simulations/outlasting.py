@@ -20,10 +20,10 @@ from cubelake.flow.tasks import answers_from
 from cubelake.gateway.other_sites.asking import Asker
 from cubelake.gateway.simulations.answering import has_run
 from cubelake.gateway.simulations.calls import Run
-from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
+from cubelake.model.run_names import simulation_name
 from cubelake.transport import Call
 from cubelake.transport.server import Handlers
 

@@ -5,8 +5,8 @@ from typing import Any
 from msgspec.structs import replace
 
 from cubelake.errors import BadRequest
-from cubelake.grib.naming.streams import SIMULATION_KEYS
 from cubelake.model.moments import DAY
+from cubelake.model.run_names import SIMULATION_KEYS
 from cubelake.query import Request, parse_request
 from cubelake.query.parse.spelling import canonical_key
 from cubelake.query.selection import Axis

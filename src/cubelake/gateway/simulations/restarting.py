@@ -17,8 +17,8 @@ from cubelake.gateway.simulations.amending import check_one_is_meant
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.simulations.selecting import summarize
 from cubelake.gateway.simulations.spreading import Spreader
-from cubelake.grib.naming import streams
 from cubelake.membership.nodes import Nodes
+from cubelake.model import run_names
 from cubelake.protocol.api import Changed, Restarted, RestartOrder, check_attempt
 from cubelake.query import Request
 from cubelake.security.tokens import Identity, Projects, is_member
@@ -142,15 +142,15 @@ class Restarter:
         view, names = (await self._catalog.current()).narrowed(call.projects), call.request.streams
         found = dict[str, FoundRun]()
         for _, known, own in view.match(call.request):
-            name = streams.simulation_name(variable := known.variable)
+            name = run_names.simulation_name(variable := known.variable)
             is_named = names is None or not own.sources.isdisjoint(names) or _is_named(name, names)
             if is_named and name not in found:
                 run, bases = RunName(name, view.project_by_keys(name) or ""), list[int]()
-                if streams.is_operational_forecast(variable):
+                if run_names.is_operational_forecast(variable):
                     held = view.streams_by_default_name(name)
                     bases = sorted(base for one in held for base, _ in (one.begins, one.ends))
                 found[name] = FoundRun(
-                    run, streams.simulation_keys(variable), (*bases[:1], *bases[-1:])
+                    run, run_names.simulation_keys(variable), (*bases[:1], *bases[-1:])
                 )
         return list(found.values())
 
@@ -176,12 +176,12 @@ def _recorded_at(view: View, silent: set[str], call: FindRestartable) -> list[Ru
         if silent & view.record(run).sites
         and is_member(call.projects, run.project)
         and (names is None or _is_named(run.name, names))
-        and streams.may_have_keys(run.name, listed)
+        and run_names.may_have_keys(run.name, listed)
     ]
 
 
 def _is_named(default_name: str, names: list[str]) -> bool:
-    return any(one == default_name or streams.base_in_name(one, default_name) for one in names)
+    return any(one == default_name or run_names.base_in_name(one, default_name) for one in names)
 
 
 def _forecasts_meant(request: Request, run: RunName, found: list[FoundRun]) -> list[int | None]:
@@ -189,7 +189,7 @@ def _forecasts_meant(request: Request, run: RunName, found: list[FoundRun]) -> l
 
     None stands for whatever the selector's dates allow.
     """
-    bases = (streams.base_in_name(name, run.name) for name in request.streams or ())
+    bases = (run_names.base_in_name(name, run.name) for name in request.streams or ())
     named = {base for base in bases if base is not None}
     stored = {base for one in found if one.run == run for base in one.forecasts}
     if not named and (request.valid or request.axes.keys() - {"step"}):

@@ -14,10 +14,10 @@ from cubelake.gateway.simulations.amending import check_one_is_meant
 from cubelake.gateway.simulations.calls import StepQuery
 from cubelake.gateway.simulations.selecting import is_foreign, select
 from cubelake.gateway.simulations.spreading import Spreader
-from cubelake.grib.naming.streams import base_in_name, simulation_keys, simulation_name
 from cubelake.membership.nodes import Nodes
 from cubelake.model.field import Variable
 from cubelake.model.moments import DAY
+from cubelake.model.run_names import base_in_name, simulation_keys, simulation_name
 from cubelake.protocol.api import Declared
 from cubelake.query import Schedule
 from cubelake.query.parse.schedules import SchedulePart, read_schedule

@@ -15,9 +15,9 @@ from cubelake.catalog.state.veils import ranges_of, sequences_in
 from cubelake.catalog.view import View, is_asked
 from cubelake.errors import BadRequest
 from cubelake.gateway.simulations.calls import Place, StepCounts, StepQuery
-from cubelake.grib.naming.streams import run_name, simulation_keys, simulation_name
 from cubelake.model.arrays import Ints, distinct, without
 from cubelake.model.moments import Moments, time_key
+from cubelake.model.run_names import run_name, simulation_keys, simulation_name
 from cubelake.protocol.api import Changed
 from cubelake.query import Request, Timing
 from cubelake.query.match.choice import leads_of_part

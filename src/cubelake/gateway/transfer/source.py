@@ -29,10 +29,10 @@ from cubelake.gateway.transfer.calls import (
     ReadMessages,
 )
 from cubelake.grib.grids import gridfields
-from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Buffer
 from cubelake.model.field import key_text
 from cubelake.model.moments import Moment
+from cubelake.model.run_names import simulation_name
 from cubelake.model.slices import ROW, VOLUME, Address, rows_of, slices_at
 from cubelake.node.calls import Read
 from cubelake.query.completeness.gaps import LOST

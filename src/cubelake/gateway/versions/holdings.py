@@ -27,10 +27,10 @@ from cubelake.gateway.versions.calls import (
     LogMove,
     SelectHoldings,
 )
-from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.arrays import Ints, distinct
 from cubelake.model.field import GRID_FILE_KEY
 from cubelake.model.moments import Moments, ends_of
+from cubelake.model.run_names import simulation_name
 from cubelake.model.slices import Address
 from cubelake.simulations.orders import Fields, OrderName
 from cubelake.simulations.record import RunName

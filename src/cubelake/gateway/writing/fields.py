@@ -12,9 +12,9 @@ from cubelake.errors import Conflict, Unavailable
 from cubelake.gateway.reading.fetching.reader import FieldReader
 from cubelake.gateway.simulations.calls import Run
 from cubelake.gateway.writing.checksums import checksum_of, compare_lost
-from cubelake.grib.naming.streams import is_operational_forecast, simulation_name
 from cubelake.model.field import GRID_FILE_KEY, key_text
 from cubelake.model.moments import Moment
+from cubelake.model.run_names import is_operational_forecast, simulation_name
 from cubelake.model.slices import Address
 from cubelake.security.tokens import Identity, Projects
 

@@ -11,13 +11,13 @@ from cubelake.grib.isolation import Children
 from cubelake.grib.messages.sections import Sections, only_field, without_values
 from cubelake.grib.naming.keys import HeaderKeys, read_identity, read_time_only
 from cubelake.grib.naming.overrides import AS_STATED, BY_STEPS, Overrides
-from cubelake.grib.naming.streams import is_operational_forecast, run_name, simulation_name
 from cubelake.grib.naming.time_octets import TimeOctets
 from cubelake.grib.naming.times import base_of
 from cubelake.grib.values.packing import read_packing
 from cubelake.model.arrays import Buffer
 from cubelake.model.dating import dating_of
 from cubelake.model.field import FieldHeader, GridSpec, Packing, Variable
+from cubelake.model.run_names import is_operational_forecast, run_name, simulation_name
 
 Value = TypeVar("Value")
 Pairs = tuple[tuple[str, str], ...]  # overrides

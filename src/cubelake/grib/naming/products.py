@@ -14,8 +14,8 @@ from cubelake.grib.naming.steps import (
     seconds,
     time_ranges,
 )
-from cubelake.grib.naming.streams import ANALYSES
 from cubelake.grib.naming.time_octets import TimeOctets, blanked
+from cubelake.model.run_names import ANALYSES
 from cubelake.query.parse.spelling import number_text, timespan_text
 
 Pairs = Iterator[tuple[str, object]]

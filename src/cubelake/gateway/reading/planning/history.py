@@ -16,9 +16,9 @@ from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding
 from cubelake.catalog.view import View
 from cubelake.errors import Missing, Unavailable
 from cubelake.gateway.reading.calls import ClosedRun, Orders, ResultHistory, RunHistory
-from cubelake.grib.naming.streams import simulation_keys, simulation_name
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import Moment, Moments, time_key
+from cubelake.model.run_names import simulation_keys, simulation_name
 from cubelake.protocol.answer import SiteResult
 from cubelake.query import Request
 from cubelake.query.completeness.reasons import MOST_NOTES, Gone

@@ -11,10 +11,10 @@ from cubelake.catalog.records import AddFacts
 from cubelake.catalog.view import View
 from cubelake.gateway.writing.committing.owners import Owners
 from cubelake.gateway.writing.fields import UploadedField
-from cubelake.grib.naming.streams import simulation_name
 from cubelake.membership.nodes import Nodes
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.moments import DAY
+from cubelake.model.run_names import simulation_name
 from cubelake.protocol.api import RunSchedule
 from cubelake.query import Schedule
 from cubelake.query.parse.schedules import SchedulePart, declarations_for, fits

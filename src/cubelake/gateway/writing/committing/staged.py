@@ -16,10 +16,10 @@ from cubelake.catalog.state.tables import Staged
 from cubelake.catalog.view import View
 from cubelake.errors import Conflict
 from cubelake.gateway.writing.fields import Terms, UploadedField
-from cubelake.grib.naming.streams import simulation_name
 from cubelake.model.ensembles import product_of, type_of_members
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moment
+from cubelake.model.run_names import simulation_name
 from cubelake.security.tokens import is_member
 from cubelake.simulations import doubt
 from cubelake.simulations.attempts import MEMBER_KEY, code_of

@@ -1,0 +1,85 @@
+"""The default name of the run that a field belongs to, which follows from its key."""
+
+import re
+from collections.abc import Mapping, Sequence
+from datetime import datetime
+
+from cubelake.model.field import Variable
+from cubelake.model.moments import EPOCH, time_key
+
+SIMULATION_KEYS = {
+    "class": "{}",
+    "dataset": "{}",
+    "centre": "{}",
+    "subcentre": "sub{}",
+    "generator": "p{}",
+    "origin": "{}",
+    "activity": "{}",
+    "experiment": "{}",
+    "generation": "g{}",
+    "model": "{}",
+    "realization": "r{}",
+    "system": "system{}",
+    "method": "method{}",
+    "domain": "{}",
+    "stream": "{}",
+    "type": "{}",
+    "expver": "{}",
+}
+_OPERATIONAL_CLASSES = ("od", "ai")
+ANALYSES = ("an", "4v", "ia", "oi", "3v", "ea", "cl", "ob")
+_UNSAFE = re.compile(r"[^A-Za-z0-9.-]+")
+
+
+def is_operational_forecast(variable: Variable) -> bool:
+    """Each run of one is a simulation of its own, named by its date and time."""
+    return (
+        variable.key.get("class") in _OPERATIONAL_CLASSES
+        and variable.key.get("type") not in ANALYSES
+        and variable.axes == ("date", "time", "step")
+    )
+
+
+def simulation_keys(variable: Variable) -> dict[str, str]:
+    return {name: variable.key[name] for name in SIMULATION_KEYS if name in variable.key}
+
+
+def run_name(simulation: str, base: int) -> str:
+    return simulation + "_" + "-".join(time_key(("date", "time"), base, 0).values())
+
+
+def base_in_name(name: str, simulation: str) -> int | None:
+    """The base for which `run_name` gives that name, if there is one."""
+    try:
+        begins = datetime.strptime(name.removeprefix(simulation), "_%Y%m%d-%H%M")
+    except ValueError:
+        return None
+    return int((begins - EPOCH).total_seconds())
+
+
+def simulation_name(variable: Variable) -> str:
+    key = dict(variable.key)
+    if key.get("domain") == "g":
+        del key["domain"]
+    if is_operational_forecast(variable) or ("dataset" in key and key.get("type") == "fc"):
+        key.pop("type", None)  # a run's control and members share their steps
+    parts = (form.format(key[name]) for name, form in SIMULATION_KEYS.items() if name in key)
+    return "_".join(_UNSAFE.sub("-", part) for part in parts)
+
+
+def may_have_keys(name: str, choices: Mapping[str, Sequence[str]]) -> bool:
+    """Whether a simulation of that default name may have one of the values given for each key."""
+    return not any(map(words_in(name).isdisjoint, words_for(choices)))
+
+
+def words_in(name: str) -> set[str]:
+    return set(name.lower().split("_"))
+
+
+def words_for(choices: Mapping[str, Sequence[str]]) -> list[set[str]]:
+    """Returns, for each key that default names must show, the words that its values would give."""
+    return [
+        {_UNSAFE.sub("-", SIMULATION_KEYS[key].format(one)).lower() for one in values}
+        for key, values in choices.items()
+        if values and key in SIMULATION_KEYS and key not in ("domain", "type")
+    ]
