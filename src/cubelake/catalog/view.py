@@ -127,29 +127,33 @@ class View(StorageView):
 
     def match(self, request: Request) -> list[Match]:
         """The variables that its keys select, whatever its times."""
+        return self.matches(self.numbers_matching(request))
+
+    def numbers_matching(self, request: Request) -> list[int]:
+        """Ascending, and including those that the reader may not see."""
+        return self._state.searchable.match(request)
+
+    def matches(self, numbers: list[int]) -> list[Match]:
+        """Those of the variables that this view shows."""
         knowns, streams = self._tables.variables, self._state.streams_of
-        found = [Match(n, knowns[n], streams[n]) for n in self._state.searchable.match(request)]
+        found = [Match(number, knowns[number], streams[number]) for number in numbers]
         return found if self.as_of is None and not self.closed else self._narrow(found)
 
-    def match_streams(self, request: Request) -> tuple[list[int], set[Streams]]:
-        """The numbers that `match` would give, and their streams. For thousands it is quicker."""
+    def groups_of(self, numbers: list[int]) -> set[Streams]:
+        """The streams of `matches`. For thousands it is quicker."""
         if self.as_of is not None or self.closed:
-            matches = self.match(request)
-            return [one.number for one in matches], {one.streams for one in matches}
-        numbers = self._state.searchable.match(request)
-        return numbers, set(map(self._state.streams_of.__getitem__, numbers))
+            return {one.streams for one in self.matches(numbers)}
+        return set(map(self._state.streams_of.__getitem__, numbers))
 
-    def match_kinds(self, request: Request) -> tuple[list[int], list[Match]]:
-        """The numbers that `match` would give, and one for each schedule in the same streams."""
+    def kinds_among(self, numbers: list[int]) -> list[Match]:
+        """At least one of `matches` for each schedule in the same streams."""
         if self.as_of is not None or self.closed:
-            matches = self.match(request)
-            return [one.number for one in matches], matches
-        numbers = self._state.searchable.match(request)
+            return self.matches(numbers)
         knowns, streams = self._tables.variables.__getitem__, self._state.streams_of.__getitem__
         cadences = map(attrgetter("cadence"), map(knowns, numbers))
         kinds = zip(map(id, map(streams, numbers)), cadences, strict=True)
         some = dict(zip(kinds, numbers, strict=True)).values()
-        return numbers, [Match(number, knowns(number), streams(number)) for number in some]
+        return [Match(number, knowns(number), streams(number)) for number in some]
 
     def values_of(self, key: str) -> tuple[str, ...]:
         """The stored values of a key, including those that the reader may not see."""
@@ -414,7 +418,7 @@ class View(StorageView):
         if not (closed := self.closed):
             return []
         first, last = request.base_bounds()
-        groups, found = self.whole.match_streams(request)[1], []
+        groups, found = self.whole.groups_of(self.numbers_matching(request)), []
         for project in sorted(closed):
             names = self._state.unpublished[project]
             streams = [

@@ -5,36 +5,29 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
-from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.catalog.state.extents import AT, IN_COLUMN, IN_VOLUME
 from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known
-from cubelake.catalog.view import Match, View, asked_of
+from cubelake.catalog.view import View, asked_of
 from cubelake.gateway.reading.planning.cuts import Cutter, check_size
-from cubelake.gateway.reading.planning.ends import live_ends, packed_ends, reach_beyond
+from cubelake.gateway.reading.planning.ends import packed_ends
+from cubelake.gateway.reading.planning.evidence import RunEvidence
 from cubelake.gateway.reading.planning.history import Historian, PlannedHistory
+from cubelake.gateway.reading.planning.location import Taker, slices_in_parts
+from cubelake.gateway.reading.planning.selection import Selection
 from cubelake.host.process import Pacer
 from cubelake.model.arrays import Ints
 from cubelake.model.dating import dating_of
 from cubelake.model.field import UNDATED_KEY
-from cubelake.model.moments import Moment
-from cubelake.model.slices import COLUMN, COUNT, POSITION, ROW, VOLUME, table_of
+from cubelake.model.slices import COUNT, VOLUME
 from cubelake.protocol.answer import SeriesRows, SiteResult
-from cubelake.protocol.api import LastKnownVariable
 from cubelake.query import Request, Schedule, Timing
-from cubelake.query.completeness import runs
-from cubelake.query.completeness.members import holes_beside, with_siblings
-from cubelake.query.joins import is_named, joined
-
-BYTES_A_TURN = 400_000  # of slices and extents
-ROW_BYTES = 6 * 8  # of a slice, and of an extent
-Taker = tuple[bytes, bytes, int, int]  # a series' cut slices, extents, column and first row
+from cubelake.query.joins import joined
 
 
 @dataclass(slots=True)
@@ -67,14 +60,8 @@ class Planner:
         self._most_fields = most_fields
         self._site_result = SiteResult(site)
         self._plan = Plan(self._site_result, {})
-        matches = view.match(request)
-        if request.runs:
-            matches = [own for own in matches if is_named(request, own.known.variable.key)]
-        wider = None if request.streams else with_siblings(request)
-        siblings = view.match(wider) if wider else []  # They include the matches.
-        whole_runs = runs.whole_runs(request, listing=listing)
-        in_runs, groups = view.match_streams(whole_runs) if whole_runs else ([], set())
-        self.variables = [match.number for match in siblings or matches] + in_runs
+        selection = Selection(view, request, listing=listing)
+        matches, self.variables = selection.matches(view), selection.variables
         self._bounds = _base_bounds(request, (match.known for match in matches))
         self._cutter = Cutter(request, self._bounds, most_fields)
         self._candidates: dict[int, Narrowed] = {}
@@ -83,35 +70,13 @@ class Planner:
         self._timings: dict[tuple[str, ...], Timing] = {}  # by axes, which decide unless `valid`
         self._fields = 0
         self._default_names: set[str] = set()
-        self._site_result.alternatives = view.alternatives(request)
         self._matches = [(n, known, self._narrow(streams)) for n, known, streams in matches]
-        self._ends = _live_ends(request, matches)
-        peers, ends = matches if whole_runs else [], self._ends
-        if whole_runs and not _span_their_runs(matches, ends, groups):
-            peers = view.match(whole_runs)  # seldom, which saves a look at each of thousands
-            ends = _live_ends(request, peers) if len(peers) > len(matches) else ends
-        elif whole_runs and any(first == last for first, last in set(ends.values())):
-            others = view.match_kinds(whole_runs)[1]  # The matches may be constants.
-            peers, ends = matches + others, ends | _live_ends(request, others)
-        held = ((known.variable, known.cadence, ends.get(number)) for number, known, _ in peers)
-        self._site_result.contexts = runs.told(request, held) if peers else []
-        if runs.asks_for_steps(request):
-            self._tell_steps(matches, in_runs)
-        self._site_result.holes = _holes(request, matches, siblings) if siblings else []
+        evidence, result = RunEvidence(view, selection, matches), self._site_result
+        self._ends, result.contexts, result.holes = evidence.ends, evidence.contexts, evidence.holes
+        result.alternatives = selection.alternatives
         near = [stream for own in self._candidates.values() for stream in own.streams]
         past = PlannedHistory(sorted(self._default_names), self._bounds)
         self._historian = Historian(view.as_of, near, past)
-
-    def _tell_steps(self, matches: list[Match], in_runs: list[int]) -> None:
-        """A forecast's parameter is held to the steps of the others, asked for or not."""
-        if matches and not any("step" in match.known.variable.axes for match in matches):
-            return
-        whole_runs = runs.whole_runs(self._request, listing=True)
-        assert whole_runs
-        numbers, kinds = self._view.match_kinds(whole_runs)
-        self.variables += [] if in_runs else numbers
-        held = ((known.variable, known.cadence) for _, known, _ in kinds)
-        self._site_result.contexts += runs.told_steps(self._request, held)
 
     def plan(self) -> Plan:
         for _ in self._work():
@@ -134,8 +99,8 @@ class Planner:
         self._plan.past = self._historian.finish()
         for grid, takers in self._takers.items():
             parts = []
-            for some in _turns(takers):
-                parts.append(part := _slices(some))
+            for part in slices_in_parts(takers):
+                parts.append(part)
                 result.whole_bytes += self._view.estimate_bytes(part[:, VOLUME], part[:, COUNT])
                 yield
             self._plan.slices[grid] = np.concatenate(parts)
@@ -199,33 +164,6 @@ class Planner:
         return self._candidates[id(streams)]
 
 
-def _live_ends(request: Request, matches: list[Match]) -> dict[int, tuple[Moment, Moment]]:
-    alike: dict[int, list[Match]] = {}
-    for match in matches:
-        alike.setdefault(id(match.streams), []).append(match)
-    ends: dict[int, tuple[Moment, Moment]] = {}
-    for own in alike.values():
-        allowed = asked_of(request, own[0].streams)
-        ends |= live_ends(allowed, [match.number for match in own])
-    return ends
-
-
-def _span_their_runs(
-    matches: list[Match], ends: dict[int, tuple[Moment, Moment]], groups: set[Streams]
-) -> bool:
-    """Whether the matches are live from the first to the last step of all these streams."""
-    spans = {(match.streams, ends.get(match.number)) for match in matches}
-    is_spanned = all(span and not reach_beyond(streams, *span) for streams, span in spans)
-    return is_spanned and groups == {streams for streams, _ in spans}
-
-
-def _holes(request: Request, matches: list[Match], others: list[Match]) -> list[LastKnownVariable]:
-    """Members and levels that were asked for and are absent, though their siblings are stored."""
-    asked, siblings = (list(map(attrgetter("known.variable"), own)) for own in (matches, others))
-    holes = holes_beside(request, asked, siblings, list(map(attrgetter("known.cadence"), others)))
-    return [LastKnownVariable(joined(request, own.variable).variable, own.cadence) for own in holes]
-
-
 def _base_bounds(request: Request, knowns: Iterable[Known]) -> tuple[int, int]:
     """The first and last run times that the request reaches, given the stored steps."""
     low, high = request.base_bounds()
@@ -238,27 +176,3 @@ def _base_bounds(request: Request, knowns: Iterable[Known]) -> tuple[int, int]:
     ]
     firsts, lasts = zip(*spans or [(low, high)], strict=True)
     return max(low, min(firsts)), min(high, max(lasts))
-
-
-def _turns(takers: list[Taker]) -> Iterator[list[Taker]]:
-    start = size = 0
-    for at, (slices, extents, _, _) in enumerate(takers, 1):
-        size += len(slices) + len(extents)
-        if size > BYTES_A_TURN or at == len(takers):
-            yield takers[start:at]
-            start, size = at, 0
-
-
-def _slices(takers: list[Taker]) -> Ints:
-    cuts, tracks, columns, rows = zip(*takers, strict=True)
-    slices = table_of(b"".join(cuts)).copy()
-    counts, lengths = np.array([list(map(len, cuts)), list(map(len, tracks))]) // ROW_BYTES
-    first_extents, column, row = np.array([lengths.cumsum() - lengths, columns, rows]).repeat(
-        counts, 1
-    )
-    extents = table_of(b"".join(tracks))[first_extents + slices[:, VOLUME]]
-    slices[:, VOLUME] = extents[:, IN_VOLUME]
-    slices[:, COLUMN] = extents[:, IN_COLUMN] + column
-    slices[:, POSITION] += extents[:, AT]
-    slices[:, ROW] += row
-    return slices

@@ -1,0 +1,32 @@
+"""What a request's keys select at a site, whatever its dates and cells."""
+
+from cubelake.catalog.view import Match, View
+from cubelake.query import Request
+from cubelake.query.completeness import runs
+from cubelake.query.completeness.members import with_siblings
+from cubelake.query.joins import is_named
+
+
+class Selection:
+    """The numbers of the variables that are asked for, and of those that they are judged beside."""
+
+    def __init__(self, view: View, request: Request, *, listing: bool) -> None:
+        self.request = request
+        self.asked = view.numbers_matching(request)
+        if request.runs:
+            self.asked = [n for n in self.asked if is_named(request, view.variable(n).key)]
+        wider = None if request.streams else with_siblings(request)
+        self.siblings = view.numbers_matching(wider) if wider else []  # with those asked
+        self.is_open_ended = runs.whole_runs(request, listing=listing) is not None
+        self.is_open_to_steps = runs.asks_for_steps(request)
+        whole_runs = runs.whole_runs(request, listing=listing or self.is_open_to_steps)
+        self.in_runs = view.numbers_matching(whole_runs) if whole_runs else []
+        self.alternatives = view.alternatives(request)
+
+    @property
+    def variables(self) -> list[int]:
+        """All that a plan reads of."""
+        return (self.siblings or self.asked) + self.in_runs
+
+    def matches(self, view: View) -> list[Match]:
+        return view.matches(self.asked)
