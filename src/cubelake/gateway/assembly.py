@@ -98,6 +98,7 @@ class Gateway:
         self.gateways = gateways = Gateways(config, name, credentials, background, self._greeting)
         self._config_text = b""
         self.is_listening = False  # for clients
+        self._reads_fail = False  # of the catalog
         catalog.tenure = self._tenure = Tenure(nodes, config, lambda: gateways.editions.revision)
         catalog.creation = CreationOrder(config, name)
         catalog.lockout = Lockout(catalog.store, catalog.log_replicas, lambda: gateways.siblings)
@@ -195,7 +196,7 @@ class Gateway:
         repeat, beat = self.background.repeat, settings.heartbeat
         self.reload()
         catalog.start(self.background)
-        repeat(catalog.sync, STORE_READ_EVERY if catalog.shortcut else settings.site_deadline / 2)
+        repeat(self._sync, STORE_READ_EVERY if catalog.shortcut else settings.site_deadline / 2)
         repeat(self.isolation.look, beat)
         if catalog.shortcut:
             repeat(self._siblings.keep_listed, beat)
@@ -261,6 +262,15 @@ class Gateway:
                     self._config_text = text
                     self.reload()
 
+    async def _sync(self) -> None:
+        """After a failure it tries without a pause, since other sites stay away until it works."""
+        while True:
+            with contextlib.suppress(Unavailable):
+                await self.catalog.sync()
+                break
+            self._reads_fail = True
+        self._reads_fail = False
+
     def require_healthy(self) -> None:
         """Raises Unavailable unless this gateway can serve. It waits for nothing."""
         if not all(node.tried.is_set() for node in self.nodes.all.values()):
@@ -304,9 +314,11 @@ class Gateway:
             for site in sites.keys() - {self.site_name}
             for link in sites[site]
         )
+        # Other sites would wait out a deadline on each call. Siblings still need a janitor.
+        is_broken = distant and self._reads_fail
         return Presence(
             incarnation=self.gateways.incarnation,
-            ready=catalog.ready and not self.gateways.editions.is_outdated,
+            ready=catalog.ready and not (is_broken or self.gateways.editions.is_outdated),
             edition=self.gateways.editions.own,
             knows_no_project=catalog.ready and not catalog.view.projects_known,
             trouble=self._trouble(),

@@ -3,7 +3,7 @@
 import asyncio
 import functools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 import msgspec
 
@@ -95,13 +95,29 @@ class GatewayLink(Link):
         self.horizon = 0  # none of its requests reads a catalog state older than this
         self.requests = 0
         self.overtaken_at = -math.inf  # when another last answered a call in its place
+        self.is_spare = False  # It gets no heartbeats, so it may well serve though it is not up.
+        self.serving_since = math.inf  # without a break, as far as heartbeats show
         self._greeting = greeting
+        self._calling_up: asyncio.Task[None] | None = None
+
+    def call_up(self) -> asyncio.Task[None]:
+        """Gives a spare its first heartbeat, which all who need it share."""
+
+        async def check() -> None:
+            await self.check()
+            self.is_spare = False
+
+        if not self._calling_up or self._calling_up.done():
+            self._calling_up = asyncio.create_task(check())
+        return self._calling_up
 
     async def beat(self, timeout: float) -> None:
         # A request that begins after the reply will see at least what is applied here now.
         greeting = self._greeting()
-        self.presence = await self.control.ask(greeting, timeout)
-        pin = self.presence.oldest_pin
+        presence = await self.control.ask(greeting, timeout)
+        if not self.serving:
+            self.serving_since = runtime().monotonic()
+        self.presence, pin = presence, presence.oldest_pin
         self.horizon = greeting.index if pin is None else min(greeting.index, pin)
 
     def is_doubted(self) -> bool:
@@ -172,7 +188,9 @@ class Gateways:
 
     def partners(self, site: str) -> list[GatewayLink]:
         """The least busy first, and one that may have fallen silent last."""
-        serving = [link for link in self.by_site[site] if link.serving][:PARTNERS]
+        serving = [link for link in self.by_site[site] if link.serving]
+        if len(serving) > PARTNERS:
+            serving = sorted(serving, key=GatewayLink.is_late)[:PARTNERS]
         return sorted(serving, key=lambda link: (link.is_doubted(), link.requests))
 
     async def look_for_starts(self, site: str) -> None:
@@ -180,6 +198,15 @@ class Gateways:
         idle = [link for link in self.by_site[site] if not link.serving]
         starting = [link.check() for link in idle if link.up]
         await asyncio.gather(look_for_restarts(idle), *starting)
+
+    async def stand_in(self, site: str, failed: Collection[GatewayLink]) -> GatewayLink | None:
+        """Returns any other gateway of the site that serves, even one that was not watched."""
+        others = [link for link in self.by_site[site] if link not in failed]
+        while not (found := next((link for link in others if link.serving), None)):
+            if not (spares := [link.call_up() for link in others if link.is_spare]):
+                return None
+            await asyncio.wait(spares, return_when=asyncio.FIRST_COMPLETED)
+        return found
 
     def siblings_agree(self) -> bool:
         return all(link.agrees_on(self.fingerprint) for link in self.siblings)
@@ -203,12 +230,14 @@ class Gateways:
 
         async def check() -> None:
             links = self.by_site[site]
-            spare = sum(other.serving for other in links[: links.index(link)]) >= PARTNERS
+            before = links[: links.index(link)]
+            spare = sum(other.serving and not other.is_late() for other in before) >= PARTNERS
             if link.requests or not (distant and spare):  # Only a heartbeat ends a hung call.
-                await link.check()
+                await (link.call_up() if link.is_spare else link.check())
                 self.editions.note(link.name, link.presence.edition if link.presence else None)
-            elif link.up:
+            elif not link.is_spare:
                 link.close()
+                link.is_spare = True
 
         self._heartbeats[link] = self._background.repeat(check, config.settings.heartbeat)
         return link

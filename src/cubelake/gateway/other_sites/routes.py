@@ -2,7 +2,7 @@
 
 import asyncio
 import functools
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -81,18 +81,38 @@ class Routes:
     async def through_any(
         self, name: str, attempt: Callable[[Route], Awaitable[R]], expected: float = 0.0
     ) -> R:
-        """Tries a second gateway once the first has taken well over the `expected` seconds."""
-        links = self._gateways.partners(name)
+        """Tries a second gateway once the first has taken well over the `expected` seconds.
+
+        Another site is given up only once one of its gateways has refused, or none can be reached.
+        """
+        gateways = self._gateways
+        links = gateways.partners(name)
         if name == self.here:
-            routes = [Route(self, None), *(Route(self, link) for link in links[:1])]
-        else:
-            if not links:
-                await self._gateways.look_for_starts(name)
-                links = self._gateways.partners(name)
-            routes = [Route(self, link) for link in links]
-        if not routes:
-            raise Unavailable(f"the site {name} cannot be reached")
-        round_trip = min((link.round_trip for link in links), default=0)
+            return await self._race([None, *links[:1]], attempt, expected)
+        if not links:
+            await gateways.look_for_starts(name)
+            links = gateways.partners(name)
+        failed, why = list[GatewayLink](), ""
+        while True:
+            try:
+                if links:
+                    return await self._race(links, attempt, expected)
+            except Unavailable as error:
+                if type(error) is not Unavailable or await _any_serves(links):
+                    raise
+                failed, why = failed + links, f": {error}"
+            if not (link := await gateways.stand_in(name, failed)):
+                raise Unavailable(f"the site {name} cannot be reached{why}")
+            links = [link]
+
+    async def _race(
+        self,
+        links: Sequence[GatewayLink | None],
+        attempt: Callable[[Route], Awaitable[R]],
+        expected: float,
+    ) -> R:
+        routes = [Route(self, link) for link in links]
+        round_trip = min((link.round_trip for link in links if link), default=0)
         delay, first = LEAST_HEDGE_DELAY + expected + 2 * round_trip, routes[0].link
 
         def is_stuck() -> bool:
@@ -110,3 +130,9 @@ class Routes:
     async def ask(self, name: str, call: Call[R], expected: float = 0.0) -> R:
         """Calls the site. The call must be safe to make twice."""
         return (await self.through_any(name, lambda route: route.call(call), expected)).value
+
+
+async def _any_serves(links: list[GatewayLink]) -> bool:
+    """By a new heartbeat, which tells a refusal from a gateway that has just gone."""
+    await asyncio.gather(*(link.check() for link in links if link.up))
+    return any(link.serving for link in links)
