@@ -1,7 +1,8 @@
 """The federation's config file: every site, process and setting. All processes read it."""
 
 import zlib
-from pathlib import Path
+from collections import Counter
+from pathlib import Path, PurePath
 from typing import Annotated, Literal, NamedTuple
 
 import msgspec
@@ -30,14 +31,28 @@ class GatewayConfig(Section):
     bind: str | None = None  # where to listen, if not `host`
 
 
+class DiskConfig(Section):
+    """One of a node's folders. Its name stays when the disk there is replaced."""
+
+    name: str
+    data: str
+    capacity: int | None = None  # bytes; as its node says if unset
+
+
 class NodeConfig(Section):
+    """A storage node. It has `disks`, or else one disk in `data`, which has the node's name."""
+
     name: str
     host: str
     port: int
-    data: str
+    data: str = ""
     domain: str | None = None  # failure domain; see SiteConfig.domain_of
-    capacity: int | None = None  # bytes; the whole disk if unset
+    capacity: int | None = None  # bytes of each disk; all of it if unset
     bind: str | None = None
+    disks: list[DiskConfig] = []
+
+    def all_disks(self) -> list[DiskConfig]:
+        return self.disks or [DiskConfig(self.name, self.data)]
 
 
 class MemberConfig(Section):
@@ -84,6 +99,10 @@ class SiteConfig(Section):
     def processes(self) -> list[GatewayConfig | NodeConfig | MemberConfig]:
         return [*self.gateways, *self.nodes, *self.members]
 
+    def disks(self) -> list[tuple[NodeConfig, DiskConfig]]:
+        """Each with the node that serves it."""
+        return [(node, disk) for node in self.nodes for disk in node.all_disks()]
+
     def machine_of(self, process: GatewayConfig | NodeConfig | MemberConfig) -> str:
         """Returns a name that all processes of one host share: its nodes' domain, or the host.
 
@@ -98,7 +117,7 @@ class SiteConfig(Section):
         return domains[0] if domains else process.name
 
     def domain_of(self, node: NodeConfig) -> str:
-        """Returns the node's failure domain, which by default is its machine."""
+        """Returns the failure domain of all the node's disks, which by default is its machine."""
         return node.domain or self.machine_of(node)
 
 
@@ -176,6 +195,12 @@ class ProcessEntry(NamedTuple):
     section: GatewayConfig | NodeConfig | MemberConfig
 
 
+class DiskEntry(NamedTuple):
+    site: str
+    node: NodeConfig
+    disk: DiskConfig
+
+
 class LakeConfig(Section):
     version: int
     sites: dict[str, SiteConfig]
@@ -231,12 +256,36 @@ class LakeConfig(Section):
                     return ProcessEntry(site_name, "catalog", member)
         raise BadRequest(f"the config has no process named {name!r}")
 
+    def disks(self) -> list[DiskEntry]:
+        return [DiskEntry(name, *one) for name, site in self.sites.items() for one in site.disks()]
+
+    def disks_named(self, name: str) -> list[DiskEntry]:
+        """The disk of that name, or all those of the node of that name."""
+        if found := [one for one in self.disks() if name in (one.node.name, one.disk.name)]:
+            return found
+        raise BadRequest(f"the config has no node or disk named {name!r}")
+
+    def check_disks(self) -> None:
+        """Raises BadRequest unless each name means one thing, and each disk has its own folder."""
+        names = Counter(process.name for process in self.processes())
+        for node in (node for site in self.sites.values() for node in site.nodes):
+            if bool(node.data) == bool(node.disks):
+                raise BadRequest(f"the node {node.name} needs either `data` or `disks`")
+            names.update(disk.name for disk in node.disks)
+            folders = Counter(PurePath(disk.data) for disk in node.disks)
+            for disk in node.disks:
+                if names[disk.name] > 1:
+                    raise BadRequest(f"the disk {disk.name} has the name of a process or a disk")
+                if folders[PurePath(disk.data)] > 1:
+                    raise BadRequest(f"the node {node.name} has two disks in {disk.data}")
+
 
 def load_config(path: Path) -> LakeConfig:
     try:
         document = _with_revisions(_migrated(msgspec.yaml.decode(path.read_bytes())))
         config = msgspec.convert(document, LakeConfig)
-    except (OSError, msgspec.MsgspecError) as error:
+        config.check_disks()
+    except (OSError, msgspec.MsgspecError, BadRequest) as error:
         raise BadRequest(f"cannot read the config {path}: {error}") from error
     if config.version != FORMAT_VERSION:
         raise BadRequest(
