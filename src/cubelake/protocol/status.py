@@ -53,6 +53,7 @@ class CatalogStatus(msgspec.Struct):
     upgrade_waits_for: list[str] = []  # processes that are down, or run an older release
     trouble: str | None = None  # why it is not available
     lake: str | None = None  # as on the labels of the site's disks
+    log_holders: list[str] = []  # the disks that the site needs when it starts as a whole
 
 
 class Losses(msgspec.Struct):

@@ -138,6 +138,8 @@ def _catalog_lines(catalog: CatalogStatus) -> Iterator[str]:
     members = [m.name if m.healthy else f"{m.name} (NOT READY: {m.note})" for m in catalog.members]
     if members:
         yield f"members: {', '.join(members)}"
+    if catalog.log_holders:
+        yield f"log:     {', '.join(catalog.log_holders)}"
 
 
 def _space_lines(seen: SiteStatus) -> Iterator[str]:
