@@ -53,6 +53,18 @@ def test_a_kept_plan_gives_way_to_new_variables_new_streams_and_expiry(cluster):
         lake.extract(run.request([0, 1], feature=BOX))
 
 
+def test_a_token_that_the_other_gateway_revoked_is_refused_for_a_kept_selection(cluster):
+    run, lakes = Simulation("f007"), [through(cluster, 0), through(cluster, 1)]
+    lakes[0].ingest(run.steps([0]))
+    for turn in range(10):
+        issued = lakes[turn % 2].issue_token(f"reader-{turn}", "read")
+        reader = lakes[1 - turn % 2].with_token(issued["token"])
+        run.check_readable(reader, [0])
+        lakes[turn % 2].revoke(issued["id"])
+        with pytest.raises(cubelake.Unauthorized, match="revoked"):
+            run.check_readable(reader, [0])
+
+
 @pytest.mark.parametrize("fault", ["pause", "kill"])
 def test_a_step_is_seen_though_its_gateway_stops_at_once(cluster, fault):
     run, writer = Simulation(fault[:4]), cluster.names(role="gateway")[1]

@@ -1,0 +1,88 @@
+"""What a gateway keeps between requests gives the answers of one that has kept nothing."""
+
+import asyncio
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from cubelake.errors import BadRequest
+from cubelake.gateway.coordinator.judging import Evidence, Judge
+from cubelake.gateway.reading.planning.history import history_of
+from cubelake.gateway.reading.planning.plans import Plans
+from cubelake.model.slices import expand
+from cubelake.query import parse_request
+from tests.gateway.changing_sites import HARMFUL, HARMLESS, PROJECT, ChangingSite
+from tests.simulations.paper import date
+
+SELECTIONS = [
+    "expver=0001, param=167, number=1/2",
+    "expver=0001, param=167, number=1",
+    "expver=0001, param=all, number=all",
+    "expver=all, param=167, number=2",
+    "expver=0001/0002, param=167, number=1",
+    "expver=0003, param=all, number=1",
+    "param=167, number=1",
+]
+SHARE = 8  # days of the run at the first site
+
+
+class Inline:
+    async def run_mostly_short(self, work, *arguments):
+        return work(*arguments)
+
+
+class Gateways:
+    """One at each site, as far as they keep anything."""
+
+    def __init__(self, sites):
+        self._plans = {site: Plans(site.name, 10**6) for site in sites}
+        self._judge = Judge(Inline(), None)
+
+    async def answer(self, request, projects, marks):
+        results, histories, addresses = [], {}, []
+        for site, plans in self._plans.items():
+            view = site.view.narrowed(projects, marks.get(site))
+            plan = await plans.plan(view, request)
+            results.append(result := plan.site_result)
+            histories[site.name] = history_of(view, view.mark(), request, result, plan.past)
+            addresses += [expand(slices).addresses() for slices in plan.slices.values()]
+        try:
+            evidence = Evidence(request, False, results, [], {}, histories, projects)
+            ruling = await self._judge.rule(evidence)
+            verdict = ruling.missing, ruling.omitted, ruling.hints, ruling.inferred
+        except BadRequest as error:
+            verdict = str(error)
+        return [replace(one, whole_bytes=0) for one in results], histories, addresses, verdict
+
+
+def draw_times(dice, form, last):
+    """Mostly within the run, which ends on day `last`."""
+    first, last = dice.choice([-1, 0, 0, 0, 1, 3, SHARE]), last - dice.choice([-1, 0, 0, 0, 1, 5])
+    return form.format(date(min(first, last)), date(last))
+
+
+async def compare(seed):
+    dice = Random(seed)
+    sites = [ChangingSite("kestrel", dice, 0), running := ChangingSite("orca", dice, SHARE)]
+    for site in sites:
+        site.ingest(SHARE)
+    kept, earlier = Gateways(sites), {}
+    forms = ["date={}/to/{}", "valid={}/to/..", "date=all", f"date={date(0)}/to/{date(12)}"]
+    asked = [(keys, dice.choice(forms)) for keys in dice.sample(SELECTIONS, 3)]
+    for turn in range(24):
+        change = dice.choice(HARMLESS + HARMFUL * (turn > 8))
+        getattr(running if change == "ingest" else dice.choice(sites), change)()
+        if turn == 6:
+            earlier = {site: site.state.index for site in sites}
+        for keys, form in asked:
+            times = draw_times(dice, form, running.next_day["0001"] - 1)
+            reader = dice.choice([(), (), (PROJECT,)]), dice.choice([{}, {}, {}, earlier])
+            request = parse_request(f"{keys}, {times}")
+            fresh = await Gateways(sites).answer(request, *reader)
+            assert await kept.answer(request, *reader) == fresh, (turn, change, keys, times)
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_a_kept_answer_is_the_fresh_one_after_every_kind_of_change(seed):
+    asyncio.run(compare(seed))
