@@ -73,6 +73,7 @@ class SiteConfig(Section):
     members: list[MemberConfig] = []  # etcd
     sqlite: str | None = None  # the embedded catalog, where there are no members
     copies: int = 3
+    log: list[str] = []  # hosts, nodes or disks to hold the catalog's log; chosen if there are none
 
     @property
     def least_copies(self) -> int:
@@ -265,6 +266,16 @@ class LakeConfig(Section):
             return found
         raise BadRequest(f"the config has no node or disk named {name!r}")
 
+    def check_log(self) -> None:
+        for name, site in self.sites.items():
+            known = {
+                one for node, disk in site.disks() for one in (node.host, node.name, disk.name)
+            }
+            if unknown := [one for one in site.log if one not in known]:
+                raise BadRequest(
+                    f"`log` names {unknown[0]}, which is no node, disk or node's host of {name}"
+                )
+
     def check_disks(self) -> None:
         """Raises BadRequest unless each name means one thing, and each disk has its own folder."""
         names = Counter(process.name for process in self.processes())
@@ -285,6 +296,7 @@ def load_config(path: Path) -> LakeConfig:
         document = _with_revisions(_migrated(msgspec.yaml.decode(path.read_bytes())))
         config = msgspec.convert(document, LakeConfig)
         config.check_disks()
+        config.check_log()
     except (OSError, msgspec.MsgspecError, BadRequest) as error:
         raise BadRequest(f"cannot read the config {path}: {error}") from error
     if config.version != FORMAT_VERSION:
