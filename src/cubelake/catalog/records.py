@@ -341,6 +341,8 @@ class Commit(Record):
     unchecked: bool = False  # whether a site could not be asked what it has withdrawn of its keys
     heirs: list[Heir] = []
     unneeded: list[Address] = []  # of staged fields whose very bytes were saved already
+    replayed: tuple[FieldSelection, ...] = ()  # which it found saved. They must still be readable.
+    repeated: tuple[FieldSelection, ...] = ()  # as in Repeats, with its copies of other sites'
 
 
 class Withdraw(Record):

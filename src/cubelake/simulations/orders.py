@@ -84,6 +84,8 @@ class Order(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=
     rank: int = 0
     stamp: float = 0.0  # The record gives it these two.
     site: str = ""
+    as_of: tuple[tuple[str, int], ...] = ()  # each site's last entry when a withdrawal was called
+    answers: OrderName | None = None  # if a site gave it unasked. See late_withdrawals.py.
 
     @property
     def name(self) -> OrderName:

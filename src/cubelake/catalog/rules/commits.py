@@ -23,6 +23,7 @@ from cubelake.catalog.simulations import (
     stamps,
     versioning,
 )
+from cubelake.catalog.simulations.field_states import variables_in
 from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import PART, SAVING, UPLOAD, Stream
@@ -143,7 +144,9 @@ def _add_to_simulations(
     for append in record.appends if tables.format >= 5 else ():
         stream = tables.streams[append.stream]
         versioning.name_steps(state, stream, append.after, append.copies, state.mark().era)
-    _remember_uploads(tables, [record.upload, *(part.upload for part in parts)], record.appends)
+    uploads = [*dict.fromkeys([record.upload, *(part.upload for part in parts)])]
+    _remember_uploads(tables, uploads, record)
+    _note_repeats(state, uploads, record.repeated)
     for name, variables in newcomers.items():
         owner = (record.ownership or r.Ownership()).of_stream(name)
         projects.give(state, tables.streams[name], owner)
@@ -162,6 +165,11 @@ def _may_commit(state: State, record: r.Commit, completed: list[tuple[str, float
         and not all(_are_live(tables, one) for one in record.lengthen)
     ):
         return False  # The upload repeats a step that has expired meanwhile.
+    if not all(
+        len(stream.readable(alike[0], steps)) == len(steps)
+        for stream, alike, steps in hiding.groups_in(state, record.replayed)
+    ):
+        return False  # It may have been released, to a site that keeps its old expiry.
     if record.asked and elsewhere.inquirers(tables, *record.asked):
         return False
     if record.restarts_seen not in (None, len(tables.restarts)):
@@ -202,15 +210,25 @@ def _log_steps(state: State, record: r.Commit) -> None:
         stamps.stamp(state, name, before, record.at, behind=record.behind)
 
 
-def _remember_uploads(tables: Tables, uploads: list[int], appends: list[r.Append]) -> None:
+def _remember_uploads(tables: Tables, uploads: list[int], record: r.Commit) -> None:
     """Lets a retry be recognised even if its steps have since expired or been withdrawn."""
-    spans = tuple((one.stream, one.after + 1, one.after + len(one.expires)) for one in appends)
-    for upload in filter(None, dict.fromkeys(uploads)):
-        tables.uploads[upload] = tables.uploads.get(upload, ()) + spans
+    spans = [(one.stream, one.after + 1, one.after + len(one.expires)) for one in record.appends]
+    repeated = [(one.stream, *ends) for one in record.repeated for ends in one.steps]
+    for upload in filter(None, uploads):
+        tables.uploads[upload] = (*tables.uploads.get(upload, ()), *spans, *repeated)
         for name, first, last in spans if tables.format >= 4 else ():
             tables.streams[name].uploads += np.array((first, last, upload), UPLOAD).tobytes()
     while len(tables.uploads) > UPLOADS_KEPT:
         del tables.uploads[next(iter(tables.uploads))]
+
+
+def _note_repeats(state: State, uploads: list[int], fields: tuple[FieldSelection, ...]) -> None:
+    for one in fields:
+        stream = state.tables.streams[one.stream]
+        variables = variables_in(stream, one)
+        stream.repeats = stream.repeats.plus(variables, one.steps, state.index, uploads)
+        state.note_change(stream)
+        state.note_new_steps()
 
 
 def _may_append(

@@ -286,15 +286,19 @@ class State:
         return None
 
     def hidden_of(self, upload: int, variable: int, moment: Moment) -> tuple[str, int] | None:
-        """The stream and sequence in which an upload saved a key that is now hidden."""
+        """The stream and sequence of a hidden field that an upload saved or repeated."""
         latest, streams = self.tables.variables[variable].latest, self.streams_of[variable]
         if latest is None or moment > latest:
             return None
         if (own := self._steps_at.get(key := (id(streams), moment, ~upload))) is None:
             steps = self._steps(streams, moment, False)
-            own = self._steps_at[key] = [(s, at) for s, at in steps if s.is_saved_by(upload, at)]
+            own = self._steps_at[key] = [
+                (stream, at)
+                for stream, at in steps
+                if stream.is_saved_by(upload, at) or stream.repeats.variables_of(upload, at)
+            ]
         hidden = (step for step in own if step[0].is_hidden(variable, step[1]))
-        return next(((one.name, at) for one, at in hidden if one.address(variable, at)), None)
+        return next(((s.name, at) for s, at in hidden if s.has_from(upload, variable, at)), None)
 
     def contents(self, number: int, *, staged: bool = True) -> tuple[Ints, Ints]:
         """The slices of a volume that must be kept, and those that have expired."""

@@ -27,6 +27,7 @@ from cubelake.catalog.state.extents import (
 )
 from cubelake.catalog.state.leftovers import Leftover
 from cubelake.catalog.state.lifetimes import Lifetimes
+from cubelake.catalog.state.repeats import NO_REPEATS, Repeats
 from cubelake.catalog.state.schema import NO_TRACK, TRACK, Schema
 from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding, Ranges, Variables, Veils
 from cubelake.catalog.state.versions import NO_VERSIONS, StreamVersions
@@ -108,6 +109,7 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
     kept_at: int = 0  # the last entry at which another site came to rely on any of its fields
     lifetimes: Lifetimes | None = None  # of the steps that have expired
     leftovers: tuple[Leftover, ...] = ()
+    repeats: Repeats = NO_REPEATS
 
     @property
     def source(self) -> str:
@@ -146,6 +148,12 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
             rows["first"].searchsorted(sequence, "right"),
         )
         return upload in rows["upload"][start:stop].tolist()
+
+    def has_from(self, upload: int, variable: int, sequence: int) -> bool:
+        """Whether the field is among those that an upload saved or repeated in its step."""
+        if self.is_saved_by(upload, sequence):
+            return bool(self.address(variable, sequence))
+        return variable in self.repeats.variables_of(upload, sequence)
 
     def as_of(self, entry: int, orders: Container[OrderName | None] = ()) -> "Stream":
         """A copy without the steps of later entries, or their hidings but for those `orders`.
@@ -238,12 +246,12 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
                 yield one, self.readable(variable, veils.sequences_in(one.steps))
 
     def alike(self, variables: Iterable[int]) -> list[list[int]]:
-        """Groups those of the variables that it has, by their tracks, hidings and versions."""
+        """Groups those of the variables that it has, by tracks, hidings, versions and repeats."""
         groups: defaultdict[tuple[int, ...], list[int]] = defaultdict(list)
         for variable in variables:
             if place := self.schema.column_of(variable):
                 kind = *self.veiled_with(variable), *self.versions.groups_of(variable)
-                groups[place.track, *kind].append(variable)
+                groups[place.track, *kind, *self.repeats.groups_of(variable)].append(variable)
         return list(groups.values())
 
     def moment(self, sequence: int) -> Moment:
@@ -494,6 +502,8 @@ class Stream(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=Tr
         self.savings = self.savings[max(passed - 1, 0) * SAVING.itemsize :]
         passed = int(np.frombuffer(self.uploads, UPLOAD)["last"].searchsorted(self.first_kept))
         self.uploads = self.uploads[passed * UPLOAD.itemsize :]
+        if gone and self.repeats.rows and not self.hidings:  # A released field lives on elsewhere.
+            self.repeats = self.repeats.from_step(self.first_kept)
         if self.parts:
             passed = int(np.frombuffer(self.parts, PART)["sequence"].searchsorted(self.first_kept))
             self.parts = self.parts[passed * PART.itemsize :]
