@@ -72,7 +72,13 @@ class EndNewness(Record):
 
 
 class Retire(Record):
-    """From the next entry on, these nodes and no others are left out of the log's replicas."""
+    """Until format 5: from the next entry on, all nodes but these hold the log."""
+
+    nodes: list[str]
+
+
+class NameHolders(Record):
+    """From the next entry on, these nodes and no others hold the log. See log/holders.py."""
 
     nodes: list[str]
 
@@ -518,6 +524,7 @@ AnyRecord = (
     | NoteEdition
     | EndNewness
     | Retire
+    | NameHolders
     | NoteClock
     | Enrol
     | Define
