@@ -60,14 +60,16 @@ class Site:
         shown = (Schedule.of(as_moments(upload)) for upload in uploads)
         cadence = reduce(Schedule.with_steps, shown, Schedule())
         if schedule:
-            cadence = cadence.declaring(declarations_for(read_schedule(schedule), variable, 1))
+            cadence = cadence.declaring(
+                declarations_for(read_schedule(schedule, variable.calendar), variable, 1)
+            )
         self.held.append((variable, as_moments(live), as_moments(expired), cadence.pack()))
 
     def site_result(self, request, listing=False):
         site_result = SiteResult(self.name, alternatives=self.index.alternatives(request))
-        low, high = request.base_bounds()
         for number in self.index.match(request):
             variable, live, expired, cadence = self.held[number]
+            low, high = request.in_calendar(variable.calendar).base_bounds()
             at = len(site_result.timelines)
             for moments in (live, expired):
                 moments = moments[(moments.base >= low) & (moments.base <= high)]
@@ -106,7 +108,9 @@ class Lake:
             for at, (variable, live, expired, packed) in enumerate(site.held):
                 before = Schedule.unpack(packed)
                 later = before.declared.last_issued + 1
-                after = before.declaring(declarations_for(read_schedule(text), variable, later))
+                after = before.declaring(
+                    declarations_for(read_schedule(text, variable.calendar), variable, later)
+                )
                 site.held[at] = variable, live, expired, after.pack()
         return self
 

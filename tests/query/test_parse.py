@@ -3,6 +3,7 @@ from datetime import UTC, date, datetime, time, timedelta, timezone
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from cubelake.errors import BadRequest, CubelakeError, TooLarge
 from cubelake.query import canonical_value, jsonable, parse_expiry, parse_request
@@ -122,7 +123,8 @@ def test_date_times_set_the_time():
 )
 def test_date_times_that_are_no_cross_product_are_valid_times(asked, valid):
     expected = parse_request({"valid": f"2020-01-{valid}"})
-    assert parse_request({"date": asked}) == parse_request(jsonable({"date": asked})) == expected
+    assert (parsed := parse_request({"date": asked})) == parse_request(jsonable({"date": asked}))
+    assert replace(parsed, written={}) == expected
     with pytest.raises(BadRequest, match="those of runs, or valid times"):
         parse_request({"date": asked, "step": 24})
 
@@ -135,8 +137,8 @@ def test_a_period_is_a_step_with_a_timespan():
 @pytest.mark.parametrize(
     ("raw", "cause"),
     [
-        ("date=20200230", "date=20200230.*day is out of range"),
-        ("date=2019-366", "no day 366"),
+        ("date=20200231", "date=20200231.*day is out of range"),
+        ("date=2019-367", "no day 367"),
         ("date=200101", "date=200101"),
         ("date=03/02/1991", "date=03/02/1991.*year-month-day"),
         ("date=yesterday", "date=yesterday"),

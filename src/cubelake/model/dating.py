@@ -7,7 +7,8 @@ from functools import lru_cache
 import numpy as np
 
 from cubelake.model.arrays import Ints
-from cubelake.model.field import ACROSS_RUNS, FROM_START, Variable
+from cubelake.model.calendars import CALENDAR_KEY, Calendar, add_months, month_starts
+from cubelake.model.field import ACROSS_RUNS, FROM_START, Variable, calendar_of_key
 from cubelake.model.moments import DAY, Moments
 
 # GRIB's steps in months and years, as ecCodes counts them in the key `step`.
@@ -20,7 +21,7 @@ _CLIMATOLOGY_YEAR = 1972  # the first since 1970 with a 29 February
 _LAST_FCMONTH = 2**16  # as in GRIB; `--set` takes any number
 _SECONDS = {"h": 3600, "m": 60, "s": 1, "mo": STEP_MONTH, "y": STEP_YEAR}
 _MONTHS = {"mo": 1, "y": 12}
-DATING_KEYS = ("timespan", "startoffset", "endoffset", "stream", "class")
+DATING_KEYS = ("timespan", "startoffset", "endoffset", "stream", "class", CALENDAR_KEY)
 RUN_KEYS = ("hdate", "fcmonth", "climdate")  # these only move a series in time
 _KEYS = DATING_KEYS + RUN_KEYS
 
@@ -68,7 +69,7 @@ class Dating:
         run, lead = self.run_starts(moments), moments.lead
         if self.calendar_month is not None:
             # The first `fcmonth` is the first whole month: the second before the run is in 0.
-            first = _month_start(run - bool(self.calendar_month), self.calendar_month)
+            first = month_starts(run - bool(self.calendar_month), self.calendar_month)
             return first, add_months(first, 1)
         if self.length is None:
             start, end = np.minimum(run, run + lead), np.maximum(run, run + lead)
@@ -92,7 +93,7 @@ def dating_of(variable: Variable) -> Dating:
 @lru_cache(maxsize=4096)
 def _dating(axes: tuple[str, ...], step_type: str, *values: str | None) -> Dating:
     key = {name: value or "" for name, value in zip(_KEYS, values, strict=True)}
-    day = _day(key["hdate"]) if key["hdate"] else _climatology_day(key["climdate"])
+    day = _day(key["hdate"] or f"{_CLIMATOLOGY_YEAR}{key['climdate']}01"[:8], calendar_of_key(key))
     offset, has_step = _seconds(key["startoffset"]) or 0, "step" in axes
     if not has_step and 0 < (fcmonth := _count(key["fcmonth"])) <= _LAST_FCMONTH:
         return Dating(day, offset, calendar_month=fcmonth)
@@ -125,18 +126,6 @@ def _span_of_total(span: str, mars_class: str, stream: str) -> str:
     return span or FROM_START
 
 
-def add_months(times: Ints, months: int | Ints) -> Ints:
-    """The same day and hour, so many months later. The 31st becomes a shorter month's last."""
-    first, later = _month_start(times, 0), _month_start(times, months)
-    days, time = np.divmod(times - first, DAY)
-    return np.minimum(later + days * DAY, _month_start(later, 1) - DAY) + time
-
-
-def _month_start(times: Ints, later: int | Ints) -> Ints:
-    months = times.astype("M8[s]").astype("M8[M]").view(np.int64) + later
-    return months.view("M8[M]").astype("M8[s]").view(np.int64)
-
-
 def _after(run: Ints, step: Ints, length: int) -> Ints:
     """The start of a calendar period, whose step may be counted in months or years as well."""
     in_years = (step % STEP_YEAR == 0) & ((length % STEP_YEAR == 0) | (step % STEP_MONTH != 0))
@@ -157,13 +146,9 @@ def _count(text: str) -> int:
     return int(text) if re.fullmatch(r"[0-9]{1,9}", text) else 0
 
 
-def _day(text: str) -> int | None:
+def _day(text: str, calendar: Calendar) -> int | None:
     match = re.fullmatch(r"([0-9]{4})-?([0-9]{2})-?([0-9]{2})", text)
     try:
-        return int(np.datetime64("-".join(match.groups()), "s").view(np.int64)) if match else None
+        return calendar.day(*map(int, match.groups())) * DAY if match else None
     except ValueError:
         return None
-
-
-def _climatology_day(month_and_day: str) -> int | None:
-    return _day(f"{_CLIMATOLOGY_YEAR}{month_and_day}01"[:8])

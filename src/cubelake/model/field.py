@@ -1,10 +1,12 @@
 """What is known of one field: its key, its grid and its packing."""
 
+from collections.abc import Mapping
 from sys import intern
 from typing import Any, Literal
 
 import msgspec
 
+from cubelake.model.calendars import BY_NAME, CALENDAR_KEY, GREGORIAN, Calendar
 from cubelake.model.moments import time_key
 
 # Keys that tell fields apart but may change along one series, so a request may
@@ -36,6 +38,10 @@ class Variable(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_un
     @property
     def identity(self) -> Identity:
         return tuple(sorted(self.key.items())), self.axes
+
+    @property
+    def calendar(self) -> Calendar:
+        return calendar_of_key(self.key)
 
     def with_shared_texts(self) -> "Variable":
         """An equal one that takes a third of the memory, among many."""
@@ -81,6 +87,10 @@ class FieldHeader(msgspec.Struct, frozen=True):
     stream: str  # the default stream name, from the simulation's keys
     grid: GridSpec
     packing: Packing
+
+
+def calendar_of_key(key: Mapping[str, str]) -> Calendar:
+    return BY_NAME.get(key.get(CALENDAR_KEY, ""), GREGORIAN)
 
 
 def key_text(key: dict[str, str]) -> str:

@@ -102,7 +102,7 @@ def _is_a_rate_added_up(variable: Variable) -> bool:
 
 def duration_words(seconds: int) -> str:
     """As it follows `per`: `hour`, `3 hours`, `month`."""
-    for period, days in (("month", range(28, 32)), ("year", (365, 366))):
+    for period, days in (("month", range(28, 32)), ("year", (360, 365, 366))):
         if seconds / DAY in days:
             return period
     units = {"day": DAY, "hour": 3600, "minute": 60, "second": 1}

@@ -1,24 +1,25 @@
 """The time part of keys, as arrays.
 
 A moment is (base, lead). `base` is `date` and `time`, or the start of `year` and
-`month`, in seconds since 1970. `lead` is `step` in seconds, or 0.
+`month`, in seconds as `calendars` counts them. `lead` is `step` in seconds, or 0.
 """
 
 import functools
 import struct
 from collections.abc import Iterable
 from dataclasses import dataclass
-from datetime import datetime, timedelta
+from datetime import datetime
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from cubelake.model.arrays import Flags, Ints, lengths_from, ramps, stride_starts
+from cubelake.model.calendars import DAY as DAY
+from cubelake.model.calendars import date_of
 
 Moment = tuple[int, int]  # base and lead
 TIME_AXES = ("date", "time", "step", "year", "month")
-DAY = 86400
 EPOCH = datetime(1970, 1, 1)
 ROW = struct.Struct("<5q")  # of a packed timeline: count, base, its stride, lead, its stride
 
@@ -126,7 +127,8 @@ def duration_text(seconds: int) -> str:
 
 def iso_time(seconds: int) -> str:
     """Such as 2030-01-31T12:00:00. Unlike `datetime`, it takes any year."""
-    return str(np.datetime64(seconds, "s"))
+    day, time = divmod(int(seconds), DAY)
+    return "{:04}-{:02}-{:02}".format(*date_of(day)) + str(np.datetime64(time, "s"))[10:]
 
 
 def time_key(axes: tuple[str, ...], base: int, lead: int) -> dict[str, str]:
@@ -139,8 +141,8 @@ def time_key(axes: tuple[str, ...], base: int, lead: int) -> dict[str, str]:
 
 @functools.lru_cache(maxsize=1024)
 def _day_texts(day: int) -> tuple[str, str, str]:
-    when = EPOCH + timedelta(days=day)
-    return f"{when.year:04}{when.month:02}{when.day:02}", str(when.year), str(when.month)
+    year, month, in_month = date_of(day)
+    return f"{year:04}{month:02}{in_month:02}", str(year), str(month)
 
 
 @functools.lru_cache(maxsize=2048)

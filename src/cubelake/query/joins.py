@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from cubelake.errors import BadRequest, Missing, Unavailable
 from cubelake.model.arrays import Ints, distinct
+from cubelake.model.calendars import CALENDAR_KEY, Calendar
 from cubelake.model.dating import RUN_KEYS, dating_of
 from cubelake.model.field import SOFT_KEYS, Variable, key_text
 from cubelake.model.moments import TIME_AXES
@@ -31,7 +32,7 @@ from cubelake.query.window import time_text
 
 # Keys that change with another, and so are joined with it.
 FOLLOWERS = {"experiment": ("activity",)}
-_NEVER_JOINED = ("param", "levelist", "levtype", *TIME_AXES, *SOFT_KEYS, *RUN_KEYS)
+_NEVER_JOINED = ("param", "levelist", "levtype", CALENDAR_KEY, *TIME_AXES, *SOFT_KEYS, *RUN_KEYS)
 _MOST_RUNS = 100
 
 
@@ -118,6 +119,27 @@ def _refuse_ties(results: list[SiteResult]) -> None:
                     f"`join` cannot choose between {one} and {other}, which hold the same times:"
                     " list the values of the key that tells them apart, the preferred first"
                 )
+
+
+def refuse_two_calendars(
+    request: Request, results: list[SiteResult], silent: Mapping[str, list[LastKnownVariable]]
+) -> None:
+    """One series has one calendar."""
+    if not request.join:
+        return
+    held = [(own.variable, own.own_keys) for result in results for own in result.series]
+    seen = (one.variable for own in silent.values() for one in own)
+    held += [joined(request, one)[::2] for one in seen if is_named(request, one.key)]
+    firsts: dict[object, tuple[Calendar, dict[str, str] | None]] = {}
+    for variable, run in held:
+        series = frozenset(pair for pair in _hard_keys(variable) if pair[0] != CALENDAR_KEY)
+        calendar, other = firsts.setdefault(series, (variable.calendar, run))
+        if calendar != variable.calendar and run and other:
+            raise BadRequest(
+                f"`join` cannot make one series of two calendars: {key_text(other)} is in"
+                f" {calendar}, and {key_text(run)} in {variable.calendar}. Without `join`, each"
+                " is a series of its own"
+            )
 
 
 def refuse_shared_times(

@@ -1,18 +1,24 @@
 """A parsed request: what crosses sites."""
 
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
+from cubelake.errors import BadRequest
 from cubelake.geometry import Feature
 from cubelake.geometry.targets import Interpolation
 from cubelake.model.arrays import Flags
+from cubelake.model.calendars import BY_NAME, GREGORIAN, Calendar
 from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import Variable
 from cubelake.model.moments import Beat, Moments
 from cubelake.model.reduction import Reduction
 from cubelake.query.limits import A_VALUE
-from cubelake.query.parse.spelling import DAY, FIRST_DAY, LAST_DAY
+from cubelake.query.parse.spelling import DAY
+from cubelake.query.parse.written import has_times, read_again
 from cubelake.query.selection import Axis, KeyValues, column, day_column, days_of_years
 from cubelake.query.window import Window
 
@@ -32,6 +38,7 @@ class Timing(NamedTuple):
 
     axes: tuple[str, ...]
     dating: Dating | None = None  # only where the request asks by valid time
+    calendar: Calendar = GREGORIAN
 
 
 class Request(msgspec.Struct, omit_defaults=True):
@@ -52,6 +59,54 @@ class Request(msgspec.Struct, omit_defaults=True):
     pooled: tuple[str, ...] = ()  # keys whose `all` means the members, for a statistic over them
     # If any, a variable must fit one of these too. A gateway of format 4 would ignore them.
     only: tuple[dict[str, KeyValues], ...] = ()
+    calendar_name: str = GREGORIAN.name  # in which `axes` and `valid` count
+    written: dict[str, str] = {}  # `date` and `valid` as they were written, if those say less
+    windows: dict[str, Window] = {}  # `valid` by calendar, if a statistic has restated it for each
+
+    @property
+    def calendar(self) -> Calendar:
+        return BY_NAME[self.calendar_name]
+
+    def in_calendar(self, calendar: Calendar) -> "Request":
+        """What it asks of a run in that calendar. The Gregorian refuses a date that it lacks."""
+        if calendar.name == self.calendar_name:
+            return self
+        written, axes, valid = self._as_written(), dict(self.axes), None
+        for key, text in written.items():
+            if isinstance(own := read_again(key, text, calendar), Window):
+                valid = self.valid and own
+            elif key in axes:
+                axes[key] = own
+        valid = self.windows.get(calendar.name, valid)
+        return replace(self, axes=axes, valid=valid, calendar_name=calendar.name, written=written)
+
+    def in_each(self, calendars: Iterable[Calendar]) -> Iterator["Request"]:
+        """For runs that it may not mean, so a calendar that refuses its dates is left out."""
+        for calendar in calendars:
+            with suppress(BadRequest):
+                yield self.in_calendar(calendar)
+
+    def with_times(self, axes: dict[str, Axis], valid: Window | None) -> "Request":
+        """The same request for other times, which count in its own calendar."""
+        same = {"date": axes.get("date") == self.axes.get("date"), "valid": valid == self.valid}
+        same["date"] &= "date" in axes or same["valid"]
+        written = {key: text for key, text in self.written.items() if same[key]}
+        return replace(self, axes=axes, valid=valid, written=written, windows={})
+
+    def _as_written(self) -> dict[str, str]:
+        written = dict(self.written)
+        # Times of day in `date` may have made the window.
+        is_from_date = "date" in written and "date" not in self.axes
+        if self.valid and not ("valid" in written or is_from_date):
+            written["valid"] = self.valid.text()
+        if "date" in self.axes and "date" not in written:
+            written["date"] = self.axes["date"].text("date")
+        return written
+
+    @property
+    def names_no_day(self) -> bool:
+        """Whether its calendar has none of its dates."""
+        return any(own and own.is_empty for own in (self.axes.get("date"), self.valid))
 
     @property
     def effort(self) -> int:
@@ -80,7 +135,7 @@ class Request(msgspec.Struct, omit_defaults=True):
         """One span that holds every valid time asked for, if the request bounds them."""
         bounds = [self.valid.bounds] if self.valid else []
         if (years := self.axes.get("year")) and not years.every:
-            first, last = days_of_years(years)
+            first, last = days_of_years(years, self.calendar)
             bounds.append((first * DAY, (last + 1) * DAY - 1))
         if not bounds:
             return None
@@ -88,11 +143,14 @@ class Request(msgspec.Struct, omit_defaults=True):
         return Window(((max(firsts), min(lasts)),))
 
     def timing(self, variable: Variable) -> Timing:
-        return Timing(variable.axes, dating_of(variable) if self.by_valid_time else None)
+        dating = dating_of(variable) if self.by_valid_time else None
+        return Timing(variable.axes, dating, variable.calendar)
 
     def mask(self, timing: Timing, moments: Moments) -> Flags | None:
         """Which moments of a matching variable are asked for; None for all of them."""
-        (axes, dating), mask = timing, None
+        (axes, dating, calendar), mask = timing, None
+        if calendar.name != self.calendar_name:
+            return self.in_calendar(calendar).mask(timing, moments)
         if self.valid and dating:
             mask = self.valid.contains(dating.valid_times(moments))
         for name, axis in self.axes.items():
@@ -107,6 +165,8 @@ class Request(msgspec.Struct, omit_defaults=True):
 
     def takes_all(self, timing: Timing, beat: Beat) -> bool:
         """True only if `mask` would take every moment of the beat, which its ends often show."""
+        if timing.calendar.name != self.calendar_name:
+            return self.in_calendar(timing.calendar).takes_all(timing, beat)
         first, last = beat.first + beat.lead, beat.last + beat.lead
         if self.valid:
             is_plain = timing.dating and timing.dating.is_plain
@@ -120,12 +180,14 @@ class Request(msgspec.Struct, omit_defaults=True):
         )
 
     def base_bounds(self) -> tuple[int, int]:
-        """No moment whose base is outside these, both included, is asked for."""
-        low, high = FIRST_DAY, LAST_DAY
+        """In its own calendar, it asks for no base before the first or after the second."""
+        low, high = self.calendar.days
         if (dates := self.axes.get("date")) and not dates.every:
             low, high = dates.bounds
         if (years := self.axes.get("year")) and not years.every:
-            high = min(high, days_of_years(years)[1])  # A run of any earlier year may reach them.
+            high = min(
+                high, days_of_years(years, self.calendar)[1]
+            )  # A run of any earlier year may reach them.
         return low * DAY, (high + 1) * DAY - 1
 
     def fits(self, axes: tuple[str, ...]) -> bool:
@@ -156,4 +218,11 @@ class Request(msgspec.Struct, omit_defaults=True):
             key["timespan"] = part.timespan
         if self.valid:
             key["valid"] = self.valid.text()
-        return key | {name: axis.text(name) for name, axis in self.axes_of(part).items()}
+        key |= {name: axis.text(name) for name, axis in self.axes_of(part).items()}
+        if self.calendar == GREGORIAN:
+            return key
+        key.pop("valid", None)
+        written = self._as_written()
+        if "date" in self.axes and has_times(written["date"]):
+            key.pop("time", None)
+        return key | written

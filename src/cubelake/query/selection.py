@@ -9,6 +9,7 @@ import numpy as np
 from cubelake.flow.effort import charge
 from cubelake.model.arrays import Flags, Ints, distinct, ramps
 from cubelake.model.caching import cached_property
+from cubelake.model.calendars import Calendar, first_days, months_of, years_of
 from cubelake.model.moments import Moments
 from cubelake.query.limits import MAX_MOMENTS, check_limit
 from cubelake.query.parse.spelling import DAY, axis_text, parse_number
@@ -62,6 +63,11 @@ class Axis(msgspec.Struct, frozen=True, array_like=True, dict=True):
     @property
     def every(self) -> bool:
         return not (self.progressions or self.spans)
+
+    @property
+    def is_empty(self) -> bool:
+        """So are dates that their calendar lacks: one span, which ends before it starts."""
+        return bool(self.spans) and self.spans[0][0] > self.spans[0][1]
 
     @property
     def listed_count(self) -> int:
@@ -147,19 +153,10 @@ def joined_spans(spans: list[tuple[int, int]]) -> tuple[tuple[int, int], ...]:
     return tuple(joined)
 
 
-def months_of(days: Ints) -> Ints:
-    """Months since January 1970."""
-    return days.view("M8[D]").astype("M8[M]").view(np.int64)
-
-
-def first_days(months: Ints) -> Ints:
-    return months.view("M8[M]").astype("M8[D]").view(np.int64)
-
-
-def days_of_years(years: Axis) -> tuple[int, int]:
+def days_of_years(years: Axis, calendar: Calendar) -> tuple[int, int]:
     """The first day of the first year asked, and the last day of the last."""
     first, last = years.bounds
-    start, stop = first_days((np.array([first, last + 1]) - 1970) * 12).tolist()
+    start, stop = first_days(calendar.januaries(np.array([first, last + 1]))).tolist()
     return start, stop - 1
 
 
@@ -167,11 +164,11 @@ def day_column(axis: str, days: Ints) -> Ints:
     if axis == "date":
         return days
     months = months_of(days)
-    return months // 12 + 1970 if axis == "year" else months % 12 + 1
+    return years_of(months) if axis == "year" else months % 12 + 1
 
 
 def column(axis: str, moments: Moments) -> Ints:
-    """Each moment's value on an axis: days since 1970, seconds, or the year's or month's number."""
+    """Each moment's value on an axis: a day's number, seconds, a year, or a month of the year."""
     if axis == "step":
         return moments.lead
     days = moments.base // DAY

@@ -5,17 +5,21 @@ import numpy as np
 
 from cubelake.model.arrays import Flags, Ints
 from cubelake.model.caching import cached_property
+from cubelake.model.calendars import GREGORIAN, Calendar, calendar_at
 from cubelake.model.dating import Dating
 from cubelake.model.moments import Moments, iso_time
-from cubelake.query.parse.spelling import DAY, FIRST_DAY, LAST_DAY
+from cubelake.query.parse.spelling import DAY
 
 OPEN = ".."
-EARLIEST, LATEST = FIRST_DAY * DAY, (LAST_DAY + 1) * DAY - 1  # stand for open ends
+EARLIEST, LATEST = GREGORIAN.seconds
 CALENDAR_SLACK = 62 * DAY  # by which months can bend the distance from a base to a valid time
 
 
 class Window(msgspec.Struct, frozen=True, array_like=True, dict=True):
-    """In seconds since 1970. An instant is a span whose ends are equal."""
+    """In seconds of one calendar, whose first and last stand for open ends.
+
+    An instant is a span whose ends are equal.
+    """
 
     spans: tuple[tuple[int, int], ...]  # ascending and disjoint, with both ends included
 
@@ -24,8 +28,21 @@ class Window(msgspec.Struct, frozen=True, array_like=True, dict=True):
         return self.spans[0][0], self.spans[-1][1]
 
     @property
+    def calendar(self) -> Calendar:
+        return calendar_at(self.spans[0][0])
+
+    @property
     def is_closed(self) -> bool:
-        return self.bounds[0] > EARLIEST and self.bounds[1] < LATEST
+        earliest, latest = self.calendar.seconds
+        return self.bounds[0] > earliest and self.bounds[1] < latest
+
+    @property
+    def is_everything(self) -> bool:
+        return self.spans == (self.calendar.seconds,)
+
+    @property
+    def is_empty(self) -> bool:
+        return self.spans[0][0] > self.spans[0][1]
 
     @property
     def instants(self) -> list[int]:
@@ -36,13 +53,14 @@ class Window(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
     def base_spans(self, dating: Dating, leads: Ints) -> list[tuple[int, int]]:
         """Only runs with a base in these can reach into the window, by any of their `leads`."""
+        earliest, latest = self.calendar.seconds
         if dating.run_day is not None or not len(leads):
-            return [(EARLIEST, LATEST)]
-        ends = leads[[0, -1]]
-        near, far = dating.valid_times(Moments(np.zeros_like(ends), ends)).tolist()
+            return [(earliest, latest)]
+        runs = np.full(2, self.calendar.origin * DAY)
+        near, far = (dating.valid_times(Moments(runs, leads[[0, -1]])) - runs).tolist()
         slack = 0 if dating.is_plain else CALENDAR_SLACK
         return [
-            (max(first - far - slack, EARLIEST), min(last - near + slack, LATEST))
+            (max(first - far - slack, earliest), min(last - near + slack, latest))
             for first, last in self.spans
         ]
 
@@ -55,4 +73,4 @@ class Window(msgspec.Struct, frozen=True, array_like=True, dict=True):
 
 
 def time_text(seconds: int) -> str:
-    return OPEN if seconds in (EARLIEST, LATEST) else iso_time(seconds)
+    return OPEN if seconds in calendar_at(seconds).seconds else iso_time(seconds)

@@ -13,6 +13,7 @@ import numpy as np
 from cubelake.errors import BadRequest
 from cubelake.kernel.group_sums import group_sums
 from cubelake.model.arrays import Flags, Floats, Ints, lengths_from, ramps
+from cubelake.model.moments import iso_time
 from cubelake.model.reduction import Stage, Threshold, branches, quantile_of
 from cubelake.reductions.exact import canonical, fewest_terms, products, rounded, sum_terms
 
@@ -270,7 +271,7 @@ def _refuse_falls(names: str, added: Floats, rows: States, starts: Ints, factors
     fell = (added < -allowed) & (lengths_from(starts, len(slack)) > 1)[:, None, None]
     if fell.any():
         at = int(fell.any(axis=(1, 2)).argmax())
-        when = np.datetime64(int(factors[ENDS][starts[at]]), "s")
+        when = iso_time(int(factors[ENDS][starts[at]]))
         raise BadRequest(
             f"reduce: the running total of {names} falls by {-added[at][fell[at]].min():.3g} at"
             f" {when}, which is more than its packing explains. If the model emptied it there"

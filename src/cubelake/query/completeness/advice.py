@@ -9,6 +9,7 @@ import numpy as np
 
 from cubelake.errors import Missing
 from cubelake.model.arrays import Ints, distinct, stride_starts, without
+from cubelake.model.calendars import calendar_of_day
 from cubelake.model.field import Variable, key_text
 from cubelake.model.moments import DAY, Moments
 from cubelake.protocol.api import DECLARE_COMMAND
@@ -16,7 +17,6 @@ from cubelake.query.completeness.compact import merge_missing
 from cubelake.query.completeness.coverage import Coverage
 from cubelake.query.completeness.timetable import Timetable
 from cubelake.query.parse.schedules import LONGEST_TEXT, declarations_for, read_schedule
-from cubelake.query.parse.spelling import LAST_DAY
 from cubelake.query.schedules.rules import IRREGULAR, axis_of
 from cubelake.query.schedules.schedule import Schedule
 from cubelake.query.selection import Axis, joined_spans
@@ -34,7 +34,9 @@ def declaration_for(
     for text in _schedules(series, holes):
         if len(text) <= LONGEST_TEXT:
             issued = series.schedule.declared.last_issued + 1
-            declarations = declarations_for(read_schedule(text), variable, issued)
+            declarations = declarations_for(
+                read_schedule(text, variable.calendar), variable, issued
+            )
             if not len(cover(series.declaring(declarations)).holes):
                 return text
     return None
@@ -76,7 +78,7 @@ def _schedules(series: Timetable, holes: Moments) -> Iterator[str]:
     pauses = np.split(inner, np.flatnonzero(np.diff(inner) > 31) + 1) if len(inner) else []
     # A variable that began late, or that has stopped for good.
     outer = [(days[0], first - 1)] * bool(days[0] < first)
-    outer += [(last + 1, LAST_DAY)] * bool(last < days[-1])
+    outer += [(last + 1, calendar_of_day(last).days[1])] * bool(last < days[-1])
     spans = joined_spans([*outer, *((own[0], own[-1]) for own in pauses)])
     yield f"{_dates(list(spans))}, {IRREGULAR}"
     yield f"{_dates([(days[0], days[-1])])}, {IRREGULAR}"
@@ -86,7 +88,8 @@ def _even_schedules(series: Timetable, bases: Ints, days: Ints) -> Iterator[str]
     """From the bases among the holes of these days. At the run's end, the change is for good."""
     assert series.ends
     is_for_good = max(bases[-1] // DAY, days[-1]) == series.ends[1][0] // DAY
-    dates = _dates([(min(bases[0] // DAY, days[0]), LAST_DAY if is_for_good else days[-1])])
+    last = calendar_of_day(days[-1]).days[1] if is_for_good else days[-1]
+    dates = _dates([(min(bases[0] // DAY, days[0]), last)])
     shown = Schedule.of(Moments(bases, np.zeros_like(bases)))
     _, _, [rule] = next(shown.all_rules(series.axes, series.dating))
     yield f"{dates}, {rule.interval_text(with_time='time' in series.axes)}"

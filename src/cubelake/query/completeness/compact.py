@@ -10,10 +10,11 @@ import numpy as np
 
 from cubelake.errors import Missing
 from cubelake.model.arrays import Ints, distinct, stride_starts
+from cubelake.model.calendars import dates_of
 from cubelake.model.moments import TIME_AXES
 from cubelake.query.limits import MAX_VALUES
 from cubelake.query.parse.spelling import axis_text
-from cubelake.query.selection import ALL, day_column, first_days, months_of, stride_text
+from cubelake.query.selection import ALL, stride_text
 
 _LONGEST_LIST = MAX_VALUES // 2  # values, so that an entry is never too long to be a request
 _SHORTEST_RANGE = 3
@@ -99,8 +100,8 @@ def _labels(axis: str, values: Ints) -> list[str]:
         return [axis_text(axis, value) for value in values.tolist()]
     if axis != "date":
         return list(map(str, values.tolist()))
-    day = values - first_days(months_of(values)) + 1
-    digits = day_column("year", values) * 10000 + day_column("month", values) * 100 + day
+    year, month, day = dates_of(values)
+    digits = year * 10000 + month * 100 + day
     return [str(number).zfill(8) for number in digits.tolist()]
 
 

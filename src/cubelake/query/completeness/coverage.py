@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from cubelake.errors import BadRequest
 from cubelake.model.arrays import Ints, distinct
+from cubelake.model.calendars import first_days, months_of
 from cubelake.model.moments import DAY, Moments
 from cubelake.query.completeness.compact import TimeBox, boxes, spell_product
 from cubelake.query.completeness.timetable import ANY, Timetable, days_between
@@ -22,7 +23,7 @@ from cubelake.query.match.timelines import among, united
 from cubelake.query.parse.spelling import shorten
 from cubelake.query.request import CALENDAR_AXES, Request, Timing
 from cubelake.query.schedules.rules import axis_of
-from cubelake.query.selection import ALL, Axis, column, day_column, days_of_years, first_days
+from cubelake.query.selection import ALL, Axis, column, day_column, days_of_years
 from cubelake.query.window import Window, time_text
 
 NOTHING = Moments.of([])
@@ -57,7 +58,7 @@ def cover(
     if request.valid:
         return asked.cover_window(request.valid)
     if "date" in series.axes and "year" in asked.closed and "date" not in asked.closed:
-        first, last = days_of_years(asked.closed["year"])
+        first, last = days_of_years(asked.closed["year"], request.calendar)
         asked.close_left_out(name for name in series.axes if name != "date")
         return asked.cover_window(Window(((first * DAY, (last + 1) * DAY - 1),)))
     return asked.cover_axes()
@@ -236,16 +237,19 @@ class _Asked:
         dates = closed.get("date", saved)
         if "date" not in (*closed, *series.axes) and closed.keys() & {*CALENDAR_AXES}:
             years = closed.get("year") or axis_of(day_column("year", np.array(saved.bounds)))
-            dates = Axis(axis_of(self._listed_months(years)).progressions, (days_of_years(years),))
+            whole = days_of_years(years, self._request.calendar)
+            dates = Axis(axis_of(self._listed_months(years)).progressions, (whole,))
         return dates, closed.get("time", ANY), closed.get("step", ANY)
 
     def _listed_months(self, years: Axis) -> Ints:
         """The first days of the years or months that are listed, for a series that has no dates."""
+        calendar, (first, last) = self._request.calendar, years.bounds
         if "month" not in self._series.axes:
-            return first_days((years.listed - 1970) * 12)
-        first, last = years.bounds
-        months = np.add.outer(np.arange(first, last + 1) * 12, self.closed.get("month", ANY).listed)
-        return first_days(months.ravel() - 1970 * 12 - 1)
+            return first_days(calendar.januaries(years.listed))
+        months = self.closed.get("month", ANY).listed - 1
+        return first_days(
+            np.add.outer(calendar.januaries(np.arange(first, last + 1)), months).ravel()
+        )
 
     def _masked(self, moments: Moments) -> Moments:
         mask = self._request.mask(self._timing, moments)
@@ -305,9 +309,10 @@ def _projected(moments: Moments, kept: Sequence[str]) -> Moments:
     """The moments with every axis but those `kept` set to its origin."""
     zeros = np.zeros(len(moments), np.int64)
     days = moments.base // DAY
-    if "date" not in kept:
-        years = day_column("year", days) - 1970 if "year" in kept else zeros
-        months = day_column("month", days) - 1 if "month" in kept else zeros
-        days = first_days(years * 12 + months) if {"year", "month"} & {*kept} else zeros
+    if {"date", "year", "month"}.isdisjoint(kept):
+        days = zeros
+    elif "date" not in kept:
+        years, months = np.divmod(months_of(days), 12)
+        days = first_days(years * 12 * ("year" in kept) + months * ("month" in kept))
     base = days * DAY + (moments.base % DAY if "time" in kept else zeros)
     return Moments(base, moments.lead if "step" in kept else zeros)

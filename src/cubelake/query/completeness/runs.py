@@ -215,8 +215,9 @@ def inquiries(request: Request, results: list[SiteResult]) -> dict[str, Request]
         if asked and (wide := whole_runs(request, listing=True)):
             listed = () if "" in asked else sorted(fold("param", one) for one in asked)
             params = KeyValues(tuple(listed))
-            keys, axes = wide.keys | {"param": params}, {"date": Axis(((0, 0, 1),))}
-            found[name] = replace(wide, keys=keys, axes=axes, valid=None, feature=None, reduce=None)
+            wide = wide.with_times({"date": Axis(((0, 0, 1),))}, None)
+            keys = wide.keys | {"param": params}
+            found[name] = replace(wide, keys=keys, feature=None, reduce=None)
     return found
 
 

@@ -8,7 +8,6 @@ from cubelake.model.moments import DAY, Beat, one_beat
 from cubelake.query.completeness.timetable import Timetable
 from cubelake.query.request import Request
 from cubelake.query.selection import Axis
-from cubelake.query.window import EARLIEST, LATEST
 
 
 def is_unbroken(request: Request, series: Timetable) -> bool:
@@ -40,7 +39,7 @@ def _names_only_beats(request: Request, axes: tuple[str, ...], beat: Beat) -> bo
 
 def _due_between(request: Request, series: Timetable, lead: int) -> tuple[int, int] | None:
     """The bases outside which nothing is due. An open end is that of the series' run."""
-    dates = request.axes.get("date")
+    dates, (earliest, latest) = request.axes.get("date"), request.calendar.seconds
     if request.valid:
         if dates or request.valid.instants or not series.dating.is_plain:
             return None
@@ -48,9 +47,9 @@ def _due_between(request: Request, series: Timetable, lead: int) -> tuple[int, i
     elif not dates:
         return None
     elif dates.every:
-        low, high = EARLIEST, LATEST
+        low, high = earliest, latest
     else:
         return request.base_bounds()
     assert series.ends
     (first, _), (last, _) = series.ends
-    return first if low == EARLIEST else low - lead, last if high == LATEST else high - lead
+    return first if low == earliest else low - lead, last if high == latest else high - lead

@@ -13,7 +13,7 @@ from cubelake.query.match.timelines import among
 from cubelake.query.request import Request
 from cubelake.query.schedules.rules import axis_of
 from cubelake.query.selection import Axis, joined_spans
-from cubelake.query.window import CALENDAR_SLACK, EARLIEST, LATEST, Window
+from cubelake.query.window import CALENDAR_SLACK, Window
 
 LAST_MINUTE = DAY - 60
 
@@ -25,7 +25,7 @@ class ValidTimes:
         self, request: Request, given: dict[str, Axis], window: Window, series: Timetable
     ) -> None:
         self._series, self._dating, self._given = series, series.dating, given
-        self._is_everything = window.spans == ((EARLIEST, LATEST),) and not given
+        self._is_everything = window.is_everything and not given
         self._by_year = request.valid is None  # The window is that of the years asked.
         self._open = [name for name in series.axes if name in request.axes and name not in given]
         self._delivered = self._dating.valid_times(series.delivered)
@@ -96,7 +96,8 @@ class ValidTimes:
             due = self._series.scheduled(days, given.get("time", ANY), given.get("step", ANY))
             corners = due[(schedule.first <= due.base) & (due.base <= schedule.last)]
         valid = self._dating.valid_times(corners)
-        return int(valid.min(initial=LATEST)), int(valid.max(initial=EARLIEST))
+        earliest, latest = schedule.calendar.seconds
+        return int(valid.min(initial=latest)), int(valid.max(initial=earliest))
 
     def _only_run(self) -> Ints | None:
         """If the series is one forecast, its base. A hindcast may be filed under several."""
@@ -146,11 +147,11 @@ class ValidTimes:
 
 def _closed(window: Window, stored: Ints) -> Window:
     """An open end is where the series' own fields end."""
-    spans = list(window.spans)
+    spans, (earliest, latest) = list(window.spans), window.calendar.seconds
     if not len(stored):
-        return Window(tuple(s for s in spans if s[0] != EARLIEST and s[1] != LATEST))
-    if spans[0][0] == EARLIEST:
+        return Window(tuple(s for s in spans if s[0] != earliest and s[1] != latest))
+    if spans[0][0] == earliest:
         spans[0] = int(stored.min()), spans[0][1]
-    if spans[-1][1] == LATEST:
+    if spans[-1][1] == latest:
         spans[-1] = spans[-1][0], int(stored.max())
     return Window(tuple((first, last) for first, last in spans if first <= last))

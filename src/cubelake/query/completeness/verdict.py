@@ -30,7 +30,13 @@ from cubelake.query.completeness.runs import RunExtent, run_extents
 from cubelake.query.completeness.timetable import Timetable
 from cubelake.query.completeness.unbroken import is_unbroken
 from cubelake.query.completeness.undeclared import undeclared_keys
-from cubelake.query.joins import as_joined, ranked, refuse_shared_times, unjoined
+from cubelake.query.joins import (
+    as_joined,
+    ranked,
+    refuse_shared_times,
+    refuse_two_calendars,
+    unjoined,
+)
 from cubelake.query.limits import A_MOMENT, A_SERIES
 from cubelake.query.match.candidates import Candidate, RowCodes, Terms, VariableStock
 from cubelake.query.match.choice import (
@@ -42,7 +48,13 @@ from cubelake.query.match.choice import (
     settle_precedence,
     settle_soft_keys,
 )
-from cubelake.query.match.explain import INFERRED, ambiguity, check_keys_known, near_misses
+from cubelake.query.match.explain import (
+    INFERRED,
+    ambiguity,
+    check_days_exist,
+    check_keys_known,
+    near_misses,
+)
 from cubelake.query.match.rows import Duplicate, RowLedger
 from cubelake.query.match.table import Column, SeriesTable, Stock, combine
 from cubelake.query.match.timelines import Timelines
@@ -102,6 +114,7 @@ def judge(
     charge(_effort(request, results, sum(map(len, unreachable.values()))))
     if not unreachable:
         check_keys_known(request, results)
+    refuse_two_calendars(request, results, unreachable)
     is_judged = whole or not listing
     missing = unjoined(request, results, sorted(unreachable)) if is_judged else []
     results, inferred = ranked(request, results), False
@@ -139,6 +152,8 @@ def judge(
     omitted = ledger.omissions()
     if is_judged:
         refuse_shared_times(asked, results, omitted)
+    if not (unreachable or any(any(result.rows.values()) for result in results)):
+        check_days_exist(asked, {variable.calendar for variable in table.variables})
     return Verdict(merge_missing(missing), omitted, ledger.duplicates, hints, sorted(undeclared))
 
 
@@ -233,7 +248,7 @@ class _PartJudge:
         """The silent sites that held the candidate at about the times asked."""
         if not self.silent:
             return []
-        low, high = self.request.base_bounds()
+        low, high = self.request.in_calendar(candidate.variable.calendar).base_bounds()
         seen = [h for h in candidate.holdings if h.silent]
         spans = [(h.site, self.timelines.schedule((h.cadence,))) for h in seen]
         return sorted({site for site, held in spans if held.first <= high and held.last >= low})
@@ -260,7 +275,9 @@ class _PartJudge:
         if facts not in self.coverages:
             others = families[shared[0]], self.runs.values[shared[1]], beside.values[shared[2]]
             series = Timetable(variable.axes, dating, stocks, self.timelines, *others)
-            asked = replace(self.request, axes=self.axes)
+            asked = replace(self.request, axes=self.axes).in_calendar(timing.calendar)
+            if asked.names_no_day:  # so nothing is due
+                return Coverage(delivers=True), None
 
             def covered(series: Timetable) -> Coverage:
                 gone = map(self.timelines.union, (halves, lapsed))

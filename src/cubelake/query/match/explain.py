@@ -7,6 +7,7 @@ from difflib import get_close_matches
 from msgspec.structs import replace
 
 from cubelake.errors import BadRequest, Incomplete, Missing
+from cubelake.model.calendars import CALENDAR_KEY, GREGORIAN, Calendar
 from cubelake.model.field import GRID_FILE_KEY, SOFT_KEYS, Variable
 from cubelake.model.moments import TIME_AXES
 from cubelake.model.reduction import INCOMPLETE
@@ -18,6 +19,7 @@ from cubelake.query.request import Request
 _MARS_KEYS = NUMERIC_KEYS | {
     *("class", "dataset", "activity", "experiment", "model", "expver", "stream", "type"),
     *("resolution", "levtype", "param", "domain", "origin", "hdate", "ensemble", *SOFT_KEYS),
+    CALENDAR_KEY,
 }
 _OTHER_KEYS = {*TIME_AXES, *KEY_ALIASES}
 _OTHER_KEYS |= {"valid", "match", "only"}
@@ -47,6 +49,17 @@ def check_keys_known(request: Request, results: list[SiteResult]) -> None:
         may_be_absent = name in _MARS_KEYS and (is_optional or not stored or name == "timespan")
         if not (name in stored or name == GRID_FILE_KEY or may_be_absent):
             raise _unknown_key(name, stored)
+
+
+def check_days_exist(request: Request, calendars: set[Calendar]) -> None:
+    """Refuses dates that are days in none of the calendars of the runs asked for."""
+    if all(request.in_calendar(own).names_no_day for own in calendars or {GREGORIAN}):
+        key = request.selector(request.parts[0])
+        dates = ", ".join(
+            f"{name}={shorten(key[name])}" for name in ("date", "valid") if name in key
+        )
+        names = " or ".join(map(str, sorted(calendars)))
+        raise BadRequest(f"{dates}: there is no such day in the calendar {names}")
 
 
 def _unknown_key(name: str, stored: set[str]) -> BadRequest:

@@ -5,52 +5,64 @@ from datetime import date
 from typing import NamedTuple
 
 from cubelake.errors import BadRequest
-from cubelake.query.limits import MAX_VALUES, check_limit
+from cubelake.model.calendars import Calendar
+from cubelake.model.moments import iso_time
 from cubelake.query.parse.lists import Term
-from cubelake.query.parse.spelling import DAY, axis_text, bad_value, parse_duration
-from cubelake.query.parse.valid import span_of
-from cubelake.query.selection import joined_spans
+from cubelake.query.parse.spelling import DAY, axis_text
+from cubelake.query.parse.valid import LONGEST_DATE, span_of, split_time, stride_of
 from cubelake.query.window import Window
 
 _DATE_TIME = re.compile(r"[0-9]{4}-?[0-9]{2}-?[0-9]{2}[t ][0-9].*", re.I)
 
 
 class Dates(NamedTuple):
-    """Either a cross product of dates and times of day, or a window of valid times."""
+    """Either a cross product of dates and times of day, or valid times."""
 
     dates: list[Term]
     times: list[Term]
-    window: Window | None = None
+    valid: list[Term]
 
 
-def read_date_times(terms: list[Term], today: date | None) -> Dates:
+def read_date_times(terms: list[Term], today: date | None, calendar: Calendar) -> Dates:
     ends = (end for term in terms for end in (term.first, term.last or ""))
     if not any(map(_DATE_TIME.fullmatch, ends)):
-        return Dates(terms, [])
-    if product := _as_product(terms, today):
+        return Dates(terms, [], [])
+    if product := _as_product(terms, today, calendar):
         return product
-    spans: list[tuple[int, int]] = []
-    for term in terms:
-        spans += _spans(term, today)
-        check_limit(len(spans), MAX_VALUES, "or more values of date")
-    return Dates([], [], Window(joined_spans(spans)))
+    return Dates([], [], [_as_an_instant(term, today, calendar) for term in terms])
 
 
-def _as_product(terms: list[Term], today: date | None) -> Dates | None:
+def _as_an_instant(term: Term, today: date | None, calendar: Calendar) -> Term:
+    """Among times, a date by itself is its midnight, and not the whole day."""
+    if term.last or len(term.first) > LONGEST_DATE:
+        return term
+    first, last = span_of("date", term.first, today, calendar)
+    return Term(iso_time(first)) if first <= last else term
+
+
+def _day_and_time(text: str, today: date | None, calendar: Calendar) -> tuple[str, int]:
+    first, last = span_of("date", text, today, calendar)
+    if first > last:
+        day, seconds = split_time("date", text)
+        return day, (seconds or 0) % DAY
+    return axis_text("date", first // DAY), first % DAY
+
+
+def _as_product(terms: list[Term], today: date | None, calendar: Calendar) -> Dates | None:
     """None unless every date has the same times of day."""
     times: dict[Term, set[int]] = {}
     for term in terms:
         ends = (term.first, term.last or term.first)
-        (first, at), (last, last_at) = (divmod(span_of("date", end, today)[0], DAY) for end in ends)
+        (first, at), (last, last_at) = (_day_and_time(end, today, calendar) for end in ends)
         is_open_range = term.last and not term.by
-        if at != last_at or (at if is_open_range else _stride(term) % DAY):
+        if at != last_at or (at if is_open_range else stride_of(term) % DAY):
             return None
-        days = Term(axis_text("date", first), term.last and axis_text("date", last), term.by)
+        days = Term(first, term.last and last, term.by)
         times.setdefault(days, set()).add(at)
     shared, *others = times.values()
     if any(own != shared for own in others):
         return None
-    return Dates(list(times), [Term(axis_text("time", at)) for at in shared if shared != {0}])
+    return Dates(list(times), [Term(axis_text("time", at)) for at in shared if shared != {0}], [])
 
 
 def check_no_runs_are_meant(steps: list[Term], valid: Window | None) -> None:
@@ -61,24 +73,3 @@ def check_no_runs_are_meant(steps: list[Term], valid: Window | None) -> None:
             "these times in `date` could be those of runs, or valid times. With `step`,"
             " give runs by `date` and `time`, or valid times by `valid`"
         )
-
-
-def _spans(term: Term, today: date | None) -> list[tuple[int, int]]:
-    first = span_of("date", term.first, today)[0]
-    if not term.last:
-        return [(first, first)]
-    last = span_of("date", term.last, today)[1]
-    if first > last:
-        raise bad_value("date", term, "the range ends before it starts")
-    if not term.by:
-        return [(first, last)]
-    if (stride := _stride(term)) <= 0:
-        raise bad_value("date", term, "give `by` in days, or as 6h or 30m")
-    check_limit((last - first) // stride, MAX_VALUES, "values of date")
-    return [(at, at) for at in range(first, last + 1, stride)]
-
-
-def _stride(term: Term) -> int:
-    """In seconds; 0 if there is none that can be read."""
-    by = (term.by or "").lower()
-    return parse_duration(by if by[-1:].isalpha() else by + "d") or 0

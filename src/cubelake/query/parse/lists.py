@@ -9,6 +9,7 @@ from itertools import islice
 from typing import Any
 
 from cubelake.flow.effort import charge
+from cubelake.model.calendars import GREGORIAN, Calendar
 from cubelake.query.limits import A_VALUE, MAX_PERIODS, MAX_SPANS, MAX_VALUES, check_limit
 from cubelake.query.parse.native import plain_value
 from cubelake.query.parse.spelling import (
@@ -19,7 +20,7 @@ from cubelake.query.parse.spelling import (
     canonical_value,
     fold,
     number_text,
-    parse_date,
+    parse_days,
     parse_duration,
     parse_integer,
     parse_number,
@@ -156,15 +157,25 @@ def _check_stride(key: str, term: Term, stride: float, distance: float) -> None:
         raise bad_value(key, term, "a negative `by` needs a descending range")
 
 
-def read_axis(name: str, terms: list[Term], today: date | None = None) -> Axis:
-    def parse(text: str) -> int:
-        return parse_date(text, today) if name == "date" else AXIS_PARSERS[name](text.lower())
+def read_axis(
+    name: str, terms: list[Term], today: date | None = None, calendar: Calendar = GREGORIAN
+) -> Axis:
+    """A date that the calendar lacks is no day, and as an end it moves into its range."""
 
-    progressions, spans = [], []
+    def parse(text: str) -> tuple[int, int]:
+        if name == "date":
+            return parse_days(text, today, calendar)
+        return (AXIS_PARSERS[name](text.lower()),) * 2
+
+    progressions, spans, empty = [], [], []
     for term in terms:
-        first = parse(term.first)
-        last = parse(term.last) if term.last else first
-        if term.by:
+        opening = parse(term.first)
+        closing = parse(term.last) if term.last else opening
+        low, high = min(opening, closing)[0], max(opening, closing)[1]
+        first, last = (low, high) if opening <= closing else (high, low)
+        if low > high:
+            empty = [(low, high)]
+        elif term.by:
             stride = _read_stride(name, term)
             _check_stride(name, term, stride, last - first)
             stride = abs(stride)
@@ -174,7 +185,9 @@ def read_axis(name: str, terms: list[Term], today: date | None = None) -> Axis:
         elif first == last:
             progressions.append((first, first, 1))
         else:
-            spans.append((min(first, last), max(first, last)))
+            spans.append((low, high))
+    if not (progressions or spans):
+        return Axis(spans=tuple(empty))
     return Axis(tuple(sorted(set(progressions))), joined_spans(spans))
 
 

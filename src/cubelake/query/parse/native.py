@@ -49,7 +49,8 @@ def plain_times(raw: Any) -> Any:
         return slice(ends[0], ends[1], raw.step)
     if isinstance(raw, np.datetime64) and raw.dtype < "M8[D]":
         raise BadRequest(f"valid={raw} is no day or time: give its first and last day")
-    if isinstance(raw, datetime) or (isinstance(raw, np.datetime64) and raw.dtype > "M8[D]"):
+    has_a_time = isinstance(raw, np.datetime64) and raw.dtype > "M8[D]"
+    if has_a_time or isinstance(raw, datetime) or _is_cftime(raw):
         text = _scalar(raw)
         return text if "T" in text else text + "T00:00:00"
     if isinstance(raw, list | tuple) or (hasattr(raw, "__array__") and np.ndim(raw)):
@@ -58,7 +59,13 @@ def plain_times(raw: Any) -> Any:
     return raw
 
 
+def _is_cftime(raw: Any) -> bool:
+    return type(raw).__module__.startswith("cftime")
+
+
 def _scalar(raw: Any) -> Any:
+    if _is_cftime(raw):
+        return raw.isoformat().removesuffix("T00:00:00")
     if isinstance(raw, np.datetime64):
         return str(raw.astype("M8[s]")).removesuffix("T00:00:00")
     if isinstance(raw, np.timedelta64):

@@ -9,6 +9,7 @@ from cubelake.errors import BadRequest
 from cubelake.geometry import Feature, Trajectory, is_points, parse_feature
 from cubelake.geometry.parsing.geojson import as_mapping, read_regions
 from cubelake.geometry.targets import Interpolation, read_grid, read_method
+from cubelake.model.calendars import GREGORIAN, Calendar
 from cubelake.model.moments import TIME_AXES
 from cubelake.protocol.snapshot import parse_snapshot
 from cubelake.query import limits
@@ -26,9 +27,17 @@ from cubelake.query.parse.lists import (
 from cubelake.query.parse.native import plain_times, plain_value
 from cubelake.query.parse.only import only_without, read_only
 from cubelake.query.parse.reduce import read_stages, reduction_of, regions_by
-from cubelake.query.parse.spelling import A_POINT, bad_value, canonical_key, shorten, timespan_text
+from cubelake.query.parse.spelling import (
+    A_POINT,
+    bad_value,
+    canonical_key,
+    in_some_calendar,
+    shorten,
+    timespan_text,
+)
 from cubelake.query.parse.text import read_structure, read_text
-from cubelake.query.parse.valid import read_window
+from cubelake.query.parse.valid import valid_window, window_of
+from cubelake.query.parse.written import as_written, needs_keeping
 from cubelake.query.request import Request, StepPart
 from cubelake.query.selection import ALL, KeyValues
 
@@ -60,9 +69,9 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
         streams=_take_names(given, "source"),
     )
     _take_interpolation(given, request)
-    _take_options(given, request, today)
+    _take_options(given, request)
     _take_variable_keys(given, request)
-    _read_time_keys(given, request, today)
+    in_some_calendar(lambda calendar: _read_time_keys(given, request, today, calendar))
     _check_size(request)
     if stages:
         if request.interpolation and any(stage.over in ("area", "model") for stage in stages):
@@ -71,11 +80,9 @@ def parse_request(raw: Mapping[str, Any] | str, *, today: date | None = None) ->
     return request
 
 
-def _take_options(given: dict[str, Any], request: Request, today: date | None) -> None:
+def _take_options(given: dict[str, Any], request: Request) -> None:
     if request.sites:
         request.sites = list(dict.fromkeys(site.lower() for site in request.sites))
-    if "valid" in given:
-        request.valid = read_window(given.pop("valid"), today)
     if "as_of" in given:
         request.as_of = parse_snapshot(given.pop("as_of"))
     if "match" in given:
@@ -94,7 +101,7 @@ def _take_variable_keys(given: dict[str, Any], request: Request) -> None:
         given |= {name: ALL for keys in request.only for name in keys if name not in given}
         check_limit(len(given), limits.MAX_KEYS, "keys")
     combinations = 1
-    for key in [key for key in given if key not in TIME_AXES]:
+    for key in [key for key in given if key not in (*TIME_AXES, "valid")]:
         request.keys[key] = values = read_values(key, given.pop(key))
         combinations *= len(values.terms)
         # Each time, since one key can take a while to spell out.
@@ -103,14 +110,23 @@ def _take_variable_keys(given: dict[str, Any], request: Request) -> None:
         read_join(join, request)
 
 
-def _read_time_keys(given: dict[str, Any], request: Request, today: date | None) -> None:
+def _read_time_keys(
+    given: dict[str, Any], request: Request, today: date | None, calendar: Calendar
+) -> None:
     terms = {key: read_terms(key, value) for key, value in given.items()}
+    request.calendar_name = calendar.name
+    request.valid = valid_window(terms.get("valid", []), today, calendar)
+    request.written = {
+        key: as_written(terms[key], today)
+        for key in ("date", "valid")
+        if terms.get(key) and (calendar != GREGORIAN or needs_keeping(terms[key]))
+    }
     if terms.get("date"):
         _move_times_out_of_dates(terms, request, today)
     plain_steps, periods = split_periods(terms.get("step", []))
     if "step" in terms:
         terms["step"] = plain_steps + [end for ends in periods.values() for end in ends]
-    request.axes = {k: read_axis(k, terms[k], today) for k in TIME_AXES if k in terms}
+    request.axes = {k: read_axis(k, terms[k], today, calendar) for k in TIME_AXES if k in terms}
     _divide_into_parts(request, plain_steps, periods)
 
 
@@ -118,8 +134,9 @@ def _move_times_out_of_dates(
     terms: dict[str, list[Term]], request: Request, today: date | None
 ) -> None:
     """A date with a time of day also gives `time`, and a range of such gives `valid`."""
-    terms["date"], times, window = read_date_times(terms["date"], today)
-    if window:
+    terms["date"], times, valid = read_date_times(terms["date"], today, request.calendar)
+    if valid:
+        window = window_of("date", valid, today, request.calendar)
         check_no_runs_are_meant(terms.get("step", []), request.valid)
         request.valid = window
         del terms["date"]

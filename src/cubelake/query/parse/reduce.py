@@ -4,6 +4,7 @@ import contextlib
 import math
 import re
 from collections.abc import Iterator
+from functools import partial
 from typing import Any, get_args
 
 import msgspec
@@ -11,6 +12,7 @@ import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.geometry import Feature, Polygons, Trajectory, is_points
+from cubelake.model.calendars import GREGORIAN, date_of
 from cubelake.model.ensembles import ROLE_KEY
 from cubelake.model.reduction import (
     COUNTS,
@@ -27,7 +29,7 @@ from cubelake.model.reduction import (
 from cubelake.query.limits import MAX_STAGES, MAX_STATISTICS, check_limit
 from cubelake.query.parse.lists import read_axis, read_terms, split_items
 from cubelake.query.parse.native import plain_value
-from cubelake.query.parse.spelling import DAY, parse_date, shorten
+from cubelake.query.parse.spelling import DAY, in_some_calendar, parse_date, shorten
 from cubelake.query.parse.text import read_structure
 from cubelake.query.request import Request, StepPart
 from cubelake.query.selection import Axis, KeyValues, days_of_years, joined_spans
@@ -238,10 +240,10 @@ def _baseline(raw: Any) -> tuple[int, int]:
         items = items[0].split("-")
     if len(items) in (1, 2):
         if all(re.fullmatch("[0-9]{4}", item) for item in items):
-            first, last = days_of_years(Axis(spans=((int(items[0]), int(items[-1])),)))
+            first, last = days_of_years(Axis(spans=((int(items[0]), int(items[-1])),)), GREGORIAN)
         else:
-            first, last = parse_date(items[0], None), parse_date(items[-1], None)
-        if first <= last:
+            first, last = (in_some_calendar(partial(parse_date, items[at], None)) for at in (0, -1))
+        if date_of(first) <= date_of(last):
             return first * DAY, (last + 1) * DAY
     raise BadRequest("reduce: a baseline is a range of years or dates, as in 1991/to/2020")
 

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 from msgspec.structs import replace
 
 from cubelake.errors import BadRequest
+from cubelake.model.calendars import Calendar
 from cubelake.model.field import Variable
 from cubelake.query.limits import MAX_MOMENTS, check_limit
 from cubelake.query.parse.lists import read_axis, read_terms, read_values, split_items
@@ -16,6 +17,7 @@ from cubelake.query.parse.spelling import (
     bad_value,
     canonical_key,
     fold,
+    in_some_calendar,
     parse_duration,
     shorten,
 )
@@ -37,8 +39,13 @@ class SchedulePart(NamedTuple):
     output: Output
 
 
-def read_schedule(raw: Any) -> list[SchedulePart]:
-    """From `6h`, a mapping or MARS text, or several: as a list, or as text with `;` between."""
+def read_schedule(raw: Any, calendar: Calendar | None = None) -> list[SchedulePart]:
+    """From `6h`, a mapping or MARS text, or several: as a list, or as text with `;` between.
+
+    Its dates hold only for runs of that `calendar`. Without one, it is read in any that has them.
+    """
+    if calendar is None:
+        return in_some_calendar(lambda own: read_schedule(raw, own))
     if isinstance(raw, str):
         check_limit(len(raw), LONGEST_TEXT, "characters in a schedule")
         is_json = raw.lstrip().startswith(("[", "{"))
@@ -48,7 +55,7 @@ def read_schedule(raw: Any) -> list[SchedulePart]:
     parts, listed = [], 0
     for one in several or [""]:
         try:
-            parts.append(part := _declared(_pairs(plain_value(one))))
+            parts.append(part := _declared(_pairs(plain_value(one)), calendar))
         except BadRequest as error:
             raise BadRequest(f"in the schedule, {error}") from None
         listed += sum(len(values) for _, values in part.output.values)
@@ -101,10 +108,10 @@ def _listed(name: str, value: Any) -> tuple[str, ...]:
     return values.listed
 
 
-def _declared(given: dict[str, Any]) -> SchedulePart:
+def _declared(given: dict[str, Any], calendar: Calendar) -> SchedulePart:
     if unknown := [name for name in given if name not in _KEYS]:
         raise BadRequest(f"{shorten(unknown[0])} is none of the keys {', '.join(_KEYS)}")
-    date, time, step = (_axis(name, given[name]) if name in given else None for name in _AXES)
+    date, time, step = (_axis(key, given[key], calendar) if key in given else None for key in _AXES)
     seconds, months, irregular = _interval(given["every"]) if "every" in given else (0, 0, False)
     listed = tuple((name, _listed(name, given[name])) for name in SIBLING_KEYS if name in given)
     output = Output(date, time, step, seconds, months, listed, irregular)
@@ -121,11 +128,13 @@ def _check_sense(output: Output) -> None:
         raise BadRequest("nothing says when or what is written: add `every`, `time` or `step`")
 
 
-def _axis(name: str, value: Any) -> Axis:
+def _axis(name: str, value: Any, calendar: Calendar) -> Axis:
     if name == "date":  # `ls` shows a schedule without an end as `date=20300114/to/..`
         items = split_items(name, value)
         value = [*items[:-1], "99991231"] if items[-2:] == ["to", ".."] else value
-    axis = read_axis(name, read_terms(name, value))
+    axis = read_axis(name, read_terms(name, value), None, calendar)
+    if axis.is_empty:
+        raise bad_value(name, value, f"the calendar {calendar} has no such day")
     if axis.every or (axis.spans and name != "date"):
         raise bad_value(name, value, "list the values, or give `by`")
     check_limit(axis.listed_count, MAX_MOMENTS, f"values of {name}")

@@ -1,19 +1,24 @@
 """One value of one key: every way that people spell it, and the one way that it is stored."""
 
-import calendar
 import re
 import reprlib
+from calendar import monthrange
 from collections.abc import Callable
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from functools import lru_cache
+from typing import TypeVar
 
 from cubelake.errors import BadRequest
+from cubelake.model.calendars import BY_NAME, CALENDAR_KEY, DAYS_360, GREGORIAN, Calendar
 from cubelake.model.moments import DAY, duration_text, time_key
 from cubelake.query.parse.synonyms import SYNONYMS
 
+T = TypeVar("T")
 EPOCH_DAY = date(1970, 1, 1).toordinal()
-FIRST_DAY, LAST_DAY = date.min.toordinal() - EPOCH_DAY, date.max.toordinal() - EPOCH_DAY
+FIRST_DAY, LAST_DAY = GREGORIAN.days
+RELATIVE_DATE = re.compile(r"0|-[0-9]{1,6}")
+_A_LEAP_YEAR = 2000
 LONGEST_STEP = 2**36  # seconds; keeps all arithmetic on moments inside int64
 A_POINT = '{"type": "timeseries", "points": [[48.86, 2.35]]}'  # shown in refusals
 
@@ -105,28 +110,56 @@ def number_text(number: Decimal) -> str:
     return format(number.normalize(), "f") if number else "0"
 
 
-def parse_date(text: str, today: date | None = None) -> int:
-    """Days since 1970."""
+def parse_date(text: str, today: date | None = None, calendar: Calendar = GREGORIAN) -> int:
+    """The number of a day that the calendar has."""
+    first, last = parse_days(text, today, calendar)
+    if first > last:
+        raise bad_value("date", text, f"not a date in the calendar {calendar}")
+    return first
+
+
+def parse_days(text: str, today: date | None, calendar: Calendar) -> tuple[int, int]:
+    """As `Calendar.nearest_days`. The Gregorian calendar takes only the dates that it has."""
     try:
         if match := re.fullmatch(r"([0-9]{4})([0-9]{2})([0-9]{2})", text) or re.fullmatch(
             r"([0-9]{4})-([0-9]{1,2})-([0-9]{1,2})", text
         ):
-            day = date(*map(int, match.groups()))
+            year, month, day = map(int, match.groups())
         elif match := re.fullmatch(r"([0-9]{4})-([0-9]{3})", text):
-            year, nth = map(int, match.groups())
-            if not 1 <= nth <= 365 + calendar.isleap(year):
-                raise ValueError(f"{year} has no day {nth}")
-            day = date(year, 1, 1) + timedelta(nth - 1)
-        elif re.fullmatch(r"0|-[0-9]{1,6}", text):
-            day = (today or datetime.now(UTC).date()) + timedelta(int(text))
+            return _day_of_the_year(int(match[1]), int(match[2]), calendar)
+        elif RELATIVE_DATE.fullmatch(text):
+            when = (today or datetime.now(UTC).date()) + timedelta(int(text))
+            year, month, day = when.year, when.month, when.day
         else:
             raise ValueError(
                 "write 20200131, 2020-01-31, 2020-031, 0 (today) or -1 (yesterday),"
                 " and a month or a year as a range: 20200101/to/20200131"
             )
+        if calendar == GREGORIAN:
+            return (calendar.day(year, month, day),) * 2
+        if (month, day) != (2, 30):
+            date(_A_LEAP_YEAR, month, day)  # No calendar has 31 April.
+        return calendar.nearest_days(year, month, day)
     except (ValueError, OverflowError) as error:
         raise bad_value("date", text, f"not a date: {error}") from None
-    return day.toordinal() - EPOCH_DAY
+
+
+def _day_of_the_year(year: int, nth: int, calendar: Calendar) -> tuple[int, int]:
+    day, last = calendar.day(year, 1, 1) + nth - 1, calendar.nearest_days(year, 12, 31)[1]
+    if not 1 <= nth <= 366 or (day > last and calendar == GREGORIAN):
+        raise ValueError(f"{year} has no day {nth}")
+    return min(day, last + 1), min(day, last)
+
+
+def in_some_calendar(read: Callable[[Calendar], T]) -> T:
+    """Reads dates whose run is not known yet: as Gregorian ones, unless that lacks one of them."""
+    try:
+        return read(GREGORIAN)
+    except BadRequest as refusal:
+        try:
+            return read(DAYS_360)
+        except BadRequest:
+            raise refusal from None
 
 
 def parse_time(text: str) -> int:
@@ -220,6 +253,8 @@ def canonical_value(key: str, value: object) -> str:
     if key == "param" and (match := re.fullmatch(r"([0-9]{1,12})(?:\.([0-9]{1,3}))?", text)):
         table = int(match[2] or 128)
         return str(int(match[1]) + (0 if table == 128 else table * 1000))
+    if key == CALENDAR_KEY and text in BY_NAME:
+        return BY_NAME[text].name
     if key == "timespan" and (seconds := parse_duration(text)) is not None:
         return timespan_text(seconds)
     if key in NUMERIC_KEYS and (number := parse_number(text)) is not None:
@@ -268,5 +303,5 @@ def _after_lifetime(text: str, now: float) -> float | None:
         return None  # Whoever writes 1y6m does not mean six minutes.
     today = datetime.fromtimestamp(now, UTC).date()
     year, month = divmod(12 * today.year + today.month - 1 + int(months), 12)
-    day = date(year, month + 1, min(today.day, calendar.monthrange(year, month + 1)[1]))
+    day = date(year, month + 1, min(today.day, monthrange(year, month + 1)[1]))
     return now + (day - today).days * DAY + float(seconds)

@@ -3,7 +3,8 @@
 import msgspec
 import numpy as np
 
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Flags, Ints
+from cubelake.model.calendars import NEVER, calendar_of_day
 from cubelake.model.moments import DAY
 from cubelake.query.parse.spelling import FIRST_DAY, LAST_DAY
 from cubelake.query.schedules.rules import Rule
@@ -40,7 +41,7 @@ class Output(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
         return bool(self.time or self.seconds or self.months or self.irregular or lists_dates)
 
     def meets(self, low: int, high: int) -> bool:
-        return any(first <= high and low <= last for first, last in self.spans)
+        return not self.date or any(first <= high and low <= last for first, last in self.spans)
 
     def rule(self, inferred: Rule) -> Rule:
         """Whatever it leaves out is as inferred."""
@@ -99,7 +100,7 @@ class Declarations(msgspec.Struct, frozen=True, array_like=True):
         """The earliest date from which a writer says that something is written."""
         outputs = (one for own in self.in_order for one in own if one.issued != INHERITED)
         firsts = (one.date.bounds[0] for one in outputs if one.date and not one.irregular)
-        return min((day for day in firsts if day > FIRST_DAY), default=LAST_DAY)
+        return min((day for day in firsts if day > calendar_of_day(day).days[0]), default=NEVER)
 
     def without(self, other: "Declarations") -> "Declarations":
         left_out = set(other.in_order)
@@ -138,7 +139,7 @@ class Declarations(msgspec.Struct, frozen=True, array_like=True):
     def already_hold(self, other: "Declarations", days: Ints) -> bool:
         """Whether declaring the other would change nothing on these days."""
         (wanted,) = other.in_order
-        held = self.in_force(days[days_of(wanted).contains(days)])
+        held = self.in_force(days[_speaks_for(wanted, days)])
         if not held:
             return self.includes(other)
         dateless = ([msgspec.structs.replace(one, date=None) for one in own] for own in held)
@@ -156,7 +157,7 @@ class Declarations(msgspec.Struct, frozen=True, array_like=True):
         """The declaration that holds on each of the days, which is empty if none does."""
         places = np.zeros(len(days), np.int64)
         for place, declaration in enumerate(self.in_order, 1):
-            places[days_of(declaration).contains(days)] = place
+            places[_speaks_for(declaration, days)] = place
         return [((), *self.in_order)[place] for place in places.tolist()]
 
     def values_of(self, name: str, low: int, high: int) -> list[str]:
@@ -167,6 +168,11 @@ class Declarations(msgspec.Struct, frozen=True, array_like=True):
 
 def days_of(declaration: Declaration) -> Axis:
     return Axis(spans=joined_spans([span for output in declaration for span in output.spans]))
+
+
+def _speaks_for(declaration: Declaration, days: Ints) -> Flags:
+    """A part without dates speaks for every day, whatever the calendar."""
+    return (days_of(declaration) if all(one.date for one in declaration) else Axis()).contains(days)
 
 
 def _undated(declaration: Declaration) -> list[Output]:

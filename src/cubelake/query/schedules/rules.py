@@ -6,16 +6,16 @@ import numpy as np
 
 from cubelake.flow.effort import charge
 from cubelake.model.arrays import Flags, Ints, distinct
-from cubelake.model.dating import add_months
+from cubelake.model.calendars import add_months, first_days, months_of
 from cubelake.model.moments import DAY, Moments, duration_text
 from cubelake.query.limits import A_MOMENT, MAX_MOMENTS, check_limit
-from cubelake.query.selection import Axis, first_days, months_of
+from cubelake.query.selection import Axis
 
 IRREGULAR = "irregular"
 
 
 class Rule(NamedTuple):
-    """Days are counted from 1970, and all other times are in seconds."""
+    """Days are numbered by their calendar, and all other times are in seconds."""
 
     anchor: int  # one base at which a field is due
     seconds: int = DAY  # from one base to the next, on the days that are due

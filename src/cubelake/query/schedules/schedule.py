@@ -15,9 +15,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from cubelake.model.arrays import Ints, distinct
+from cubelake.model.calendars import Calendar, calendar_of_day, first_days, months_of
 from cubelake.model.dating import STEP_YEAR, Dating
 from cubelake.model.moments import DAY, Beat, Moment, Moments
-from cubelake.query.parse.spelling import FIRST_DAY, LAST_DAY
 from cubelake.query.schedules.declared import Declarations
 from cubelake.query.schedules.rules import Rule
 from cubelake.query.schedules.steps import (
@@ -28,7 +28,6 @@ from cubelake.query.schedules.steps import (
     unite,
     unpack_set,
 )
-from cubelake.query.selection import first_days, months_of
 
 SHORTEST_MONTH, LONGEST_MONTH = 28 * DAY, 31 * DAY
 FIRST_DAYS_KEPT = 9
@@ -97,6 +96,10 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
     @property
     def empty(self) -> bool:
         return self.last < self.first
+
+    @property
+    def calendar(self) -> Calendar:
+        return calendar_of_day(self.declared.first_day if self.empty else self.first // DAY)
 
     @property
     def is_forecast(self) -> bool:
@@ -202,7 +205,7 @@ class Schedule(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True)
     def all_rules(
         self, axes: tuple[str, ...], dating: Dating
     ) -> Iterator[tuple[int, int, list[Rule]]]:
-        return self.rules(axes, dating, FIRST_DAY, LAST_DAY, cautious=False)
+        return self.rules(axes, dating, *self.calendar.days, cautious=False)
 
     def inferred_rule(self, axes: tuple[str, ...], dating: Dating, cautious: bool) -> Rule:
         filled = _months_filled(axes, dating)

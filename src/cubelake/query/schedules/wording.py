@@ -4,11 +4,12 @@ from collections import defaultdict
 from collections.abc import Iterable
 from functools import lru_cache
 
+from cubelake.model.calendars import calendar_of_day
 from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import GRID_FILE_KEY, Variable
 from cubelake.model.moments import DAY
 from cubelake.protocol.api import RunSchedule
-from cubelake.query.parse.spelling import FIRST_DAY, LAST_DAY, axis_text
+from cubelake.query.parse.spelling import axis_text
 from cubelake.query.schedules.rules import Rule
 from cubelake.query.schedules.schedule import Schedule
 from cubelake.query.selection import Axis
@@ -52,7 +53,7 @@ def _shown(records: frozenset[bytes], axes: tuple[str, ...], dating: Dating) -> 
         for text in texts
     ]
     *_, (_, _, as_shown) = schedule.all_rules(axes, dating)
-    *_, (_, _, if_cautious) = schedule.rules(axes, dating, FIRST_DAY, LAST_DAY, cautious=True)
+    *_, (_, _, if_cautious) = schedule.rules(axes, dating, *schedule.calendar.days, cautious=True)
     is_unproven = as_shown != if_cautious and not schedule.declared
     return "; ".join(parts) + " so far" * is_unproven, schedule.declared.by_a_writer
 
@@ -75,6 +76,7 @@ def _text(rule: Rule, schedule: Schedule, axes: tuple[str, ...]) -> str:
 
 def _dates(first: int, last: int) -> str:
     ends = [
-        OPEN if day in (FIRST_DAY, LAST_DAY) else axis_text("date", day) for day in (first, last)
+        OPEN if day in calendar_of_day(day).days else axis_text("date", day)
+        for day in (first, last)
     ]
     return "" if ends == [OPEN, OPEN] else f"date={ends[0]}/to/{ends[1]}, "

@@ -1,9 +1,10 @@
-"""Days, months, seasons and years, in seconds since 1970."""
+"""Days, months, seasons and years, in the seconds of any calendar."""
 
 from typing import NamedTuple
 
 import numpy as np
 
+from cubelake.model import calendars
 from cubelake.model.arrays import Floats, Ints
 from cubelake.model.moments import DAY, time_key
 from cubelake.model.reduction import Stage
@@ -36,18 +37,17 @@ def start_of(seconds: Ints, unit: Unit, later: int = 0) -> Ints:
 
 
 def month_starts(months: Ints) -> Ints:
-    return months.view("M8[M]").astype("M8[s]").view(np.int64)
+    return calendars.first_days(months) * DAY
 
 
 def months_of(seconds: Ints) -> Ints:
-    """Since January 1970."""
-    return seconds.astype("M8[s]").astype("M8[M]").view(np.int64)
+    return calendars.months_of(seconds // DAY)
 
 
 def years_of(seconds: Ints) -> Floats:
     """Since 1970, with the share of the last one that has passed."""
     start, stop = start_of(seconds, YEARS), start_of(seconds, YEARS, 1)
-    return (seconds - start) / (stop - start) + months_of(start) // 12
+    return (seconds - start) / (stop - start) + (calendars.years_of(months_of(start)) - 1970)
 
 
 def date_text(seconds: int) -> str:

@@ -6,16 +6,20 @@ Likewise a local day starts on another date in UTC. The date of one forecast is 
 are runs that fill whole days by themselves.
 """
 
-import msgspec
-import numpy as np
+from typing import NamedTuple
 
+import numpy as np
+from msgspec.structs import replace
+
+from cubelake.errors import BadRequest
 from cubelake.model.arrays import Ints
+from cubelake.model.calendars import Calendar, calendar_at
 from cubelake.model.moments import DAY
 from cubelake.protocol.answer import Basis
 from cubelake.query import Request
 from cubelake.query.request import CALENDAR_AXES
 from cubelake.query.selection import Axis, day_column, days_of_years, joined_spans
-from cubelake.query.window import EARLIEST, LATEST, Window
+from cubelake.query.window import Window
 from cubelake.reductions.planning.calendar import DAYS, MONTHS, start_of
 from cubelake.reductions.planning.totals import successive
 from cubelake.reductions.planning.tracks import Grouping, InputSeries, Times, stored_tracks
@@ -24,29 +28,58 @@ LONGEST_STEP = 2 * DAY  # Beyond this, runs are forecasts of other days than the
 Spans = tuple[tuple[int, int], ...]  # each as [start, stop) in seconds
 
 
+class _Restated(NamedTuple):
+    request: Request
+    spans: Spans
+    is_needed: bool
+
+
 def for_days_wanted(request: Request, basis: Basis) -> Request | None:
     """The request by valid time that gives those days whole. None if this one will do."""
     stage = basis.reduction.first_period
     if stage is None or basis.reduction.spans or not _names_days(request):
         return None
-    shift = stage.utc_offset
-    if not (shift or _has_steps(basis)):
+    if not (stage.utc_offset or _has_steps(basis)):
         return None
     stored = stored_tracks(basis, over_time=True)
-    tracks = list({(track.times, track.meaning): track for track in stored}.values())
+    by_calendar: dict[Calendar, list[InputSeries]] = {}
+    for track in {(track.times, track.meaning): track for track in stored}.values():
+        by_calendar.setdefault(track.variable.calendar, []).append(track)
+    restated = [
+        _restated(request.in_calendar(calendar), tracks, stage.utc_offset, len(by_calendar) > 1)
+        for calendar, tracks in sorted(by_calendar.items())
+    ]
+    if not any(own and own.is_needed for own in restated):
+        return None
+    first, *others = found = [own for own in restated if own]
+    if len(found) < len(restated) or any(
+        o.request.axes.keys() != first.request.axes.keys() for o in others
+    ):
+        raise BadRequest(
+            "reduce: the dates select runs in one calendar and days in another: ask for each of"
+            f" {', '.join(map(str, sorted(by_calendar)))} by itself"
+        )
+    spans = tuple(span for own in found for span in own.spans)
+    windows = {own.request.calendar_name: own.request.valid for own in others if own.request.valid}
+    return replace(first.request, reduce=replace(basis.reduction, spans=spans), windows=windows)
+
+
+def _restated(
+    request: Request, tracks: list[InputSeries], shift: int, with_others: bool
+) -> _Restated | None:
+    """For the series of one calendar. `with_others` that are restated, it is restated too."""
     dates_pick_runs = bool(request.valid) or any(_is_a_forecast(own, shift) for own in tracks)
     if dates_pick_runs and not (request.by_calendar or request.valid):
         return None
     days = [(track, successive(track, DAYS, shift, ())) for track in tracks]
-    if not any(shift or _needs_other_fields(request, track, rows) for track, rows in days):
+    is_needed = any(shift or _needs_other_fields(request, track, rows) for track, rows in days)
+    if not (is_needed or with_others):
         return None
     if not (spans := _spans_asked(request, tracks, shift, dates_pick_runs)):
         return None
     kept = ("time", "step", "date") if dates_pick_runs else ("time", "step")
     axes = {name: axis for name, axis in request.axes.items() if name in kept}
-    reduction = msgspec.structs.replace(basis.reduction, spans=spans)
-    valid = _valid_times(spans, days, shift)
-    return msgspec.structs.replace(request, axes=axes, valid=valid, reduce=reduction)
+    return _Restated(request.with_times(axes, _valid_times(spans, days, shift)), spans, is_needed)
 
 
 def _has_steps(basis: Basis) -> bool:
@@ -68,19 +101,18 @@ def _valid_times(spans: Spans, days: list[tuple[InputSeries, Grouping]], shift: 
     with_start = any(
         _is_dated_by_start(track) or _runs_over_midnight(track, rows, shift) for track, rows in days
     )
-    valid = []
+    valid, (earliest, latest) = [], calendar_at(spans[0][0]).seconds
     for start, stop in spans:
-        first = EARLIEST if start <= EARLIEST + DAY else start + (not with_start)
-        valid.append((first, LATEST if stop >= LATEST - DAY else stop - (not with_end)))
+        first = earliest if start <= earliest + DAY else start + (not with_start)
+        valid.append((first, latest if stop >= latest - DAY else stop - (not with_end)))
     return Window(tuple(valid))
 
 
 def _names_days(request: Request) -> bool:
     if not request.valid:
         return request.by_calendar or not request.axes.get("date", Axis()).every
-    is_open = request.valid.spans == ((EARLIEST, LATEST),)
     return not np.any(np.ravel(_valid_spans(request.valid)) % DAY) and (
-        request.by_calendar or not is_open
+        request.by_calendar or not request.valid.is_everything
     )
 
 
@@ -131,13 +163,17 @@ def _spans_asked(
     given = {name: axis for name, axis in request.axes.items() if name in names and not axis.every}
     low, high = _stored_reach(tracks, given, shift)
     if "date" in given or "year" in given:
-        first, last = given["date"].bounds if "date" in given else days_of_years(given["year"])
+        first, last = (
+            given["date"].bounds
+            if "date" in given
+            else days_of_years(given["year"], request.calendar)
+        )
         low, high = first * DAY, (last + 1) * DAY
     if request.valid:
         earliest, latest = request.valid.bounds
         low, high = (
-            low if earliest == EARLIEST else earliest,
-            high if latest == LATEST else latest + 1,
+            low if earliest in request.calendar.seconds else earliest,
+            high if latest in request.calendar.seconds else latest + 1,
         )
     days = _among(np.arange(low // DAY, -(-high // DAY)), given)
     days = days[request.valid.contains(days * DAY)] if request.valid else days

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from cubelake.errors import BadRequest, Missing
+from cubelake.model.calendars import CALENDAR_KEY
 from cubelake.model.ensembles import ROLE_KEY, are_members, product_of
 from cubelake.model.field import SOFT_KEYS, Identity, Variable
 from cubelake.model.moments import Moments
@@ -61,6 +62,7 @@ def _ensembles_of(
 
     keys = [track.variable.key for track in tracks]
     is_one_role = len({member(key)[1:] for key in [*keys, *known]}) == 1
+    _refuse_two_calendars(stage.over, tracks)
     following = _following(list(map(member, keys)), keys)
     # An `expver` that has several members is an ensemble of its own, whatever their numbers.
     are_apart = stage.over == "number" and "expver" in following
@@ -94,6 +96,24 @@ def _ensembles_of(
         variable = msgspec.structs.replace(variable, key=variable.key | {"gridspec": grids})
         found.append(Team(variable, own, max(len(members), len(stage.members))))
     return found
+
+
+def _refuse_two_calendars(over: str, tracks: list[InputSeries]) -> None:
+    """Ensembles that another key tells apart, such as those of two models, may each have one."""
+    variables = [track.variable for track in tracks]
+    if len({variable.key.get(CALENDAR_KEY) for variable in variables}) < 2:
+        return
+    keys = [variable.key for variable in variables]
+    free = {over, CALENDAR_KEY, *SOFT_KEYS} | _following([(key.get(over),) for key in keys], keys)
+    firsts: dict[object, Variable] = {}
+    for own in variables:
+        other = firsts.setdefault(without_keys(own, free).identity[0], own)
+        if other.calendar != own.calendar:
+            both = (f"{over}={each.key.get(over)} is in {each.calendar}" for each in (other, own))
+            raise BadRequest(
+                f"reduce: a statistic over `{over}` needs one calendar, but {' and '.join(both)}."
+                " Ask for the runs of each calendar separately"
+            )
 
 
 def _refuse_two_codings(over: str, teams: list[list[InputSeries]], names: list[str]) -> None:

@@ -14,10 +14,11 @@ import numpy as np
 
 from cubelake.errors import BadRequest
 from cubelake.model.arrays import Flags, Floats, Ints, aranges, changes, lengths_from
+from cubelake.model.calendars import calendar_at, date_of
 from cubelake.model.moments import DAY, Moments
 from cubelake.model.reduction import Stage, weighs_by_length
 from cubelake.query.completeness.instants import are_next_steps, instants_due
-from cubelake.query.window import EARLIEST, LATEST, time_text
+from cubelake.query.window import time_text
 from cubelake.reductions.aggregator import CENTRED, FOLLOWS, SECONDS, WEIGHTS, Factors
 from cubelake.reductions.planning.calendar import (
     DAYS,
@@ -225,9 +226,10 @@ def _short_of_an_edge(local: Times, starts: Ints, stops: Ints) -> str | None:
     first = changes(within)
     last, lengths = first + lengths_from(first, len(local)) - 1, local.end - local.begin
     is_unbroken = np.add.reduceat(lengths, first) == local.end[last] - local.begin[first]
+    earliest, latest = calendar_at(local.begin[0]).seconds
     for edges, reached in (starts, local.begin[first]), (stops, local.end[last]):
         edge = edges[within[first]]
-        is_asked = (edge % DAY == 0) & (edge > EARLIEST + 2 * DAY) & (edge < LATEST - 2 * DAY)
+        is_asked = (edge % DAY == 0) & (edge > earliest + 2 * DAY) & (edge < latest - 2 * DAY)
         gap = np.abs(edge - reached) * is_asked
         if len(cut := np.flatnonzero((gap > 0) & (is_unbroken | (gap < lengths.max())))):
             both = sorted((int(edge[cut[0]]), int(reached[cut[0]])))
@@ -242,7 +244,9 @@ def _short_of_an_edge(local: Times, starts: Ints, stops: Ints) -> str | None:
 def baseline_means(times: Times, stage: Stage, asked: Range) -> tuple[Grouping, Ints]:
     """The means that an anomaly takes away, and which of them belongs to each row."""
     assert stage.baseline
-    (start, stop), unit = stage.baseline, unit_of(stage)
+    calendar, unit = calendar_at(times.begin[0]), unit_of(stage)
+    start = calendar.nearest_days(*date_of(stage.baseline[0] // DAY))[0] * DAY
+    stop = (calendar.nearest_days(*date_of(stage.baseline[1] // DAY - 1))[1] + 1) * DAY
     inside = (start <= times.begin) & (times.begin < stop)
     kinds = _kinds(times.begin, unit)
     if not np.isin(kinds, kinds[inside]).all():

@@ -5,6 +5,7 @@ work on their moments, however their volumes divide them.
 """
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +14,7 @@ from cubelake.catalog.state.extents import FIRST, IN_VOLUME, LENGTH, SPACING, ar
 from cubelake.catalog.state.stream import EXPIRED, STRETCH, STRETCH_ROW, Stream, timeline_rows
 from cubelake.errors import TooLarge
 from cubelake.model.arrays import Ints, ramps
+from cubelake.model.calendars import Calendar
 from cubelake.model.moments import Moments
 from cubelake.model.slices import POSITION, ROW, VOLUME, FieldList, gather, table_of
 from cubelake.query import Request, Timing
@@ -49,13 +51,15 @@ def check_size(fields: int, most: int) -> None:
 
 
 class Cutter:
-    def __init__(self, request: Request, bounds: tuple[int, int], most_fields: int) -> None:
+    def __init__(
+        self, request: Request, bounds: Callable[[Calendar], tuple[int, int]], most_fields: int
+    ) -> None:
         self.timelines = [b""]  # packed moments, which cuts refer to by their place here
         self._places = {b"": 0}
         self._request = request
         self._most_fields = most_fields
         self._bounds = bounds  # of the bases that can be asked for
-        self._windows: dict[str, tuple[int, int]] = {}
+        self._windows: dict[tuple[str, Calendar], tuple[int, int]] = {}
         self._tracks: dict[tuple[str, int, Timing], tuple[bytes, Cut]] = {}
         self._cuts: dict[tuple[str, bytes, Timing], Cut] = {}
         self._clipped: dict[tuple[bytes, int, int], Clipped] = {}
@@ -79,13 +83,13 @@ class Cutter:
             taken &= asked
         for at in np.flatnonzero(np.logical_and.reduceat(taken, counts.cumsum() - counts)).tolist():
             self._whole[short[at].name, timing] = timelines[at].tobytes()
-            self._windows[short[at].name] = 1, short[at].last + 1
+            self._windows[short[at].name, timing.calendar] = 1, short[at].last + 1
 
     def cut(self, stream: Stream, track: int, timing: Timing) -> tuple[bytes, Cut]:
         """The track's extents in the times asked, and the cut whose slices refer to them."""
         if found := self._tracks.get((stream.name, track, timing)):
             return found
-        start, stop = self._window(stream)
+        start, stop = self._window(stream, timing.calendar)
         extents = around(stream.tracks[track], start, stop - 1) if start < stop else b""
         pattern = table_of(extents)[:, :IN_VOLUME].tobytes()
         if (stream.name, pattern, timing) not in self._cuts:
@@ -99,12 +103,12 @@ class Cutter:
         )
         return found
 
-    def _window(self, stream: Stream) -> tuple[int, int]:
-        if stream.name not in self._windows:
-            low, high = self._bounds
+    def _window(self, stream: Stream, calendar: Calendar) -> tuple[int, int]:
+        if (stream.name, calendar) not in self._windows:
+            low, high = self._bounds(calendar)
             window = stream.first_from((low, -math.inf)), stream.first_from((high, math.inf))
-            self._windows[stream.name] = window
-        return self._windows[stream.name]
+            self._windows[stream.name, calendar] = window
+        return self._windows[stream.name, calendar]
 
     def _take(self, stream: Stream, clipped: Clipped, timing: Timing) -> Cut:
         if not clipped.rows:

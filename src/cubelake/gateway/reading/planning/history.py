@@ -36,7 +36,7 @@ class PlannedHistory:
     """As much of a result's history as follows from its plan."""
 
     names: list[str] = field(default_factory=list)  # the default names that the request reaches
-    bounds: tuple[int, int] = (0, 0)  # of the bases that it asks for
+    bounds: dict[str, tuple[int, int]] = field(default_factory=dict)  # of the bases asked of each
     gone: list[Gone] = field(default_factory=list)
     lapsed: list[Missing] = field(default_factory=list)
     last_gone: int = 0
@@ -58,7 +58,7 @@ def history_of(
             history.orders[record_for(*run)] = view.orders_applied(record_for(*run), mark.entry)
         heeded, claims = view.heeded(run, mark.entry), view.record(run).claims
         if heeded or run.project:
-            latest = attempts.latest_restarts(attempts.claims_in(claims), heeded, past.bounds)
+            latest = attempts.latest_restarts(attempts.claims_in(claims), heeded, past.bounds[name])
             history.runs.append(RunHistory(run, heeded, latest.tobytes()))
             history.scopes |= scopes_of(latest, view.record(run).scopes)
     if request.as_of:

@@ -3,8 +3,9 @@
 import copy
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
+from functools import cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +14,7 @@ from cubelake.catalog.state.schema import Schema
 from cubelake.catalog.state.spans import Streams
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known
-from cubelake.catalog.view import View, asked_of
+from cubelake.catalog.view import Match, View, asked_of
 from cubelake.gateway.reading.planning.cuts import Cutter, check_size
 from cubelake.gateway.reading.planning.ends import packed_ends
 from cubelake.gateway.reading.planning.evidence import RunEvidence
@@ -22,6 +23,7 @@ from cubelake.gateway.reading.planning.location import Taker, slices_in_parts
 from cubelake.gateway.reading.planning.selection import Selection
 from cubelake.host.process import Pacer
 from cubelake.model.arrays import Ints
+from cubelake.model.calendars import CALENDAR_KEY, Calendar
 from cubelake.model.dating import dating_of
 from cubelake.model.field import UNDATED_KEY
 from cubelake.model.slices import COUNT, VOLUME
@@ -62,20 +64,23 @@ class Planner:
         self._plan = Plan(self._site_result, {})
         selection = Selection(view, request, listing=listing)
         matches, self.variables = selection.matches(view), selection.variables
-        self._bounds = _base_bounds(request, (match.known for match in matches))
+        self._bounds = cache(partial(_base_bounds, request, matches))  # by calendar
         self._cutter = Cutter(request, self._bounds, most_fields)
-        self._candidates: dict[int, Narrowed] = {}
+        self._candidates: dict[tuple[int, Calendar], Narrowed] = {}
         self._takers: defaultdict[str, list[Taker]] = defaultdict(list)  # by grid, in row order
         self._cadences: dict[bytes, int] = {}
-        self._timings: dict[tuple[str, ...], Timing] = {}  # by axes, which decide unless `valid`
+        self._timings: dict[object, Timing] = {}  # by axes and calendar, unless `valid` decides
         self._fields = 0
-        self._default_names: set[str] = set()
-        self._matches = [(n, known, self._narrow(streams)) for n, known, streams in matches]
+        self._runs: dict[str, tuple[int, int]] = {}  # the bounds, by default name
+        self._matches = [
+            (n, known, self._narrow(streams, known.variable.calendar))
+            for n, known, streams in matches
+        ]
         evidence, result = RunEvidence(view, selection, matches), self._site_result
         self._ends, result.contexts, result.holes = evidence.ends, evidence.contexts, evidence.holes
         result.alternatives = selection.alternatives
         near = [stream for own in self._candidates.values() for stream in own.streams]
-        past = PlannedHistory(sorted(self._default_names), self._bounds)
+        past = PlannedHistory(sorted(self._runs), self._runs)
         self._historian = Historian(view.as_of, near, past)
 
     def plan(self) -> Plan:
@@ -114,8 +119,9 @@ class Planner:
         rest = -1 - self._cutter.place_of(packed_ends(self._ends.get(number))), precedence, own_keys
         cadence = self._cadences.setdefault(known.cadence, len(self._cadences))
         grid, announced = variable.key["gridspec"], len(result.series)
-        if self._request.by_valid_time or not (timing := self._timings.get(variable.axes)):
-            timing = self._timings[variable.axes] = self._request.timing(variable)
+        dated_by = variable.axes, variable.key.get(CALENDAR_KEY)
+        if self._request.by_valid_time or not (timing := self._timings.get(dated_by)):
+            timing = self._timings[dated_by] = self._request.timing(variable)
         if self._historian.is_needed:
             streams = self._historian.veil(streams, number)
         self._cutter.survey(streams, timing)
@@ -148,27 +154,31 @@ class Planner:
             result.series.append(SeriesRows(variable, any_name, 0, 0, cadence, 0, *rest))
             result.rows.setdefault(grid, 0)
 
-    def _narrow(self, streams: Streams) -> Narrowed:
-        if id(streams) not in self._candidates:
+    def _narrow(self, streams: Streams, calendar: Calendar) -> Narrowed:
+        if (id(streams), calendar) not in self._candidates:
+            # Only a run that is asked for may refuse a date that its calendar lacks.
+            allowed = asked_of(self._request, streams)
+            is_read = allowed or calendar == self._request.calendar
+            low, high = self._bounds(calendar) if is_read else calendar.seconds
             # From all of them: a restart that has not reached the times asked still hides those.
-            self._default_names.update(
-                name for s in streams.of_each_kind() for name in s.default_names
-            )
-            request, (low, high) = self._request, self._bounds
-            allowed = asked_of(request, streams)
+            for name in (name for s in streams.of_each_kind() for name in s.default_names):
+                first, last = self._runs.get(name, (low, high))
+                self._runs[name] = min(first, low), max(last, high)
             near = [*map(copy.copy, allowed.reaching((low, -math.inf), (high, math.inf)))]
             schemas = list(dict.fromkeys(stream.schema for stream in near))
-            self._candidates[id(streams)] = Narrowed(
+            self._candidates[id(streams), calendar] = Narrowed(
                 allowed[0].source if allowed else None, near, schemas
             )
-        return self._candidates[id(streams)]
+        return self._candidates[id(streams), calendar]
 
 
-def _base_bounds(request: Request, knowns: Iterable[Known]) -> tuple[int, int]:
+def _base_bounds(request: Request, matches: list[Match], calendar: Calendar) -> tuple[int, int]:
     """The first and last run times that the request reaches, given the stored steps."""
+    request = request.in_calendar(calendar)
     low, high = request.base_bounds()
     if not (whole := request.valid_bounds):
         return low, high
+    knowns = (known for _, known, _ in matches if known.variable.calendar == calendar)
     kinds = dict.fromkeys((dating_of(known.variable), known.cadence) for known in knowns)
     spans = [
         whole.base_spans(dating, Schedule.unpack(cadence).lead_bounds)[0]
