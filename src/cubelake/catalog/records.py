@@ -284,6 +284,9 @@ class AddFacts(Record):
     at: float
     urgent: bool = False  # whether they may hide fields at another site
     spared: tuple[FieldSelection, ...] = ()  # by their claims, since the upload repeats them
+    # Only if a site was silent: as in Learn, and the claimed fields' digests. See kept_digests.py.
+    same: tuple[FieldSelection, ...] | None = None
+    digests: bytes = b""
 
 
 class NoteSent(Record):
@@ -380,7 +383,11 @@ class Learn(Record):
     """Facts for a simulation's record that another site has stamped."""
 
     news: RunRecord
-    spared: tuple[FieldSelection, ...] = ()  # by its uploads' claims, which only repeat their bytes
+    same: tuple[FieldSelection, ...] = ()  # whose bytes its uploads only repeat
+    uncompared: tuple[FieldSelection, ...] = ()  # for whose keys nobody knows what those brought
+    # If this is given, the news is not taken while it contests a field that is in none of these.
+    different: tuple[FieldSelection, ...] | None = None
+    at: float = 0.0  # for the stamps of what this site has found
 
 
 class Publish(Record):

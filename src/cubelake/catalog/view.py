@@ -30,6 +30,7 @@ from cubelake.catalog.simulations import (
 )
 from cubelake.catalog.simulations.bookmarks import CursorPart
 from cubelake.catalog.simulations.changes import Change
+from cubelake.catalog.simulations.findings import Contest, contests
 from cubelake.catalog.simulations.publications import SingleRun, runs_in
 from cubelake.catalog.simulations.stamps import Stamps
 from cubelake.catalog.simulations.whole_log import WholeLog
@@ -37,7 +38,6 @@ from cubelake.catalog.state.indexed import Saved, State
 from cubelake.catalog.state.spans import NO_STREAMS, Streams
 from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, SimulationRow
-from cubelake.catalog.state.veils import ranges_of
 from cubelake.catalog.storage_view import StorageView
 from cubelake.geometry import needs_coordinates
 from cubelake.grib.naming.streams import simulation_name
@@ -195,8 +195,16 @@ class View(StorageView):
     ) -> list[FieldSelection]:
         return recording.hidden_by(self._state, facts, spared)
 
-    def replaced_by(self, news: RunRecord, site: str) -> list[FieldSelection]:
-        return self.readable_among(recording.replaced_by(self._state, news, site))
+    def contested_by(self, news: RunRecord) -> list[Contest]:
+        return recording.contested_by(self._state, self.record(news.run), news)
+
+    def contested_here(self, facts: RunRecord) -> list[Contest]:
+        """Takes the facts of an upload to this site."""
+        before, new = self.record(facts.run), claims_in(facts.claims)
+        return list(contests(self._state, before, facts, self._tables.site, new))
+
+    def kept_digests(self, default_name: str) -> bytes:
+        return self._tables.kept_digests.get(default_name, b"")
 
     def out_of_reach(self, facts: RunRecord) -> list[FieldSelection]:
         before, new = self.record(facts.run), claims_in(facts.claims)
@@ -206,11 +214,7 @@ class View(StorageView):
         return overtaking.variables_of_run(self._state, stream, default_name)
 
     def readable_among(self, selections: list[FieldSelection]) -> list[FieldSelection]:
-        return [
-            FieldSelection(stream.name, ranges_of(steps), frozenset(alike))
-            for stream, alike, asked in hiding.groups_in(self._state, selections)
-            if len(steps := stream.readable(alike[0], asked))
-        ]
+        return hiding.readable_among(self._state, selections)
 
     def variable_codes(self) -> obeying.VariableCodes:
         return obeying.VariableCodes(self._tables)
@@ -528,6 +532,11 @@ class View(StorageView):
     def format_of(self, site: str) -> int:
         """The format that another site may still be in."""
         return elsewhere.format_of(self._tables, site)
+
+    @property
+    def writers(self) -> Mapping[tuple[str, str], None]:
+        """The latest default names that other sites have begun to write, each with its site."""
+        return self._tables.writers
 
     def is_written_at(self, default_name: str, site: str) -> bool:
         return (default_name, site) in self._tables.writers

@@ -1,5 +1,7 @@
 """Which fields of its steps a claim is for. A run's record keeps each scope once, by its code."""
 
+from collections.abc import Iterator
+
 import msgspec
 import numpy as np
 import xxhash
@@ -11,7 +13,8 @@ from cubelake.query import Request
 from cubelake.query.parse.schedules import fits
 from cubelake.query.selection import Axis, KeyValues
 from cubelake.query.window import Window
-from cubelake.simulations.attempts import MEMBER_KEY, Claims
+from cubelake.simulations import attempts
+from cubelake.simulations.attempts import MEMBER_KEY, Attempt, Claims
 
 
 class RestartRange(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -36,11 +39,13 @@ class Scope(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=
     replaces_step: bool = False  # whether they are all of a saved step, and some are new bytes
     restart: RestartRange | None = None  # in place of all the others
     counted: tuple[str, ...] = ()  # if the steps had fields: the other sites that told of theirs
+    # Whether each step had a field with other bytes. With no variables, a site has found so later.
+    changes: bool = False
+    unchanged: frozenset[int] = frozenset()  # variables for which a site has found the same bytes
 
     @property
     def code(self) -> int:
-        parts = sorted(self.variables), self.repeats, self.replaces_step, self.restart, self.counted
-        return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(parts, order="sorted"))
+        return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(self, order="sorted"))
 
 
 Scopes = dict[int, Scope]
@@ -48,6 +53,17 @@ Scopes = dict[int, Scope]
 
 def scopes_of(claims: Claims, known: Scopes) -> Scopes:
     return {code: known[code] for code in np.unique(claims["scope"]).tolist() if code in known}
+
+
+def by_scope_and_attempt(claims: Claims, known: Scopes) -> Iterator[tuple[Scope, Attempt, Claims]]:
+    """Groups the claims that have a scope, and are of an attempt above 0."""
+    claims = attempts.chosen(claims := attempts.replacing(claims), claims["rank"] > 0)
+    kinds = zip(claims["scope"].tolist(), claims["rank"].tolist(), strict=True)
+    for code, rank in dict.fromkeys(kinds):
+        if code in known:
+            is_own = attempts.has_scope(claims, [code]) & (claims["rank"] == rank)
+            own = attempts.chosen(claims, is_own)
+            yield known[code], Attempt.of(own[0]), own
 
 
 def variable_code(variable: Variable) -> int:

@@ -51,7 +51,7 @@ def apply(state: State, record: r.AnyRecord) -> int:
         case r.AddFacts():
             recording.add_facts(state, record)
         case r.Learn():
-            recording.learn(state, record.news, record.spared)
+            recording.take_news(state, record)
         case r.Keep():
             return releasing.keep(state, record)
         case r.Release():

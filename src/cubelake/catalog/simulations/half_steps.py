@@ -2,48 +2,67 @@
 
 That upload would have been refused. It has been acknowledged, and so has the rest of the step, so
 neither is hidden. The rest is noted as left over, until the attempt brings it too.
+
+Only the run's record says whether a step was changed, wherever the changed field lay: see
+findings.py.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 from msgspec.structs import replace
 
-from cubelake.catalog.simulations import hiding, overtaking
+from cubelake.catalog.simulations import overtaking
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.leftovers import Leftover
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.veils import ranges_of, sequences_in
 from cubelake.model.arrays import Flags, Ints
-from cubelake.model.field import Variable
 from cubelake.simulations import attempts
 from cubelake.simulations.attempts import NO_NUMBER, Attempt, Claims, Ranks, Times, claims_in
 from cubelake.simulations.ranking import Ranking
 from cubelake.simulations.record import FieldSelection, RunRecord
-from cubelake.simulations.scopes import variable_code
+from cubelake.simulations.scopes import Scope, by_scope_and_attempt
 
 
-def note_leftovers(
-    state: State, before: RunRecord, after: RunRecord, new: Claims, spared: Sequence[FieldSelection]
-) -> None:
-    """Takes another site's new claims, before they have hidden anything."""
-    new = attempts.chosen(new := attempts.replacing(new), new["rank"] > 0)
-    for code, rank in dict.fromkeys(zip(new["scope"].tolist(), new["rank"].tolist(), strict=True)):
-        scope = after.scopes.get(code)
-        if not (scope and scope.variables) or state.tables.site in scope.counted:
-            continue
-        claims = attempts.chosen(new, attempts.has_scope(new, [code]) & (new["rank"] == rank))
-        if streams := overtaking.streams_reached(state, after.run, claims):
-            upload = _Upload(state, before, after, claims, spared)
-            for stream in streams:
-                if found := tuple(upload.leftovers_in(stream)):
-                    stream.leftovers += found
-                    state.note_change(stream)
+def note_leftovers(state: State, record: RunRecord, new: Claims) -> None:
+    """Takes any sites' new claims and findings, which the record has by now."""
+    of_uploads = attempts.has_scope(new, [c for c, one in record.scopes.items() if one.variables])
+    for scope, attempt, claims in _unasked(state, record, new):
+        uploads = attempts.chosen(new, of_uploads & (new["rank"] == attempt.rank))
+        for stream in overtaking.streams_reached(state, record.run, claims):
+            shown = stream.without_withdrawals()
+            steps = shown.readable(None, stream.steps_between(*overtaking.ends(claims)))
+            numbers = overtaking.variables_of_run(state, stream, record.run.name)
+            for fields in _ranked(state, record, stream, numbers, steps) if len(steps) else ():
+                if scope.changes:
+                    are_left = fields.are_older(attempt, uploads)
+                else:
+                    are_left = fields.may_be_left(record, scope, attempt)
+                left = steps[are_left & fields.are_in(claims)]
+                for alike in stream.alike(sorted(fields.variables)) if len(left) else ():
+                    if own := ranges_of(shown.readable(alike[0], left)):
+                        one = Leftover(own, frozenset(alike), attempt, state.index)
+                        _note(state, stream, replace(one, is_presumed=not scope.changes))
+
+
+def note_uncompared(state: State, attempt: Attempt, selections: list[FieldSelection]) -> None:
+    """Takes fields that the attempt may have replaced. It has their keys, and cannot mend them."""
+    mender = Attempt(attempt.number + 1, attempt.number + 1)
+    for one in selections:
+        leftover = Leftover(one.steps, one.variables or frozenset(), mender, state.index)
+        _note(state, state.tables.streams[one.stream], leftover)
+
+
+def _note(state: State, stream: Stream, leftover: Leftover) -> None:
+    if leftover not in stream.leftovers:
+        stream.leftovers += (leftover,)
+        state.note_change(stream)
 
 
 def end_leftovers(state: State, record: RunRecord, new: Claims) -> None:
-    """Takes any site's new claims, which the record has by now."""
+    """Takes any sites' new claims and findings, which the record has by now."""
     for stream in overtaking.streams_reached(state, record.run, new):
         if all(one.ended for one in stream.leftovers):
             continue
@@ -54,89 +73,85 @@ def end_leftovers(state: State, record: RunRecord, new: Claims) -> None:
 
 
 def _split(state: State, record: RunRecord, stream: Stream, one: Leftover) -> list[Leftover]:
-    """Parts the fields whose keys have passed to the higher attempt from the others."""
+    """Parts the fields that are still left over from the others."""
     if one.ended:
         return [one]
-    steps, parts = sequences_in(one.steps), []
-    for _, variables, ranks in _ranked(state, record, stream, sorted(one.variables), steps):
-        passed = ranks >= one.attempt.rank
-        for own, ended in (steps[passed], state.index), (steps[~passed], 0):
+    steps, parts, claims = sequences_in(one.steps), [], claims_in(record.claims)
+    suspects = attempts.chosen(claims, (claims["rank"] == one.attempt.rank) & one.is_presumed)
+    for fields in _ranked(state, record, stream, sorted(one.variables), steps):
+        stays = (fields.ranks < one.attempt.rank) & (not one.is_presumed)
+        for scope, attempt, rows in _unasked(state, record, suspects):
+            stays |= fields.are_in(rows) & fields.may_be_left(record, scope, attempt)
+        for own, ended in (steps[~stays], state.index), (steps[stays], 0):
             if len(own):
-                parts.append(replace(one, steps=ranges_of(own), variables=variables, ended=ended))
+                part = replace(one, steps=ranges_of(own), variables=fields.variables)
+                parts.append(replace(part, ended=ended))
     return parts if any(part.ended for part in parts) else [one]
+
+
+def _unasked(
+    state: State, record: RunRecord, claims: Claims
+) -> Iterator[tuple[Scope, Attempt, Claims]]:
+    """Yields the claims that may tell of a change by an upload which did not count this site."""
+    here = state.tables.site
+    for scope, attempt, own in by_scope_and_attempt(claims, record.scopes):
+        may_change = scope.changes or (scope.variables and not scope.repeats)
+        if may_change and here not in scope.counted:
+            is_own_upload = (own["site"] == attempts.code_of(here)) & bool(scope.variables)
+            yield scope, attempt, attempts.chosen(own, ~is_own_upload)
+
+
+class _Fields:
+    """One member's variables that have the same claims, at some steps."""
+
+    def __init__(self, member: int, variables: frozenset[int], times: Times, ranks: Ranks) -> None:
+        self._member, self.variables, self._times, self.ranks = member, variables, times, ranks
+
+    def _highest(self, claims: Claims) -> Ranks:
+        return attempts.ranks_at(claims, self._member, self._times, NO_NUMBER)
+
+    def are_in(self, claims: Claims) -> Flags:
+        return self._highest(claims) != NO_NUMBER
+
+    def are_older(self, attempt: Attempt, unheard: Claims) -> Flags:
+        """Whether each ranks below the attempt, and is not a second writer's addition to its step.
+
+        A finding may come long after the upload. `unheard` are the uploads that are news too.
+        """
+        added = (self.ranks == attempts.just_below(attempt).rank) & ~self.are_in(unheard)
+        return (self.ranks < attempt.rank) & ~added
+
+    def may_be_left(self, record: RunRecord, scope: Scope, attempt: Attempt) -> Flags:
+        """Whether the attempt took a key from theirs, which no site has found to be unchanged."""
+        claims, times = attempts.replacing(claims_in(record.claims)), self._times
+        is_near = (claims["first"] <= times.max()) & (claims["last"] >= times.min())
+        near = attempts.chosen(claims, is_near & attempts.is_for(claims, self._member))
+        lower = attempts.chosen(near, near["rank"] < attempt.rank)
+        found = attempts.chosen(near, near["rank"] == attempt.rank)
+        scopes = {code: record.scopes.get(code, Scope()) for code in set(near["scope"].tolist())}
+        kinds = {
+            (
+                tuple(code for code, one in scopes.items() if variable in one.variables),
+                tuple(code for code, one in scopes.items() if variable in one.unchanged),
+            )
+            for variable in (scope.variables if len(lower) else ())
+        }
+        are_left = np.zeros(len(times), bool)
+        for saving, clearing in kinds:
+            loser = self._highest(attempts.chosen(lower, attempts.has_scope(lower, [*saving])))
+            is_same = self.are_in(attempts.chosen(found, attempts.has_scope(found, [*clearing])))
+            are_left |= (self.ranks <= loser) & ~is_same
+        return are_left & (self.ranks.imag >= 0)
 
 
 def _ranked(
     state: State, record: RunRecord, stream: Stream, numbers: Iterable[int], steps: Ints
-) -> Iterator[tuple[int, frozenset[int], Ranks]]:
-    """Yields each member's variables that have the same claims, with their ranks at the steps."""
-    ranking = Ranking(claims_in(record.claims), record.scopes, stream.moments(steps))
+) -> Iterator[_Fields]:
+    moments = stream.moments(steps)
+    ranking, times = Ranking(claims_in(record.claims), record.scopes, moments), moments.sortable()
     groups, ranks = defaultdict[tuple[int, int], list[int]](list), {}
     for number in numbers:
         own = ranking.of(variable := state.tables.variables[number].variable)
         groups[kind := (attempts.member_of(variable), id(own))].append(number)
         ranks[kind] = own
-    return ((kind[0], frozenset(own), ranks[kind]) for kind, own in groups.items())
-
-
-def _held(state: State, selections: list[FieldSelection]) -> Iterator[tuple[list[Variable], Times]]:
-    """Yields the selected fields that were saved here and are not superseded."""
-    for stream, alike, asked in hiding.groups_in(state, selections):
-        steps = stream.without_withdrawals().unhidden(alike[0], stream.steps_of(alike[0], asked))
-        if len(steps):
-            variables = [state.tables.variables[number].variable for number in alike]
-            yield variables, stream.moments(steps).sortable()
-
-
-class _Upload:
-    """New claims of one attempt and one scope."""
-
-    def __init__(
-        self,
-        state: State,
-        before: RunRecord,
-        after: RunRecord,
-        claims: Claims,
-        spared: Sequence[FieldSelection],
-    ) -> None:
-        self._state, self._record, self._claims = state, after, claims
-        self._attempt, code = Attempt.of(claims[0]), int(claims["scope"][0])
-        self._scope, known = after.scopes[code], claims_in(before.claims)
-        self._known = attempts.chosen(known, attempts.has_scope(known, [code]))
-        self._hidden = defaultdict[int, list[Times]](list)  # the steps that lose a field, by member
-        overtaken = overtaking.overtaken(state, before, claims, after.scopes)
-        for variables, times in _held(state, overtaking.apart_from(overtaken, spared)):
-            for member in set(map(attempts.member_of, variables)):
-                self._hidden[member].append(times)
-        here = {variable_code(one) for own, _ in _held(state, overtaken) for one in own}
-        absent = set[int]() if self._scope.repeats else self._scope.variables - here
-        codes = [own for own, one in after.scopes.items() if not absent.isdisjoint(one.variables)]
-        rows = attempts.replacing(claims_in(after.claims))
-        are_lower = attempts.has_scope(rows, codes) & (rows["rank"] < self._attempt.rank)
-        self._elsewhere = attempts.chosen(rows, are_lower)  # on keys that a third site may lose
-
-    def leftovers_in(self, stream: Stream) -> Iterator[Leftover]:
-        state, rank, shown = self._state, self._attempt.rank, stream.without_withdrawals()
-        steps = shown.readable(None, stream.steps_between(*overtaking.ends(self._claims)))
-        if not len(steps):
-            return
-        times = stream.moments(steps).sortable()
-        numbers = overtaking.variables_of_run(state, stream, self._record.run.name)
-        for member, variables, ranks in _ranked(state, self._record, stream, numbers, steps):
-            left = steps[(ranks < rank) & self._replaces(member, times, ranks.imag >= 0)]
-            for alike in stream.alike(sorted(variables)) if len(left) else ():
-                if len(own := shown.readable(alike[0], left)):
-                    yield Leftover(ranges_of(own), frozenset(alike), self._attempt, state.index)
-
-    def _replaces(self, member: int, times: Times, are_numbered: Flags) -> Flags:
-        """Whether it replaces a field in each step: here, at its own site, or perhaps at a third.
-
-        The last is not held against a field with no number, which may be a second writer's.
-        """
-        claimed, known, elsewhere = (
-            attempts.ranks_at(claims, member, times, NO_NUMBER)
-            for claims in (self._claims, self._known, self._elsewhere)
-        )
-        here = np.isin(times, np.concatenate([times[:0], *self._hidden[member]]))
-        there = self._scope.replaces_step | (are_numbered & (elsewhere != NO_NUMBER))
-        return here | (there & (claimed > known))
+    return (_Fields(kind[0], frozenset(own), times, ranks[kind]) for kind, own in groups.items())

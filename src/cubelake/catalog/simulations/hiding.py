@@ -132,6 +132,14 @@ def groups_in(
                 yield stream, alike, stream.steps_of(alike[0], asked)
 
 
+def readable_among(state: State, selections: Iterable[FieldSelection]) -> list[FieldSelection]:
+    return [
+        FieldSelection(stream.name, ranges_of(steps), frozenset(alike))
+        for stream, alike, asked in groups_in(state, selections)
+        if len(steps := stream.readable(alike[0], asked))
+    ]
+
+
 def _reinstatable(state: State, selection: FieldSelection) -> list[FieldSelection]:
     """Returns the live fields that are withdrawn, and whose keys are still free."""
     free: defaultdict[Ranges, list[int]] = defaultdict(list)

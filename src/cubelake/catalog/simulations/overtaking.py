@@ -63,6 +63,14 @@ def overtaken(state: State, before: RunRecord, new: Claims, scopes: Scopes) -> l
     return [one for one in selections if one.steps]
 
 
+def keys_taken(
+    state: State, before: RunRecord, new: Claims, scopes: Scopes
+) -> list[FieldSelection]:
+    """Returns those of the overtaken fields whose own keys the claims name."""
+    selections = (one.selection(one.are_replaced) for one in _reached(state, before, new, scopes))
+    return [one for one in selections if one.steps]
+
+
 def out_of_reach(
     state: State, before: RunRecord, new: Claims, scopes: Scopes
 ) -> list[FieldSelection]:

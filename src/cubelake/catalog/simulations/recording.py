@@ -1,19 +1,20 @@
 """How a simulation's record changes at this site, and what that does to the site's fields."""
 
 import bisect
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from operator import itemgetter
 
 import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.frozen import older_attempts, site_orders
-from cubelake.catalog.records import AddFacts
+from cubelake.catalog.records import AddFacts, Learn
 from cubelake.catalog.rules import scheduling
-from cubelake.catalog.simulations import half_steps, obeying, overtaking, projects
+from cubelake.catalog.simulations import findings, half_steps, hiding, obeying, overtaking, projects
+from cubelake.catalog.simulations.findings import Contest
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Tables
-from cubelake.simulations import attempts, doubt
+from cubelake.simulations import attempts, doubt, kept_digests
 from cubelake.simulations.attempts import Claims, claims_in
 from cubelake.simulations.record import (
     FieldSelection,
@@ -77,34 +78,55 @@ def hidden_by(
     return selections + [one for o in orders if o.site == state.tables.site for one in o.fields]
 
 
-def replaced_by(state: State, news: RunRecord, site: str) -> list[FieldSelection]:
-    """Returns the fields that the news of one site's uploads would hide, and no restart does."""
-    before = record_of(state.tables, news.run)
+def contested_by(state: State, before: RunRecord, news: RunRecord) -> list[Contest]:
+    """Returns the fields whose bytes must be compared with those of the uploads in the news."""
     if state.tables.format < 5 or news.run.name not in state.by_default_name:
         return []
-    new = _unheard(claims_in(before.claims), news, site, before.seen.get(site, 0.0))
-    codes = [code for code, scope in news.scopes.items() if scope.variables]
-    uploads = attempts.chosen(new, attempts.has_scope(new, codes))
-    if not (replaced := overtaking.overtaken(state, before, uploads, news.scopes)):
-        return []
-    restarts = attempts.chosen(told := claims_in(news.claims), attempts.is_open_ended(told))
-    restarted = overtaking.overtaken(state, before, restarts, news.scopes)
-    return overtaking.apart_from(replaced, restarted)
+    known, found = claims_in(before.claims), list[Contest]()
+    for site in sorted(news.seen):
+        new = _unheard(known, news, site, before.seen.get(site, 0.0))
+        found += findings.contests(state, before, news, site, new)
+    return found
 
 
 def add_facts(state: State, added: AddFacts) -> None:
     """Takes facts that were stated at this site."""
-    before = record_of(state.tables, added.facts.run)
+    before = record_of(state.tables, run := added.facts.run)
     news = stamped(before, added.facts, added.site, added.at, urgent=added.urgent)
-    learn(state, news, added.spared)
+    contests = [] if added.same is None else contested_by(state, before, news)
+    found = findings.stated(state, run, contests, added.same or ())
+    _learn(state, news, added.spared, found, added.at)
+    if added.digests:
+        kept_digests.keep(state.tables.kept_digests, run.name, added.digests)
 
 
-def learn(state: State, news: RunRecord, spared: Sequence[FieldSelection] = ()) -> None:
+def take_news(state: State, told: Learn) -> None:
+    """Takes facts that other sites have stated. A field that could not be compared stays."""
+    contests = contested_by(state, record_of(state.tables, told.news.run), told.news)
+    if told.different is not None:
+        judged = told.same + told.uncompared + told.different
+        if any(overtaking.apart_from(one.fields, judged) for one in contests):
+            return  # A field has been saved since the comparison.
+    found = findings.stated(state, told.news.run, contests, told.same)
+    spared = hiding.readable_among(state, told.same + told.uncompared)
+    _learn(state, told.news, spared, found, told.at)
+    for one in contests if told.uncompared else ():
+        left = hiding.readable_among(state, overtaking.apart_from(one.fields, told.same))
+        half_steps.note_uncompared(state, one.attempt, left)
+
+
+def _learn(
+    state: State, news: RunRecord, spared: Sequence[FieldSelection], found: RunRecord, now: float
+) -> None:
     """Merges news into the site's copy of a record. Every change of a record comes through here."""
     tables, run = state.tables, news.run
     if not is_news(before := record_of(tables, run), news, tables.format):
         return
-    _store(state, after := merge(before, news, tables.format))
+    after = merge(before, news, tables.format)
+    if found.claims:
+        found = stamped(after, found, tables.site, now, urgent=True)
+        after = merge(after, found, tables.format)
+    _store(state, after)
     if after.schedule != before.schedule:
         scheduling.learn(state, run, after.schedule, before.schedule)
     known = claims_in(before.claims)
@@ -116,6 +138,7 @@ def learn(state: State, news: RunRecord, spared: Sequence[FieldSelection] = ()) 
                 site_orders.obey(state, order, epoch_of(tables, [run]))
             if order.copies and order.stamp > seen:
                 site_orders.obey_for_copies(state, run, order, epoch_of(tables, [run]))
+    _note_half_steps(state, after, _added(known, claims_in(news.claims + found.claims)))
     if news.orders:
         obeying.obey(state, before, news, epoch_of(tables, [run]))
     projects.publish(state, sorted(news.published - before.published), run.project)
@@ -132,11 +155,14 @@ def _hide_overtaken(
 ) -> None:
     if state.tables.format < 5:
         older_attempts.hide_overtaken(state, before, new, site, spared)
-        return
-    if site != state.tables.site:
-        half_steps.note_leftovers(state, before, after, new, spared)
-    overtaking.hide_overtaken(state, before, new, after.scopes, site, spared)
-    half_steps.end_leftovers(state, after, new)
+    else:
+        overtaking.hide_overtaken(state, before, new, after.scopes, site, spared)
+
+
+def _note_half_steps(state: State, record: RunRecord, new: Claims) -> None:
+    if state.tables.format >= 5 and len(new):
+        half_steps.note_leftovers(state, record, new)
+        half_steps.end_leftovers(state, record, new)
 
 
 def _store(state: State, record: RunRecord) -> None:
@@ -156,11 +182,24 @@ def _unheard(known: Claims, news: RunRecord, site: str, seen: float) -> Claims:
     new = attempts.chosen(
         claims, (claims["site"] == attempts.code_of(site)) & (claims["stamp"] > seen)
     )
-    for claim in new:
+    for claim, earlier in _with_earlier_forms(known, new):
+        claim["first"] = earlier["last"]
+    return new
+
+
+def _added(known: Claims, told: Claims) -> Claims:
+    """Returns the claims without any step that was known of them."""
+    new = told.copy()
+    for claim, earlier in _with_earlier_forms(known, new):
+        claim["first"] = earlier["last"] + (claim["stride"] or 1)
+    return attempts.chosen(new, new["first"] <= new["last"])
+
+
+def _with_earlier_forms(known: Claims, claims: Claims) -> Iterator[tuple[np.void, np.void]]:
+    for claim in claims:
         at = known["born"].searchsorted(claim["born"])
         if at < len(known) and (known[at]["born"], known[at]["site"]) == claim.item()[:2]:
-            claim["first"] = known[at]["last"]
-    return new
+            yield claim, known[at]
 
 
 def settle_doubts(state: State, name: str, *, after_commit: bool = False) -> None:
@@ -196,9 +235,13 @@ def settle_doubts(state: State, name: str, *, after_commit: bool = False) -> Non
 def _hide_what_lost(state: State, doubtful: RunRecord, record: RunRecord) -> None:
     """Hides the steps in doubt that higher attempts had claimed under the run's real owner."""
     theirs, both = claims_in(record.claims), merge(doubtful, record, state.tables.format)
+    contests = contested_by(state, replace(doubtful, seen={}), record)
+    found = findings.stated(state, doubtful.run, contests, ())
     for site in sorted(record.seen):
         news = attempts.chosen(theirs, theirs["site"] == attempts.code_of(site))
         _hide_overtaken(state, doubtful, news, both, site, ())
+    both = replace(both, scopes=both.scopes | found.scopes)
+    _note_half_steps(state, both, claims_in(record.claims + found.claims))
 
 
 def _join(state: State, doubtful: RunRecord, record: RunRecord) -> None:

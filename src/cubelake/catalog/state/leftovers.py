@@ -11,9 +11,10 @@ class Leftover(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_un
 
     steps: Ranges
     variables: frozenset[int]
-    attempt: Attempt  # the higher one
+    attempt: Attempt  # the lowest that can mend them
     entry: int
     ended: int = 0  # the entry at which an attempt that is at least as high brought their keys
+    is_presumed: bool = False  # It then ends too if the attempt turns out to have changed nothing.
 
     def holds_at(self, entry: int | None) -> bool:
         """Whether it holds after that entry, or with None now."""
@@ -29,6 +30,6 @@ class Leftover(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_un
 
 def why_mixed(attempt: int) -> str:
     return (
-        f"attempt {attempt} has replaced only part of the step. Send the whole step with"
-        f" attempt={attempt} or a higher one, or call `restart`"
+        "a higher attempt has replaced only part of the step, or may have. Send the whole step with"
+        f" attempt={attempt} or a higher one, or call `restart` with that"
     )

@@ -199,6 +199,7 @@ class Tables(msgspec.Struct, forbid_unknown_fields=True):
     spaced: set[int] = set()  # the variables that have taken their originals' spacing
     # The last order of each site that had been applied to a run, from each of some entries on.
     orders_applied: dict[RunName, tuple[tuple[int, Versions], ...]] = {}
+    kept_digests: dict[str, bytes] = {}  # by default name: see kept_digests.py
 
     def snapshot(self) -> "Tables":
         """A copy that later entries leave alone."""

@@ -44,6 +44,10 @@ class _Kind(NamedTuple):
     repeats: Rank | None = None
     replaces_step: bool = False
     counted: tuple[str, ...] = ()
+    changes: bool = False
+
+    def scope(self, variables: frozenset[int]) -> Scope:
+        return Scope(variables, self.repeats, self.replaces_step, None, self.counted, self.changes)
 
 
 class RunUpload:
@@ -135,7 +139,8 @@ class RunUpload:
         kind = _Kind(self.attempt, counted=self._counted if there else ())
         if is_whole and all(self._outranks(ranks[one.key]) for one in changed):
             self.replaced.update(one.key for one in changed)
-            self._claim(kind._replace(replaces_step=bool(there)), member, fresh)
+            taking = kind._replace(replaces_step=bool(there), changes=bool(changed))
+            self._claim(taking, member, fresh)
             for one in set(fields).difference(fresh):
                 if self._outranks(ranks[one.key]):
                     self._claim(kind._replace(repeats=last_changes[one.key]), member, [one])
@@ -213,7 +218,7 @@ class RunUpload:
         for (kind, member), keys in self._claimed.items():
             for variables, moments in self._by_moments(keys):
                 for some in self._as_claimed_before(variables, kind, member):
-                    scope = Scope(some, kind.repeats, kind.replaces_step, counted=kind.counted)
+                    scope = kind.scope(some)
                     scopes[code := scope.code] = scope
                     rows.append(attempts.claim_steps(kind.attempt, member, moments, code))
         return attempts.joined(rows), {c: one for c, one in scopes.items() if c not in self._scopes}
@@ -240,7 +245,7 @@ class RunUpload:
         latest = claims["scope"][is_own][np.argsort(claims["stamp"][is_own])][::-1]
         for code in latest[:SCOPES_TRIED].tolist():
             known = self._scopes.get(code, Scope())
-            is_alike = (known.repeats, known.replaces_step, known.counted) == kind[1:]
+            is_alike = known == kind.scope(known.variables)
             if is_alike and known.variables and known.variables <= variables:
                 variables -= known.variables
                 yield known.variables

@@ -45,6 +45,7 @@ from cubelake.gateway.writing.committing.steps import (
     planned_receipts,
     receipts,
 )
+from cubelake.gateway.writing.committing.unasked import with_digests
 from cubelake.gateway.writing.fields import (
     Sorting,
     Terms,
@@ -234,6 +235,9 @@ class Committer:
         may_return = any(one.is_sent and not one.is_readable for one in occupants)
         confirmed = confirmed and not ((mirrored or may_return) and lack_hidings(view, others))
         await require_owner(self._spreader, replacement.amended, terms.writer)
+        if saving and others.silent:
+            facts = replacement.facts
+            replacement.facts = await with_digests(catalog.view, self._reader, facts, runs)
         return Decision(
             seen,
             records_seen,

@@ -1,0 +1,82 @@
+"""What a site finds when a higher attempt takes its fields' keys: the same bytes, or others.
+
+Only the site that has a field can tell, and the rest of the step may be anywhere. So it states its
+findings in the run's record, as claims that take no key. half_steps.py reads them.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+from cubelake.catalog.simulations import hiding, overtaking
+from cubelake.catalog.state.indexed import State
+from cubelake.catalog.state.veils import ranges_of, sequences_in
+from cubelake.model.moments import Moments
+from cubelake.simulations import attempts
+from cubelake.simulations.attempts import Attempt, Claims, claims_in
+from cubelake.simulations.record import FieldSelection, RunName, RunRecord
+from cubelake.simulations.scopes import Scope, Scopes, by_scope_and_attempt, variable_code
+
+
+class Contest(NamedTuple):
+    """Unexpired fields of this site, even withdrawn ones, whose keys a site's uploads take."""
+
+    site: str
+    attempt: Attempt
+    scope: Scope
+    fields: list[FieldSelection]
+
+
+def contests(
+    state: State, before: RunRecord, news: RunRecord, site: str, new: Claims
+) -> Iterator[Contest]:
+    """Takes the site's new claims. It leaves out the fields that a restart in the news hides."""
+    scopes, told = before.scopes | news.scopes, claims_in(news.claims)
+    for scope, attempt, claims in by_scope_and_attempt(new, scopes):
+        if scope.variables and (taken := overtaking.keys_taken(state, before, claims, scopes)):
+            restarts = attempts.chosen(told, attempts.is_open_ended(told))
+            restarted = overtaking.overtaken(state, before, restarts, scopes)
+            if fields := _unexpired(state, overtaking.apart_from(taken, restarted)):
+                yield Contest(site, attempt, scope, fields)
+
+
+def _unexpired(state: State, selections: list[FieldSelection]) -> list[FieldSelection]:
+    return [
+        FieldSelection(stream.name, ranges_of(steps), frozenset(alike))
+        for stream, alike, asked in hiding.groups_in(state, selections)
+        if len(steps := stream.without_withdrawals().readable(alike[0], asked))
+    ]
+
+
+def stated(
+    state: State, run: RunName, judged: Iterable[Contest], same: Sequence[FieldSelection]
+) -> RunRecord:
+    """Returns the findings as facts. Only the fields in `same` are known to be unchanged."""
+    rows, scopes = list[Claims](), Scopes()
+
+    def add(attempt: Attempt, member: int, moments: Moments, scope: Scope) -> None:
+        scopes[code := scope.code] = scope
+        rows.append(attempts.claim_steps(attempt, member, moments, code))
+
+    for site, attempt, scope, fields in judged:
+        if scope.changes:  # The uploading site has said so already.
+            continue
+        changed = overtaking.apart_from(fields, same)
+        counted = tuple(sorted({site, *scope.counted}))
+        for member, moments, _ in _by_member(state, changed):
+            add(attempt, member, moments, Scope(changes=True, counted=counted))
+        for member, moments, codes in _by_member(state, overtaking.apart_from(fields, changed)):
+            add(attempt, member, moments, Scope(unchanged=codes))
+    return RunRecord(run, claims=attempts.joined(rows).tobytes(), scopes=scopes)
+
+
+def _by_member(
+    state: State, selections: list[FieldSelection]
+) -> Iterator[tuple[int, Moments, frozenset[int]]]:
+    for one in selections:
+        moments = state.tables.streams[one.stream].moments(sequences_in(one.steps))
+        codes = defaultdict[int, set[int]](set)
+        for number in sorted(one.variables or ()):
+            variable = state.tables.variables[number].variable
+            codes[attempts.member_of(variable)].add(variable_code(variable))
+        yield from ((member, moments, frozenset(own)) for member, own in codes.items())
