@@ -126,6 +126,8 @@ def apply(state: State, record: r.AnyRecord) -> int:
             tables.is_new = False
         case r.Retire():
             tables.retired = frozenset(record.nodes)
+        case r.NameHolders():
+            tables.log_holders, tables.retired = tuple(record.nodes), frozenset()
         case r.NoteClock():
             tables.clock = record.note
         case r.Anchor():
