@@ -26,6 +26,7 @@ In the other tests:
    The property test that later output never spoils an answer has no successor, since that no longer holds.
 10. **A job whose tokens at two sites have two subjects** can no longer restart or correct its run. Its test now uses one.
 11. **Subscribers on logs of format 4** lost their model test, with its five pinned seeds, though sites serve that format during an upgrade. Its author reports that 1 of 400 such histories disagrees.
+    The test is back with those seeds, as `tests/gateway/test_events_of_format_4.py`. One of them failed, by [1002](bugs/1002-copy-of-format-4-changes-its-original.md), and further seeds found [1003](bugs/1003-reinstated-before-a-later-version.md).
 12. **Ten expected failures now demand less than they did,** as the second table shows, and seven still fail.
 
 ## The fault checks, by commit

@@ -39,13 +39,13 @@ The goal was 5,000 histories with no disagreement. **It was missed.**
 | `checks.simulation --seed 201 --seeds 28 --seconds 60` | 88077128 | All kept the promises, through 383 faults and 67,674 calls |
 
 The 5,000 made 1,852 changes at a silent site, 3,809 restarts and 915 releases, and 978 were forecasts. They left out 449 calls, most of them parts of two times at once.
-Nine of the 28 were the false `mixed`, and 14 agree since the model was corrected. These five still disagree. `--seeds N:N+1` plays each.
+Nine of the 28 were the false `mixed`, and 14 agree since the model was corrected. These five were left. `--seeds N:N+1` plays each.
 
 | Seed | What happens |
 | --- | --- |
 | 62643 | A snapshot lists fewer gaps once a later restart covers an expired step. Its values are right |
-| 63273 | One call reinstates steps at two sites, and a resumed subscriber hears them out of time order |
-| 64592 | A correction settles two rivals, and the step is withdrawn. A resumed subscriber hears that, and then an expired backfill |
+| 63273 | One call reinstates steps at two sites, and a resumed subscriber hears them out of time order. [Fixed](bugs/1000-reinstated-steps-out-of-order.md) |
+| 64592 | A correction settles two rivals, and the step is withdrawn. A resumed subscriber hears that, and then an expired backfill. [Fixed](bugs/1001-backfill-after-the-last-withdrawal.md) |
 | 64084 | A variable with no number is called `mixed`, though the attempt behind the cut sent only the bytes of a withdrawn field |
 | 63009 | One attempt sends a step's parts to two sites, and the last part at the second gets a `Conflict` that the manual does not give |
 

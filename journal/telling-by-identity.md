@@ -57,7 +57,8 @@ Each such call now says that it needs format 5, so the older gateway refuses it 
 - Splitting a key by all the fields that a subscriber has made several events of a step that was saved again after its expiry. The simulator found that.
 - Letting every order wait for the copies of its version told a correction too early, if the copy had both. The reference model found that.
 - Logs of format 4 have copies with no original. A first guess, the last original that was saved before the copy, repeated a field in 6 of 150 histories
-  of the earlier model, because a site sends no times for changes that were heard. Going by how each version ended as well leaves none of 400.
+  of the earlier model, because a site sends no times for changes that were heard. Going by how each version ended as well left none of 400,
+  but more seeds showed that [the times themselves were needed](bugs/1002-copy-of-format-4-changes-its-original.md).
 - Catching up on 6,000 steps at two sites took 0.56 to 0.65 s of CPU before, and 0.66 to 0.90 s after, in three runs on a busy machine.
 
 **The folder did not get smaller**, as had been expected. The merge itself lost a tenth. The refusals, `only`, the comparison, and cursors that outlive a site added more than that.

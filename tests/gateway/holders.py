@@ -16,6 +16,10 @@ from tests.simulations.paper import NAME, RUN
 class Holder(paper.Site):
     _copies = None
 
+    def __init__(self, *facts, **named):
+        super().__init__(*facts, **named)
+        self.apply(records.BeginEra(1))
+
     def apply(self, record):
         if self._copies and isinstance(record, records.Commit):
             (append,), is_traced = record.appends, self.view.format >= 5

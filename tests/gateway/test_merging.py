@@ -572,6 +572,22 @@ def test_rivals_both_come_and_the_one_that_remains_comes_again(loser):
     assert late == [("step", lost), ("withdrawn", lost), ("step", left)]
 
 
+@pytest.mark.parametrize("limit", [1, 1000])
+def test_a_subscriber_that_stopped_within_a_change_hears_the_rest_of_it_first(limit):
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    orca.save(1, 1)
+    lynx.save(1, 2)
+    agree(sites)
+    (subscriber := Subscriber()).catch_up(sites)
+    lynx.give("superseded", orca.step(1), 3)
+    agree(sites)
+    subscriber.poll(sites, most=1)
+    lynx.withdraw([1], 4)
+    agree(sites)
+    kinds = [kind for kind, *_ in subscriber.catch_up(sites, limit)]
+    assert kinds == ["step", "backfill", "withdrawn", "backfill", "withdrawn"]
+
+
 def test_the_same_bytes_that_were_saved_behind_a_cut_come_once_though_the_first_have_expired():
     orca, lynx = Site("orca"), Site("lynx")
     orca.save(1, 1, members=[0])
@@ -619,6 +635,30 @@ def test_a_reinstatement_at_two_sites_comes_in_the_order_of_its_steps(last, kind
     lynx.reinstate(range(1, 5), math.nextafter(8, 9))
     for events in heard_in_each_order(orca, lynx):
         assert [event[:2] for event in events[-4:]] == [(kind, date(d)) for d in range(1, 5)]
+
+
+@pytest.mark.parametrize(("version", "skew"), [(5, 0), (5, 20), (5, -20), (4, 0)])
+def test_a_reinstatement_comes_in_order_though_a_site_has_an_unheard_step_before_it(version, skew):
+    sites = orca, lynx = Site("orca", skew, version=version), Site("lynx", version=version)
+    orca.save(1, 101)
+    lynx.save(2, 102)
+    steps = orca.step(1) + lynx.step(2)
+    for site in sites:
+        site.withdraw([1, 2], 103)
+    agree(sites)
+    resumed = {limit: Subscriber() for limit in (1, 1000)}
+    for subscriber in resumed.values():
+        subscriber.catch_up(sites)
+    orca.save(3, 104)
+    if version < 5:
+        for site in sites:
+            site.reinstate([1, 2], 105)
+    else:
+        lynx.give("reinstated", steps, 105)
+    agree(sites)
+    for limit, subscriber in resumed.items():
+        days = [day for _, day, _ in subscriber.catch_up(sites, limit)[4:]]
+        assert days == [date(3), date(1), date(2)]
 
 
 @pytest.mark.parametrize(("shared", "kept"), [(False, 32), (True, 40)])

@@ -55,9 +55,11 @@ class Stamps:
             places = np.minimum(np.searchsorted(self._rows["last"], numbers) + 1, len(self._rows))
         return np.append(0.0, self._rows["at"])[places]
 
-    def after(self, number: int) -> bytes:
-        """Returns the stamps that say anything of later changes."""
-        return self._rows[max(self._begun_by(number) - 1, 0) :].tobytes()
+    def outside(self, after: int, through: int) -> bytes:
+        """Returns the stamps that say anything of the changes before and after that range."""
+        early = self._begun_by(after)
+        late = max(self._begun_by(through) - 1, early)
+        return self._rows[:early].tobytes() + self._rows[late:].tobytes()
 
     def _begun_by(self, number: int) -> int:
         return bisect.bisect_right(self._firsts, number)

@@ -74,6 +74,8 @@ class WholeLog:
     def _begin(self) -> None:
         self.last, self._late_taken, self._unread = 0, 0, dict(self._state.tables.unread)
         self._index = self._state.index  # up to which expiries have been noted
+        # Changes up to this one may be of a copy that names no original, or of such an original.
+        self.last_untraced = 0
         self._releases_noted = 0  # up to this entry
         self._copies: dict[tuple[Numbers, LogName | None], Ints] = {}  # numbers, and originals
         self._sets: dict[Numbers, int] = {Numbers(): 0}
@@ -242,6 +244,8 @@ class WholeLog:
         self["act"][numbers] = Act.REINSTATE
         orders = (one.hiding.order for one in made)
         self["order"][numbers] = [complex(one.rank + 1, one.stamp) if one else 0 for one in orders]
+        if len(unnamed := numbers[self["order"][numbers] == 0]) and self.last_untraced:
+            self.last_untraced = int(unnamed[-1])
         if kind in WITHDRAWALS:
             hidings = [one.hiding for one in made]
             for_good = [one.kind == "superseded" for one in hidings]
@@ -258,11 +262,14 @@ class WholeLog:
         for alike in stream.alike(all_variables(stream)):
             own = stream.steps_of(alike[0], steps)
             if tables.format < 5:
+                self.last_untraced = int(numbers[-1])
                 mirrored = (r for among, r in stream.mirrored if among is None or alike[0] in among)
                 own = own[np.isin(own, sequences_in(sum(mirrored, stream.copied)))]
                 yield from [(Numbers(alike), None, own, 0 * own)] if len(own) else ()
                 continue
             for origin, some, originals in stream.versions_of(alike[0], own):
+                if origin.untraced or not origin.era:  # Versions from before format 5 have none.
+                    self.last_untraced = max(self.last_untraced, int(some.max() + offset))
                 is_here = origin[:2] == (tables.site, stream.source) and not origin.untraced
                 if (copies := (originals != some + offset) | (not is_here)).any():
                     yield Numbers(alike), origin[:2], some[copies], originals[copies]

@@ -70,7 +70,7 @@ def changes(
     told = Told(logs, position) if any(log.source.variables for log in logs) else None
     agreed = exchanged or not differing_records(logs)
     behind = [] if agreed else [log for log in logs if _lacks_news(log, logs)]
-    while log := _next_log(logs, told):
+    while log := _next_log(logs, position, told):
         entry = log.entries[0]
         if entry.selected and not (log.is_settled and silence.spares(entry.saved_by)):
             return  # A site that has not answered since may have a change that belongs before it.
@@ -185,19 +185,34 @@ def _differing(pairs: Iterable[tuple[str, Versions]]) -> set[str]:
     return {name for name, versions in pairs if first.setdefault(name, versions) != versions}
 
 
-def _next_log(logs: list[Log], told: Told | None) -> Log | None:
+def _next_log(logs: list[Log], position: Position, told: Told | None) -> Log | None:
     """Returns the log whose change is next, or None if a site must first send more of its own."""
     if not told and len(logs) == 1:
         return logs[0] if logs[0].entries else None
     unread = [log for log in logs if not log.is_heard]
     if not (unread and all(log.entries for log in unread)):
         return None
-    log = _next_of(unread)
-    if not (first := _first_for(told, log) if told else (log, log.entries[0])):
+    if not told:
+        return _next_of(unread)
+    if not (first := _next_change(unread, position, told)):
         return None
     log, entry = first
     log.bring_forward(entry)
     return log
+
+
+def _next_change(unread: list[Log], position: Position, told: Told) -> tuple[Log, Entry] | None:
+    for log in unread:  # A change's events hold only while no other comes between them.
+        for number, _ in log.heard.unfinished(position.begun_in(*log.place)):
+            if number <= log.source.last:
+                return (log, entry) if (entry := log.entry(number)) else None
+    free = list(unread)
+    while first := _first_for(told, log := _next_of(free)):
+        free.remove(log)
+        others = (other for other in free if other is not first[0])
+        if not any(other.reinstates_before(first[1]) for other in others):
+            break
+    return first
 
 
 def _first_for(told: Told, log: Log, *, by_clocks: bool = True) -> tuple[Log, Entry] | None:

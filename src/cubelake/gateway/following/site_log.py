@@ -76,11 +76,39 @@ class Log:
     def sent(self) -> dict[int, Entry]:
         return {entry.number: entry for entry in self.source.entries}
 
-    def next_of(self, moment: Moment) -> Entry | None:
-        """The step's next change. It returns None, and asks for more, if that has not been sent."""
-        number = next(one.number for one in self.effects[moment] if not self.heard.has(one.number))
+    def entry(self, number: int) -> Entry | None:
+        """It returns None, and asks for more, if that change has not been sent."""
         self.is_short |= number not in self.sent
         return self.sent.get(number)
+
+    def next_of(self, moment: Moment) -> Entry | None:
+        """The step's next change, if it has been sent."""
+        numbers = (effect.number for effect in self.effects[moment])
+        return self.entry(next(itertools.filterfalse(self.heard.has, numbers)))
+
+    def reinstates_before(self, entry: Entry) -> bool:
+        """Whether the call that reinstated another log's step has an earlier one unheard here."""
+        if entry.kind == "withdrawn" or not (entry.ordered_at and entry.moment):
+            return False
+        return any(
+            not self.heard.has(number)
+            for numbers, times, stamps in self._reinstatements
+            for number in numbers[
+                (numbers > self.heard.after)
+                & (times < complex(*entry.moment))
+                & (abs(stamps - entry.ordered_at) < AT_ONCE)
+            ]
+        )
+
+    @cached_property
+    def _reinstatements(self) -> list[tuple[np.ndarray, np.ndarray, np.ndarray]]:
+        """Their numbers, the times of their steps, and the stamps of their orders."""
+        found = []
+        for acts in (one for one in self.source.history or () if one.act == Act.REINSTATE):
+            causes = self._causes_of(numbers := _numbers(acts))
+            made = Stamps(self.source.stamps).nearest(numbers, early=False)
+            found.append((numbers, _times([acts.moments]), np.where(causes, causes.imag, made)))
+        return found
 
     def latest_beside(self, wanted: Collection[Moment], logs: list["Log"]) -> list[Moment]:
         """Of the other steps that this log leaves standing, those that may be the latest one.
@@ -121,15 +149,18 @@ class Log:
     def _effects_of(self, acts: Acts, times: np.ndarray) -> Iterator[tuple[Moment, Effect]]:
         moments, variables = Moments.unpack(acts.moments), self.variables[acts.variables]
         taken = np.isin(moments.sortable(), times)
-        numbers, causes = Moments.unpack(acts.numbers)[taken], self._causes
+        numbers = Moments.unpack(acts.numbers)[taken]
         made = Stamps(self.source.stamps).nearest(numbers.base, early=acts.act in _EARLY).tolist()
-        caused = causes["cause"][causes["first"].searchsorted(numbers.base, "right") - 1].tolist()
+        caused = self._causes_of(numbers.base).tolist()
         for moment, (number, original), at, cause in zip(
             moments[taken].pairs(), numbers.pairs(), made, caused, strict=True
         ):
             version = (*acts.origin, original) if acts.origin else (*self.place, number)
             saved = version if acts.act in (Act.SAVE, Act.COPY) else None
             yield moment, Effect(number, acts.act, variables, at, saved, cause)
+
+    def _causes_of(self, numbers: np.ndarray) -> np.ndarray:
+        return self._causes["cause"][self._causes["first"].searchsorted(numbers, "right") - 1]
 
     @cached_property
     def _causes(self) -> np.ndarray:

@@ -161,7 +161,8 @@ class _SourceWriter:
         ]
         followed = filter(None, map(self._selection.among, self._kinds))
         source.keys = [variable_set(self._view, own).packed_keys for own in followed]
-        source.stamps = self._stamps.after(source.heard.after)
+        # Only times tie an untraced copy to its original, so they are needed even once heard.
+        source.stamps = self._stamps.outside(log.last_untraced, source.heard.after)
         source.causes, source.same_bytes = log.causes(), list(self._simulation.same_bytes)
         source.copied = int((log["act"] == Act.COPY).sum())
         source.live = self._packed((own, log.moments(at)) for own, at in log.readable())

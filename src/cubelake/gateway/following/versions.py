@@ -138,9 +138,8 @@ class Versions:
 
         An order's stamp is above all that its site had heard, whatever its clock says.
         """
-        acts = {one.effect.act, other.effect.act}
-        if one.alike != other.alike and acts == {Act.SUPERSEDE, Act.REINSTATE}:
-            return one.effect.hides
+        if one.alike != other.alike and (_makes_way(one, other) or _makes_way(other, one)):
+            return _makes_way(one, other)
         first, second = self._place(one), self._place(other)
         if first[0] and first[:2] == second[:2] and one.alike != other.alike:
             if (own := self._first_order(one)) and (theirs := self._first_order(other)):
@@ -226,6 +225,18 @@ def _turns_in(log: Log, moment: Moment, field: int) -> list[Turn]:
         if last:
             last.then = turns[-1]
     return turns
+
+
+def _makes_way(turn: Turn, other: Turn) -> bool:
+    """Whether its version was hidden before the other was reinstated.
+
+    Before format 5, a version could come back after a later one had been withdrawn.
+    """
+    end = turn if turn.effect.hides else turn.then
+    if other.effect.act != Act.REINSTATE or not (end and end.effect.hides):
+        return False
+    is_earlier = not other.effect.is_ordered and end.effect.at < other.effect.at
+    return turn.effect.act == Act.SUPERSEDE or is_earlier
 
 
 def _stage_at_saving(save: Turn, alike: list[Turn]) -> Stage:
