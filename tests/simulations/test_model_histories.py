@@ -58,6 +58,17 @@ def test_a_snapshot_lasts_as_long_as_its_fields():
     assert_agree(*histories)
 
 
+def test_a_snapshot_keeps_its_gaps_once_a_restart_covers_only_expired_steps():
+    assert_agree(
+        "ingest members=2 params=165 days=2 site=orca attempt=2 expires=1; wait;"
+        "restart members=1 days=3 site=orca attempt=2;"
+        "ingest members=2 params=167 days=2 site=lynx;"
+        "ingest members=1 params=165 days=4 site=orca attempt=2 expires=3;"
+        "restart members=2 days=2 site=lynx attempt=2 onwards",
+        seed=62643,
+    )
+
+
 @pytest.fixture(scope="module")
 def stage(make_module_cluster):
     return Stage(make_module_cluster(sites=SITES))

@@ -105,8 +105,13 @@ def declare(state: State, variables: list[int], declarations: Declarations) -> N
             changed[before].append(number)
     _note_redeclared(state, changed)
     state.note_reshaped(variables)
+    _touch_streams(state, variables)
+
+
+def _touch_streams(state: State, variables: Iterable[int]) -> None:
+    """Snapshots and other sites look for a changed schedule only where a stream has changed."""
     for stream in {s.name: s for n in variables for s in state.streams_of[n][-1:]}.values():
-        state.note_change(stream)  # Other sites hear of a page only with a stream.
+        state.note_change(stream)
 
 
 def _still_needed(state: State, schedule: Schedule, streams: Streams) -> Declarations:
@@ -187,6 +192,7 @@ def note_restart(state: State, variables: list[int], first: Moment, last_base: f
             knowns[number] = replace(knowns[number], cadence=packed, rescheduled=state.index)
     _note_rescheduled(state, ended)
     state.note_reshaped(variables)
+    _touch_streams(state, ended)
 
 
 def _note_rescheduled(state: State, ended: dict[int, Known]) -> None:
