@@ -73,15 +73,19 @@ def history_of(
 def later_orders(view: View, site: str, orders: Orders) -> frozenset[OrderName]:
     """Returns those of the orders that the site heard of after the view's snapshot.
 
-    Its own corrections are left out, since their new fields are later too.
+    Its own corrections are left out, since their new fields are later too. Its own answers to
+    those orders count, since it gave them in the same entry.
     """
     names = set[OrderName]()
     for run, stamps in orders.items():
         if (record := view.record(run)).lacks(stamps):
             raise Unavailable(f"{site} has yet to hear of a change to {run.name!r}")
-        later = given_between(record.orders, view.orders_applied(run, view.mark().entry), stamps)
+        applied = view.orders_applied(run, view.mark().entry)
+        later = given_between(record.orders, applied, stamps)
         each = (order for own in later.values() for order in own)
         names.update(one.name for one in each if (one.kind, one.site) != ("superseded", site))
+        given_here = given_between(record.orders, applied, record.seen).get(site, ())
+        names.update([one.name for one in given_here if one.answers in names])
     return frozenset(names)
 
 
