@@ -275,7 +275,9 @@ class Parts:
         try:
             if any(part.supersedes for own in staged.values() for part in own.parts.values()):
                 raise Conflict(NO_SUPERSEDE)  # A gateway of an older release took that part.
-            order = Order(fields, self._terms, await self._owners_of(fields), expires, completes)
+            # Whether a part adds to a saved step was judged when it came, for its own members.
+            terms = dataclasses.replace(self._terms, running=False)
+            order = Order(fields, terms, await self._owners_of(fields), expires, completes)
             return await self._committer.commit(order)
         except Conflict:  # Only this writer hears of it, so the others' parts must go on waiting.
             own = self._terms.part
