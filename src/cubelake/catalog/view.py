@@ -179,16 +179,23 @@ class View(StorageView):
         return saved if saved and self.may_see(saved.stream.source) else None
 
     def saved_by(self, upload: int, variable: int, moment: Moment) -> tuple[str, int] | None:
-        """The stream and sequence in which an upload saved a key, even if it is hidden by now.
+        """The stream and sequence in which an upload saved or repeated a key, even a hidden one.
 
         Once the step has expired, only a recent upload is known.
         """
-        for name, first, last in self._tables.uploads.get(upload, ()):
+        near = None
+        for name, first, last in self.steps_of_upload(upload):
             stream = self.stream(name)
             sequence = stream.find(moment) if stream and stream.schema.column_of(variable) else None
-            if sequence and first <= sequence <= last:
-                return name, sequence
-        return self._state.hidden_of(upload, variable, moment) if upload else None
+            if stream and sequence and first <= sequence <= last:
+                if stream.has_from(upload, variable, sequence):
+                    return name, sequence
+                near = near or (name, sequence)
+        return near or (self._state.hidden_of(upload, variable, moment) if upload else None)
+
+    def steps_of_upload(self, upload: int) -> Sequence[tuple[str, int, int]]:
+        """Each stream with a recent upload's fields, and their first and last sequences."""
+        return self._tables.uploads.get(upload, ())
 
     def hidden_by(
         self, facts: RunRecord, spared: Sequence[FieldSelection] = ()

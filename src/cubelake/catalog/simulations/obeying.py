@@ -38,10 +38,10 @@ def applied(tables: Tables, run: RunName, entry: int) -> Versions:
     return steps[count - 1][1] if count else {}
 
 
-def obey(state: State, before: RunRecord, news: RunRecord, epoch: complex) -> None:
-    """Carries out the orders that the site's record lacked before the news."""
+def obey(state: State, before: RunRecord, news: RunRecord, epoch: complex) -> list[Order]:
+    """Carries out the orders that the site's record lacked before the news, and returns them."""
     if not (new := given_between(news.orders, before.seen, news.seen)):
-        return
+        return []
     tables, run = state.tables, news.run
     stamps = applied(tables, run, state.index) | {site: own[-1].stamp for site, own in new.items()}
     tables.orders_applied[run] = (*tables.orders_applied.get(run, ()), (state.index, stamps))
@@ -61,6 +61,7 @@ def obey(state: State, before: RunRecord, news: RunRecord, epoch: complex) -> No
             hiding.hide_as(state, selections, blank, epoch)
         if order.free_at:
             hiding.free(state, selections, order.free_at)
+    return due
 
 
 def held_of(state: State, name: str, named: Iterable[Fields]) -> list[FieldSelection]:

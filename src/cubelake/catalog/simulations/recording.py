@@ -10,7 +10,15 @@ from msgspec.structs import replace
 from cubelake.catalog.frozen import older_attempts, site_orders
 from cubelake.catalog.records import AddFacts, Learn
 from cubelake.catalog.rules import scheduling
-from cubelake.catalog.simulations import findings, half_steps, hiding, obeying, overtaking, projects
+from cubelake.catalog.simulations import (
+    findings,
+    half_steps,
+    hiding,
+    late_withdrawals,
+    obeying,
+    overtaking,
+    projects,
+)
 from cubelake.catalog.simulations.findings import Contest
 from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.tables import Tables
@@ -140,7 +148,9 @@ def _learn(
                 site_orders.obey_for_copies(state, run, order, epoch_of(tables, [run]))
     _note_half_steps(state, after, _added(known, claims_in(news.claims + found.claims)))
     if news.orders:
-        obeying.obey(state, before, news, epoch_of(tables, [run]))
+        for obeyed in obeying.obey(state, before, news, epoch_of(tables, [run])):
+            if facts := late_withdrawals.answer(state, run, obeyed):
+                add_facts(state, AddFacts(facts, tables.site, obeyed.stamp))
     projects.publish(state, sorted(news.published - before.published), run.project)
     settle_doubts(state, run.name)
 

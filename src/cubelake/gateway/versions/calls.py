@@ -32,6 +32,7 @@ class Holding(msgspec.Struct, eq=False):
     hidden_by: OrderName | None  # Its rank is 0 if that was before format 5.
     is_recent: bool  # whether the fields came into that state after the caller's snapshot
     is_grid_file: bool
+    is_repeated: bool = False  # whether an upload has repeated them since that snapshot
 
 
 class Holdings(msgspec.Struct):

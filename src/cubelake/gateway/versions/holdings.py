@@ -113,7 +113,7 @@ def _describe(view: View, site: str, chosen: list[Chosen], since: Mark) -> list[
     codes, holdings = view.variable_codes(), []
     for run, stream, numbers, held in _by_run(view, chosen):
         variables = {codes[number]: number for number in numbers}
-        for hiding, alike in _by_state(stream, numbers[0], held):
+        for hiding, is_repeated, alike in _by_state(stream, numbers[0], held, since):
             holdings += [
                 Holding(
                     site,
@@ -132,6 +132,7 @@ def _describe(view: View, site: str, chosen: list[Chosen], since: Mark) -> list[
                     (hiding.order or OrderName(0, hiding.at, "")) if hiding else None,
                     is_recent=bool(hiding and hiding.entry > since.entry),
                     is_grid_file=GRID_FILE_KEY in view.variable(numbers[0]).key,
+                    is_repeated=is_repeated,
                 )
                 for origin, steps, logged in stream.versions_of(numbers[0], alike)
             ]
@@ -153,11 +154,16 @@ def _by_run(
                 yield RunName(name, project), stream, alike, stream.steps_of(alike[0], steps)
 
 
-def _by_state(stream: Stream, variable: int, steps: Ints) -> Iterator[tuple[Hiding | None, Ints]]:
-    """Groups the fields by their last hiding, and by whether they have expired."""
-    groups = 2 * (stream.veil_codes(variable, steps) // KINDS) + stream.are_live(steps)
+def _by_state(
+    stream: Stream, variable: int, steps: Ints, since: Mark
+) -> Iterator[tuple[Hiding | None, bool, Ints]]:
+    """Groups the fields by their last hiding, whether they were repeated since, and expiry."""
+    repeated = np.isin(steps, stream.repeats.steps_since(since.entry, variable))
+    numbers = stream.veil_codes(variable, steps) // KINDS
+    groups = 4 * numbers + 2 * repeated + stream.are_live(steps)
     for group in np.unique(groups).tolist():
-        yield stream.hidings[group // 2 - 1] if group > 1 else None, steps[groups == group]
+        hiding = stream.hidings[group // 4 - 1] if group > 3 else None
+        yield hiding, bool(group & 2), steps[groups == group]
 
 
 def _live_address(view: View, place: Place) -> Address | None:

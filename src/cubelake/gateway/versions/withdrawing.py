@@ -4,6 +4,7 @@ import asyncio
 
 from msgspec.structs import replace
 
+from cubelake.catalog.eras import Mark
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import AddFacts
 from cubelake.config import Settings
@@ -19,7 +20,7 @@ from cubelake.gateway.versions.gathering import Gatherer
 from cubelake.gateway.versions.table import Copy, Row
 from cubelake.membership.nodes import Nodes
 from cubelake.protocol.api import Changed, Reinstated, Reinstatement, Withdrawal, Withdrawn
-from cubelake.protocol.snapshot import parse_snapshot, snapshot_text
+from cubelake.protocol.snapshot import is_unheard, parse_snapshot, snapshot_text
 from cubelake.security.tokens import Identity
 from cubelake.simulations.orders import Fields, Order
 from cubelake.simulations.record import RunName, RunRecord
@@ -48,16 +49,18 @@ class Withdrawer:
         if not (reason.strip() and len(reason) <= LONGEST_REASON and reason.isprintable()):
             raise BadRequest(f"a reason is 1 to {LONGEST_REASON} printable characters")
         sites = self._gatherer.sites_named(target)
-        rows, snapshot, rank = await self._look(target, sites, asked.as_of, caller)
+        rows, marks, rank = await self._look(target, sites, asked.as_of, caller)
         named, done = await self._threads.run(_plan_withdrawal, rows, sites, asked.free)
         if not done.steps:
             raise _not_found(target)
-        done.snapshot = snapshot
+        done.snapshot = asked.as_of or snapshot_text(marks)
         done.free_at = self._nodes.now() + self._settings.keep_aside if asked.free else None
         done.sites = [site for site in self._gatherer.sites if site in done.sites]
         _permit(target, rows, done.sites, frees=asked.free)
         if not asked.dry_run and (done.hidden or asked.free):
-            await self._give(Order("withdrawn", (), reason, done.free_at or 0.0, rank), named)
+            as_of = tuple((site, Mark.parse(mark).entry) for site, mark in marks.items())
+            order = Order("withdrawn", (), reason, done.free_at or 0.0, rank, as_of=as_of)
+            await self._give(order, named)
         return done
 
     async def reinstate(
@@ -69,7 +72,8 @@ class Withdrawer:
         """
         sites, as_of = self._gatherer.sites_named(target), asked.as_of
         for is_first_look in True, False:
-            rows, as_of, rank = await self._look(target, sites, as_of, caller)
+            rows, marks, rank = await self._look(target, sites, as_of, caller)
+            as_of = as_of or snapshot_text(marks)
             named, older, done = await self._threads.run(_plan_reinstatement, rows, sites, as_of)
             done.sites = [site for site in self._gatherer.sites if site in done.sites]
             _permit(target, rows, done.sites, frees=False)
@@ -83,7 +87,7 @@ class Withdrawer:
 
     async def _look(
         self, target: Target, sites: list[str], as_of: str | None, caller: Identity | None
-    ) -> tuple[list[Row], str, int]:
+    ) -> tuple[list[Row], dict[str, str], int]:
         """Returns what the sites hold, the caller's snapshot, and the rank of an order about it."""
         asked, then = sites or self._gatherer.sites, parse_snapshot(as_of) if as_of else {}
         marks = {site: then.get(site) for site in asked if site in then or not as_of}
@@ -93,7 +97,8 @@ class Withdrawer:
         view = await self._catalog.sync()
         rank = max((one.rank for run in found.runs for one in view.orders(run.name)), default=0)
         await require_owner(self._spreader, found.runs, caller)
-        return found.rows, as_of or snapshot_text(found.selected_at), rank + 1
+        given = {site: mark for site, mark in then.items() if not is_unheard(mark)}
+        return found.rows, found.found_at | found.selected_at | given, rank + 1
 
     async def _give(self, blank: Order, named: Named) -> None:
         """Even a site without the fields must confirm, since it may save their keys again."""
@@ -165,7 +170,8 @@ def _meant(rows: list[Row]) -> list[Copy]:
         one
         for row in rows
         for one in row.named
-        if one.expires and (one.holding.is_recent or one.holding.state in ("shown", "withdrawn"))
+        if one.expires or one.holding.is_repeated
+        if one.holding.is_recent or one.holding.state in ("shown", "withdrawn")
     ]
 
 

@@ -7,7 +7,7 @@ from cubelake import grib
 from cubelake.catalog.log.replica import Replica
 from cubelake.catalog.records import OPEN
 from cubelake.config import Settings
-from cubelake.errors import BadRequest, Forbidden, Unavailable
+from cubelake.errors import BadRequest, Conflict, Forbidden, Unavailable
 from cubelake.flow.threads import Threads
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.reading.fetching.reader import FieldReader
@@ -114,10 +114,7 @@ class Ingest:
                 order.originals = dict(zip(fields, originals, strict=False))
                 if terms.dry_run:
                     return self._with_access(await self.committer.rehearse(order), order, opened)
-                if terms.part is None:
-                    receipt = await self.committer.commit(order)
-                else:
-                    receipt = await self._new_parts(order).commit()
+                receipt = await self._commit(order)
             assert receipt
             if terms.part is None:
                 await accept_grid_files(self._catalog, fields, terms)
@@ -134,6 +131,22 @@ class Ingest:
         finally:
             self._uploads.remove(upload)
             upload.finish(committed=receipt is not None, named=order.named if order else ())
+
+    async def _commit(self, order: Order) -> Receipt | None:
+        """Another try, or another part's writer, may save the upload while it is being judged.
+
+        Whatever replaces its fields after that is no reason to refuse it.
+        """
+        upload = order.terms.upload
+        while True:
+            saved = self._catalog.view.steps_of_upload(upload)
+            try:
+                if order.terms.part is None:
+                    return await self.committer.commit(order)
+                return await self._new_parts(order).commit()
+            except Conflict:
+                if self._catalog.view.steps_of_upload(upload) == saved:
+                    raise
 
     def _with_access(self, receipt: Receipt, order: Order, opened: list[str]) -> Receipt:
         for name in sorted({step.stream for step in receipt.steps}):

@@ -30,6 +30,7 @@ from cubelake.gateway.writing.committing.originals import (
     vouched,
 )
 from cubelake.gateway.writing.committing.owners import Owners, refuse_if_taken
+from cubelake.gateway.writing.committing.repeating import add_repeated, add_replayed
 from cubelake.gateway.writing.committing.replacing import Replacement, Replacer
 from cubelake.gateway.writing.committing.restoring import Restorer
 from cubelake.gateway.writing.committing.staged import fields_of, place_of
@@ -328,7 +329,7 @@ class Committer:
         view, replaced = self._catalog.view, decision.replacement.keys
         if view.index == decision.seen:
             return False
-        return _lacks_any(view, decision.sorting) or any(
+        return not all(view.locate(*one.key) for one, _ in decision.sorting.replayed) or any(
             (one.key not in replaced and view.locate(*one.key))
             or view.saved_by(order.terms.upload, *one.key)
             for one in decision.sorting.new
@@ -355,8 +356,6 @@ class Committer:
         # Other sites may be copying or reinstating the versions that the commit has superseded.
         news += [run for run in given if run not in news and self._orders_given(run) != given[run]]
         untold = await self._spreader.spread(news) if news else []
-        if record.lengthen and _lacks_any(self._catalog.view, sorting):
-            return False  # It may have been released, to a site that keeps its old expiry.
         if order.terms.replace:
             await self._outlast(order, decision, untold)
         counts = replayed + Counter({step: len(members) for step, members in steps.items()})
@@ -434,6 +433,9 @@ class Committer:
         if view.format >= 5:
             kept = versions_kept(decision.mirrored, decision.others)
             note_copies(record.appends, steps, kept | versions_copied(view, order.originals))
+            add_replayed(record, decision.sorting)
+            if not order.originals:
+                add_repeated(record, steps, decision.mirrored, order.terms.upload)
         else:
             mark_mirrored(record.appends, steps, decision.mirrored)
             record.unchecked = True
@@ -445,7 +447,3 @@ class Committer:
         lost = decision.replacement.given_up.items()
         record.given_up = selections_of(Place(s.stream.name, s.sequence, n) for (n, _), s in lost)
         return record
-
-
-def _lacks_any(view: View, sorting: Sorting) -> bool:
-    return not all(view.locate(*one.key) for one, _ in sorting.replayed)

@@ -1,0 +1,28 @@
+"""Tells the catalog which saved fields an upload repeats. No I/O."""
+
+from collections.abc import Container
+
+from cubelake.catalog.records import Commit
+from cubelake.gateway.simulations.calls import Key, Place
+from cubelake.gateway.simulations.selecting import selections_of
+from cubelake.gateway.writing.committing.steps import Step
+from cubelake.gateway.writing.fields import Sorting, UploadedField
+
+
+def add_replayed(record: Commit, sorting: Sorting) -> None:
+    record.replayed = selections_of(
+        Place(saved.stream.name, saved.sequence, one.variable) for one, saved in sorting.replayed
+    )
+
+
+def add_repeated(
+    record: Commit, steps: dict[Step, list[UploadedField]], mirrored: Container[Key], upload: int
+) -> None:
+    """An upload that changes anything counts as having saved its unchanged fields too.
+
+    A mere replay does not, since it may be a late try at an earlier upload.
+    """
+    if steps or any(one.facts.claims for one in record.facts):
+        each = ((step, one) for step, own in steps.items() for one in own if one.key in mirrored)
+        copies = selections_of(Place(*step, one.variable) for step, one in each) if mirrored else ()
+        record.repeated, record.upload = record.replayed + copies, upload
