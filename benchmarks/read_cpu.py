@@ -19,6 +19,8 @@ import itertools
 import re
 import secrets
 import statistics
+import subprocess
+import sys
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
@@ -29,7 +31,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.bench.driving import page_cache
 from cubelake.bench.driving.asking import ask
 from cubelake.bench.driving.crew import sleep_until
 from cubelake.bench.driving.machine import Meter
@@ -56,6 +57,17 @@ class Asked(NamedTuple):
 def subsets(names: Sequence[str]) -> Iterator[tuple[str, ...]]:
     for size in range(len(names), 0, -1):
         yield from itertools.combinations(names, size)
+
+
+@contextlib.contextmanager
+def kept_cold(folders: list[Path]) -> Iterator[None]:
+    """By another process, since a thread of this one would hold up the requests."""
+    command = [sys.executable, "-m", "cubelake", "bench", "evict", "--seconds", "3600", *folders]
+    with subprocess.Popen(command) as evicting:
+        try:
+            yield
+        finally:
+            evicting.terminate()
 
 
 class Workload:
@@ -111,7 +123,7 @@ class TimedLake:
     def time(self, requests: list[Asked], rate: float) -> dict[str, float]:
         """Milliseconds for one request, and the shares in per cent that were prepared."""
         records, counted = list[Measurement](), self._count_selections()
-        with page_cache.kept_cold(self._target.node_folders()):
+        with kept_cold(self._target.node_folders()):
             apart = self._spent(lambda: time.sleep(STEP_EVERY))
             spent = self._spent(lambda: records.extend(self.send(requests, rate)))
             apart += self._spent(lambda: time.sleep(STEP_EVERY))
@@ -128,21 +140,21 @@ class TimedLake:
         return figures
 
     def send(self, requests: list[Asked], rate: float) -> list[Measurement]:
-        start, sent = time.time(), []
+        gained, start, sent = self._running.gained, time.time(), []
         with ThreadPoolExecutor(8) as threads:
             for number, request in enumerate(requests):
                 sleep_until(due := start + number / rate)
-                sent.append(threads.submit(self._ask, request, due))
+                sent.append(threads.submit(self._ask, request, gained, due))
         self._running.mark_stale(records := [one.result() for one in sent])
         if causes := {one.cause for one in records + self._running.records if one.outcome != "ok"}:
             raise SystemExit(f"{self._target.lake}: {causes}")
         return records
 
-    def _ask(self, request: Asked, due: float) -> Measurement:
+    def _ask(self, request: Asked, gained: int | None, due: float) -> Measurement:
         oracle, kind, place, turn = request
         asked, first = oracle.archive, self._first.archive
         is_running = asked.keys == first.keys and first.models[-1] in asked.models
-        dates = oracle.draw_dates(turn, self._running.gained if is_running else None)
+        dates = oracle.draw_dates(turn, gained if is_running else None)
         return ask(self._entries[turn % len(self._entries)], oracle, kind, place, dates, due)
 
     def _spent(self, work: Callable[[], None]) -> Counter[str]:

@@ -32,6 +32,7 @@ class RunningSimulations:
     def __init__(self, target: Target, oracle: Oracle, count: int, lead_in: int) -> None:
         self.records: list[Measurement] = []
         self._oracle, self._archive, self._lead_in = oracle, oracle.archive, lead_in
+        self._loaded = self._archive.steps
         shares = self._archive.shares(target.sites())
         last_sites = {file.model: site for site, files in shares.items() for file in files}
         models = self._archive.models[::-1][:count]
@@ -55,7 +56,7 @@ class RunningSimulations:
     @property
     def gained(self) -> int | None:
         """The steps that each has beyond those loaded. None if no simulation runs."""
-        return self._history[-1].steps - self._archive.steps if self._lakes else None
+        return self._history[-1].steps - self._loaded if self._lakes else None
 
     def mark_stale(self, records: list[Measurement]) -> None:
         """An answer is wrong if it lacks a step that was acknowledged before it was asked for."""
@@ -76,7 +77,7 @@ class RunningSimulations:
         self._history.append(Acknowledged(time.time(), goal))
 
     def _count_steps(self, model: str) -> int:
-        last_loaded = self._archive.steps - 1
+        last_loaded = self._loaded - 1
         request = self._oracle.request_for(Dates(last_loaded, to_the_newest=True))
         request |= {"model": model, "param": self._archive.params[0]}
         return last_loaded + len(self._lakes[model].extract(request, feature=ANY_CELL))
