@@ -104,6 +104,7 @@ def test_a_click_plots_a_series_that_can_be_downloaded_and_copied(page, cluster,
     expect(page.locator("#facts")).to_contain_text(
         re.compile(r"Fields12.*\d m?s.*B.*kB.*more", re.S)
     )
+    expect(page.locator("#notes")).to_contain_text("No schedule declares date")
     saved = download(page, "CSV")
     assert re.fullmatch(r"2t_icon-ssp3-7.0_[\d.]+-N-[\d.]+-E\.csv", saved.suggested_filename)
     table = pandas.read_csv(saved.path(), float_precision="round_trip")

@@ -35,7 +35,7 @@ function describe({ series }, { simulations, lacking, place, show, isJoined }, c
   };
 }
 
-function notesOn({ series }, curves, left, { place, simulations, unfit }) {
+function notesOn({ series, inferred }, curves, left, { place, simulations, unfit }) {
   const share = series.flatMap((each) => each.share?.flat() ?? []).reduce((least, own) => Math.min(least, own), 1);
   return [
     unfit && `Each step is shown, since this variable and these dates give no ${unfit}.`,
@@ -45,6 +45,7 @@ function notesOn({ series }, curves, left, { place, simulations, unfit }) {
     curves.some(({ means }) => means) && "Bold: the running mean over a year.",
     curves.some(({ points }) => points.some(({ whole }) => !whole)) && "Rings: periods that lack steps.",
     curves.every(({ points }) => points.every(({ value }) => value === null)) && "The fields have no values here.",
+    inferred.length && `No schedule declares ${inferred.join(" or ")}, so what is due was inferred from what is stored.`,
     !simulations[0].dated && "A climatology has no year: the one shown means nothing.",
   ].filter(Boolean).join(" ");
 }
