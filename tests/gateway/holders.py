@@ -76,5 +76,7 @@ class Holder(paper.Site):
 
 
 def agree(sites):
-    for site, other in itertools.product(sites, sites):
-        site.hear(other)
+    """A site that hears of an upload may state what it found, which is news again."""
+    while any(site.record.seen != sites[0].record.seen for site in sites):
+        for site, other in itertools.product(sites, sites):
+            site.hear(other)

@@ -151,8 +151,7 @@ def story(seed):
             seeing.poll(sites, (), limit, most)
         else:
             hindered.poll(sites, dice.sample(sites, dice.choice([0, 1, 1, 2])), limit, most)
-    for site, other in itertools.product(sites, sites):
-        site.hear(other)
+    agree(sites)
     limit = dice.choice([3, 1000])
     return writer, [one.catch_up(sites, limit) for one in (seeing, hindered, late)]
 
@@ -211,8 +210,7 @@ def test_rival_writers_mirrors_and_wrong_clocks_lose_no_step_that_can_be_read(se
         elif act == "p":
             silent = dice.sample(sites, dice.choice([0, 0, 1, 2]))
             subscriber.poll(sites, silent, dice.choice([1, 1000]), dice.choice([1, 1000]))
-    for site, other in itertools.product(sites, sites):
-        site.hear(other)
+    agree(sites)
     held = {date(day) for day in days for site in sites if site.holds(day)}
     for one in subscriber, Subscriber():
         last = {day: kind for kind, day, _ in one.catch_up(sites, dice.choice([2, 1000]))}
@@ -242,8 +240,7 @@ def side_by_side(seed):
         else:
             silent = dice.sample(sites, dice.choice([0, 0, 0, 1]))
             subscriber.poll(sites, silent, dice.choice([1, 2, 1000]), dice.choice([1, 1000]))
-    for site, other in itertools.product(sites, sites):
-        site.hear(other)
+    agree(sites)
     heard = [one.catch_up(sites, dice.choice([2, 1000])) for one in (subscriber, Subscriber())]
     return {date(day): s.name for day in range(30) for s in sites if s.holds(day)}, heard
 
@@ -361,8 +358,7 @@ def test_two_catalogs_that_number_variables_differently_are_not_confused():
 
 
 def heard_in_each_order(*sites):
-    for site, other in itertools.product(sites, sites):
-        site.hear(other)
+    agree(sites)
     return [Subscriber().catch_up(order) for order in itertools.permutations(sites)]
 
 
@@ -586,6 +582,20 @@ def test_a_subscriber_that_stopped_within_a_change_hears_the_rest_of_it_first(li
     agree(sites)
     kinds = [kind for kind, *_ in subscriber.catch_up(sites, limit)]
     assert kinds == ["step", "backfill", "withdrawn", "backfill", "withdrawn"]
+
+
+def test_a_version_that_stays_only_as_an_unheard_copy_comes_again_after_its_rival():
+    sites = orca, lynx = Site("orca"), Site("lynx")
+    lynx.save(1, 1, members=[0])
+    orca.save(1, 2, members=[1])
+    orca.save_copy(1, 3, {0: lynx.version(1, 0)})
+    lynx.release(1, 4, [0])
+    lynx.save(1, 5)  # behind a cut
+    lynx.withdraw([1], 6)
+    agree(sites)
+    (late := Subscriber()).catch_up(sites)
+    last = {n: event.kind for event in late.events for n in event.key["number"].split("/")}
+    assert "withdrawn" not in (last["1"], last["2"])
 
 
 def test_the_same_bytes_that_were_saved_behind_a_cut_come_once_though_the_first_have_expired():

@@ -66,8 +66,18 @@ class Versions:
         return self._has(turn.alike, None) == turn.effect.hides != self._has(turn.alike, turn)
 
     def rival_of(self, turn: Turn) -> Turn | None:
-        """Returns another version that the subscriber has, and that had not expired by then."""
-        return next((one for one in self._held(None) if one.alike != turn.alike), None)
+        """Returns another version that the subscriber has, and that had not expired by then.
+
+        It may live on only in a copy that is unheard, and will be no news.
+        """
+        copies = (
+            one
+            for one in self._turns
+            if one.effect.version and one.alike != turn.alike and not one.is_heard
+            if self._is_live(one) and self._has(one.alike, None)
+        )
+        held = (one for one in self._held(None) if one.alike != turn.alike)
+        return next(held, None) or next(copies, None)
 
     def readers(self, turn: Turn) -> list[Log]:
         """Returns the logs that can read its version now, its own first."""
@@ -124,14 +134,18 @@ class Versions:
     def _held(self, also: Turn | None) -> Iterator[Turn]:
         """Yields what each site was last heard to hold, unless it has expired there.
 
-        An order holds for all sites once it is heard at one. Only live fields are ever hidden.
+        An order holds for all sites once it is heard at one.
         """
         heard = [turn for turn in self._turns if turn is also or turn.is_heard]
         orders = {t.version: t for t in sorted(heard, key=lambda t: t.stage) if t.effect.is_ordered}
         for turn in {turn.log: turn for turn in heard}.values():
-            is_live = turn.then.effect.hides if turn.then else turn in self._readable
-            if is_live and not (turn.effect.hides or orders.get(turn.version, turn).effect.hides):
+            is_hidden = turn.effect.hides or orders.get(turn.version, turn).effect.hides
+            if self._is_live(turn) and not is_hidden:
                 yield turn
+
+    def _is_live(self, turn: Turn) -> bool:
+        """Whether its site kept the version until it was hidden. Only live fields ever are."""
+        return turn.then.effect.hides if turn.then else turn in self._readable
 
     def _precedes(self, one: Turn, other: Turn, by_clocks: bool) -> bool:
         """A version is hidden before the next is saved, so their first orders say which is older.
