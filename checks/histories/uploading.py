@@ -63,8 +63,13 @@ def _mix(run: Run, claim: Claim, hidden: list[Held]) -> None:
     """By "Uploads behind a cut" in docs/ingest.md."""
     others = [one for one in run.held if one.key == claim.key and one.version != claim.version]
     replaced = {one.site for one in others if one in hidden and one.rank < claim.saved_as}
-    for one in run.live(set(SITES).difference(claim.known_at)) if others else ():
-        if one.key.step == claim.key.step:
+    unaware = set(SITES).difference(claim.known_at)
+    is_uncompared = any(
+        one.key == claim.key and one.site in unaware and one.state == "expired" and one.is_numbered
+        for one in run.held
+    )
+    for one in run.live(unaware):
+        if one.key.step == claim.key.step and (others or (is_uncompared and one.is_numbered)):
             one.mixed_by = max(one.mixed_by, claim.rank)
             is_brought = any(c.key == one.key and c.rank > one.saved_as for c in run.claims)
             one.is_surely_mixed |= one.site in replaced and one.rank < claim.saved_as
@@ -130,7 +135,7 @@ class _Step:
         own = {one.key for one in self.live if one.attempt == number}
         is_whole = all(one.key in self.sent or one.key in own for one in self.live)
         is_whole &= any(one.key in self.sent for one in self.there)
-        self.is_taken = is_whole and all(one.rank < number for one in self.changed)
+        self.is_taken = is_whole and number > max([0, *(one.rank for one in self.changed)])
         if self.is_taken and number < self.highest and None in (one.attempt for one in self.live):
             self.is_taken = self.run.either()  # Would that be to replace them?
         others = {one.attempt for one in self.there if one.key not in self.new | own}
