@@ -23,6 +23,7 @@ from cubelake.runtime import runtime
 EVENTS_A_CALL = 1000
 RETRY_PAUSE = 0.25  # while something is held back
 NUMBERS_A_REPLY = 20_000  # Every event has a position, with a number for each source.
+EXCHANGES = 2  # of records in a row. The second passes on what the first made a site find.
 MOVES_AT_ONCE = 256  # of the parts of one cursor
 UNHEARD_ATTEMPT = "a site has yet to hear of an attempt, or of another's steps: try again"
 
@@ -109,22 +110,23 @@ class Follower:
         self, position: Position, cursor: str | None, most: int, asked: list[str]
     ) -> tuple[Events, list[Log]]:
         """Looks until it has events, or can only wait. It first asks those sites, or else all."""
-        lookout, exchanged = self.lookout, False
+        lookout, exchanges = self.lookout, 0
         while True:
             simulations = await self._look(position, cursor, asked)
             start, logs = position.sequence, [log for own in simulations for log in own]
-            events, moved = self._tell(simulations, position, most, exchanged)
+            events, moved = self._tell(simulations, position, most, exchanges > 0)
             unread, asked = [log for log in logs if not log.is_heard], []
             unsettled = {log.site for log in unread if not log.is_settled}
             if not events and (moved or unsettled):
-                exchanged = False
+                exchanges = 0
                 if not moved and len(unsettled) == 1:  # The others may have something before it.
                     asked = [site for site in lookout.sites if site not in unsettled]
                 continue
             if not events and unread and not lookout.silence.sites:
                 if await lookout.compare_rivals(unread):
                     continue
-                exchanged = not exchanged and await lookout.exchange_records(simulations)
+                exchanged = exchanges < EXCHANGES and await lookout.exchange_records(simulations)
+                exchanges = exchanges + 1 if exchanged else 0
                 if exchanged or lookout.look_further(unread):
                     continue
             notice = None if logs else self._notice()
