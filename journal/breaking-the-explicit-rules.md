@@ -34,7 +34,7 @@ The judge holds each answer against the calls that overlapped it. It has no mode
 
 Of the 218 faults, 101 cut links, 68 killed or paused gateways, 16 hit nodes or their disks, 8 hit etcd members, 17 hit whole sites, and 8 were forced sealings.
 In seed 9, 130 episodes began on a lake of the previous release. There were 2,156 releases, and none lost the last copy of a field.
-Seed 17 broke no promise, and seed 16 only in the first way under "What was seen and left". Both sides of an outage sometimes saved rivals, as the manual allows.
+Seed 17 broke no promise, and seed 16 only by [995](bugs/995-withdrawal-races-a-rerun.md). Both sides of an outage sometimes saved rivals, as the manual allows.
 
 **Long runs.** The outside recorder of the previous release was changed to call `restart` and `release`. It adds sealing, expiry, flipped bits and rewound disks, with one writer for each run.
 Four records, two on each catalog, had 4,515 writes, 8,215 reads, 16,253 events and 72 faults. Three broke no rule, among them the last, at c8af2d8f.
@@ -62,11 +62,11 @@ The other had 12 reports. Two were a cut-off site serving its old attempt, and o
 | A snapshot from during a reinstatement was refused for good | [841](bugs/841-snapshot-during-a-reinstatement.md) |
 | A read during a correction got `Conflict` | [842](bugs/842-correction-looks-like-a-rival.md) |
 
+Two more were fixed later: a withdrawal that raced a rerun left half a step ([995](bugs/995-withdrawal-races-a-rerun.md)), and a saved upload got `Conflict` ([996](bugs/996-saved-upload-gets-conflict.md)).
+
 ## What was seen and left
 
-- A withdrawal that races a rerun with one unchanged field hides that field, and spares the new ones. Neither order of the calls would give that. Answers list the field as withdrawn, and `reinstate` brings it back. Seed 16 still has two such reports.
 - A rerun with an unchanged field can leave a step at two sites. While one is silent, a partial answer has half the step, and lists the rest.
-- An upload can get `Conflict` although it was saved, if another call replaces its fields before it ends. That was seen twice, once with parts.
 - `restart` takes no open end for `time` or `month`.
 
 ## Wrong guesses

@@ -8,6 +8,6 @@
 
 **Cause.** The release was logged first, with the old expiry. The commit then lengthened a step whose fields were hidden.
 
-**Fix.** After a commit that lengthens steps, the gateway checks that the repeated fields can still be read. If not, the client sends them again.
+**Fix.** The catalog turns a commit down if a field that it repeats can no longer be read, and the client sends it again. A first fix checked after the commit, and caused [996](996-saved-upload-gets-conflict.md).
 
 **Tests.** `test_a_replay_promises_no_expiry_for_a_field_that_is_released_just_before_its_commit` in `tests/simulations/test_between_sites.py`.

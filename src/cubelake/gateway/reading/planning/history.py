@@ -12,7 +12,7 @@ from cubelake.catalog.eras import Mark
 from cubelake.catalog.simulations.obeying import record_for
 from cubelake.catalog.state.leftovers import why_mixed
 from cubelake.catalog.state.stream import EXPIRED, Stream
-from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding
+from cubelake.catalog.state.veils import KINDS, SHOWN, Hiding, sequences_in
 from cubelake.catalog.view import View
 from cubelake.errors import Missing, Unavailable
 from cubelake.gateway.reading.calls import ClosedRun, Orders, ResultHistory, RunHistory
@@ -23,7 +23,7 @@ from cubelake.protocol.answer import SiteResult
 from cubelake.query import Request
 from cubelake.query.completeness.reasons import MOST_NOTES, Gone
 from cubelake.simulations import attempts
-from cubelake.simulations.orders import OrderName
+from cubelake.simulations.orders import Order, OrderName
 from cubelake.simulations.record import RunName, given_between
 from cubelake.simulations.scopes import scopes_of
 
@@ -82,11 +82,34 @@ def later_orders(view: View, site: str, orders: Orders) -> frozenset[OrderName]:
             raise Unavailable(f"{site} has yet to hear of a change to {run.name!r}")
         applied = view.orders_applied(run, view.mark().entry)
         later = given_between(record.orders, applied, stamps)
-        each = (order for own in later.values() for order in own)
+        each = [order for own in later.values() for order in own]
+        if any(_follows_an_upload(view, run.name, one) for one in each if one.kind == "withdrawn"):
+            raise Unavailable(f"{site} must be read anew, since a step of {run.name!r} has changed")
         names.update(one.name for one in each if (one.kind, one.site) != ("superseded", site))
         given_here = given_between(record.orders, applied, record.seen).get(site, ())
         names.update([one.name for one in given_here if one.answers in names])
     return frozenset(names)
+
+
+def _follows_an_upload(view: View, name: str, order: Order) -> bool:
+    """Whether it hid fields in a step of the snapshot that an upload had changed since.
+
+    Without that upload, it would leave a part of the step that never stood alone.
+    """
+    since, streams = view.mark().entry, view.streams_of_run(name).reaching(*order.ends, 0)
+    for stream in streams:
+        later = stream.hidings[stream.count_hidings_by(since) :]
+        for hiding in (one for one in later if one.order == order.name):
+            times, old, new = stream.moments(sequences_in(hiding.steps)), [], []
+            for other in streams:
+                steps = other.steps_at(times)
+                steps = steps[other.are_live(steps) & (steps <= other.last_at(hiding.entry))]
+                own, are_new = other.moments(steps).sortable(), steps > other.last_at(since)
+                old.append(own[~are_new])
+                new.append(own[are_new])
+            if np.isin(np.concatenate(new), np.concatenate(old)).any():
+                return True
+    return False
 
 
 def _rivals(view: View, result: SiteResult, names: list[str]) -> Iterator[Missing]:
