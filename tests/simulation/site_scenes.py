@@ -1,11 +1,15 @@
 """What a request costs, and what it says, while a site is in trouble. See scenes.py."""
 
 import functools
+import shutil
 import threading
 import time
 
+import pytest
+
 import cubelake
-from tests.lake import Simulation
+from cubelake.errors import BadRequest, Conflict, Incomplete
+from tests.lake import BOX, Simulation
 
 POINT = {"type": "timeseries", "points": [[50, 10]]}
 DAYS, RUN = range(4), Simulation("0001", nside=2)
@@ -79,3 +83,183 @@ def a_holder_without_nodes_is_not_waited_for_until_they_return(cluster):
     cluster.start(*nodes)
     time.sleep(0.2)
     RUN.check(point(orca), DAYS)
+
+
+EIGHT = ["kestrel", "orca", "lynx", "heron", "ibex", "marten", "otter", "wren"]
+OTHER = Simulation("0002", nside=2)
+RIVAL = Simulation("0001", nside=2, seed=1)
+NO_RUN_NAMED = {"param": ["2t", "msl"], "date": "19900101/to/19900104", "feature": POINT}
+
+
+def trouble(cluster, site, how):
+    if how == "slow":
+        for other in cluster.config.sites.keys() - {site}:
+            cluster.links.set(site, other, delay=2.0, loss=0.0)
+    elif how == "cut":
+        for other in cluster.config.sites.keys() - {site}:
+            cluster.links.cut(site, other)
+    elif how == "empty":
+        cluster.kill(*cluster.names(site, "node"))
+    else:
+        getattr(cluster, how)(*cluster.names(site))
+
+
+def unreachable_for(lake, request):
+    missing = lake.extract(request, partial=True).missing
+    return {entry.site for entry in missing if entry.reason == "unreachable"}
+
+
+@scene("kill", "pause", "empty", "slow")
+def one_of_eight_sites_delays_only_the_points_that_meet_its_fault_first(cluster, how):
+    kestrel, orca, *_, wren = start(cluster, EIGHT)
+    orca.ingest(RUN.steps(DAYS))
+    wren.ingest(OTHER.steps(DAYS))
+    time.sleep(2)
+    usual = max(waits_of(kestrel, 0.5))
+    assert point(kestrel).unheard == point(kestrel).filled_in == []
+    trouble(cluster, "wren", how)
+    waits = waits_of(kestrel, 12, every=0.2)
+    assert max(waits) < 0.3
+    assert sum(wait > 2 * usual for wait in waits) <= 2, waits
+    assert point(kestrel).unheard == ["wren"]
+
+
+@scene()
+def a_late_site_is_waited_for_once_it_may_hold_a_field(cluster):
+    orca, lynx = start(cluster, ["orca", "lynx"])
+    orca.ingest(RUN.steps(DAYS))
+    time.sleep(1)
+    trouble(cluster, "lynx", "slow")
+    first = point(orca)
+    assert first.unheard == ["lynx"]
+    RUN.check(point(orca, as_of=first.snapshot), DAYS)
+    assert point(orca, date="all").unheard == point(orca, site="orca/lynx").unheard == []
+    lacking = orca.extract(RUN.request(range(5), feature=POINT), partial=True).missing
+    assert {entry.reason for entry in lacking} == {"absent"}
+
+    cluster.links.set("orca", "lynx", delay=0.4, loss=0.0)
+    lynx.ingest(OTHER.steps(DAYS))
+    with pytest.raises(BadRequest, match="expver"):  # at once
+        orca.extract(NO_RUN_NAMED)
+    assert point(orca).unheard == ["lynx"]
+    lynx.ingest(RUN.steps([9]))
+    assert point(orca).unheard == []
+
+
+@scene()
+def a_late_site_is_waited_for_again_once_it_is_prompt(cluster):
+    orca, _ = start(cluster, ["orca", "lynx"])
+    orca.ingest(RUN.steps(DAYS))
+    time.sleep(1)
+    cluster.pause(*cluster.names("lynx"))
+    assert point(orca).unheard == ["lynx"]
+    cluster.resume(*cluster.names("lynx"))
+    time.sleep(1)
+    assert point(orca).unheard == []
+
+
+@scene(0.06, 0.4)
+def a_first_write_behind_a_cut_is_seen_or_its_site_is_named(cluster, how):
+    """`how` is the link's round trip when it returns. Lynx is then late, if it is long."""
+    orca, lynx = start(cluster, ["orca", "lynx"])
+    orca.ingest(RUN.steps(DAYS))
+    time.sleep(1)
+    trouble(cluster, "lynx", "cut")
+    lynx.ingest(RIVAL.steps(DAYS))
+    assert point(orca).unheard == ["lynx"]
+    cluster.links.set("orca", "lynx", delay=how, loss=0.0)
+    cluster.links.heal("orca", "lynx")
+    with pytest.raises(Conflict):
+        while True:
+            was_up = all(link["up"] for link in orca.status()["links"])
+            assert point(orca).unheard == ["lynx"]
+            assert not was_up
+            time.sleep(0.02)
+
+
+@scene()
+def an_outsider_neither_waits_for_a_projects_run_nor_is_refused_for_it(cluster):
+    orca, lynx = start(cluster, ["orca", "lynx"])
+    orca.ingest(RUN.steps(DAYS))
+    lynx.ingest(OTHER.steps(DAYS), project="secret")
+    outsider = orca.with_token(orca.issue_token("olga", "read")["token"])
+    time.sleep(1)
+    trouble(cluster, "lynx", "slow")
+    assert outsider.extract(NO_RUN_NAMED).unheard == ["lynx"]
+    with pytest.raises(BadRequest, match="expver"):
+        orca.extract(NO_RUN_NAMED)
+    trouble(cluster, "lynx", "kill")
+    RUN.check(outsider.extract(NO_RUN_NAMED), DAYS)
+    assert unreachable_for(orca, NO_RUN_NAMED) == {"lynx"}
+
+
+@scene("running", "restarted", "wiped")
+def keys_are_filled_in_from_what_a_dead_site_last_held(cluster, how):
+    kestrel, orca = start(cluster, ["kestrel", "orca"], gateways=2)
+    orca.ingest(RUN.steps(range(40)))
+    for day in range(10, 25):  # Its schedule is last told at the eighth step.
+        kestrel.ingest(OTHER.steps([day]))
+        time.sleep(3 * (day == 17))
+    time.sleep(4)
+    trouble(cluster, "kestrel", "kill")
+    first, second = cluster.names("orca", "gateway")
+    if how != "running":
+        cluster.kill(*cluster.names("orca"))
+        if how == "wiped":
+            shutil.rmtree(cluster.data(first))
+        cluster.start(*cluster.names("orca"))
+        time.sleep(1)
+        cluster.kill(second)
+    orca = cluster.connect("orca")
+    result = orca.extract(NO_RUN_NAMED)
+    RUN.check(result, DAYS)
+    assert result.unheard == ["kestrel"]
+    assert {"expver", "model", "time"} < set(result.filled_in)
+    assert not unreachable_for(orca, NO_RUN_NAMED | {"date": 19900126})
+    for asked in (
+        {"date": 19900125},  # Kestrel's run has that day too.
+        {"date": "all"},
+        {"model": "all"},
+        {"time": "0/to/6"},
+        {"expver": "0001/0003", "join": "expver"},
+    ):
+        assert unreachable_for(orca, NO_RUN_NAMED | asked) == {"kestrel"}, asked
+
+
+@scene("never heard", "announced")
+def no_key_is_filled_in_while_a_dead_site_has_an_unknown_run(cluster, how):
+    kestrel, orca, _ = start(cluster)
+    orca.ingest(RUN.steps(DAYS))
+    time.sleep(2)
+    cluster.kill(gateway := "orca-gateway-1")
+    if how == "announced":
+        kestrel.ingest(OTHER.steps(DAYS))
+    else:
+        shutil.rmtree(cluster.data(gateway))
+    trouble(cluster, "kestrel", "kill")
+    cluster.start(gateway)
+    time.sleep(3)  # Lynx passes the run's record on.
+    with pytest.raises(Incomplete, match="kestrel"):
+        orca.extract(NO_RUN_NAMED)
+    if how == "announced":
+        RUN.check(point(orca), DAYS)
+
+
+@scene()
+def a_sound_site_is_read_again_if_a_step_moves_to_it_while_another_breaks_off(cluster):
+    kestrel, orca, lynx = start(cluster, settings={"silence": 60})
+    lynx.ingest(RUN.steps(DAYS))
+    kestrel = cluster.connect("kestrel", timeouts=cubelake.Timeouts(connect=60, retry=0))
+    answers = []
+    request = RUN.request(DAYS, feature=BOX, reduce="area-mean") | {"date": "all"}
+    asking = threading.Thread(target=lambda: answers.append(kestrel.extract(request, partial=True)))
+    asking.start()
+    time.sleep(0.045)  # The sites have their results, and have yet to be asked for values.
+    cluster.pause("kestrel-gateway-1")
+    orca.copy(RUN.request([0], site="lynx"), "orca", "1y")
+    lynx.release(RUN.request([0]), site="lynx")
+    cluster.kill("lynx-gateway-1")
+    cluster.start("lynx-gateway-1")
+    cluster.resume("kestrel-gateway-1")
+    asking.join()
+    assert (answers[0].missing, len(answers[0])) == ([], 8), answers[0].missing

@@ -9,7 +9,7 @@ import pytest
 from cubelake.catalog.records import NoteRivals, Open
 from cubelake.config import Settings
 from cubelake.errors import BadRequest, Conflict, Unavailable
-from cubelake.gateway.coordinator import agreement, answer
+from cubelake.gateway.coordinator import agreement, rivals, site_streams
 from cubelake.gateway.coordinator.admission import Admission
 from cubelake.gateway.coordinator.histories import Lag
 from cubelake.gateway.coordinator.judging import Judge
@@ -191,7 +191,9 @@ def test_a_site_that_dies_before_it_has_passed_on_its_news_is_the_one_left_out(m
     async def open_stream(routes, site, *_, **__):
         if site in dead:
             raise Unavailable("it is dead")
-        return SimpleNamespace(opened=SimpleNamespace(history=ResultHistory()), close=lambda: None)
+        return SimpleNamespace(
+            opened=SimpleNamespace(history=ResultHistory()), withdraw=lambda: None
+        )
 
     async def relay(ask, runs, source, target):
         dead.add(source)
@@ -200,18 +202,16 @@ def test_a_site_that_dies_before_it_has_passed_on_its_news_is_the_one_left_out(m
     def lagging(opened):
         return {"lynx": [Lag(RUN, "orca")]} if len(opened) == 2 else {}
 
-    async def settle(self):
-        kept.extend(self._streams)
-
-    monkeypatch.setattr(answer.SiteStream, "open", open_stream)
+    monkeypatch.setattr(site_streams.SiteStream, "open", open_stream)
     monkeypatch.setattr(agreement, "relay", relay)
     monkeypatch.setattr(agreement, "lagging", lagging)
-    monkeypatch.setattr(answer.Answer, "_settle", settle)
-    kept, routes = [], Routes([Site("orca"), Site("lynx")])
+    routes = Routes([Site("orca"), Site("lynx")])
     request, routes.here = parse_request({"expver": NAME}), "orca"
     order = SiteOrder(request, "keys", "ana", partial=True)
-    asyncio.run(answer.Answer(routes, None, Judge(None, None), Admission(), order).open())
-    assert kept == ["lynx"]
+    sites = site_streams.SiteStreams(routes, None, Judge(None, None), Admission(), order)
+    asyncio.run(sites.open())
+    asyncio.run(sites.catch_up(at_first=True))
+    assert list(sites.in_order()) == ["lynx"]
 
 
 @pytest.mark.parametrize(
@@ -227,12 +227,12 @@ def test_two_attempts_are_rivals_only_once_their_sites_surely_share_one_record(
         if is_cut:
             raise Unavailable("it is silent")
 
-    monkeypatch.setattr(answer, "relay", relay)
-    monkeypatch.setattr(answer, "note_rivals", lambda *_: asyncio.sleep(0))
+    monkeypatch.setattr(rivals, "relay", relay)
+    monkeypatch.setattr(rivals, "note_rivals", lambda *_: asyncio.sleep(0))
     routes = Routes([Site("orca"), Site("lynx")])
     routes.here, routes.ask = "orca", lambda site, *_, **__: asyncio.sleep(0, [site.encode()])
     order = SiteOrder(parse_request({"expver": NAME}), "messages", "ana", partial=True)
-    asked = answer.Answer(routes, None, Judge(None, None), Admission(), order)
+    asked = site_streams.SiteStreams(routes, None, Judge(None, None), Admission(), order)
     history = ResultHistory(runs=[RunHistory(RUN._replace(project=project), {"orca": 1.0}, b"")])
     asked._streams = {
         site: SimpleNamespace(opened=SimpleNamespace(history=own), reread=None)
@@ -242,7 +242,7 @@ def test_two_attempts_are_rivals_only_once_their_sites_surely_share_one_record(
     result = SiteResult("orca", [series], [Moments.of([(DAY, 0)]).pack()])
     both = SimpleNamespace(site_a="orca", site_b="lynx", series_a=0, rows_a=slice(None))
     with pytest.raises(error):
-        asyncio.run(asked._compare(both, SimpleNamespace(site_results=[result])))
+        asyncio.run(rivals.Rivals(routes, asked, is_fixed=False).compare(both, [result]))
 
 
 def follower_of(routes):

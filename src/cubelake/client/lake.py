@@ -119,6 +119,10 @@ class Lake:
         """The same lake as another identity and job, sharing this one's connections."""
         return Lake(self._gateways.with_token(checked_token(token)), self._memory_limit)
 
+    def without_filling_in(self) -> "Lake":
+        """The same lake, but a request that leaves keys out needs an answer from every site."""
+        return Lake(self._gateways.without_filling_in(), self._memory_limit)
+
     def call(self, method: str, path: str, body: Any = None, site: str | None = None) -> Any:
         """Any JSON call of the HTTP API, tried again like all others. `site` picks its gateways."""
         site = site and self._gateways.site_named(site)

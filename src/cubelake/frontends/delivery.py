@@ -3,6 +3,7 @@
 import asyncio
 import json
 from pathlib import Path
+from urllib.parse import quote
 
 import msgspec
 from aiohttp import BasicAuth, web
@@ -127,6 +128,10 @@ def _headers(product: Product) -> dict[str, str]:
         headers["X-Snapshot"] = product.snapshot
     if product.inferred:
         headers["X-Inferred"] = ",".join(product.inferred)
+    if product.unheard:
+        headers["X-Unheard"] = ",".join(map(quote, product.unheard))
+    if product.filled_in:
+        headers["X-Filled-In"] = ",".join(product.filled_in)
     if product.missing:  # GRIB has no place of its own for them.
         listed = json.dumps(msgspec.to_builtins(product.missing))
         headers["X-Missing"] = listed if len(listed) <= MOST_HEADER_BYTES else '"too many to list"'

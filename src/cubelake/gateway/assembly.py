@@ -25,6 +25,7 @@ from cubelake.gateway.operations.metrics import Metrics
 from cubelake.gateway.operations.status import Reporter
 from cubelake.gateway.operations.token_list import SPREAD_EVERY, TokenLister
 from cubelake.gateway.other_sites.asking import Asker
+from cubelake.gateway.other_sites.keeping import SummaryKeeper
 from cubelake.gateway.other_sites.routes import Routes
 from cubelake.gateway.other_sites.summaries import Summaries
 from cubelake.gateway.other_sites.summarizing import Summarizer
@@ -112,6 +113,7 @@ class Gateway:
         locator = Locator(catalog, nodes, gateways)
         self.reader = reader = FieldReader(catalog, nodes, gateways, locator, self.metrics)
         self.summaries = summaries = Summaries(catalog, nodes, gateways, routes, settings)
+        self._keeper = SummaryKeeper(summaries, gateways, Path(config.locate(name).section.data))
 
         # Requests and subscriptions.
         self.admission, self.judge = Admission(), Judge(threads, summaries)
@@ -187,6 +189,7 @@ class Gateway:
             self.declarer,
             self.publisher,
             Summarizer(catalog),
+            self._keeper,
             source,
         ):
             routes.handlers |= part.handlers
@@ -201,7 +204,9 @@ class Gateway:
         if catalog.shortcut:
             repeat(self._siblings.keep_listed, beat)
         repeat(self._logs.follow_catalog, 0)
-        repeat(self.summaries.keep_fresh, 0)
+        self._keeper.load()
+        repeat(lambda: self.summaries.keep_fresh(self.background), beat)
+        repeat(self._keeper.keep, beat)
         repeat(self._probe_loop, 0)
         repeat(lambda: enrol_disks(catalog, nodes, gateways, settings), 0)
         repeat(lambda: keep_time(catalog, nodes.clock, gateways), beat)

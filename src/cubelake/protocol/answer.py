@@ -184,6 +184,8 @@ class End(msgspec.Struct, tag="end"):
     read_bytes: int = 0  # read by storage nodes
     snapshot: str | None = None  # for `as_of`
     inferred: list[str] = []  # the keys whose due values no declaration gave
+    unheard: list[str] = []  # the sites that the answer went without
+    filled_in: list[str] = []  # left-out keys, whose one value rests on what those last held
 
 
 class Failure(msgspec.Struct, tag="failure"):

@@ -11,6 +11,7 @@ import click
 from cubelake.cli.access import lake_options, open_lake
 from cubelake.cli.display import counted, print_table, size_text, warn_missing
 from cubelake.cli.options import partial_option, request_text
+from cubelake.client.results.filling import Answered, filling_note
 from cubelake.protocol.api import Cost
 
 if TYPE_CHECKING:
@@ -116,6 +117,7 @@ def extract(
     )
     warn_missing(result.missing)
     _print_inferred(result.inferred)
+    _print_unheard(result)
     _print_snapshot(result.snapshot)
     if output:
         click.echo(f"Wrote {result.save(output, progress)}", err=True)
@@ -129,6 +131,11 @@ def _print_inferred(keys: list[str]) -> None:
     if keys:
         names = ", ".join(keys)
         click.echo(f"Inferred from what is stored, as no schedule declares it: {names}", err=True)
+
+
+def _print_unheard(answer: Answered) -> None:
+    if answer.unheard:
+        click.secho(filling_note(answer), err=True, fg="yellow")
 
 
 def _print_snapshot(snapshot: str | None) -> None:
@@ -204,5 +211,6 @@ def download(
     assert not isinstance(got, bytes)
     warn_missing(got.missing)
     _print_inferred(got.inferred)
+    _print_unheard(got)
     _print_snapshot(got.snapshot)
     click.echo(f"Wrote {counted(got.fields, 'field')}, {size_text(got.bytes)}: {output}", err=True)

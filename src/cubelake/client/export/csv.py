@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from cubelake.client.export.table import Block, Kind, RowTable
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
+from cubelake.client.results.filling import filling_marks
 from cubelake.client.results.ordering import natural
 
 ALWAYS = ("model", "experiment", "levelist", "number")  # CSV has no place for attributes.
@@ -18,15 +19,22 @@ ROWS_AT_ONCE = 1024  # whose text stays in the processor's cache
 
 
 def write_csv(result: Extraction, path: Path, progress: Progress | None) -> None:
-    """A partial result has two more columns, and ends with a row for each missing range."""
+    """A partial result has two more columns, and ends with a row for each missing range.
+
+    One with keys that were filled in has two columns for that.
+    """
     table = RowTable(result, ALWAYS)
-    marks = ["partial", "missing"] * result.partial
+    filling = filling_marks(result) if result.filled_in else {}
+    marks = {name: _quoted(text) for name, text in filling.items()}
+    marks |= {"partial": "true", "missing": ""} if result.partial else {}
     with path.open("w", encoding="utf-8", newline="") as file:
         file.write(",".join(map(_quoted, [*table.columns, *marks])) + "\n")
         for block in table.blocks(progress):
-            file.writelines(_rows(block, table.columns, ",true,\n" if marks else "\n"))
+            file.writelines(_rows(block, table.columns, ",".join(["", *marks.values()]) + "\n"))
         for missing in result.missing:
-            file.write("," * len(table.columns) + f"true,{_quoted(str(missing))}\n")
+            file.write(
+                "," * (len(table.columns) + len(filling)) + f"true,{_quoted(str(missing))}\n"
+            )
 
 
 def _rows(block: Block, columns: dict[str, Kind], end: str) -> Iterator[str]:

@@ -26,6 +26,8 @@ def write_document(result: Extraction, path: Path, progress: Progress | None) ->
         "partial": result.partial,
         "missing": msgspec.to_builtins(result.missing),
         "inferred": result.inferred,
+        "unheard": result.unheard,
+        "filled_in": result.filled_in,
     }
     head |= {"request": result.request, "snapshot": result.snapshot}
     head |= {"stations": result.stations} | ({"ids": result.ids} if result.ids else {})

@@ -7,6 +7,7 @@ import msgspec
 from cubelake.client.export.cf import udunits
 from cubelake.client.progress import Progress
 from cubelake.client.results.extraction import Extraction
+from cubelake.client.results.filling import filling_marks
 from cubelake.client.results.series import Series
 from cubelake.client.results.statistics import METHODS
 from cubelake.model.arrays import Floats
@@ -16,10 +17,12 @@ ABSENT = ""  # the label of a key that a series does not have
 
 def partial_mark(result: Extraction) -> dict[str, str]:
     """As text, which every format can hold: `missing` is a JSON list."""
-    return {
+    mark = {
         "partial": "true" if result.partial else "false",
         "missing": msgspec.json.encode(result.missing).decode(),
-    } | ({"inferred": ",".join(result.inferred)} if result.inferred else {})
+    }
+    mark |= {"inferred": ",".join(result.inferred)} if result.inferred else {}
+    return mark | filling_marks(result)
 
 
 def provenance(result: Extraction) -> dict[str, str]:

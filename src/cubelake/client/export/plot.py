@@ -17,6 +17,7 @@ from cubelake.client.export.periods import period_bounds
 from cubelake.client.export.places import patch_of
 from cubelake.client.resources.files import drafting
 from cubelake.client.results.extraction import Extraction
+from cubelake.client.results.filling import filling_note
 from cubelake.client.results.ordering import natural
 from cubelake.client.results.series import Series
 from cubelake.errors import BadRequest
@@ -47,6 +48,8 @@ def plot(result: Extraction, path: Path) -> Path:
     with matplotlib.rc_context(STYLE), drafting(path) as draft:
         figure = Figure(layout="constrained")
         notes = _draw(figure, result, series)
+        if result.filled_in:
+            notes.insert(0, filling_note(result))
         if result.partial:
             more = f" (and {len(result.missing) - 1} more)" if len(result.missing) > 1 else ""
             notes.insert(0, textwrap.shorten(f"PARTIAL. {result.missing[0]}", 300) + more)

@@ -25,6 +25,7 @@ from cubelake.errors import BadRequest, CubelakeError, Incomplete, Unauthorized,
 from cubelake.flow.hedging import HedgeBudget
 from cubelake.protocol.api import IDEMPOTENCY_KEY, Sites, with_address
 from cubelake.protocol.messages import BULK_PROTOCOL
+from cubelake.protocol.tiles import FILLED_IN_HEADER
 
 T = TypeVar("T")
 RECHECK_EVERY = 1.0  # seconds between health checks of a gateway that failed
@@ -127,6 +128,7 @@ class Endpoints:
     def __init__(self, token: str | Login, ca: Path | str | None, timeouts: Timeouts) -> None:
         """`ca` is a PEM file, or its text."""
         self._ca = ca
+        self._may_fill_in = True  # left-out keys, while a site is silent
         self._login_path = token.path if isinstance(token, Login) else None
         self._read_tokens: TTLCache[str, str] = TTLCache(16, READ_TOKEN_REUSE)  # by full token
         self._read_tokens_lock = threading.Lock()
@@ -164,6 +166,11 @@ class Endpoints:
     def with_token(self, token: str) -> "Endpoints":
         other = copy.copy(self)
         other._credential, other._login_path = token, None
+        return other
+
+    def without_filling_in(self) -> "Endpoints":
+        other = copy.copy(self)
+        other._may_fill_in = False
         return other
 
     def for_reading(self) -> "Endpoints":
@@ -207,6 +214,8 @@ class Endpoints:
         lateness: Lateness | None = None,
     ) -> Exchange:
         headers = self._authorization() | {"Content-Type": kind}
+        if self._may_fill_in:
+            headers[FILLED_IN_HEADER] = "1"
         return Exchange(endpoint, method, path, headers, body, lateness)
 
     def watch(self, endpoint: Endpoint) -> Lateness | None:

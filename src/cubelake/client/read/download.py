@@ -12,6 +12,7 @@ import numpy as np
 from cubelake.client.progress import Progress
 from cubelake.client.read.frames import ByteSource, FrameReader
 from cubelake.client.resources.files import drafting
+from cubelake.client.results.filling import filling_note
 from cubelake.client.results.ledger import Ledger
 from cubelake.client.results.series import merge
 from cubelake.errors import CubelakeError, Missing
@@ -21,7 +22,7 @@ from cubelake.protocol.answer import End, Messages, SiteResult
 
 OFFSET, LENGTH = range(2)  # of each message in the spool
 COPY_BYTES = 4 << 20
-MISSING_SUFFIX = ".missing.txt"
+MISSING_SUFFIX, FILLED_IN_SUFFIX = ".missing.txt", ".filled-in.txt"
 
 
 @dataclass(frozen=True)
@@ -34,6 +35,8 @@ class Download:
     missing: list[Missing]
     snapshot: str | None = None
     inferred: list[str] = field(default_factory=list)
+    unheard: list[str] = field(default_factory=list)
+    filled_in: list[str] = field(default_factory=list)
 
     @property
     def partial(self) -> bool:
@@ -50,6 +53,8 @@ class GribBytes(bytes):
     missing: list[Missing]
     snapshot: str | None
     inferred: list[str]
+    unheard: list[str]
+    filled_in: list[str]
 
     @property
     def partial(self) -> bool:
@@ -67,21 +72,28 @@ def download_bytes(source: ByteSource, progress: Progress | None) -> GribBytes:
     grib = GribBytes(b"".join(arrived[start:stop] for start, stop in _joined(places)))
     grib.lengths = places[:, LENGTH].tolist()
     grib.missing, grib.snapshot, grib.inferred = end.missing, end.snapshot, end.inferred
+    grib.unheard, grib.filled_in = end.unheard, end.filled_in
     return grib
 
 
 def save_download(path: Path, write: Callable[[Path], Download]) -> Download:
-    """`write` fills a draft. GRIB has no place for a mark, so what it lacks is listed beside it.
+    """`write` fills a draft. GRIB has no place for a mark, so those are files beside it.
 
-    A partial file never stands without its list, and a whole one takes an earlier list away.
+    A download never stands without its marks, and takes away those of an earlier one.
     """
-    beside = path.with_name(path.name + MISSING_SUFFIX)
     with drafting(path) as draft:
-        if (download := write(draft)).missing:
-            with drafting(beside) as listing:
-                listing.write_text("".join(f"{entry}\n" for entry in download.missing), "utf-8")
-    if not download.missing and os.path.isfile(beside):
-        beside.unlink()
+        download = write(draft)
+        marks = {
+            MISSING_SUFFIX: "".join(f"{entry}\n" for entry in download.missing),
+            FILLED_IN_SUFFIX: f"{filling_note(download)}\n" if download.filled_in else "",
+        }
+        beside = {path.with_name(path.name + suffix): text for suffix, text in marks.items()}
+        for file in filter(beside.get, beside):
+            with drafting(file) as mark:
+                mark.write_text(beside[file], "utf-8")
+    for file, text in beside.items():
+        if not text and os.path.isfile(file):
+            file.unlink()
     return download
 
 
@@ -103,7 +115,8 @@ def download_file(
     if is_in_order:
         arrivals.replace(draft)  # Windows renames no file that is open.
     size = int(places[:, LENGTH].sum())
-    return Download(path, len(places), size, end.missing, end.snapshot, end.inferred)
+    marks = end.missing, end.snapshot, end.inferred, end.unheard, end.filled_in
+    return Download(path, len(places), size, *marks)
 
 
 def _spool(source: ByteSource, spool: BinaryIO, progress: Progress | None) -> tuple[Ints, End]:

@@ -31,6 +31,8 @@ class Extraction:
         self.missing: list[Missing] = ledger.end.missing
         self.snapshot = ledger.end.snapshot  # with `as_of`, the same request gets the same answer
         self.inferred = ledger.end.inferred  # the keys whose due values no writer declared
+        self.unheard = ledger.end.unheard  # the sites that it went without
+        self.filled_in = ledger.end.filled_in  # the left-out keys, if there are such sites
         self.bytes_moved = bytes_moved  # from the gateway to this client
         self.whole_bytes = ledger.whole_bytes  # about the size of the same fields as GRIB
         self.site_bytes = ledger.end.site_bytes  # between sites
@@ -100,6 +102,7 @@ class Extraction:
 
     def __repr__(self) -> str:
         mark = f", PARTIAL with {len(self.missing)} missing ranges" if self.partial else ""
+        mark += f", with keys filled in without {', '.join(self.unheard)}" * bool(self.filled_in)
         return f"<Result: {len(self):,} fields in {len(self._series):,} series{mark}>"
 
     def series(self) -> list[Series]:

@@ -54,5 +54,7 @@ class Product(msgspec.Struct):
     read_bytes: int = 0
     snapshot: str | None = None
     inferred: list[str] = []
+    unheard: list[str] = []
+    filled_in: list[str] = []
     derived: bool = False  # GRIB that was packed anew
     checksums: list[int] = []  # of each chunk of the file

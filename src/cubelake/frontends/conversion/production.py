@@ -2,6 +2,7 @@
 
 import errno
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -26,25 +27,11 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
     query, form = _read(assignment.order)
     path = Path(assignment.folder, "answer" + MEDIA[form][1])
     try:
-        if form == "grib" and changes_the_grid(query):
-            fields, read = write_regridded(lake, query, path, assignment.most_bytes)
-            return Product(
-                str(path),
-                form,
-                path.stat().st_size,
-                fields,
-                read.missing,
-                snapshot=read.snapshot,
-                inferred=read.inferred,
-                derived=True,
-            )
         if form == "grib":
-            saved = lake.download(query, path)
-            assert isinstance(saved, Download)
-            facts = saved.bytes, saved.fields, saved.missing, saved.bytes
-            return Product(
-                str(path), form, *facts, snapshot=saved.snapshot, inferred=saved.inferred
-            )
+            # Polytope's clients show no headers, and GRIB has no other place for the mark.
+            is_unmarked = assignment.order.format == "polytope" and not query.partial
+            lake = lake.without_filling_in() if is_unmarked else lake
+            return _write_grib(lake, path, assignment.most_bytes, query)
         result = lake.extract(query, most_values=assignment.most_bytes // BYTES_A_VALUE)
         result.missing += [Missing({"source": name}, "absent") for name in assignment.order.lacking]
         _write(result, form, assignment.order, path)
@@ -56,9 +43,21 @@ def produce(lake: Lake, assignment: Assignment) -> Product:
     moved = result.whole_bytes, result.site_bytes, result.read_bytes, result.snapshot
     used = deliveries(result.basis.site_results, result.basis.omitted) if result.basis else None
     fields = len(result) if used is None else sum(len(own.rows) for own in used)
-    return Product(
-        str(path), form, path.stat().st_size, fields, result.missing, *moved, result.inferred
-    )
+    named = result.inferred, result.unheard, result.filled_in
+    return Product(str(path), form, path.stat().st_size, fields, result.missing, *moved, *named)
+
+
+def _write_grib(lake: Lake, path: Path, most_bytes: int, query: Query) -> Product:
+    read: Any
+    if derived := changes_the_grid(query):
+        fields, read = write_regridded(lake, query, path, most_bytes)
+    else:
+        read = lake.download(query, path)
+        assert isinstance(read, Download)
+        fields = read.fields
+    size, named = path.stat().st_size, (read.snapshot, read.inferred, read.unheard, read.filled_in)
+    moved = 0 if derived else size, 0, 0
+    return Product(str(path), "grib", size, fields, read.missing, *moved, *named, derived)
 
 
 def _read(order: Order) -> tuple[Query, Format]:

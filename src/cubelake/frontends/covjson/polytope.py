@@ -79,7 +79,9 @@ class _Coverages:
         self._result = result
         self._names = list(layout.variables)
         # Only `mars:metadata` reaches an xarray user, so the partial mark goes there.
-        self._keys = layout.keys | (partial_mark(result) if result.partial else {})
+        self._keys = layout.keys | (
+            partial_mark(result) if result.partial or result.filled_in else {}
+        )
 
     def point_series(self) -> Iterator[Json]:
         layout = self.layout

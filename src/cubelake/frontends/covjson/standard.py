@@ -35,6 +35,8 @@ def collection(result: Result, crop: Crop) -> Json:
         "cubelake:partial": result.partial,
         "cubelake:missing": msgspec.to_builtins(result.missing),
         "cubelake:inferred": result.inferred,
+        "cubelake:unheard": result.unheard,
+        "cubelake:filled_in": result.filled_in,
     }
     if not len(result):
         return head | {"coverages": []}

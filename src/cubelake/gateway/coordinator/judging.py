@@ -36,6 +36,7 @@ class Evidence(msgspec.Struct, frozen=True):
     histories: dict[str, ResultHistory] = {}  # by site
     projects: Projects = ()
     whole: bool = False  # a listing is judged as an extraction is
+    may_fill_in: bool = False  # left-out keys, from what the silent sites last held
 
 
 @dataclass(frozen=True, slots=True)
@@ -47,6 +48,7 @@ class Ruling:
     last_known: list[LastKnownVariable] = field(default_factory=list)  # of the silent sites
     heard: dict[str, float] = field(default_factory=dict)  # when each of those last was
     inferred: list[str] = field(default_factory=list, compare=False)  # A whole answer may have any.
+    filled_in: list[str] = field(default_factory=list)
 
 
 WHOLE = Ruling()
@@ -59,7 +61,7 @@ def rule(
     request, results = evidence.request, evidence.site_results
     histories = evidence.histories
     gone = {site: history.gone for site, history in histories.items()}
-    terms = {"listing": evidence.listing, "whole": evidence.whole}
+    terms = {"listing": evidence.listing, "whole": evidence.whole, "fill_in": evidence.may_fill_in}
     expired = only_expired(results, gone)
     first = query.judge(request, results, by_site, expired=expired, **terms)
     verdict = with_gaps(first, results, evidence.gaps, by_site)
@@ -76,9 +78,8 @@ def rule(
     for site in evidence.silent:
         if not any(entry.site == site for entry in missing):
             missing = missing + seams(results, list(histories.values()), site, heard[site])
-    return Ruling(
-        missing, verdict.omitted, first.duplicates, hints, last_known, heard, first.inferred
-    )
+    named = first.inferred, first.filled_in
+    return Ruling(missing, verdict.omitted, first.duplicates, hints, last_known, heard, *named)
 
 
 def _off_grid(verdict: query.Verdict, results: list[SiteResult]) -> list[str]:
@@ -93,6 +94,7 @@ def _off_grid(verdict: query.Verdict, results: list[SiteResult]) -> list[str]:
 
 class _Whole(NamedTuple):
     said: bytes  # by the sites
+    unsaid: object  # all that it rests on of the silent ones
     size: int
     ruling: Ruling
 
@@ -102,7 +104,7 @@ class Judge:
 
     def __init__(self, threads: Workshop, summaries: Summaries) -> None:
         self._threads = threads
-        self._summaries = summaries
+        self.summaries = summaries
         self.known: moves.Known = {}
         self._whole: LRUCache[bytes, _Whole] = LRUCache(KEPT_BYTES, lambda whole: whole.size)
 
@@ -114,30 +116,42 @@ class Judge:
     async def rule(self, evidence: Evidence) -> Ruling:
         flawed = any(one.lapsed or one.mixed for one in evidence.histories.values())
         key = _key(evidence.request, evidence.projects, evidence.listing, evidence.whole)
-        said = b"" if evidence.silent or flawed or any(evidence.gaps.values()) else _said(evidence)
-        if (known := self._whole.get(key)) and known.said == said:
+        said = b"" if flawed or any(evidence.gaps.values()) else _said(evidence)
+        by_site, heard, unsaid = {}, {}, None
+        if evidence.silent:
+            asked = evidence.request, evidence.projects
+            by_site = {
+                name: await self.summaries.last_live(name, *asked) for name in evidence.silent
+            }
+            heard = {name: self._last_heard(name, evidence.request) for name in evidence.silent}
+            if not all(self.summaries.can_fill_in(name, *asked) for name in evidence.silent):
+                evidence = msgspec.structs.replace(evidence, may_fill_in=False)
+            unsaid = by_site, evidence.may_fill_in, _pasts(evidence, heard)
+        if (known := self._whole.get(key)) and (known.said, known.unsaid) == (said, unsaid):
             return known.ruling
-        request = evidence.request
-        by_site = {
-            name: await self._summaries.last_known(name, request, evidence.projects)
-            for name in evidence.silent
-        }
-        heard = {name: self._last_heard(name, request) for name in evidence.silent}
         ruling = await self._threads.run_mostly_short(rule, evidence, by_site, heard)
-        if said and ruling == WHOLE and (size := len(key) + len(said)) < KEPT_BYTES // 4:
-            self._whole[key] = _Whole(said, size, ruling)
+        is_whole = not (ruling.missing or ruling.omitted or ruling.duplicates)
+        if said and is_whole and (size := len(key) + len(said)) < KEPT_BYTES // 4:
+            self._whole[key] = _Whole(said, unsaid, size, ruling)
         return ruling
 
     def _last_heard(self, site: str, request: query.Request) -> float:
         """What a site has told since a snapshot that lacks it is no part of that snapshot."""
         mark = (request.as_of or {}).get(site, "")
-        return last_heard_in(mark) if is_unheard(mark) else self._summaries.last_heard(site)
+        return last_heard_in(mark) if is_unheard(mark) else self.summaries.last_heard(site)
 
 
 def _key(
     request: query.Request, projects: Projects, listing: bool = False, whole: bool = False
 ) -> bytes:
     return msgspec.msgpack.encode((selection_key(request), projects, listing, whole))
+
+
+def _pasts(evidence: Evidence, heard: dict[str, float]) -> object:
+    """What decides whether a silent site has a rival, or may have missed a restart."""
+    histories = evidence.histories.values()
+    restarted = [run for own in histories for run in own.runs if run.restarts]
+    return [own.rivals for own in histories], restarted and (restarted, heard)
 
 
 def _said(evidence: Evidence) -> bytes:

@@ -5,7 +5,6 @@ Where the same keys were asked before, the sites start on a guess at it while th
 """
 
 import contextlib
-from collections import Counter
 from dataclasses import dataclass, replace
 
 import msgspec
@@ -14,7 +13,7 @@ import xxhash
 from cubelake import query
 from cubelake.errors import BadRequest, Missing, Unavailable
 from cubelake.flow.tasks import all_of
-from cubelake.gateway.coordinator.answer import RESTARTS, Answer
+from cubelake.gateway.coordinator.answer import Answer
 from cubelake.gateway.coordinator.judging import WHOLE, Evidence, Ruling
 from cubelake.gateway.coordinator.site_stream import Outlet
 from cubelake.gateway.coordinator.strays import lacks_fields
@@ -23,7 +22,7 @@ from cubelake.gateway.reading.masks import Collector, pack_ranges
 from cubelake.gateway.reading.planning.plans import selection_key
 from cubelake.geometry import is_points
 from cubelake.model.reduction import Mask, Reduction
-from cubelake.protocol.answer import Basis, Format4Basis, Format5Basis, SiteResult, frame_head
+from cubelake.protocol.answer import Basis, End, Format4Basis, Format5Basis, SiteResult, frame_head
 from cubelake.protocol.api import Cost
 from cubelake.protocol.snapshot import is_unheard
 from cubelake.query.completeness.runs import untold
@@ -56,6 +55,7 @@ class ReducedAnswer(Answer):
     _round: _Round
     _masks: dict[str, bytes]
     _mask_marks: dict[str, str]  # of the sites that only its masks were read at
+    _mask_ends: list[End]
     _settled = False  # on what the request's dates mean
 
     async def open(self) -> None:
@@ -63,9 +63,9 @@ class ReducedAnswer(Answer):
             await self._open_with_guess()
         except _Reworded as reworded:
             self.close()
-            self._streams, self._order = {}, replace(self._order, request=reworded.request)
+            self._order = replace(self._order, request=reworded.request)
             await self._open_with_guess()
-        self._masks, self._mask_marks = {}, {}
+        self._masks, self._mask_marks, self._mask_ends = {}, {}, []
         try:
             await self._read_masks()
         except BaseException:
@@ -73,13 +73,21 @@ class ReducedAnswer(Answer):
             raise
 
     def cost(self) -> Cost:
-        for name, stream in self._streams.items():
+        for name, stream in self._sites.in_order().items():
             labels = len(frame_head(stream.site_result))
             stream.opened.cost.answer_bytes = self._round.answer_bytes[name] + labels
         return super().cost()
 
     def marks(self) -> dict[str, str]:
-        return super().marks() | self._mask_marks
+        unread = {name: own for name, own in self._mask_marks.items() if not self._sites.get(name)}
+        return super().marks() | unread
+
+    def end(self) -> End:
+        end = super().end()
+        for own in self._mask_ends:
+            end.unheard = list(dict.fromkeys(end.unheard + own.unheard))
+            end.filled_in = sorted({*end.filled_in, *own.filled_in})
+        return end
 
     def whole(self) -> None:
         return None
@@ -105,37 +113,31 @@ class ReducedAnswer(Answer):
         )
         return Guess(ReductionInputs(packed), dict.fromkeys(self._names, FIRST_WINDOW))
 
-    async def _rule(self, evidence: Evidence) -> Ruling:
-        request, ruling = self._order.request, await super()._rule(evidence)
+    async def _amend(self, ruling: Ruling, evidence: Evidence) -> Ruling:
+        request, ruling = self._order.request, await super()._amend(ruling, evidence)
         basis = _basis(request, evidence.site_results, ruling)
         settled, self._settled = self._settled, True
         packed = await self._threads.run(_checked_and_packed, request, basis, settled)
         if self._place and not (settled or ruling.missing or _mask_of(basis.reduction)):
-            for stream in self._streams.values():
+            for stream in self._sites.in_order().values():
                 stream.start_early(ReductionInputs(packed))
         self._round = await self._threads.run(_plan_round, request, basis, packed)
         return replace(ruling, missing=ruling.missing + self._round.missing)
 
     async def _relay_streams(self, outlet: Outlet) -> None:
-        failures = Counter[str]()
-
-        async def draw(name: str) -> None:
-            if not await self._draw_stream(name, outlet, again=failures[name] < RESTARTS):
-                failures[name] += 1
-
         for _ in range(ROUNDS):
             await self._settle()
-            before = self._ruled_on, failures.total()
+            before, streams = (self._ruled_on, self._breaks.total()), self._sites.in_order()
             await self._read_masks()
             inputs = ReductionInputs(self._round.packed_basis, dict(self._masks))
             with contextlib.suppress(ValueError):  # It is too large to keep.
                 self._admission.guesses[self._key] = Guess(inputs, self._round.batches)
-            for name, stream in self._streams.items():
+            for name, stream in streams.items():
                 stream.announce(outlet)
                 stream.start_round(inputs, self._round.batches[name])
             outlet.write([frame_head(self._round.basis)])
-            await all_of([draw(name) for name in list(self._streams)])
-            if (self._evidence(), failures.total()) == before:
+            await all_of([self._draw_stream(stream, outlet) for stream in streams.values()])
+            if (self._evidence(), self._breaks.total()) == before:
                 return
         raise Unavailable("sites or fields kept being lost during the reduction")
 
@@ -161,14 +163,16 @@ class ReducedAnswer(Answer):
             Answer(self._routes, self._threads, self._judge, self._admission, order),
             Collector(),
         )
+        await answer.open()
         with contextlib.closing(answer):
-            await answer.open()
             fields = sum(len(own.rows) for own in answer.deliveries())
             if fields != 1:
                 raise BadRequest(f"reduce: a mask is one field, and its keys name {fields:,}")
             await answer.relay(outlet)
             marks = answer.marks()
-        self._mask_marks |= {name: marks[name] for name in marks if name not in self._names}
+            self._mask_ends.append(answer.end())
+        asked = set(self._names).difference(self._sites.passed_over)
+        self._mask_marks |= {name: marks[name] for name in marks if name not in asked}
         return await self._threads.run(pack_ranges, outlet.last_message(), mask)
 
 

@@ -73,6 +73,7 @@ class SiteOrder:
     whole: bool = False  # a listing of keys is judged as an extraction is
     size: Size = "small"  # of its work at a site
     reread: Reread | None = None
+    may_fill_in: bool = False  # Its client shows which keys were, while a site is silent.
 
     @property
     def may_be_large(self) -> bool:
@@ -97,6 +98,8 @@ class SiteStream:
         self.gaps: list[Gap] = []
         self.read_bytes = 0
         self.site_bytes = 0
+        self.is_sent = False
+        self._is_withdrawn = False
         self._route = route
         self._order = order
         self._read_ahead = read_ahead  # for every batch in flight but the first
@@ -191,9 +194,13 @@ class SiteStream:
 
         With `may_restart` it gives up a silent gateway, the later the more it would have to redo.
         """
+        if self._is_withdrawn:
+            return
         outlet.write(self.first_frames())
         window, retried = WIDEST_WINDOW, None
         while self._sent < self._count:
+            if self._is_withdrawn:
+                return
             if outlet.full:
                 try:
                     async with asyncio.timeout(STALL):
@@ -228,8 +235,14 @@ class SiteStream:
             outlet.write(self._counted(read, list(batch.buffers)))
             self._sent += 1
             del batch
+        self.is_sent = True
         if not self._inputs:  # A reduction may need another round.
             self.close()
+
+    def withdraw(self) -> None:
+        """It sends nothing more, so another result of its site can take its place."""
+        self._is_withdrawn = True
+        self.close()
 
     def close(self) -> None:
         self._forget_batches()

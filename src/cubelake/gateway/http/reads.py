@@ -28,7 +28,13 @@ from cubelake.gateway.http.outlet import ResponseOutlet
 from cubelake.gateway.reading.calls import Want
 from cubelake.geometry.features import least_effort
 from cubelake.protocol.answer import CONTENT_TYPE, End, Failure, frame_head
-from cubelake.protocol.tiles import FIRST_TILES, NEWEST_TILES, STRAYS_HEADER, TILES_HEADER
+from cubelake.protocol.tiles import (
+    FILLED_IN_HEADER,
+    FIRST_TILES,
+    NEWEST_TILES,
+    STRAYS_HEADER,
+    TILES_HEADER,
+)
 from cubelake.security.tokens import Identity
 from cubelake.transport import LongLink
 
@@ -120,8 +126,8 @@ async def _read_order(request: web.Request, reader: Identity, want: Want) -> Sit
         raise BadRequest("`nearest: valid` needs a newer client, or format=json, csv or netcdf")
     partial = partial or want == "cost"
     whole = want == "keys" and read_query(request, KeysQuery).whole
-    tiles = _newest_tiles(request)
-    return SiteOrder(parsed, want, reader.subject, partial, reader.sees, tiles, whole=whole)
+    terms = parsed, want, reader.subject, partial, reader.sees, _newest_tiles(request)
+    return SiteOrder(*terms, whole=whole, may_fill_in=FILLED_IN_HEADER in request.headers)
 
 
 def _refuse_strays(missing: list[Missing]) -> None:

@@ -1,40 +1,43 @@
 """One site's summaries so far, folded into what that site holds. No I/O."""
 
-import asyncio
-from dataclasses import dataclass, field
+import math
 
+import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from cubelake.catalog.records import Owner
 from cubelake.catalog.rules.forgetting import forgotten_names, name_hash
-from cubelake.catalog.summaries.times import TimeExtent
-from cubelake.gateway.other_sites.summarizing import Summarize, Summary
+from cubelake.catalog.summaries.times import TimeExtent, unpack_members
+from cubelake.gateway.other_sites.summarizing import StreamReach, Summarize, Summary
 from cubelake.gateway.simulations.access import access_to
-from cubelake.protocol.api import Access, LastKnownVariable, StreamListing
-from cubelake.query import VariableIndex
+from cubelake.model.arrays import Floats
+from cubelake.protocol.api import Access, StreamListing
 from cubelake.security.tokens import Projects, is_member
 
 
-@dataclass
-class Heard:
+class Heard(msgspec.Struct):
     generation: int = 0
     index: int = 0
     forgotten: int = 0
     when: float | None = None
     unfinished: bool = False  # it stopped part of the way to the site's head
-    streams: dict[str, StreamListing] = field(default_factory=dict)
-    members: dict[str, bytes] = field(default_factory=dict)
-    last_known: dict[int, bytes] = field(default_factory=dict)
-    extents: dict[str, list[TimeExtent]] = field(default_factory=dict)
-    simulation_of: dict[str, str] = field(default_factory=dict)
-    wholes: dict[str, StreamListing] = field(default_factory=dict)
-    projects: dict[str, Owner] = field(default_factory=dict)
-    searchable: asyncio.Future[tuple[VariableIndex, dict[int, LastKnownVariable]]] | None = None
+    streams: dict[str, StreamListing] = {}
+    members: dict[str, bytes] = {}
+    last_known: dict[int, bytes] = {}
+    extents: dict[str, list[TimeExtent]] = {}
+    simulation_of: dict[str, str] = {}
+    wholes: dict[str, StreamListing] = {}
+    projects: dict[str, Owner] = {}
+    reaches: dict[str, StreamReach] = {}
+    pages_taken: int = 0  # It rises whenever `last_known` changes.
+    own_entry: int = 0  # that the hearing site's catalog had come to when it last asked
 
     def take(self, call: Summarize, summary: Summary) -> None:
         if summary.generation not in (self.generation, call.generation):
             # It starts from the beginning, and a rescued catalog may lack what the last one had.
-            self.generation, self.index, self.searchable = summary.generation, 0, None
+            self.generation, self.index, self.reaches = summary.generation, 0, {}
+            self.pages_taken += 1
             self.streams, self.members, self.last_known, self.extents = {}, {}, {}, {}
             self.forgotten, self.simulation_of, self.wholes, self.projects = 0, {}, {}, {}
         if summary.generation == self.generation and summary.index >= self.index:
@@ -50,8 +53,8 @@ class Heard:
             self.members |= summary.members
             self.extents |= {s.name: summary.extents.get(s.name, []) for s in summary.streams}
             self.last_known |= summary.last_known
-            if summary.last_known:
-                self.searchable = None
+            self.reaches |= summary.reaches
+            self.pages_taken += len(summary.last_known)
 
     def _forget(self, traces: bytes) -> None:
         if traces:
@@ -61,6 +64,7 @@ class Heard:
                 del self.streams[name], self.members[name], self.extents[name]
                 self.simulation_of.pop(name, None)
                 self.projects.pop(name, None)
+                self.reaches.pop(name, None)
             kept = set(self.simulation_of.values())
             self.wholes = {name: one for name, one in self.wholes.items() if name in kept}
 
@@ -68,6 +72,18 @@ class Heard:
         """The names of the streams that a reader in these projects may not see."""
         closed = ((name, owner) for name, owner in self.projects.items() if not owner.published)
         return {name for name, owner in closed if not is_member(projects, owner.project)}
+
+    def last_bases(self, numbers: list[int]) -> Floats:
+        """The latest base that each variable may be live at, or minus infinity if there is none."""
+        by_schema: dict[bytes, float] = {}
+        for name in (name for name, stream in self.streams.items() if stream.steps):
+            last = self.reaches[name].bases[-1] if name in self.reaches else math.inf
+            by_schema[self.members[name]] = max(last, by_schema.get(self.members[name], last))
+        lasts = np.full(len(numbers), -math.inf)
+        for members, last in by_schema.items():
+            held = np.isin(numbers, unpack_members(members))
+            lasts[held] = np.maximum(lasts[held], last)
+        return lasts
 
     def as_users_see(self, projects: Projects) -> list[StreamListing]:
         shown = self.streams.keys() - self.hidden_from(projects)

@@ -3,30 +3,36 @@
 import asyncio
 import contextlib
 import functools
+import math
 import zlib
+from collections import defaultdict
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from cubelake.catalog.log.replica import Replica
-from cubelake.catalog.records import Owner
+from cubelake.catalog.records import OPEN, Owner
 from cubelake.catalog.state.tables import VARIABLES_A_PAGE
 from cubelake.catalog.summaries.times import TimeExtent, unpack_members
 from cubelake.config import Settings
 from cubelake.errors import Unavailable
-from cubelake.flow.tasks import all_of
 from cubelake.gateway.other_sites.heard import Heard
+from cubelake.gateway.other_sites.holders import Holders
 from cubelake.gateway.other_sites.routes import Routes
-from cubelake.gateway.other_sites.summarizing import Summarize
-from cubelake.host.process import until_tick
+from cubelake.gateway.other_sites.summarizing import StreamReach, Summarize
+from cubelake.host.process import Background
 from cubelake.membership.gateways import Gateways
 from cubelake.membership.nodes import Nodes
 from cubelake.protocol.api import Access, LastKnownVariable, Listing, SiteListing, StreamListing
-from cubelake.query import Request, VariableIndex
+from cubelake.query import Request, Schedule, VariableIndex
+from cubelake.runtime import runtime
 from cubelake.security.tokens import Projects
 
 REFRESH_PAUSE = 2.0
+GRACE = 0.1  # seconds that a request waits for a site which it does not need, after those it does
+PROMPT = 1.5 * GRACE  # A late site that answers so soon is waited for again.
 _decode_page = msgspec.msgpack.Decoder(dict[int, LastKnownVariable]).decode
 
 
@@ -44,45 +50,137 @@ class StreamSummary(NamedTuple):
     source: str  # the name that users know it by
 
 
+class _Searchable(NamedTuple):
+    heard: Heard
+    pages_taken: int
+    built: asyncio.Future[tuple[VariableIndex, dict[int, LastKnownVariable]]]
+
+
 class Summaries:
     def __init__(
         self, catalog: Replica, nodes: Nodes, gateways: Gateways, routes: Routes, settings: Settings
     ) -> None:
         self._catalog, self._nodes, self._gateways = catalog, nodes, gateways
         self._routes, self._settings = routes, settings
-        self._heard: dict[str, Heard] = {}
+        self.here = routes.here
+        self.late: set[str] = set()  # sites that a request missed, until they answer promptly
+        self._heard: defaultdict[str, Heard] = defaultdict(Heard)
+        self._remembered: dict[str, Heard] = {}
+        self._searchable: dict[str, _Searchable] = {}
+        self._holders = Holders()
+        self._asked_at: dict[str, float] = {}  # when the last refresh that succeeded began
+        self._next_look: dict[str, float] = {}
+        self._refreshing: dict[str, asyncio.Task[None]] = {}
 
-    async def keep_fresh(self) -> None:
-        await asyncio.sleep(until_tick(REFRESH_PAUSE))
-        await all_of([self._refresh_if_moved(name) for name in self._routes.sites])
+    async def keep_fresh(self, background: Background) -> None:
+        """Each site is asked by itself, so that a slow one holds up no other."""
+        for name in self._routes.sites:
+            if name not in self._refreshing or self._refreshing[name].done():
+                self._refreshing[name] = background.spawn(self._refresh_if_due(name))
 
-    async def _refresh_if_moved(self, name: str) -> None:
-        """Asks a site only if its heartbeats show that its catalog has changed."""
-        heard = self._heard.get(name)
-        applied = [link.presence.applied for link in self._gateways.partners(name) if link.presence]
-        if name == self._routes.here and self._catalog.ready:  # Until then its view is empty.
-            applied.append((self._catalog.view.generation, self._catalog.view.index))
-        if heard and set(applied) == {(heard.generation, heard.index)}:
-            heard.when = self._nodes.now()
-        else:
+    async def _refresh_if_due(self, name: str) -> None:
+        """Unless something presses, a site is asked only if its heartbeats show a change."""
+        heard, now = self.heard(name), runtime().monotonic()
+        has_begun_run = bool(self.holders.begun_since(name, heard.own_entry))
+        if has_begun_run or name in self.late or self._has_returned(name):
             await self._refresh(name)
+        elif now >= self._next_look.get(name, 0.0):
+            self._next_look[name] = now + REFRESH_PAUSE - self._settings.heartbeat / 2
+            links = self._gateways.partners(name)
+            applied = [link.presence.applied for link in links if link.presence]
+            if name == self.here and self._catalog.ready:  # Until then its view is empty.
+                applied.append((self._catalog.view.generation, self._catalog.view.index))
+            if self.has_answered(name) and set(applied) == {(heard.generation, heard.index)}:
+                heard.when = self._nodes.now()
+            else:
+                await self._refresh(name)
+
+    @property
+    def holders(self) -> Holders:
+        self._holders.follow(self._catalog.view)
+        return self._holders
+
+    def heard(self, name: str) -> Heard:
+        return self._remembered.get(name) or self._heard[name]
+
+    def has_answered(self, name: str) -> bool:
+        """Whether the site has given its whole summary since this gateway started."""
+        return name in self._asked_at
+
+    def remember(self, name: str, heard: Heard) -> None:
+        """Uses a kept summary until the site answers. It may have been created anew by then."""
+        if not self.has_answered(name):
+            self._remembered[name] = heard
+            self._note_runs(name, heard.reaches, heard.projects)
+
+    def may_hold(self, name: str, request: Request, projects: Projects) -> bool:
+        """Whether the site has a run that the request may mean, or could not tell us of one."""
+        runs = self.holders.runs_at(name, request, projects)
+        return name == self.here or next(runs, None) is not None or self._has_returned(name)
+
+    def _has_returned(self, name: str) -> bool:
+        """Whether a cut or a restart has ended since it was last asked for its summary."""
+        if name == self.here:
+            return False
+        since = [link.serving_since for link in self._gateways.partners(name)]
+        if not since:
+            return not all(link.tried.is_set() for link in self._gateways.by_site[name])
+        return min(since) > self._asked_at.get(name, -math.inf)
+
+    def can_fill_in(self, name: str, request: Request, projects: Projects) -> bool:
+        """Whether the site's summary lacks no run that the request may mean."""
+        heard = self.heard(name)
+        begun = self.holders.begun_since(name, heard.own_entry)
+        runs = self.holders.runs_at(name, request, projects) if begun else ()
+        return heard.when is not None and begun.isdisjoint(runs)
+
+    async def last_live(
+        self, name: str, request: Request, projects: Projects
+    ) -> list[LastKnownVariable]:
+        """Those of `last_known` that had live steps. Their schedules go on to the last of those.
+
+        A site tells a growing run's schedule only now and then, but its last step at once.
+        """
+        if next(self.holders.runs_at(name, request, projects), None) is None:
+            return []
+
+        @functools.cache
+        def lengthened(cadence: bytes, last: float) -> bytes:
+            schedule = Schedule.unpack(cadence)
+            last = max(schedule.last, min(last, request.base_bounds()[1]))
+            return cadence if schedule.empty else replace(schedule, last=int(last)).pack()
+
+        found = await self._matching(heard := self.heard(name), name, request, projects)
+        lasts = heard.last_bases(list(found)).tolist() if found else []
+        return [
+            LastKnownVariable(one.variable, lengthened(one.cadence, last))
+            for one, last in zip(found.values(), lasts, strict=True)
+            if last > -math.inf
+        ]
 
     async def listing(self, projects: Projects) -> Listing:
         names, sites = list(self._routes.sites), []
         answered = await asyncio.gather(*map(self._refresh, names))
         for name, fresh in zip(names, answered, strict=True):
-            heard = self._heard[name]
+            heard = self.heard(name)
             sites.append(SiteListing(name, fresh, heard.when, heard.as_users_see(projects)))
         return Listing(sites)
 
     async def last_known(
         self, name: str, request: Request, projects: Projects
     ) -> list[LastKnownVariable]:
-        heard = self._heard.setdefault(name, Heard())
-        if heard.searchable is None:  # Built only when a site is lost, as it is large.
+        return list((await self._matching(self.heard(name), name, request, projects)).values())
+
+    async def _matching(
+        self, heard: Heard, name: str, request: Request, projects: Projects
+    ) -> dict[int, LastKnownVariable]:
+        kept = self._searchable.get(name)
+        if not (kept and kept.heard is heard and kept.pages_taken == heard.pages_taken):
+            # It is built only when a site is lost, as it is large.
             work = asyncio.to_thread(_search_index, list(heard.last_known.values()))
-            heard.searchable = asyncio.ensure_future(work)
-        index, last_known = await asyncio.shield(heard.searchable)
+            kept = _Searchable(heard, heard.pages_taken, asyncio.ensure_future(work))
+            self._searchable[name] = kept
+        index, last_known = await asyncio.shield(kept.built)
         schemas = {heard.members[stream] for stream in heard.hidden_from(projects)}
         hidden = {number for members in schemas for number in unpack_members(members).tolist()}
         # A variable can come in an earlier reply than the stream that would hide it.
@@ -91,17 +189,17 @@ class Summaries:
             if heard.unfinished
             else last_known
         )
-        return [last_known[n] for n in index.match(request) if n in known and n not in hidden]
+        return {n: last_known[n] for n in index.match(request) if n in known and n not in hidden}
 
     def hidden(self, name: str, projects: Projects) -> set[str]:
-        return self._heard[name].hidden_from(projects)
+        return self.heard(name).hidden_from(projects)
 
     def access(self, name: str, projects: Projects) -> dict[str, Access]:
-        return self._heard[name].access(projects)
+        return self.heard(name).access(projects)
 
     def holds(self, name: str, stream: str, projects: Projects) -> bool:
         """Whether the site was last heard to have that stream, and the reader may see it."""
-        heard = self._heard.get(name) or Heard()
+        heard = self.heard(name)
         return stream in heard.streams and stream not in heard.hidden_from(projects)
 
     def owner_of(self, stream: str) -> Owner | None:
@@ -111,14 +209,14 @@ class Summaries:
 
     def last_heard(self, name: str) -> float:
         """A time by which all that the site had saved is in its summary."""
-        heard = self._heard.get(name)
-        whole = heard and not heard.unfinished and heard.when
+        heard = self.heard(name)
+        whole = not heard.unfinished and heard.when
         return whole - 2 * self._settings.heartbeat if whole else 0.0
 
     def live_elsewhere(self) -> set[str] | None:
         """The simulations that other sites have live steps of. None until all have been heard."""
         others = [name for name in self._routes.sites if name != self._routes.here]
-        if not all(map(self.last_heard, others)):
+        if not all(self.has_answered(name) and self.last_heard(name) for name in others):
             return None
         return {
             heard.simulation_of.get(name, name)
@@ -129,7 +227,7 @@ class Summaries:
 
     def live_streams(self, name: str) -> list[StreamSummary]:
         """The site's streams that had live steps when it was last heard."""
-        heard = self._heard[name]
+        heard = self.heard(name)
 
         @functools.cache
         def packed(members: bytes) -> PackedVariables:
@@ -149,15 +247,28 @@ class Summaries:
 
     async def _refresh(self, name: str) -> bool:
         """Fetches the site's changes. Returns whether the site answered."""
-        heard, more = self._heard.setdefault(name, Heard()), True
+        heard, more = self._heard[name], True
+        began, own_entry = runtime().monotonic(), self._catalog.view.index
         with contextlib.suppress(Unavailable):
             while more:
                 call = Summarize(heard.generation, heard.index, heard.forgotten, with_projects=True)
                 summary = await self._routes.ask(name, call, expected=3.0)
                 heard.take(call, summary)
+                self._note_runs(name, summary.reaches, summary.projects)
                 more = summary.more
-            heard.when = self._nodes.now()
+            heard.when, heard.own_entry, self._asked_at[name] = self._nodes.now(), own_entry, began
+            self._remembered.pop(name, None)
+            if runtime().monotonic() - began < PROMPT:
+                self.late.discard(name)
         return not more
+
+    def _note_runs(
+        self, site: str, reaches: dict[str, StreamReach], owners: dict[str, Owner]
+    ) -> None:
+        for stream, reach in reaches.items():
+            owner = owners.get(stream, OPEN)
+            for run in reach.runs:
+                self._holders.note_summarized(site, run, "" if owner.published else owner.project)
 
 
 def unpack_variables(packed: PackedVariables) -> list[LastKnownVariable]:

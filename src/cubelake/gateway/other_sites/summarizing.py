@@ -34,6 +34,11 @@ class Shaped(NamedTuple):
     same_axes: bool
 
 
+class StreamReach(NamedTuple):
+    runs: tuple[str, ...]  # by their default names
+    bases: tuple[int, ...]  # the first and the last that can be read, if any can
+
+
 class Summary(msgspec.Struct):
     generation: int
     index: int  # it has every change up to here
@@ -48,6 +53,7 @@ class Summary(msgspec.Struct):
     simulation_of: dict[str, str] = {}
     wholes: list[StreamListing] = []
     projects: dict[str, Owner] = {}  # by stream, of those that have one
+    reaches: dict[str, StreamReach] = {}  # by stream. A release without format 5 gives none.
 
 
 class Summarize(Call[Summary]):
@@ -118,6 +124,8 @@ class Summarizer:
         keys, summary.members[name], by_run, same_axes = self._shape(view, stream)
         listed = list_streams(name, view.last_change(name), [counted := tally(stream)], keys)
         summary.streams.append(listed)
+        bases = tuple(int(at.real) for at in (*counted.shown[:1], *counted.shown[-1:]))
+        summary.reaches[name] = StreamReach(stream.default_names, bases)
         if len(siblings := view.streams_in(stream.source)) > 1:
             summary.simulation_of |= dict.fromkeys((siblings[0].name, name), stream.source)
         if listed.steps and not (same_axes and is_uniform(stream, counted.shown)):

@@ -23,6 +23,8 @@ from cubelake.query.match.timelines import among, united
 from cubelake.query.parse.spelling import shorten
 from cubelake.query.request import CALENDAR_AXES, Request, Timing
 from cubelake.query.schedules.rules import axis_of
+from cubelake.query.schedules.schedule import Schedule
+from cubelake.query.schedules.steps import unpack_set
 from cubelake.query.selection import ALL, Axis, column, day_column, days_of_years
 from cubelake.query.window import Window, time_text
 
@@ -35,6 +37,7 @@ class Coverage:
     lacking: list[TimeBox] = field(default_factory=list)  # neither delivered nor expired
     expired: list[TimeBox] = field(default_factory=list)
     spelled: bool = True  # whether nothing stored elsewhere could have added to the times due
+    left_out: Sequence[str] = ()  # the axes that were given their one stored value
     holes: Moments = NOTHING  # of both kinds, those between its run's first and last live step
 
 
@@ -55,6 +58,21 @@ def cover(
     asked = _Asked(request, timing, series, halves, lapsed)
     if only_holes:
         return asked.report(united([asked.holes(), asked.after_its_end()]))
+    coverage = _cover_asked(request, series, asked)
+    coverage.left_out = asked.left_out
+    if any(stock.silent for stock in series.stocks):
+        coverage.spelled &= all(_has_one_value(name, series.schedule) for name in asked.left_out)
+    return coverage
+
+
+def _has_one_value(axis: str, schedule: Schedule) -> bool:
+    """Whether all that was ever saved has. Of a silent site, nothing more is known."""
+    if axis == "time":
+        return len(unpack_set(schedule.packed_times)) == 1
+    return not schedule.is_forecast if axis == "step" else schedule.day_stride == 0
+
+
+def _cover_asked(request: Request, series: Timetable, asked: "_Asked") -> Coverage:
     if request.valid:
         return asked.cover_window(request.valid)
     if "date" in series.axes and "year" in asked.closed and "date" not in asked.closed:
@@ -70,6 +88,7 @@ class _Asked:
     ) -> None:
         self._request, self._timing, self._series = request, timing, series
         self._lapsed = lapsed
+        self.left_out: list[str] = []
         self._halves = (
             series.undelivered(halves[among(halves, series.expired)]) if halves else halves
         )
@@ -83,20 +102,19 @@ class _Asked:
         if "year" in series.axes and "date" in self.closed:
             self._dimensions = ("date", *(n for n in series.axes if n in ("time", "step")))
 
-    def close_left_out(self, names: Iterable[str]) -> list[str]:
-        """Gives those of the axes that were left out their one value, and returns their names."""
+    def close_left_out(self, names: Iterable[str]) -> None:
+        """Gives those of the axes that were left out their one value."""
         given = {*self._request.axes, *(CALENDAR_AXES if "date" in self._request.axes else ())}
-        left_out = [name for name in names if name not in given]
-        for name in left_out:
+        self.left_out = [name for name in names if name not in given]
+        for name in self.left_out:
             if only := self._only_value(name):
                 self.closed[name] = only
         if not self._gives_dates:  # Otherwise all that is declared on those dates is due.
             self._request = replace(self._request, axes=self._request.axes | self.closed)
-        return left_out
 
     def cover_axes(self) -> Coverage:
         series = self._series
-        left_out = self.close_left_out(self._dimensions)
+        self.close_left_out(self._dimensions)
         dates, times, steps = self._axes()
         fixed = [name for name in self._dimensions if name in self.closed]
         if (times.spans or steps.spans) and not all(r.day_stride for r in series.rules(dates)):
@@ -106,7 +124,7 @@ class _Asked:
             coverage = self.report(series.undelivered(self._masked(series.named(*self._axes()))))
         else:
             coverage = self._cover_open(fixed)
-        coverage.spelled = not left_out and self._is_spelled(self._dimensions, dates)
+        coverage.spelled = self._is_spelled(self._dimensions, dates)
         return coverage
 
     def cover_window(self, window: Window) -> Coverage:

@@ -72,6 +72,7 @@ class Verdict:
     duplicates: list[Duplicate]
     hints: list[str] = field(default_factory=list)  # for `incomplete`
     inferred: list[str] = field(default_factory=list)  # keys whose due values nobody declared
+    filled_in: list[str] = field(default_factory=list)  # left-out keys, while a site is silent
 
 
 def _effort(request: Request, results: list[SiteResult], unheard_series: int) -> float:
@@ -104,12 +105,14 @@ def judge(
     listing: bool = False,
     whole: bool = False,
     expired: Mapping[Place, bytes] | None = None,
+    fill_in: bool = False,
 ) -> Verdict:
     """Raises BadRequest for an unknown key, or a left-out key with several values.
 
     With `listing`, left-out keys mean `all`, and only a silent site makes anything missing.
     A listing that is to be `whole` lacks what an extraction would.
     `expired` is what `only_expired` gives.
+    With `fill_in`, what the silent sites last held is enough to give a left-out key its value.
     """
     charge(_effort(request, results, sum(map(len, unreachable.values()))))
     if not unreachable:
@@ -128,7 +131,7 @@ def judge(
     sorting, ledger = RowCodes(request, table), RowLedger(table, timelines)
     families, runs = Families(request, sorting, timelines), run_extents(table, results)
     declarations: list[tuple[dict[str, str], str]] = []
-    undeclared = set[str]()
+    undeclared, filled_in = set[str](), set[str]()
     for part in request.parts:
         judged = _PartJudge(
             request, part, sorting, families, runs, sorted(unreachable), timelines, ledger, listing
@@ -141,9 +144,12 @@ def judge(
         inferred |= judged.inferred
         undeclared |= judged.undeclared
         declarations += judged.declarations
-        if listing or not judged.spelled:
+        is_in_doubt = bool(judged.left_out) and (not fill_in or bool(judged.missing))
+        if listing or asked.join or is_in_doubt or not judged.spelled:
             # A silent site may have begun any stream since it was last heard.
             missing += [Missing(asked.selector(part), "unreachable", None, s) for s in unreachable]
+        elif unreachable:
+            filled_in |= judged.left_out
     left_out = set(SIBLING_KEYS).difference(asked.keys, asked.pooled)  # One value is no `all`.
     undeclared -= {name for name in left_out & undeclared if len(table.column(name).values) == 1}
     absent = any(entry.reason == "absent" for entry in missing)
@@ -154,7 +160,8 @@ def judge(
         refuse_shared_times(asked, results, omitted)
     if not (unreachable or any(any(result.rows.values()) for result in results)):
         check_days_exist(asked, {variable.calendar for variable in table.variables})
-    return Verdict(merge_missing(missing), omitted, ledger.duplicates, hints, sorted(undeclared))
+    named = sorted(undeclared), sorted(filled_in)
+    return Verdict(merge_missing(missing), omitted, ledger.duplicates, hints, *named)
 
 
 class _PartJudge:
@@ -186,7 +193,8 @@ class _PartJudge:
         self.missing: list[Missing] = []
         self.undeclared = set[str]()
         self.inferred = False  # whether something is missing that the request did not spell out
-        # Whether the keys asked for are the same whatever the silent sites hold.
+        self.left_out = set[str]()  # keys of the answer, if a site is silent
+        # Whether the other keys asked for are the same whatever the silent sites hold.
         self.spelled = not any(v.every or v.spans for v in request.keys.values())
         spans = self.table.column("timespan")
         of_part = [is_of_part(span, part) for span in spans.values]
@@ -240,7 +248,7 @@ class _PartJudge:
                     raise ambiguity([candidate.variable for candidate in chosen])
                 chosen = list(filter(has_expired, chosen))
             if self.silent and not (chosen and chosen[0].layout.exact):
-                self.spelled = False
+                self.spelled &= bool(chosen)
                 chosen += [own for own in rivals if own not in chosen and self._sighted(own)]
         return any([self._account_for(candidate, case) for candidate in chosen])
 
@@ -301,8 +309,9 @@ class _PartJudge:
         """Whether anything was delivered or reported missing."""
         rows = case[:, candidate.place]
         coverage, declaration = self._cover(candidate, holdings, case[0], only_holes)
-        if not (only_holes or (coverage.spelled and candidate.layout.spelled)):
-            self.spelled = False
+        if self.silent and not only_holes:
+            self.spelled &= coverage.spelled
+            self.left_out.update(coverage.left_out, candidate.layout.left_out)
         if not (coverage.lacking or coverage.expired):
             return coverage.delivers
         open_ended = self.request.infers_times or self.sorting.every or self.sorting.ranged
@@ -347,7 +356,8 @@ class _PartJudge:
         has_level = np.array([value is not None for value in levels.values], bool)[levels.codes]
         levelled = table.column("levtype").at(self.rows[has_level[self.rows]])
         surfaces = set(self.request.surface_level_types()).difference(levelled)
-        count = self._moments_asked() if self.spelled or not self.silent else None
+        is_sure = not self.silent or (self.spelled and not self.left_out)
+        count = self._moments_asked() if is_sure else None
         for combination in product(*terms):
             if combination not in answered:
                 key = selector | dict(zip(asked, combination, strict=True))

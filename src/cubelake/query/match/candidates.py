@@ -41,8 +41,8 @@ class KeyPattern(NamedTuple):
     """How variables that have one set of key names and axes stand to the request."""
 
     fits: bool
-    spelled: bool  # the request gives all of their keys
-    exact: bool  # and their time axes, and nothing more
+    left_out: frozenset[str]  # of their keys, by the request
+    exact: bool  # It gives all their keys and time axes, and nothing more.
     axes_under_all: tuple[bool, ...]
 
 
@@ -138,7 +138,7 @@ def _layout(request: Request, names: tuple[str, ...], axes: tuple[str, ...]) -> 
     under_all = {name for name, asked in (request.keys | request.axes).items() if asked.every}
     return KeyPattern(
         fits=request.fits(axes),
-        spelled=hard <= given,
+        left_out=frozenset(hard - given),
         exact=own <= given <= own | under_all,
         axes_under_all=tuple(name in axes for name in request.axes if name in under_all),
     )

@@ -71,12 +71,17 @@ async function tellOfWithdrawnEnds(job) {
   if (notes.length && job === last.job) aboutAnswer({ kind: "note", lead: "These dates are whole. Steps next to them were withdrawn:", lines: missingLines(notes, job.query) });
 }
 
+function fillingNote({ unheard, filled_in }) {
+  if (!filled_in?.length) return null;
+  return { kind: "note", lead: `Not heard: ${unheard.join(", ")}.`, lines: [`Keys filled in from what was last known: ${filled_in.join(", ")}`] };
+}
+
 function conclude(outcome, job) {
   const lines = missingLines(outcome.missing, job.query);
   plot.clear();
   if (outcome.series?.length) {
     lines.push(...job.lacking.map((each) => `${fullTitle(each)} does not have this variable at these times`));
-    aboutAnswer(lines.length ? { kind: "partial", lead: "Partial answer, in the plot and its downloads:", lines } : null);
+    aboutAnswer(lines.length ? { kind: "partial", lead: "Partial answer, in the plot and its downloads:", lines } : fillingNote(outcome));
     return plot.show(outcome, job);
   }
   const gone = job.simulations.find((each) => each.gone);

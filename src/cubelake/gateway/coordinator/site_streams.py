@@ -1,0 +1,213 @@
+"""The sites' results for one answer: asked for, brought to agree, and asked for again if lost."""
+
+import functools
+import logging
+from dataclasses import replace
+
+import msgspec
+
+from cubelake import query
+from cubelake.errors import Missing, NodesSilent, PeerBug, Unavailable
+from cubelake.flow.tasks import all_of
+from cubelake.flow.workshop import Workshop
+from cubelake.gateway.coordinator.admission import Admission
+from cubelake.gateway.coordinator.agreement import Agreement
+from cubelake.gateway.coordinator.gathering import gather
+from cubelake.gateway.coordinator.histories import marks_of, uncompared
+from cubelake.gateway.coordinator.judging import Judge
+from cubelake.gateway.coordinator.orders import Lacking, lacking_orders
+from cubelake.gateway.coordinator.site_stream import FetchedCells, SiteOrder, SiteStream
+from cubelake.gateway.other_sites.routes import Routes
+from cubelake.gateway.reading.calls import (
+    STRAYS,
+    Opened,
+    Reread,
+    ResultHistory,
+)
+from cubelake.gateway.simulations.spreading import relay
+from cubelake.model.reduction import UNCOVERED
+from cubelake.protocol.snapshot import (
+    has_later_orders,
+    is_unheard,
+    with_later_orders,
+)
+from cubelake.query.completeness.gaps import LOST, UNREACHABLE
+
+log = logging.getLogger(__name__)
+CATCH_UPS = 5  # rounds in which sites are read again, since a running job goes on
+
+
+def sites_asked(routes: Routes, request: query.Request) -> list[str]:
+    names = list(dict.fromkeys(map(routes.check_site, request.sites or routes.sites)))
+    # A site that has joined the lake since a snapshot held nothing then.
+    then = [*map(routes.check_site, request.as_of)] if request.as_of else names
+    return [name for name in names if name in then]
+
+
+class SiteStreams:
+    """With `eager`, the first batches are asked for together with each result."""
+
+    def __init__(
+        self,
+        routes: Routes,
+        threads: Workshop,
+        judge: Judge,
+        admission: Admission,
+        order: SiteOrder,
+        *,
+        eager: bool = False,
+    ) -> None:
+        self.names = sites_asked(routes, order.request)
+        self.passed_over: list[str] = []  # late sites, which were not known to be needed
+        self.uncompared: list[Missing] = []
+        self._routes, self._summaries, self._admission = routes, judge.summaries, admission
+        self._order, self._eager, self._then = order, eager, order.request.as_of or {}
+        self._streams: dict[str, SiteStream] = {}
+        self._agreement = Agreement(
+            routes, threads, judge.known, self.listing, is_fixed=bool(self._then)
+        )
+        self._cells = FetchedCells()
+
+    def in_order(self) -> dict[str, SiteStream]:
+        return {name: self._streams[name] for name in self.names if name in self._streams}
+
+    def get(self, name: str) -> SiteStream | None:
+        return self._streams.get(name)
+
+    def opened(self) -> dict[str, Opened]:
+        return {name: stream.opened for name, stream in self.in_order().items()}
+
+    def histories(self) -> dict[str, ResultHistory]:
+        return {name: stream.opened.history for name, stream in self.in_order().items()}
+
+    def unheard(self) -> list[str]:
+        return [name for name in self.names if name not in self._streams]
+
+    def marks(self, heard: dict[str, float]) -> dict[str, str]:
+        """Their snapshot, by site. `heard` says when each silent site last was."""
+        marks = marks_of(list(self._then or self._routes.sites), self.histories(), heard)
+        marks |= {name: self._then[name] for name in self.passed_over if self._then}
+        reread = (name for name, stream in self._streams.items() if stream.reread)
+        return marks | {name: with_later_orders(marks[name]) for name in reread}
+
+    async def open(self) -> None:
+        heard = (name for name in self.names if not is_unheard(self._then.get(name, "")))
+        far_first = sorted(heard, key=self._routes.here.__eq__)
+        self.passed_over = await gather(self._summaries, self._order, far_first, self._open_stream)
+
+    async def open_passed_over(self) -> None:
+        names, self.passed_over = self.passed_over, []
+        await all_of(list(map(self._open_stream, names)))
+        await self.catch_up()
+
+    async def catch_up(self, *, at_first: bool = False) -> None:
+        """Reads sites again until their results can stand side by side."""
+        for done in range(CATCH_UPS):
+            stale = await self._agreement.outdated(self.in_order(), at_first=at_first and not done)
+            if not (stale := stale or await self._share_orders()):
+                break
+            await all_of(list(map(self._reopen, sorted(stale))))
+        else:
+            await self._share_orders()
+        if at_first:
+            self._withdraw_if_orders_are_unknown()
+
+    async def resume(self, name: str, *, last_try: bool) -> None:
+        """Replaces a result that broke off. Others are on their way, so it keeps to their orders.
+
+        If it has other news that they lack, they are replaced too.
+        """
+        before = self._streams[name].opened.history
+        self.withdraw(name)
+        await self._open_stream(name, last_try=last_try)
+        if lacking_orders(self.histories()) or has_later_orders(self._then.get(name, "")):
+            self.withdraw(name)
+            reread = Reread(before.mark, before.orders)
+            await self._open_stream(name, last_try=last_try, reread=reread)
+        await self.catch_up()
+
+    async def withdraw_outdated(self) -> None:
+        """Gives up the results that catching up has not brought to agree."""
+        if stale := await self._agreement.outdated(streams := self.in_order()):
+            lags = self._agreement.lags(streams)
+            for name in sorted(stale.intersection(lags) or stale):
+                self.withdraw(name, may_be_higher=any(lag.in_doubt for lag in lags.get(name, ())))
+
+    def withdraw(self, name: str, *, may_be_higher: bool = False) -> None:
+        if stream := self._streams.pop(name, None):
+            self.uncompared += uncompared(name, stream.opened) if may_be_higher else []
+            stream.withdraw()
+
+    def forget_cells(self) -> None:
+        self._cells = FetchedCells()
+
+    def close(self) -> None:
+        for stream in self._streams.values():
+            stream.close()
+        self.forget_cells()
+
+    async def listing(
+        self, name: str, mark: str | None, request: query.Request | None = None
+    ) -> SiteStream:
+        as_of = {name: mark} if mark else None
+        request = msgspec.structs.replace(request or self._order.request, as_of=as_of)
+        order = replace(self._order, request=request, want="keys", guess=None)
+        return await SiteStream.open(
+            self._routes, name, order, self._admission, [], self._cells, eager=False
+        )
+
+    async def _open_stream(
+        self, name: str, *, last_try: bool = False, reread: Reread | None = None
+    ) -> bool:
+        """Returns whether the site answered.
+
+        Fields on silent nodes are given up last, since another gateway may reach them.
+        """
+        tolerated = [LOST, UNCOVERED] + [UNREACHABLE] * last_try + [STRAYS] * self._order.partial
+        order = replace(self._order, reread=reread) if reread else self._order
+        terms = self._routes, name, order, self._admission, tolerated, self._cells
+        try:
+            opening = functools.partial(SiteStream.open, *terms, eager=self._eager)
+            self._streams[name] = await self._agreement.reading(name, opening)
+        except PeerBug:
+            raise
+        except NodesSilent as error:
+            if last_try:
+                log.warning("%s is left out of an answer: %s", name, error)
+            else:
+                await self._open_stream(name, last_try=True, reread=reread)
+        except Unavailable as error:
+            log.warning("%s is left out of an answer: %s", name, error)
+        return name in self._streams
+
+    async def _reopen(self, name: str) -> None:
+        self.withdraw(name)
+        await self._open_stream(name)
+
+    async def _share_orders(self) -> set[str]:
+        """Gives each result the orders that others have. Returns the sites where that failed."""
+        ask, failed = functools.partial(self._routes.ask, expected=1.0), set[str]()
+
+        async def catch_up(name: str, lacking: Lacking) -> None:
+            self.withdraw(name)
+            try:
+                for run, ahead in lacking.news:
+                    await relay(ask, [run], ahead, name)
+            except Unavailable:
+                failed.update((name, ahead))  # Reading both again shows which has fallen silent.
+            else:
+                await self._open_stream(name, reread=lacking.reread)
+                if name not in self._streams:  # Its result may be too old for those orders.
+                    failed.add(name)
+
+        await all_of([catch_up(*one) for one in lacking_orders(self.histories()).items()])
+        return failed
+
+    def _withdraw_if_orders_are_unknown(self) -> None:
+        """Only the other results of a snapshot tell which later orders one of them was given."""
+        then = self._then
+        absent = [then[name] for name in self.names if name in then and name not in self._streams]
+        for name, stream in list(self._streams.items()) if absent else ():
+            are_known = stream.reread and all(map(is_unheard, absent))
+            if has_later_orders(then[name]) and not are_known:
+                self.withdraw(name)

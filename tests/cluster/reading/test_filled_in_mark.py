@@ -1,0 +1,90 @@
+"""An answer whose keys were filled in while a site is silent says so, or is refused."""
+
+import csv
+import io
+import json
+
+import pyarrow.parquet
+import pytest
+import requests
+import xarray as xr
+
+from cubelake.local import LocalCluster
+from tests.lake import BOX, Simulation, eventually
+
+RUN = Simulation("fill")
+POINT = {"type": "timeseries", "points": [[50, 10]], "time_axis": "date"}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("lake")) as cluster:
+        cluster.up(sites=["orca", "kestrel"], gateways=1, nodes=1, copies=1)
+        cluster.connect("orca").ingest(RUN.steps(range(3)))
+        cluster.connect("orca").ls()  # which hears every site
+        cluster.kill(*cluster.names("kestrel"))
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def asked(cluster):
+    key = next(cluster.connect("orca").keys({"param": "2t"}, partial=True))
+    return {name: own for name, own in key.items() if name not in ("model", "time")}
+
+
+def post(cluster, path, body):
+    headers = {"Authorization": f"Bearer {cluster.token}"}
+    answer = requests.post(cluster.url("orca") + path, json=body, headers=headers)
+    if answer.status_code != 202:
+        return answer
+    url = requests.compat.urljoin(answer.url, answer.headers["Location"])
+    eventually(lambda: requests.get(url, headers=headers).status_code != 202)
+    return requests.get(url, headers=headers)
+
+
+def test_every_format_names_the_keys_and_the_site(cluster, asked, run_cli, tmp_path):
+    lake = cluster.connect("orca")
+    result, grib = lake.extract(asked, feature=BOX), tmp_path / "a.grib"
+    for answer in (
+        result,
+        lake.extract(asked, feature=BOX),  # The gateway remembers this ruling.
+        lake.extract(asked, feature=BOX, reduce="area-mean"),
+        lake.download(asked),
+        lake.download(asked, grib),
+    ):
+        assert (answer.filled_in, answer.unheard, answer.partial) == (
+            ["model", "time"],
+            ["kestrel"],
+            False,
+        )
+    body = {"request": asked | {"feature": POINT}}
+    for prefix, form in ("", "json"), ("cubelake:", "covjson"):
+        document = post(cluster, f"/v1/extract?format={form}", body).json()
+        assert document[prefix + "filled_in"] == ["model", "time"]
+        assert document[prefix + "unheard"] == ["kestrel"]
+    headers = post(cluster, "/v1/download?format=grib", {"request": asked}).headers
+    polytope = post(cluster, "/api/v1/requests/any", body | {"verb": "retrieve"}).json()
+    parquet = pyarrow.parquet.read_schema(result.save(tmp_path / "a.parquet")).metadata
+    for marks in (
+        xr.load_dataset(result.save(tmp_path / "a.nc")).attrs,
+        {name.decode(): own.decode() for name, own in parquet.items()},
+        *csv.DictReader(io.StringIO(post(cluster, "/v1/extract?format=csv", body).text)),
+        {"filled_in": headers["X-Filled-In"], "unheard": headers["X-Unheard"]},
+        polytope["coverages"][0]["mars:metadata"],
+    ):
+        assert (marks["filled_in"], marks["unheard"]) == ("model,time", "kestrel")
+
+    note = "Not heard: kestrel. Keys filled in from what was last known: model, time\n"
+    assert note in run_cli("download", cluster, json.dumps(asked), "-o", grib).stderr
+    assert (beside := tmp_path / "a.grib.filled-in.txt").read_text() == note
+    assert lake.download(asked | {"model": "icon", "time": 0}, grib).filled_in == []
+    assert not beside.exists()
+
+
+def test_a_client_that_would_not_show_it_is_refused(cluster, asked):
+    for request, is_served in (asked, False), (asked | {"model": "icon", "time": 0}, True):
+        older = post(cluster, "/v1/download", {"request": request})
+        polytope = post(cluster, "/api/v1/requests/any", {"request": request, "verb": "retrieve"})
+        for answer in older, polytope:
+            assert answer.ok == is_served
+            assert is_served or "kestrel" in answer.text
