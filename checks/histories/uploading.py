@@ -115,7 +115,7 @@ class _Step:
         if lower & surely or (lower & maybe and self.run.either()):
             raise Refused("Conflict")
         is_saved = any(self.call.attempt in (None, one.attempt) for one in self.here)
-        if self.call.kind == "step" and is_saved and self.new - {one.key for one in self.here}:
+        if self.call.kind == "step" and is_saved and self.new - {one.key for one in self.live}:
             raise Refused("Conflict")
 
     def is_outranked(self) -> bool:
