@@ -11,6 +11,7 @@ import yaml
 import cubelake
 from cubelake.config import load_config
 from cubelake.local.ports import reserve_port
+from tests.calendars import runs
 from tests.cluster.failures.test_disk_identity import (
     contents,
     nodes_of,
@@ -188,6 +189,10 @@ def test_it_moves_to_the_newest_format_only_once_every_process_is_there(cluster)
     impatient = cluster.connect(timeouts=cubelake.Timeouts(retry=0))
     with pytest.raises(cubelake.Unavailable, match="needs format 5"):
         RUN.restart(impatient, 30, 2)
+    with pytest.raises(cubelake.Unavailable, match="needs format 5"):
+        impatient.ingest(RUN.steps([0]), set={"expver": "cal", "calendar": "noleap"})
+    with pytest.raises(cubelake.Unavailable, match="needs format 5"):
+        impatient.ingest(runs.fields(runs.drawn("proleptic_gregorian", periods=1), model="own"))
     assert not list(cluster.folder.glob("data/*/v5"))
     cluster.start(late)
     eventually(lambda: lake.status()["catalog"]["format"] == 5)

@@ -67,8 +67,11 @@ def test_a_date_that_a_calendar_lacks_lies_between_two_days():
 
 def test_only_times_that_are_gregorian_become_numpys():
     def shown(calendar, *date):
-        times = calendars.as_gregorian(np.array([calendar.day(*date) * DAY]))
-        return None if times is None else str(times.astype("M8[s]")[0])[:10]
+        time = calendar.day(*date) * DAY
+        time += calendars.shift_to_gregorian(time)
+        return (
+            str(np.datetime64(time, "s"))[:10] if calendars.calendar_at(time) == GREGORIAN else None
+        )
 
     assert shown(GREGORIAN, 850, 1, 1) == "0850-01-01"
     assert shown(STANDARD, 1582, 10, 15) == "1582-10-15"

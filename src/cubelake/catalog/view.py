@@ -6,6 +6,7 @@ import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import product
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -40,11 +41,12 @@ from cubelake.catalog.state.stream import EXPIRED, Stream
 from cubelake.catalog.state.tables import VARIABLES_A_PAGE, Known, SimulationRow
 from cubelake.catalog.storage_view import StorageView
 from cubelake.geometry import needs_coordinates
-from cubelake.grib.naming.streams import simulation_name
 from cubelake.membership.editions import Edition
 from cubelake.model.arrays import Ints
+from cubelake.model.calendars import BY_NAME, CALENDAR_KEY, GREGORIAN
 from cubelake.model.field import GRID_STREAM_PREFIX, GridSpec, Identity, Variable
 from cubelake.model.moments import Moment, Moments
+from cubelake.model.run_names import simulation_name
 from cubelake.query import Request
 from cubelake.security import tokens
 from cubelake.security.tokens import Projects, is_member
@@ -428,9 +430,10 @@ class View(StorageView):
         """The runs that the request reaches under names which this reader may not see."""
         if not (closed := self.closed):
             return []
-        first, last = request.base_bounds()
+        stored = {GREGORIAN, *(BY_NAME.get(one, GREGORIAN) for one in self.values_of(CALENDAR_KEY))}
+        bounds = [own.base_bounds() for own in request.in_each(sorted(stored))]
         groups, found = self.whole.groups_of(self.numbers_matching(request)), []
-        for project in sorted(closed):
+        for project, (first, last) in product(sorted(closed), bounds):
             names = self._state.unpublished[project]
             streams = [
                 stream

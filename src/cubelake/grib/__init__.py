@@ -14,11 +14,13 @@ from cubelake.grib.naming.headers import (
     recognize,
 )
 from cubelake.grib.values.validation import validate
+from cubelake.grib.writer import FieldWriter
 from cubelake.model.arrays import Buffer
 
 __all__ = [
     "MAX_MESSAGE_BYTES",
     "Buffer",
+    "FieldWriter",
     "Splitter",
     "decode",
     "describe",

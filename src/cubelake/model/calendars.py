@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cubelake.model.arrays import Ints
+from cubelake.model.arrays import Flags, Ints
 
 CALENDAR_KEY = "calendar"  # A variable that lacks this key is Gregorian.
 DAY = 86400
@@ -30,8 +30,10 @@ _JULIAN_LAG = 13  # days, in 1970
 
 
 class Calendar(NamedTuple):
-    name: str  # as cftime spells it
+    """Calendars sort as their times do."""
+
     origin: int  # the number of its day 1970-01-01, and of its month 1970-01
+    name: str  # as cftime spells it
 
     def __str__(self) -> str:
         return self.name
@@ -56,6 +58,10 @@ class Calendar(NamedTuple):
             return found + (earlier < day), found
         return (first := self.day(year, month, 1)) + (day > 1), first
 
+    def holds(self, times: Ints) -> Flags:
+        """Whether each time is one of this calendar."""
+        return np.abs(times // DAY - self.origin) < _STRETCH // 2
+
     def januaries(self, years: Ints) -> Ints:
         """Returns the number of each year's first month."""
         return (years - 1970) * 12 + self.origin
@@ -73,7 +79,7 @@ class Calendar(NamedTuple):
 
 
 CALENDARS = GREGORIAN, NOLEAP, ALL_LEAP, DAYS_360, JULIAN, STANDARD = tuple(
-    Calendar(name, place * _STRETCH)
+    Calendar(place * _STRETCH, name)
     for place, name in enumerate(
         ("proleptic_gregorian", "noleap", "all_leap", "360_day", "julian", "standard")
     )
@@ -91,6 +97,10 @@ def calendar_of_day(day: int) -> Calendar:
 
 def calendar_at(seconds: int) -> Calendar:
     return calendar_of_day(seconds // DAY)
+
+
+def calendars_among(times: Ints) -> list[Calendar]:
+    return [calendar for calendar in CALENDARS if calendar.holds(times).any()]
 
 
 def months_of(days: Ints) -> Ints:
@@ -136,15 +146,12 @@ def month_starts(times: Ints, later: int | Ints = 0) -> Ints:
     return first_days(months_of(times // DAY) + later) * DAY
 
 
-def as_gregorian(times: Ints) -> Ints | None:
-    """Returns the times as NumPy counts them, if their calendar is Gregorian at all of them.
+def shift_to_gregorian(first: int) -> int:
+    """Returns what makes this time and later ones Gregorian, or 0 if nothing can or must.
 
-    That is so in `standard` too, from 15 October 1582.
+    From 15 October 1582, `standard` has the Gregorian dates.
     """
-    if not times.size or calendar_at(times.max()) == GREGORIAN:
-        return times
-    is_reformed = times.min() >= (STANDARD.origin + _REFORM_DAY) * DAY
-    return times - STANDARD.origin * DAY if is_reformed else None
+    return -STANDARD.origin * DAY if first >= (STANDARD.origin + _REFORM_DAY) * DAY else 0
 
 
 def _by_calendar(convert: Callable[[Calendar, Ints], Ints], numbers: Ints) -> Ints:

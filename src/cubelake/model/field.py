@@ -87,10 +87,15 @@ class FieldHeader(msgspec.Struct, frozen=True):
     stream: str  # the default stream name, from the simulation's keys
     grid: GridSpec
     packing: Packing
+    is_stated: bool = False  # Its message states its keys, and ecCodes' tables were not asked.
 
 
 def calendar_of_key(key: Mapping[str, str]) -> Calendar:
     return BY_NAME.get(key.get(CALENDAR_KEY, ""), GREGORIAN)
+
+
+def key_for(calendar: Calendar) -> dict[str, str]:
+    return {} if calendar == GREGORIAN else {CALENDAR_KEY: calendar.name}
 
 
 def key_text(key: dict[str, str]) -> str:

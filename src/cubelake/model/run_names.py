@@ -4,6 +4,7 @@ import re
 from collections.abc import Mapping, Sequence
 from datetime import datetime
 
+from cubelake.model.calendars import GREGORIAN
 from cubelake.model.field import Variable
 from cubelake.model.moments import EPOCH, time_key
 
@@ -37,6 +38,7 @@ def is_operational_forecast(variable: Variable) -> bool:
         variable.key.get("class") in _OPERATIONAL_CLASSES
         and variable.key.get("type") not in ANALYSES
         and variable.axes == ("date", "time", "step")
+        and variable.calendar == GREGORIAN
     )
 
 

@@ -1,6 +1,7 @@
 """The listing of simulations, as JSON. Times are seconds since 1970, UTC.
 
-`first` and `last` are the valid times of fields that have not expired.
+`first` and `last` are the valid times of fields that have not expired. A simulation with a
+`calendar` counts its times as `model/calendars.py` does, so no program can take them for Gregorian.
 """
 
 import msgspec
@@ -64,6 +65,8 @@ class Simulation(msgspec.Struct, omit_defaults=True):
     schedules: list[RunSchedule] = []
     access: list[Access] = []  # several, if its streams differ in that
     version: str = ""  # changes with its fields, as after a correction. Only with `parameters`
+    calendar: str = ""  # unless it is Gregorian
+    dates: tuple[str, str] | None = None  # with a `calendar`: `first` and `last` as ISO 8601
 
 
 class SiteState(msgspec.Struct):

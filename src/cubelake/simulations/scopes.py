@@ -7,6 +7,7 @@ import numpy as np
 import xxhash
 
 from cubelake.model.arrays import Flags
+from cubelake.model.calendars import GREGORIAN
 from cubelake.model.field import Variable
 from cubelake.model.moments import Moments
 from cubelake.query import Request
@@ -23,10 +24,12 @@ class RestartRange(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_
     keys: dict[str, KeyValues]
     axes: dict[str, Axis]
     valid: Window | None
+    calendar: str = GREGORIAN.name  # in which those count
 
     def covers(self, variable: Variable, moments: Moments) -> Flags:
-        times = Request(axes=self.axes, valid=self.valid)
-        if not (fits(self.keys, variable) and times.fits(variable.axes)):
+        times = Request(axes=self.axes, valid=self.valid, calendar_name=self.calendar)
+        is_alike = variable.calendar == times.calendar and times.fits(variable.axes)
+        if not (fits(self.keys, variable) and is_alike):
             return np.zeros(len(moments), bool)
         mask = times.mask(times.timing(variable), moments)
         return np.ones(len(moments), bool) if mask is None else mask

@@ -27,6 +27,7 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.spans import NO_STREAMS
 from cubelake.catalog.state.tables import Restarted, SimulationRow, Tables
 from cubelake.catalog.state.veils import ranges_of
+from cubelake.model.calendars import CALENDAR_KEY
 from cubelake.model.field import GRID_FILE_KEY, Variable, key_text
 from cubelake.model.moments import Moment, Moments, time_key
 from cubelake.model.run_names import run_name, simulation_name
@@ -56,12 +57,27 @@ def upgrade(state: State, newer: int) -> None:
         tables.format_before = tables.format if tables.runs else 0
     if tables.format < 5 <= newer:
         first_versions.migrate(state)
+        _rename_calendar_keys(state)
         publishing.migrate(state)
         scheduling.keep_earlier_spacings(state)
         tables.format_before = tables.format if tables.runs else 0
         tables.sent, tables.repeats, tables.jobs, tables.makers, tables.mixable = {}, [], {}, {}, {}
     tables.format = max(tables.format, newer)
     _drop_unmoved_cursors(tables)
+
+
+def _rename_calendar_keys(state: State) -> None:
+    """Before format 5, `--set calendar=` was a label like any other, and dates stayed Gregorian."""
+    knowns = state.tables.variables
+    old = {n: own.variable for n, own in enumerate(knowns) if CALENDAR_KEY in own.variable.key}
+    for number, variable in old.items():
+        key = {k + "_label" * (k == CALENDAR_KEY): value for k, value in variable.key.items()}
+        knowns[number] = replace(knowns[number], variable=replace(variable, key=key))
+        state.numbers[knowns[number].variable.identity] = state.numbers.pop(variable.identity)
+    if held := [number for number in old if knowns[number].latest]:
+        state.searchable.remove_all({number: old[number] for number in held})
+        state.searchable.add_all({number: knowns[number].variable for number in held})
+        state.note_reshaped(held)
 
 
 def _mark_as_unchecked(tables: Tables) -> None:

@@ -23,6 +23,7 @@ from cubelake.catalog.state.indexed import State
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.tables import Known, Lapsed, SimulationRow, Tables
 from cubelake.model.arrays import Ints
+from cubelake.model.calendars import calendars_among
 from cubelake.model.field import SOFT_KEYS, Variable
 from cubelake.model.slices import table_of
 from cubelake.query import Request, VariableIndex
@@ -200,12 +201,16 @@ def lapsed_since(
     state: State, entry: int, request: Request, may_see: Callable[[str], bool]
 ) -> Iterator[dict[str, str]]:
     """Yields the keys of forgotten simulations that the request may have had, as of that entry."""
-    tables, (low, high) = state.tables, request.base_bounds()
+    tables = state.tables
     names = np.frombuffer(tables.forgotten, TRACE)["name"]
     if request.streams and not any((names == name_hash(one)).any() for one in request.streams):
         return
     runs, (born, expired, first, last) = _lapsed_spans(state)
-    were_there = (born <= entry) & (entry < expired) & (first <= high) & (low <= last)
+    are_asked = np.zeros(len(runs), bool)
+    for own in request.in_each(calendars_among(np.append(first, last))):
+        low, high = own.base_bounds()
+        are_asked |= (first <= high) & (low <= last)
+    were_there = (born <= entry) & (entry < expired) & are_asked
     for run in (runs[at] for at in np.flatnonzero(were_there)):
         if may_see(run.project):
             one = tables.lapsed[run]

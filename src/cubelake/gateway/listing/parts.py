@@ -3,12 +3,12 @@
 import builtins
 import functools
 from dataclasses import dataclass
-from datetime import date
 
 import numpy as np
 
 from cubelake.catalog.summaries.times import TimeExtent
 from cubelake.gateway.other_sites.summaries import PackedVariables, StreamSummary, unpack_variables
+from cubelake.model.calendars import GREGORIAN, Calendar
 from cubelake.model.dating import Dating, dating_of
 from cubelake.model.field import GRID_FILE_KEY, SOFT_KEYS, Variable
 from cubelake.model.moments import Moment, Moments, time_key
@@ -20,7 +20,7 @@ from cubelake.model.run_names import (
 )
 from cubelake.protocol.api import LastKnownVariable
 from cubelake.query import Schedule
-from cubelake.query.parse.spelling import DAY, EPOCH_DAY, parse_step, parse_time
+from cubelake.query.parse.spelling import DAY, parse_days, parse_step, parse_time
 
 
 @dataclass(frozen=True, eq=False)
@@ -133,14 +133,17 @@ def _moments(pairs: tuple) -> Moments:
 
 def _whole(summary: StreamSummary) -> TimeExtent:
     stream = summary.listing
-    corners = _moment(stream.first), _moment(stream.last)
+    calendar = max(
+        (one.variable.calendar for one in unpack_variables(summary.last_known)), default=GREGORIAN
+    )
+    corners = _moment(stream.first, calendar), _moment(stream.last, calendar)
     expiries = stream.first_expiry or 0.0, stream.last_expiry or 0.0
     return TimeExtent(summary.last_known.members, corners, stream.steps, *expiries)
 
 
-def _moment(key: dict[str, str]) -> Moment:
+def _moment(key: dict[str, str], calendar: Calendar) -> Moment:
     day = key.get("date") or f"{int(key.get('year', 1970)):04}{int(key.get('month', 1)):02}01"
-    base = (date.fromisoformat(day).toordinal() - EPOCH_DAY) * DAY
+    base = parse_days(day, None, calendar)[0] * DAY
     return base + parse_time(key.get("time", "0000")), parse_step(key.get("step", "0"))
 
 

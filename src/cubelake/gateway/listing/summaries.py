@@ -10,9 +10,11 @@ from cubelake.gateway.listing.parts import GroupSteps
 from cubelake.gateway.listing.rhythm import describe_rhythm, time_keys
 from cubelake.gateway.listing.search import variables_found
 from cubelake.gateway.listing.steps import count_steps, find_gaps
+from cubelake.model.calendars import CALENDAR_KEY, calendar_at
 from cubelake.model.dating import RUN_KEYS
-from cubelake.model.field import Variable
+from cubelake.model.field import Variable, key_for
 from cubelake.model.measures import offered_statistics, shared_units
+from cubelake.model.moments import iso_time
 from cubelake.protocol.api import Access
 from cubelake.protocol.simulations import Holding, Parameter, Simulation
 from cubelake.query.parse.spelling import parse_number
@@ -63,12 +65,14 @@ def summarize(
     fixed = [name for name, own in values.items() if len(own) == 1]
     names = names_of({id: own for group in groups for id, own in group.params.items()})
     holdings = [_holding(own, silent) for own in grouped(parts, lambda part: part.site).values()]
+    first, last = min(part.first for part in parts), max(part.last for part in parts)
+    calendar = key_for(calendar_at(last)).get(CALENDAR_KEY, "")
     return Simulation(
         name=parts[0].simulation,
         keys={name: "/".join(own) for name, own in values.items()} | parts[0].run,
         dated=any({"date", "year"} & set(group.variables[0].axes) for group in groups),
-        first=min(part.first for part in parts),
-        last=max(part.last for part in parts),
+        first=first,
+        last=last,
         fields=sum(part.fields for part in parts),
         bytes=sum(part.bytes for part in parts),
         first_expiry=min(part.first_expiry for part in parts),
@@ -80,6 +84,8 @@ def summarize(
         access=list(dict.fromkeys(access[one.site].get(one.stream, Access()) for one in parts)),
         schedules=describe(parts[0].simulation, (own for one in groups for own in one.records)),
         version=_version(parts) if in_detail else "",
+        calendar=calendar,
+        dates=(iso_time(first), iso_time(last)) if calendar else None,
     )
 
 

@@ -4,6 +4,7 @@ import msgspec
 from cachetools import LRUCache
 from msgspec.structs import astuple
 
+from cubelake.model.calendars import CALENDAR_KEY, Calendar
 from cubelake.protocol.answer import PackedResult, SeriesRows, SiteResult, decode_series
 
 KEPT_BYTES = 4 << 20  # encoded; a tenth of what they take in memory
@@ -30,6 +31,13 @@ def pack(result: SiteResult) -> PackedResult:
     site, series, *rest = astuple(result)
     packed = series.packed if isinstance(series, _Series) else msgspec.msgpack.encode(series)
     return PackedResult(site, msgspec.Raw(packed), *rest)
+
+
+def calendars_in(results: list[SiteResult]) -> set[Calendar]:
+    """A result's series are decoded only if the word occurs in them."""
+    packed = (one if isinstance(one, PackedResult) else pack(one) for one in results)
+    having = (unpack(one) for one in packed if CALENDAR_KEY.encode() in bytes(one.series))
+    return {series.variable.calendar for one in having for series in one.series}
 
 
 def unpack(result: PackedResult) -> SiteResult:

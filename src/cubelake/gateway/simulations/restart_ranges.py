@@ -5,9 +5,11 @@ from typing import Any
 from msgspec.structs import replace
 
 from cubelake.errors import BadRequest
+from cubelake.model.calendars import CALENDARS, Calendar
 from cubelake.model.moments import DAY
 from cubelake.model.run_names import SIMULATION_KEYS
 from cubelake.query import Request, parse_request
+from cubelake.query.match.explain import check_days_exist
 from cubelake.query.parse.spelling import canonical_key
 from cubelake.query.selection import Axis
 from cubelake.simulations import attempts
@@ -26,6 +28,7 @@ def read_selector(selector: dict[str, Any] | str) -> Request:
     request = parse_request({key: _with_ends(key, value) for key, value in selector.items()})
     others = sorted(request.keys.keys() - {*SIMULATION_KEYS, MEMBER_KEY})
     plain = Request(request.keys, request.axes, streams=request.streams, valid=request.valid)
+    plain.calendar_name, plain.written = request.calendar_name, request.written
     if others or request != plain:
         raise BadRequest(
             "a restart names a run, its members and times, and takes no"
@@ -61,13 +64,21 @@ def run_keys(request: Request) -> Request:
     return Request(keys, streams=request.streams)
 
 
+def in_calendars(request: Request, calendars: set[Calendar]) -> list[Request]:
+    """The selector in each calendar of a run. One that only a silent site has may have any."""
+    if calendars:
+        check_days_exist(request, calendars)
+    each = map(request.in_calendar, sorted(calendars)) if calendars else request.in_each(CALENDARS)
+    return [own for own in each if not own.names_no_day]
+
+
 def facts_for(record: RunRecord, request: Request, number: int, forecast: int | None) -> RunRecord:
     """Returns the restart as facts for a record. `forecast` narrows it to that base time."""
     if forecast is not None:
         day, time = (Axis(((one, one, 1),)) for one in divmod(forecast, DAY))
         request = replace(request, axes=request.axes | {"date": day, "time": time})
     keys = {name: values for name, values in request.keys.items() if not values.every}
-    scope = Scope(restart=RestartRange(keys, request.axes, request.valid))
+    scope = Scope(restart=RestartRange(keys, request.axes, request.valid, request.calendar_name))
     first, last = request.base_bounds()
     if (times := request.axes.get("time")) and not times.every:
         first, last = first + times.bounds[0], last + 1 - DAY + times.bounds[1]

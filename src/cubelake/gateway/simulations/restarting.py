@@ -19,6 +19,7 @@ from cubelake.gateway.simulations.selecting import summarize
 from cubelake.gateway.simulations.spreading import Spreader
 from cubelake.membership.nodes import Nodes
 from cubelake.model import run_names
+from cubelake.model.calendars import Calendar, calendar_at
 from cubelake.protocol.api import Changed, Restarted, RestartOrder, check_attempt
 from cubelake.query import Request
 from cubelake.security.tokens import Identity, Projects, is_member
@@ -32,6 +33,7 @@ class FoundRun(NamedTuple):
     run: RunName
     keys: dict[str, str]  # that give its name. Empty if only a silent site knows them.
     forecasts: tuple[int, ...] = ()  # the first and last base times, if each is a run of its own
+    calendar: Calendar | None = None  # None if only a silent site knows it
 
 
 class FindRestartable(Call[list[FoundRun]]):
@@ -69,11 +71,10 @@ class Restarter:
         in_doubt = [RunName(run.name) for run in runs if doubt.is_stand_in(run.project)]
         await require_owner(self._spreader, runs + in_doubt, caller)
         facts = [
-            restart_ranges.facts_for(
-                self._catalog.view.record(run), request, order.attempt, forecast
-            )
+            restart_ranges.facts_for(self._catalog.view.record(run), own, order.attempt, forecast)
             for run in runs
             for forecast in _forecasts_meant(request, run, found)
+            for own in restart_ranges.in_calendars(request, _calendars_of(run, forecast, found))
         ]
         hidden = await self._preview(facts, holders, request, order.attempt)
         silent |= holders - hidden.keys()
@@ -140,18 +141,17 @@ class Restarter:
     async def _find_here(self, call: FindRestartable, body: memoryview) -> list[FoundRun]:
         await self._catalog.require_format(5, "`restart`")
         view, names = (await self._catalog.current()).narrowed(call.projects), call.request.streams
-        found = dict[str, FoundRun]()
+        found = dict[tuple[str, Calendar], FoundRun]()
         for _, known, own in view.match(call.request):
             name = run_names.simulation_name(variable := known.variable)
             is_named = names is None or not own.sources.isdisjoint(names) or _is_named(name, names)
-            if is_named and name not in found:
+            if is_named and (name, variable.calendar) not in found:
                 run, bases = RunName(name, view.project_by_keys(name) or ""), list[int]()
                 if run_names.is_operational_forecast(variable):
                     held = view.streams_by_default_name(name)
                     bases = sorted(base for one in held for base, _ in (one.begins, one.ends))
-                found[name] = FoundRun(
-                    run, run_names.simulation_keys(variable), (*bases[:1], *bases[-1:])
-                )
+                keys, ends = run_names.simulation_keys(variable), (*bases[:1], *bases[-1:])
+                found[name, variable.calendar] = FoundRun(run, keys, ends, variable.calendar)
         return list(found.values())
 
     async def _preview_here(
@@ -197,6 +197,12 @@ def _forecasts_meant(request: Request, run: RunName, found: list[FoundRun]) -> l
     if request.axes.keys() & {"date", "time"} or (not named and len(stored) > 1):
         raise BadRequest("each operational forecast is a run: give either its `date` or its name")
     return [*sorted(named or stored)] or [None]
+
+
+def _calendars_of(run: RunName, forecast: int | None, found: list[FoundRun]) -> set[Calendar]:
+    if forecast is not None:
+        return {calendar_at(forecast)}
+    return {one.calendar for one in found if one.run == run and one.calendar}
 
 
 def _check_meant(request: Request, found: list[FoundRun]) -> None:

@@ -50,7 +50,8 @@ class Declarer:
 
     async def declare(self, steps: StepQuery, text: str, permit: Callable[[str], None]) -> Declared:
         """A site that cannot be reached learns of it later. Doing it twice is safe."""
-        parts, keys = read_schedule(text), _keys_of(steps)
+        read_schedule(text)
+        keys = _keys_of(steps)
         found = await self._find(steps)
         check_one_is_meant(steps, map(_simulations_in, found.values()))
         by_run: dict[RunName, list[Scheduled]] = {}
@@ -60,7 +61,7 @@ class Declarer:
             holders = [site for site, own in found.items() if any(one.run == run for one in own)]
             _check_permitted_at_any(holders, permit)
         orders = {
-            run: self._order(run, own, keys, _within_name(steps.name, own, parts))
+            run: self._order(run, own, keys, _within_name(steps.name, own, _read_for(own, text)))
             for run, own in sorted(by_run.items())
         }
         if not any(orders[run].for_variable(one.variable) for run in orders for one in by_run[run]):
@@ -124,6 +125,17 @@ def _keys_of(steps: StepQuery) -> dict[str, KeyValues]:
     if request.sites:
         raise BadRequest("a simulation has the same schedule at every site: leave out `site`")
     return {k: v for k, v in request.keys.items() if not v.every}
+
+
+def _read_for(held: list[Scheduled], text: str) -> list[SchedulePart]:
+    """The schedule in a run's calendar. Only sites that do not agree on that give it two."""
+    calendar, *others = sorted({one.variable.calendar for one in held})
+    if others:
+        raise BadRequest(
+            f"{held[0].run.name} has steps in {calendar} and in {others[0]}: select it by keys,"
+            " with one `calendar`"
+        )
+    return read_schedule(text, calendar)
 
 
 def _within_name(

@@ -3,19 +3,21 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
 
 from cubelake.catalog.eras import Mark
 from cubelake.catalog.simulations.numbering import numbers_of
-from cubelake.catalog.state.spans import BURIED
+from cubelake.catalog.state.spans import BURIED, Bound
 from cubelake.catalog.state.stream import Stream
 from cubelake.catalog.state.veils import ranges_of, sequences_in
-from cubelake.catalog.view import View, is_asked
+from cubelake.catalog.view import View, asked_of, is_asked
 from cubelake.errors import BadRequest
 from cubelake.gateway.simulations.calls import Place, StepCounts, StepQuery
 from cubelake.model.arrays import Ints, distinct, without
+from cubelake.model.calendars import Calendar
 from cubelake.model.moments import Moments, time_key
 from cubelake.model.run_names import run_name, simulation_keys, simulation_name
 from cubelake.protocol.api import Changed
@@ -190,18 +192,24 @@ def _by_sequence(view: View, name: str, first: int, last: int | None) -> list[Ch
 def _by_keys(view: View, request: Request, left_out: int) -> list[Chosen]:
     streams: dict[str, Stream] = {}
     held: defaultdict[tuple[str, Timing, str | None], list[int]] = defaultdict(list)
-    low, high = request.base_bounds()
-    bounds = (low, -math.inf), (high, math.inf)
+
+    @cache
+    def bounds(calendar: Calendar) -> tuple[Bound, Bound]:
+        low, high = request.in_calendar(calendar).base_bounds()
+        return (low, -math.inf), (high, math.inf)
+
     for number, known, own in view.match(request):
         timing = request.timing(known.variable)
-        for stream in own.reaching(*bounds, left_out):
+        if timing.calendar != request.calendar and not asked_of(request, own):
+            continue  # Only a run that is asked for may refuse a date that its calendar lacks.
+        for stream in own.reaching(*bounds(timing.calendar), left_out):
             if is_asked(request, stream):
                 streams[stream.name] = stream
                 held[stream.name, timing, known.variable.key.get("timespan")].append(number)
     chosen = []
     for (name, timing, timespan), numbers in held.items():
         stream = streams[name]
-        steps = stream.steps_between(*bounds)
+        steps = stream.steps_between(*bounds(timing.calendar))
         if (asked := request.mask(timing, stream.moments(steps))) is not None:
             steps = steps[asked]
         leads = stream.moments(steps).lead

@@ -1,7 +1,7 @@
 """Saves an upload at this site."""
 
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from functools import partial
+from functools import cache, partial
 
 from cubelake import grib
 from cubelake.catalog.log.replica import Replica
@@ -15,6 +15,7 @@ from cubelake.gateway.simulations.access import access_to
 from cubelake.gateway.simulations.owning import Registry
 from cubelake.gateway.writing import deposits
 from cubelake.gateway.writing.balance import Intake
+from cubelake.gateway.writing.committing.calendars import by_calendar, refuse_a_second_calendar
 from cubelake.gateway.writing.committing.commit import Committer, Order
 from cubelake.gateway.writing.committing.declaring import declare, schedules_of
 from cubelake.gateway.writing.committing.found_files import with_found_files
@@ -35,6 +36,7 @@ from cubelake.protocol.api import Receipt, check_attempt
 from cubelake.protocol.deposits import Permit
 from cubelake.query import parse_expiry
 from cubelake.query.parse.schedules import read_schedule
+from cubelake.query.parse.spelling import in_some_calendar
 from cubelake.runtime import runtime
 from cubelake.security.tokens import check_project, is_member
 
@@ -94,7 +96,9 @@ class Ingest:
     ) -> Receipt:
         """A copy gives the original of each field that `receive` returns."""
         self._check(terms)
-        receipt, declared = None, [] if schedule is None else read_schedule(schedule)
+        receipt, parts_in = None, cache(partial(read_schedule, schedule))
+        if schedule is not None:
+            in_some_calendar(parts_in)
         upload = self._new_upload(terms, self._uploads)
         self._uploads.add(upload)
         brought, order = self.intake.total, None
@@ -102,6 +106,11 @@ class Ingest:
             fields = await receive(upload)
             if terms.running:
                 self._check_one_step(fields)
+            calendars = by_calendar(fields)
+            refuse_a_second_calendar(self._catalog.view, calendars)
+            declared = [
+                (parts_in(one), own) for one, own in calendars.items() if schedule is not None
+            ]
             if not originals:
                 terms = with_found_files(self._catalog.view, fields, terms)
             if not terms.dry_run:
@@ -119,9 +128,9 @@ class Ingest:
             if terms.part is None:
                 await accept_grid_files(self._catalog, fields, terms)
             await self._catalog.until_visible()  # A replay proposes nothing.
-            if declared:
+            for parts, own in declared:
                 again = all(step.status == "replayed" for step in receipt.steps)
-                await declare(self._catalog, self._nodes, declared, fields, owners, is_repeat=again)
+                await declare(self._catalog, self._nodes, parts, own, owners, is_repeat=again)
             receipt.schedules = schedules_of(self._catalog.view, fields)
             if terms.running:
                 receipt.lighter_gateway = self.intake.lighter(

@@ -22,11 +22,13 @@ from cubelake.gateway.writing.deposits import Deposited, is_stand_in
 from cubelake.gateway.writing.fields import Terms, UploadedField
 from cubelake.gateway.writing.placing.volumes import OpenVolume, Volumes
 from cubelake.grib.messages.sections import only_field
+from cubelake.grib.naming.stated import check_complete
 from cubelake.grib.values.packing import has_bad_reference
 from cubelake.host.process import Background
 from cubelake.membership.node_link import NodeLink
 from cubelake.membership.nodes import Nodes
 from cubelake.model.arrays import Buffer
+from cubelake.model.calendars import CALENDAR_KEY
 from cubelake.model.field import FieldHeader, Identity
 from cubelake.model.slices import Address, slices_at, table_of
 from cubelake.node import table
@@ -303,6 +305,7 @@ class Upload:
         deposit: Deposited | None,
     ) -> None:
         prepared += [one for part in await asyncio.gather(*groups) for one in part]
+        await self._check_names(prepared)
         saved = await self._are_saved(prepared)
         if turn:  # Positions follow the order of arrival, which keeps the catalog's extents long.
             await turn.wait()
@@ -323,6 +326,14 @@ class Upload:
         await all_of([self._write(volume, own, deposit) for volume, own in places.items()])
         if deposit:
             deposit.release()
+
+    async def _check_names(self, prepared: list[Prepared]) -> None:
+        """A process of format 4 would misname a stated field, and misdate one with a calendar."""
+        for header in {id(one.header.variable): one.header for one in prepared}.values():
+            if header.is_stated:
+                check_complete(header.variable)
+            if header.is_stated or CALENDAR_KEY in header.variable.key:
+                await self._catalog.require_format(5, "a field with its own names or calendar")
 
     async def _place(self, fields: list[tuple[Prepared, Received]]) -> dict[OpenVolume, list[Slot]]:
         places: defaultdict[OpenVolume, list[Slot]] = defaultdict(list)

@@ -1,6 +1,8 @@
 """Describes fields, asking ecCodes only about the first field of each variable."""
 
 from collections.abc import Hashable, Mapping
+from functools import lru_cache
+from hashlib import sha256
 from threading import Lock
 from typing import Any, NamedTuple, TypeVar
 
@@ -9,12 +11,14 @@ from msgspec.structs import replace
 from cubelake.errors import BadGrib
 from cubelake.grib.isolation import Children
 from cubelake.grib.messages.sections import Sections, only_field, without_values
-from cubelake.grib.naming.keys import HeaderKeys, read_identity, read_time_only
+from cubelake.grib.naming.keys import HeaderKeys, read_grid_only, read_identity, read_time_only
 from cubelake.grib.naming.overrides import AS_STATED, BY_STEPS, Overrides
+from cubelake.grib.naming.stated import is_stated, read_statement, reference_time
 from cubelake.grib.naming.time_octets import TimeOctets
 from cubelake.grib.naming.times import base_of
 from cubelake.grib.values.packing import read_packing
 from cubelake.model.arrays import Buffer
+from cubelake.model.calendars import Calendar
 from cubelake.model.dating import dating_of
 from cubelake.model.field import FieldHeader, GridSpec, Packing, Variable
 from cubelake.model.run_names import is_operational_forecast, run_name, simulation_name
@@ -46,6 +50,9 @@ class _Series(NamedTuple):
             base, lead = self.overrides.moment(base, lead)
         stream = run_name(self.simulation, base) if self.named_by_run else self.simulation
         return self, stream, base, lead
+
+    def at_reference_time(self, field: Sections) -> "_Named":
+        return self.at(base_of(self.own_axes, reference_time(field), self.overrides.calendar), 0)
 
 
 _Named = tuple[_Series, str, int, int]  # with a field's stream, base and lead
@@ -115,13 +122,19 @@ class HeaderCache:
         series, named = self._recall(field, pairs)
         if named:
             return named
-        reading, follows_clock = _reader.call(_study, without_values(field), series is None)
+        if is_stated(field):
+            return self._learn_stated(field, pairs).at_reference_time(field)
+        header, calendar = without_values(field), _calendar_in(pairs)
+        reading, follows_clock = _reader.call(_study, header, series is None, calendar)
         series = self._learn(field, reading, pairs, follows_clock)
         return series.at(reading.timing.base, reading.timing.lead)
 
     def _recall(self, field: Sections, pairs: Pairs) -> tuple[_Series | None, _Named | None]:
+        if is_stated(field):
+            stated = self._series.get(_stated_name(field, pairs))
+            return stated, stated and stated.at_reference_time(field)
         series = None
-        if layout := self._layouts.get(_shape(field)):
+        if layout := self._layouts.get((_shape(field), _calendar_in(pairs))):
             clock = layout.read(field)
             name = clock.signature, layout.step_at, pairs
             series = self._series.get(name)
@@ -130,7 +143,29 @@ class HeaderCache:
         if not (series and series.follows_clock):
             return series, None
         lead = 0 if series.lead_after_start is None else clock.start + series.lead_after_start
-        return series, series.at(base_of(series.own_axes, clock.when), lead)
+        return series, series.at(
+            base_of(series.own_axes, clock.when, series.overrides.calendar), lead
+        )
+
+    def _learn_stated(self, field: Sections, pairs: Pairs) -> _Series:
+        statement, name = read_statement(field), sha256(field.grid).digest()
+        if not (grid := self._grids.get(name)):
+            grid = self._keep(
+                self._grids, name, _reader.call(read_grid_only, without_values(field))
+            )
+        variable = statement.variable(grid.name, pairs)
+        series = _Series(
+            variable=variable,
+            grid=grid,
+            simulation=simulation_name(variable),
+            named_by_run=is_operational_forecast(variable),
+            overrides=statement.overridden(pairs),
+            lead_after_start=None,
+            own_axes=statement.axes,
+            follows_clock=True,
+            has_two_ends=False,
+        )
+        return self._keep(self._series, _stated_name(field, pairs), series)
 
     def _learn(
         self, field: Sections, reading: HeaderKeys, pairs: Pairs, follows_clock: bool
@@ -153,7 +188,7 @@ class HeaderCache:
             and "endoffset" in variable.key.keys() - overrides.keys.keys(),
         )
         self._keep(self._series, (clock.signature, layout.step_at, pairs), series)
-        self._keep(self._layouts, _shape(field), layout)
+        self._keep(self._layouts, (_shape(field), overrides.calendar), layout)
         if reading.member_at and follows_clock:
             self._keep(self._member_octets, (_shape(field), len(field.product)), reading.member_at)
             self._learn_member(field, layout, pairs, series)
@@ -205,6 +240,15 @@ def _pairs(overrides: Mapping[str, Any]) -> Pairs:
     return tuple((key, str(value)) for key, value in overrides.items())
 
 
+@lru_cache(maxsize=256)
+def _calendar_in(pairs: Pairs) -> Calendar:
+    return Overrides.parse(pairs).calendar
+
+
+def _stated_name(field: Sections, pairs: Pairs) -> Hashable:
+    return sha256(b"".join([field.local, field.grid])).digest(), pairs
+
+
 def _header(field: Sections, named: _Named) -> FieldHeader:
     series, stream, base, lead = named
     if series.has_two_ends:
@@ -215,7 +259,7 @@ def _header(field: Sections, named: _Named) -> FieldHeader:
             f" is right, use `--set endoffset={AS_STATED}`"
         )
     packing = read_packing(field, series.grid.size)
-    return FieldHeader(series.variable, base, lead, stream, series.grid, packing)
+    return FieldHeader(series.variable, base, lead, stream, series.grid, packing, is_stated(field))
 
 
 def packing_of(message: Buffer, cells: int) -> Packing:
@@ -227,9 +271,9 @@ def _shape(field: Sections) -> Hashable:
     return (product[7], product[8], len(product)) if field.edition == 2 else None
 
 
-def _study(header: bytes, test_clock: bool) -> tuple[HeaderKeys, bool]:
+def _study(header: bytes, test_clock: bool, calendar: Calendar) -> tuple[HeaderKeys, bool]:
     field = only_field(header)
-    reading = read_identity(field)
+    reading = read_identity(field, calendar)
     return reading, test_clock and _follows_clock(field, reading)
 
 
@@ -243,9 +287,9 @@ def _follows_clock(field: Sections, reading: HeaderKeys) -> bool:
         return False  # How far its stated end is from the calendar's depends on the month.
     try:
         moved = layout.at_another_time(field)
-        then, dated = read_time_only(moved)
+        then, dated = read_time_only(moved, layout.calendar)
         clock, other_clock = layout.read(field), layout.read(moved)
-        bases = base_of(axes, clock.when), base_of(axes, other_clock.when)
+        bases = tuple(base_of(axes, own.when, layout.calendar) for own in (clock, other_clock))
     except BadGrib:
         return False
     if "step" in axes:

@@ -7,13 +7,14 @@ from msgspec.structs import replace
 
 from cubelake.grib.codes import Handle, opened
 from cubelake.grib.grids.reading import read_grid
-from cubelake.grib.messages.sections import Sections, without_values
+from cubelake.grib.messages.sections import Sections, only_field, without_values
 from cubelake.grib.naming.levels import level_keys
 from cubelake.grib.naming.parameters import is_along_grid, names_along_grid, param_names
 from cubelake.grib.naming.products import param_id, product_keys, step_type
 from cubelake.grib.naming.time_octets import TimeOctets
 from cubelake.grib.naming.times import TimeKeys, end_offset, read_timing
-from cubelake.model.field import ACROSS_RUNS, GridSpec, Variable
+from cubelake.model.calendars import GREGORIAN, Calendar
+from cubelake.model.field import ACROSS_RUNS, GridSpec, Variable, key_for
 from cubelake.model.moments import TIME_AXES
 
 RESERVED_KEYS = ("site", "source", "feature", "reduce", "format")
@@ -31,13 +32,13 @@ class HeaderKeys(NamedTuple):
     member_at: int | None  # the octet of the product section that numbers ensemble members
 
 
-def read_identity(field: Sections) -> HeaderKeys:
+def read_identity(field: Sections, calendar: Calendar = GREGORIAN) -> HeaderKeys:
     with opened(without_values(field)) as handle:
         mars = _mars_keys(handle)
-        timing = read_timing(handle, field.product, mars)
+        timing = read_timing(handle, field.product, mars, calendar)
         grid = read_grid(handle, field)
         key = {name: value for name, value in mars.items() if name not in _READ_APART}
-        key |= product_keys(handle, field, mars) | level_keys(handle, mars)
+        key |= product_keys(handle, field, mars) | level_keys(handle, mars) | key_for(calendar)
         key |= {"param": param_id(handle, field), **timing.keys, "gridspec": grid.name}
         names = param_names(handle, key["param"])
         if is_along_grid(handle, grid.kind, names["long_name"]):
@@ -49,16 +50,21 @@ def read_identity(field: Sections) -> HeaderKeys:
             step_type=step_type(handle, field, mars) + ACROSS_RUNS * timing.across_runs,
         )
         variable = replace(variable, key=variable.key | end_offset(variable, timing))
-        dated, layout = _dated_keys(handle, mars, timing), TimeOctets.of(handle, field)
+        dated, layout = _dated_keys(handle, mars, timing), TimeOctets.of(handle, field, calendar)
         members = TimeOctets.spans(handle, field, {"perturbationNumber": 1})
         return HeaderKeys(variable, timing, dated, grid, layout, members[0][0] if members else None)
 
 
-def read_time_only(field: Sections) -> tuple[TimeKeys, tuple[object, ...]]:
+def read_grid_only(header: bytes) -> GridSpec:
+    with opened(header) as handle:
+        return read_grid(handle, only_field(header))
+
+
+def read_time_only(field: Sections, calendar: Calendar) -> tuple[TimeKeys, tuple[object, ...]]:
     """A Reading's `timing` and `dated`, for a fraction of the cost."""
     with opened(without_values(field)) as handle:
         mars = _mars_keys(handle)
-        timing = read_timing(handle, field.product, mars)
+        timing = read_timing(handle, field.product, mars, calendar)
         return timing, _dated_keys(handle, mars, timing)
 
 

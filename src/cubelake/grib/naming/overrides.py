@@ -2,7 +2,6 @@
 
 import re
 from collections.abc import Iterable
-from datetime import timedelta
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -10,14 +9,16 @@ from msgspec.structs import replace
 from cubelake.errors import BadRequest
 from cubelake.grib.naming.keys import RESERVED_KEYS
 from cubelake.grib.naming.parameters import look_up, names_along_grid
-from cubelake.model.field import UNDATED_KEY, Variable
-from cubelake.model.moments import EPOCH, TIME_AXES
+from cubelake.model.calendars import BY_NAME, CALENDAR_KEY, GREGORIAN, Calendar, date_of
+from cubelake.model.field import UNDATED_KEY, Variable, key_for
+from cubelake.model.moments import TIME_AXES
 from cubelake.query.parse.spelling import (
     AXIS_PARSERS,
     DAY,
     bad_value,
     canonical_key,
     canonical_value,
+    parse_date,
 )
 
 # As values of `endoffset`, these say which holds where a period's steps and stated end differ.
@@ -30,14 +31,18 @@ _VALUE = re.compile(r"[^/,=\x00-\x1f\x7f]{1,128}")
 class Overrides(NamedTuple):
     keys: dict[str, str]
     times: dict[str, int]  # by axis, as AXIS_PARSERS gives them
+    calendar: Calendar  # in which the message's dates count
 
     @classmethod
     def parse(cls, pairs: Iterable[tuple[str, object]]) -> "Overrides":
-        keys, times = {}, {}
+        keys, times, date = {}, {}, None
         for typed, value in pairs:
             name = canonical_key(typed)
             if name in (*RESERVED_KEYS, "gridspec", UNDATED_KEY) or not _NAME.fullmatch(name):
                 raise bad_value(typed, value, "this key cannot be set")
+            if name == "date":
+                date = str(value).strip()
+                continue
             text = canonical_value(name, value)
             if not _VALUE.fullmatch(text) or text in ("all", "to", "by"):
                 raise bad_value(name, value, "give one value, without '/', ',' or '='")
@@ -45,9 +50,13 @@ class Overrides(NamedTuple):
                 times[name] = AXIS_PARSERS[name](text)
             else:
                 keys[name] = text
+        if (stated := keys.pop(CALENDAR_KEY, GREGORIAN.name)) not in BY_NAME:
+            raise bad_value(CALENDAR_KEY, stated, f"the calendars are {', '.join(BY_NAME)}")
+        if date is not None:
+            times["date"] = parse_date(date, None, BY_NAME[stated])
         if "date" in times and times.keys() & {"year", "month"}:
             raise BadRequest("set either date, or year and month")
-        return cls(keys, times)
+        return cls(keys | key_for(BY_NAME[stated]), times, BY_NAME[stated])
 
     def variable(self, variable: Variable) -> Variable:
         key, axes = variable.key | self.keys, {*variable.axes, *self.times}
@@ -68,12 +77,12 @@ class Overrides(NamedTuple):
 
     def moment(self, base: int, lead: int) -> tuple[int, int]:
         day, time = divmod(base, DAY)
-        if calendar := {axis: self.times[axis] for axis in self.times.keys() & {"year", "month"}}:
-            when = EPOCH + timedelta(days=day)
-            year, month = calendar.get("year", when.year), calendar.get("month", when.month)
+        if self.times.keys() & {"year", "month"}:
+            year, month, in_month = date_of(day)
+            year, month = self.times.get("year", year), self.times.get("month", month)
             try:
-                day = (when.replace(year=year, month=month) - EPOCH).days
+                day = self.calendar.day(year, month, in_month)
             except ValueError:
-                raise BadRequest(f"{year}-{month:02} has no day {when.day}") from None
+                raise BadRequest(f"{year}-{month:02} has no day {in_month}") from None
         day, time = self.times.get("date", day), self.times.get("time", time)
         return day * DAY + time, self.times.get("step", lead)

@@ -22,6 +22,7 @@ from cubelake.grib.naming.steps import (
 )
 from cubelake.grib.naming.times import is_stale, valid_timestamp
 from cubelake.model.arrays import Buffer
+from cubelake.model.calendars import GREGORIAN, Calendar
 
 Span = tuple[int, int]  # offset and length
 
@@ -50,17 +51,18 @@ class TimeOctets(NamedTuple):
     blanks: tuple[Span, ...]
     step_at: int | None = None  # of GRIB2's unit of time, which the amount follows
     end_at: int | None = None  # of the end of its period
+    calendar: Calendar = GREGORIAN
 
     @classmethod
-    def of(cls, handle: Handle, field: Sections) -> "TimeOctets":
+    def of(cls, handle: Handle, field: Sections, calendar: Calendar = GREGORIAN) -> "TimeOctets":
         if field.edition == 1:
-            return cls(_GRIB1_BLANKS)
+            return cls(_GRIB1_BLANKS, calendar=calendar)
         widths = dict(_GRIB2_BLANKS)
         if handle.integer("productDefinitionTemplateNumber") == _TWO_OCTET_STEP:
             del widths["indicatorOfUnitForForecastTime"]
         blanks = cls.spans(handle, field, widths)
         starts = {width: at for at, width in blanks}
-        return cls(blanks, starts.get(5), starts.get(7))
+        return cls(blanks, starts.get(5), starts.get(7), calendar)
 
     @staticmethod
     def spans(handle: Handle, field: Sections, widths: dict[str, int]) -> tuple[Span, ...]:
@@ -72,7 +74,7 @@ class TimeOctets(NamedTuple):
     def read(self, field: Sections) -> Clock:
         try:
             clock = self._read(field)
-            if valid_timestamp(clock.when) is not None:
+            if valid_timestamp(clock.when, self.calendar) is not None:
                 return clock
         except UnknownTime:
             clock = Clock((1970, 1, 1, 0, 0, 0), 0, b"")
@@ -99,7 +101,7 @@ class TimeOctets(NamedTuple):
                 end = _REFERENCE_TIME.unpack_from(product, self.end_at)
                 whole_months = end[2:] == when[2:] and when[2] <= 28 and not start
                 backwards = bytes(product[self.end_at + _LENGTH_AFTER_END :][:1]) >= b"\x80"
-                length = _stated_length(when, start, end, backwards)
+                length = _stated_length(when, start, end, backwards, self.calendar)
                 period = repr((length, whole_months, start * backwards)).encode()
             rest = field.identification
             yearless = b"y" if when[0] in (0, 65535) else b"-"
@@ -127,9 +129,9 @@ class TimeOctets(NamedTuple):
 
 
 def _stated_length(
-    when: tuple[int, ...], start: int, end: tuple[int, ...], backwards: bool
+    when: tuple[int, ...], start: int, end: tuple[int, ...], backwards: bool, calendar: Calendar
 ) -> int | None:
-    reference, stated = valid_timestamp(when), valid_timestamp(end)
+    reference, stated = valid_timestamp(when, calendar), valid_timestamp(end, calendar)
     if reference is None or stated is None:
         return None
     if is_stale(stated, reference, start) and not backwards:

@@ -1,6 +1,5 @@
 """A field's moment as ecCodes tells it: which time axes it has, and the period that it covers."""
 
-from datetime import date
 from typing import NamedTuple
 
 import numpy as np
@@ -14,10 +13,11 @@ from cubelake.grib.naming.steps import (
     stated_steps,
     time_ranges,
 )
+from cubelake.model.calendars import DAYS_360, GREGORIAN, Calendar, calendar_at
 from cubelake.model.dating import MONTHLY_STREAMS, STEP_YEAR, dating_of
 from cubelake.model.field import FROM_START, UNDATED_AXES, UNDATED_KEY, Variable
 from cubelake.model.moments import DAY, TIME_AXES, Moments
-from cubelake.query.parse.spelling import EPOCH_DAY, timespan_text
+from cubelake.query.parse.spelling import timespan_text
 
 _FURTHEST_END = 7 * DAY  # beyond a period's own length
 _NDFD = 8  # The US National Weather Service's steps name either end of a period.
@@ -33,11 +33,10 @@ class TimeKeys(NamedTuple):
     is_contradicted: bool = False  # The steps give another end, and either may be the true one.
 
 
-def _timestamp(
-    year: int, month: int, day: int, hour: int = 0, minute: int = 0, second: int = 0
-) -> int:
+def _timestamp(when: tuple[int, ...], calendar: Calendar) -> int:
+    year, month, day, hour, minute, second, *_ = *when, 0, 0, 0
     try:
-        days = date(year, month, day).toordinal() - EPOCH_DAY
+        days = calendar.day(year, month, day)
     except ValueError as error:
         raise UnknownTime(
             f"the date {year:04}-{month:02}-{day:02} is impossible: {error}"
@@ -47,18 +46,18 @@ def _timestamp(
     return days * DAY + hour * 3600 + minute * 60 + second
 
 
-def base_of(axes: tuple[str, ...], when: tuple[int, ...]) -> int:
+def base_of(axes: tuple[str, ...], when: tuple[int, ...], calendar: Calendar) -> int:
     """The part of (year, month, day, hour, minute, second) that `axes` spell, in seconds."""
     if "date" in axes:
         day = when[:3]
     else:
         day = (when[0], when[1] if "month" in axes else 1, 1) if "year" in axes else (1970, 1, 1)
-    return _timestamp(*day, *(when[3:] if "time" in axes else ()))
+    return _timestamp((*day, *(when[3:] if "time" in axes else ())), calendar)
 
 
-def valid_timestamp(when: tuple[int, ...]) -> int | None:
+def valid_timestamp(when: tuple[int, ...], calendar: Calendar) -> int | None:
     try:
-        return _timestamp(*when)
+        return _timestamp(when, calendar)
     except UnknownTime:
         return None
 
@@ -68,11 +67,15 @@ def is_stale(stated_end: int, reference: int, start: int) -> bool:
     return start >= 0 and stated_end <= reference
 
 
-def read_timing(handle: Handle, product: memoryview, mars: dict[str, str]) -> TimeKeys:
+def read_timing(
+    handle: Handle, product: memoryview, mars: dict[str, str], calendar: Calendar
+) -> TimeKeys:
     own = tuple(handle.integer(name) or 0 for name in PARTS)
     try:
-        return _dated(handle, read_steps(handle, product), mars, own)
+        return _dated(handle, read_steps(handle, product), mars, own, calendar)
     except UnknownTime:
+        if calendar != GREGORIAN:  # Its writer has said which dates there are.
+            raise
         return _undated(handle, product, own)
 
 
@@ -82,26 +85,29 @@ def _undated(handle: Handle, product: memoryview, own: tuple[int, ...]) -> TimeK
     stated = "{:04}{:02}{:02}-{:02}{:02}{:02}".format(*own)
     keys = {UNDATED_KEY: f"{stated}-{stated_steps(handle, product)}"}
     next_month = year + month // 12, month % 12 + 1, 1
-    days = valid_timestamp(own[:3]), valid_timestamp(next_month), 0
+    days = valid_timestamp(own[:3], GREGORIAN), valid_timestamp(next_month, GREGORIAN), 0
     base = next(day for day in days if day is not None)
     return TimeKeys(UNDATED_AXES, base, 0, keys, False, None)
 
 
-def _dated(handle: Handle, steps: Steps, mars: dict[str, str], own: tuple[int, ...]) -> TimeKeys:
+def _dated(
+    handle: Handle, steps: Steps, mars: dict[str, str], own: tuple[int, ...], calendar: Calendar
+) -> TimeKeys:
     """`own` is the message's reference time, which MARS may file under another."""
     yearless, keys = _is_yearless(handle), {}
     axes = _time_axes(mars, steps, yearless=yearless)
     has_step = "step" in axes
-    base, lead = base_of(axes, _filed_time(handle, mars, own)), steps.end if has_step else 0
+    base = base_of(axes, _filed_time(handle, mars, own), calendar)
+    lead = steps.end if has_step else 0
     if yearless:
         keys["climdate"] = "".join(f"{part:02}" for part in own[1:3] if 0 < part < 255)
     by_month = mars.get("stream") in MONTHLY_STREAMS or ("fcmonth" in mars and not has_step)
     if by_month and handle.integer("edition") == 1 and _starts_at_its_step(steps):
         steps = Steps(steps.start, steps.end)  # The keys give the month.
     if steps.length is not None:
-        keys["timespan"] = _timespan(steps, steps.length, has_step)
+        keys["timespan"] = _timespan(steps, steps.length, has_step, calendar)
     timing = TimeKeys(axes, base, lead, keys, has_step and _starts_at_its_step(steps), None)
-    if yearless or by_month or (reference := valid_timestamp(own)) is None:
+    if yearless or by_month or (reference := valid_timestamp(own, calendar)) is None:
         return timing
     if set(axes) == {"date", "time", "step"} and "hdate" not in mars:
         keys |= _start_offset(handle, steps, reference, timing)
@@ -151,9 +157,8 @@ def _stated_end(handle: Handle, steps: Steps, reference: int) -> int | None:
     counted = reference + steps.start + steps.length - steps.earlier
     if handle.integer("edition") == 1:
         return None if steps.calendar else counted
-    end = valid_timestamp(
-        tuple(handle.integer(f"{name}OfEndOfOverallTimeInterval") or 0 for name in PARTS)
-    )
+    stated = tuple(handle.integer(f"{name}OfEndOfOverallTimeInterval") or 0 for name in PARTS)
+    end = valid_timestamp(stated, calendar_at(reference))
     if end is None or is_stale(end, reference, steps.start):
         return None
     reach = sum(each.length for each in time_ranges(handle)) + _FURTHEST_END
@@ -172,7 +177,7 @@ def _contradicts_steps(handle: Handle, steps: Steps, end: int) -> bool:
     return abs(end - steps.start - length) > leeway
 
 
-def _timespan(steps: Steps, length: int, has_step: bool) -> str:
+def _timespan(steps: Steps, length: int, has_step: bool, calendar: Calendar) -> str:
     if steps.calendar:
         return steps.calendar
     if has_step and steps.end - steps.start == length:
@@ -180,7 +185,8 @@ def _timespan(steps: Steps, length: int, has_step: bool) -> str:
     # Calendar periods differ in length along one series.
     if length % DAY == 0 and 28 <= length // DAY <= 31:
         return "1mo"
-    return "1y" if length in (STEP_YEAR, STEP_YEAR + DAY) else timespan_text(length)
+    years = (360 * DAY,) if calendar == DAYS_360 else (STEP_YEAR, STEP_YEAR + DAY)
+    return "1y" if length in years else timespan_text(length)
 
 
 def _is_yearless(handle: Handle) -> bool:
